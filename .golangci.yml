@@ -1,0 +1,10 @@
+version: "2"
+run:
+  build-tags: [external, crashpoints]
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, errorlint, misspell, modernize, nilerr, unconvert, wastedassign]
+  exclusions:
+    presets: [std-error-handling]
+formatters:
+  enable: [gofmt]
