@@ -1,0 +1,72 @@
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// File is an open file whose changes are steps. It is safe for concurrent use.
+type File struct {
+	f *os.File
+}
+
+// Create makes an empty file for reading and writing. The path must not exist.
+func Create(step Step, path string) (*File, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return &File{f}, nil
+}
+
+// Open opens an existing file for reading and writing.
+func Open(path string) (*File, error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &File{f}, nil
+}
+
+// ReadAt implements [io.ReaderAt].
+func (f *File) ReadAt(p []byte, off int64) (int, error) { return f.f.ReadAt(p, off) }
+
+// WriteAt writes all of p at off. After an error, any part may have been written.
+func (f *File) WriteAt(step Step, p []byte, off int64) error {
+	return Do(step, func() error {
+		_, err := f.f.WriteAt(p, off)
+		return err
+	})
+}
+
+// Truncate sets the file's size.
+func (f *File) Truncate(step Step, size int64) error {
+	return Do(step, func() error { return f.f.Truncate(size) })
+}
+
+// Sync makes the file's data and size durable. A failure is final: the kernel
+// may have dropped the data, and a second call may succeed without it.
+func (f *File) Sync(step Step) error {
+	return Do(step, func() error {
+		return os.NewSyscallError("fdatasync "+f.Name(), unix.Fdatasync(int(f.Fd())))
+	})
+}
+
+// Size returns the file's size in bytes.
+func (f *File) Size() (int64, error) {
+	info, err := f.f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// Fd returns the descriptor, which is valid until Close.
+func (f *File) Fd() uintptr { return f.f.Fd() }
+
+// Name returns the path by which the file was opened.
+func (f *File) Name() string { return f.f.Name() }
+
+// Close closes the file without syncing it.
+func (f *File) Close() error { return f.f.Close() }
