@@ -1,0 +1,192 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"google.golang.org/grpc"
+)
+
+// tailLines is how much of a node's log goes into an error about it.
+const tailLines = 20
+
+// Node is one replica: a fixed name, URLs and directory, and at most one
+// process at a time.
+type Node struct {
+	Index       int
+	Name        string
+	ReadReplica bool
+	ClientURL   string
+	PeerURL     string // as advertised: the proxy's, if there is one
+	DataDir     string
+	LogPath     string // standard output and error of every run, appended
+
+	cluster       *Cluster
+	clientAddress string
+	listenPeerURL string
+	removed       atomic.Bool
+	process       atomic.Pointer[process] // the latest run; nil before the first
+
+	mu        sync.Mutex // orders starts, and guards the fields below
+	joinFlags []string
+	conn      *grpc.ClientConn
+}
+
+// Start runs the node's process and does not wait for it to serve.
+func (n *Node) Start() error { return n.StartWith(nil, nil) }
+
+// StartWith is Start with more flags and environment, for this run only.
+func (n *Node) StartWith(flags, env []string) error {
+	options := n.cluster.options
+	argv := slices.Concat(options.Command, n.Flags(), flags)
+	env = slices.Concat(os.Environ(), options.Env, forNode(options.NodeEnv, n), env)
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.Running() {
+		return fmt.Errorf("%s is already running", n.Name)
+	}
+	p, err := startProcess(argv, env, n.LogPath, options.CPUs)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	n.process.Store(p)
+	return nil
+}
+
+// Flags lists the flags that the node is started with.
+func (n *Node) Flags() []string {
+	options := n.cluster.options
+	own := []string{
+		"--name=" + n.Name,
+		"--data-dir=" + n.DataDir,
+		"--listen-client-urls=" + n.ClientURL,
+		"--advertise-client-urls=" + n.ClientURL,
+		"--listen-peer-urls=" + n.listenPeerURL,
+		"--initial-advertise-peer-urls=" + n.PeerURL,
+	}
+	n.mu.Lock()
+	join := n.joinFlags
+	n.mu.Unlock()
+	return slices.Concat(own, join, n.cluster.certs.flags(), options.Flags, forNode(options.NodeFlags, n))
+}
+
+func (n *Node) setJoinFlags(flags []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.joinFlags = flags
+}
+
+func forNode(list func(index int) []string, n *Node) []string {
+	if list == nil {
+		return nil
+	}
+	return list(n.Index)
+}
+
+// Kill ends the process as a crash would, and waits until it is gone.
+func (n *Node) Kill() {
+	if p := n.process.Load(); p != nil {
+		p.stop(syscall.SIGKILL)
+		<-p.exited
+	}
+}
+
+// Terminate asks the process to shut down and reports how it exited. If the
+// context ends first, the process is killed.
+func (n *Node) Terminate(ctx context.Context) error {
+	p := n.process.Load()
+	if p == nil {
+		return nil
+	}
+	p.stop(syscall.SIGTERM)
+	n.Resume()
+	select {
+	case <-p.exited:
+		return p.failure(syscall.SIGTERM)
+	case <-ctx.Done():
+		n.Kill()
+		return fmt.Errorf("%s ignored SIGTERM: %w", n.Name, context.Cause(ctx))
+	}
+}
+
+// Restart kills the process, if it runs, and starts another.
+func (n *Node) Restart() error {
+	n.Kill()
+	return n.Start()
+}
+
+// Wipe kills the process, if it runs, and deletes the data directory.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.DataDir)
+}
+
+// Pause freezes the process. Its sockets stay open.
+func (n *Node) Pause() { n.setPaused(true, syscall.SIGSTOP) }
+
+// Resume lets a paused process go on.
+func (n *Node) Resume() { n.setPaused(false, syscall.SIGCONT) }
+
+func (n *Node) setPaused(paused bool, signal syscall.Signal) {
+	if p := n.process.Load(); p != nil {
+		p.paused.Store(paused)
+		p.signal(signal)
+	}
+}
+
+// Running reports whether the process exists, paused or not.
+func (n *Node) Running() bool { return n.PID() != 0 }
+
+// Paused reports whether the process exists and is frozen.
+func (n *Node) Paused() bool { return n.Running() && n.process.Load().paused.Load() }
+
+// PID is the process's ID, or zero if there is none.
+func (n *Node) PID() int {
+	if p := n.process.Load(); p != nil && p.alive() {
+		return p.handle.Pid
+	}
+	return 0
+}
+
+// Exited is closed when the latest run has ended. It is nil before the first.
+func (n *Node) Exited() <-chan struct{} {
+	if p := n.process.Load(); p != nil {
+		return p.exited
+	}
+	return nil
+}
+
+// Crashed returns an error, with the end of the log, if the latest run ended
+// without being told to. It wraps the *exec.ExitError, if there is one.
+func (n *Node) Crashed() error {
+	p := n.process.Load()
+	if p == nil || p.alive() || p.stopped.Load() {
+		return nil
+	}
+	if p.err == nil {
+		return fmt.Errorf("%s exited by itself; its log ends:\n%s", n.Name, n.LogTail(tailLines))
+	}
+	return fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", n.Name, p.err, n.LogTail(tailLines))
+}
+
+// Log returns all that the node has printed, over all its runs.
+func (n *Node) Log() string {
+	text, err := os.ReadFile(n.LogPath)
+	if err != nil {
+		return fmt.Sprintf("(no log: %v)", err)
+	}
+	return string(text)
+}
+
+// LogTail returns the last lines of Log.
+func (n *Node) LogTail(lines int) string {
+	all := strings.Split(strings.TrimSpace(n.Log()), "\n")
+	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}

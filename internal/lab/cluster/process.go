@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// process is one run of a node.
+type process struct {
+	handle  *os.Process
+	exited  chan struct{}
+	err     error // from Wait; read only after exited is closed
+	paused  atomic.Bool
+	stopped atomic.Bool // its end was asked for
+}
+
+func startProcess(argv, env []string, logPath string, cpus []int) (*process, error) {
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = env, log, log
+	wait, err := StartChild(cmd, cpus)
+	if err != nil {
+		return nil, err
+	}
+	p := &process{handle: cmd.Process, exited: make(chan struct{})}
+	go func() {
+		p.err = <-wait
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+// StartChild starts a command that dies with this process and runs only on
+// the given processors (any, if there are none). The channel delivers the
+// result of its Wait. The child has its own process group, so that Ctrl-C
+// reaches only the parent, which decides how to stop it.
+func StartChild(cmd *exec.Cmd, cpus []int) (<-chan error, error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	started, finished := make(chan error), make(chan error, 1)
+	go func() {
+		// The kernel sends Pdeathsig when the forking thread ends, and the
+		// child inherits that thread's affinity. So the thread stays locked
+		// for the child's life, and ends with this goroutine.
+		runtime.LockOSThread()
+		err := pinThread(cpus)
+		if err == nil {
+			err = cmd.Start()
+		}
+		started <- err
+		if err == nil {
+			finished <- cmd.Wait()
+		}
+	}()
+	return finished, <-started
+}
+
+func pinThread(cpus []int) error {
+	if len(cpus) == 0 {
+		return nil
+	}
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	if err := unix.SchedSetaffinity(0, &set); err != nil {
+		return fmt.Errorf("use processors %v: %w", cpus, err)
+	}
+	return nil
+}
+
+func (p *process) alive() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// stop sends a signal that is meant to end the process. One that has already
+// died still counts as crashed.
+func (p *process) stop(signal syscall.Signal) {
+	if p.alive() {
+		p.stopped.Store(true)
+		p.signal(signal)
+	}
+}
+
+func (p *process) signal(signal syscall.Signal) {
+	_ = p.handle.Signal(signal) // fails only if the process is already gone
+}
+
+// failure is how the process exited, except that dying of the expected signal
+// is no failure: etcd ends a clean shutdown that way.
+func (p *process) failure(expected syscall.Signal) error {
+	if exit, ok := errors.AsType[*exec.ExitError](p.err); ok {
+		if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signaled() && status.Signal() == expected {
+			return nil
+		}
+	}
+	return p.err
+}
