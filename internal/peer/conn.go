@@ -1,0 +1,143 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// readBuffer lets one system call fetch a few hundred small frames.
+const readBuffer = 32 << 10
+
+// Conn is a connection that has passed the handshake. It carries frames, raw
+// bytes or both. One goroutine may read while others write.
+type Conn struct {
+	net.Conn
+	Remote Identity // as of the handshake
+
+	opening hello // what the dialler asked for
+	traffic traffic
+	reader  *bufio.Reader
+	header  frameHeader
+	heard   atomic.Bool // set whenever bytes arrive
+
+	closing sync.Once
+	done    chan struct{}
+}
+
+func newConn(socket net.Conn, opening hello, remote Identity, t traffic) *Conn {
+	c := &Conn{Conn: socket, Remote: remote, opening: opening, traffic: t, done: make(chan struct{})}
+	c.reader = bufio.NewReaderSize(readerFunc(c.readSocket), readBuffer)
+	return c
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func (c *Conn) readSocket(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.heard.Store(true)
+		c.traffic.received.Add(float64(n))
+	}
+	return n, err
+}
+
+// Read reads raw bytes.
+func (c *Conn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
+// Write writes raw bytes.
+func (c *Conn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.traffic.sent.Add(float64(n))
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		c.traffic.sendFailures.Inc()
+	}
+	return n, err
+}
+
+// ReadFrame returns the next frame in a fresh slice. Any error, a timeout too,
+// closes the connection.
+func (c *Conn) ReadFrame() ([]byte, error) {
+	frame, err := readFrame(c.reader, &c.header, MaxFrame)
+	if err != nil {
+		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+			c.traffic.receiveFailures.Inc()
+		}
+		c.Close()
+	}
+	return frame, err
+}
+
+// Buffered is how many bytes have arrived and not been read. While it is above
+// zero, a reader can keep gathering frames before it wakes anyone.
+func (c *Conn) Buffered() int { return c.reader.Buffered() }
+
+// WriteFrames sends the frames in one write, and waits for it.
+func (c *Conn) WriteFrames(frames ...[]byte) error {
+	size := 0
+	for _, frame := range frames {
+		if len(frame) > MaxFrame {
+			return tooLarge(len(frame), MaxFrame)
+		}
+		size += len(frameHeader{}) + len(frame)
+	}
+	buffer := make([]byte, 0, size)
+	for _, frame := range frames {
+		buffer = appendFrame(buffer, nil, frame)
+	}
+	_, err := c.Write(buffer)
+	return err
+}
+
+// Done is closed once the connection is. A close by the other end is seen at
+// once by a goroutine that is in ReadFrame or AwaitClose.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// AwaitClose returns once either end has closed the connection. It is for an
+// end that only sends: whatever arrives is dropped.
+func (c *Conn) AwaitClose() {
+	_, _ = c.reader.WriteTo(io.Discard) // any error means closed
+	c.Close()
+}
+
+// Close never blocks, and may be called more than once.
+func (c *Conn) Close() (err error) {
+	c.closing.Do(func() {
+		close(c.done)
+		err = underlying(c.Conn).Close() // TLS's own Close can wait on a stalled peer
+	})
+	return err
+}
+
+func underlying(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return conn
+}
+
+// rawSocket returns nil for a connection that is not a plain socket.
+func rawSocket(conn net.Conn) syscall.RawConn {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return raw
+		}
+	}
+	return nil
+}
+
+// tune sets a TCP option that helps latency and that nothing depends on.
+func (c *Conn) tune(option, value int) {
+	if raw := rawSocket(underlying(c.Conn)); raw != nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
+	}
+}

@@ -1,0 +1,70 @@
+package peer
+
+import (
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// maxLabels bounds the series that member IDs can create as replicas come and
+// go. Later members share the label "other".
+const maxLabels = 128
+
+// metrics uses etcd's names and labels, so that its dashboard and alerts work.
+type metrics struct {
+	sent, received, sendFailures, receiveFailures *prometheus.CounterVec
+	roundTrip                                     *prometheus.HistogramVec
+
+	mu     sync.Mutex
+	labels map[uint64]string
+}
+
+// traffic holds the series of one remote member.
+type traffic struct {
+	sent, received, sendFailures, receiveFailures prometheus.Counter
+	roundTrip                                     prometheus.Observer
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(registry)
+	counter := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	return &metrics{
+		sent:            counter("etcd_network_peer_sent_bytes_total", "Bytes sent to a peer.", "To"),
+		received:        counter("etcd_network_peer_received_bytes_total", "Bytes received from a peer.", "From"),
+		sendFailures:    counter("etcd_network_peer_sent_failures_total", "Failed dials, failed writes and dropped frames.", "To"),
+		receiveFailures: counter("etcd_network_peer_received_failures_total", "Broken reads and bad frames.", "From"),
+		roundTrip: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "etcd_network_peer_round_trip_time_seconds",
+			Help:    "Round trips of handshakes and pings.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
+		}, []string{"To"}),
+		labels: map[uint64]string{},
+	}
+}
+
+func (m *metrics) with(member uint64) traffic {
+	label := m.label(member)
+	return traffic{
+		sent:            m.sent.WithLabelValues(label),
+		received:        m.received.WithLabelValues(label),
+		sendFailures:    m.sendFailures.WithLabelValues(label),
+		receiveFailures: m.receiveFailures.WithLabelValues(label),
+		roundTrip:       m.roundTrip.WithLabelValues(label),
+	}
+}
+
+func (m *metrics) label(member uint64) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, known := m.labels[member]; !known {
+		if len(m.labels) >= maxLabels {
+			return "other"
+		}
+		m.labels[member] = strconv.FormatUint(member, 16)
+	}
+	return m.labels[member]
+}

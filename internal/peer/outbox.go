@@ -1,0 +1,197 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// stuckLimit breaks a connection whose bytes go unacknowledged. Without it,
+	// TCP's doubling retransmission timer would outlast a partition by as long
+	// again as the partition lasted.
+	stuckLimit = 3 * time.Second
+	// directLimit is the most that a sender writes itself. Copying more into the
+	// kernel costs it more than waking the writer does.
+	directLimit = 64 << 10
+	// keptBuffer is the largest buffer that is kept for the next write.
+	keptBuffer = 512 << 10
+)
+
+// Outbox sends frames on a Conn, in order, without making senders wait.
+//
+// A sender that finds a plain socket idle writes to it directly, which wakes no
+// goroutine. Frames that arrive during a write are queued and go out together.
+// An Outbox is safe for concurrent use, and must be the Conn's only writer.
+type Outbox struct {
+	conn    *Conn
+	limit   int
+	wake    chan struct{} // passes the turn to the writer goroutine
+	stopped chan struct{}
+
+	mu      sync.Mutex
+	queue   []byte
+	writing bool          // someone holds the turn to write
+	taken   chan struct{} // if not nil, closed when the queue is next emptied
+
+	// These belong to whoever holds the turn.
+	batch    []byte
+	written  int
+	raw      syscall.RawConn // nil under TLS
+	tryWrite func(fd uintptr) bool
+}
+
+// NewOutbox starts an Outbox that refuses frames while limitBytes are queued.
+func NewOutbox(conn *Conn, limitBytes int) *Outbox {
+	o := &Outbox{
+		conn: conn, limit: limitBytes, raw: rawSocket(conn.Conn),
+		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+	}
+	o.tryWrite = func(fd uintptr) bool {
+		n, _ := unix.Write(int(fd), o.batch) // the writer goroutine meets any error again
+		o.written = max(n, 0)
+		return true
+	}
+	conn.tune(unix.TCP_USER_TIMEOUT, int(stuckLimit.Milliseconds()))
+	go o.run()
+	return o
+}
+
+// Send copies and sends all of the frames, in one write if it can, or none of
+// them. It never blocks. False means that the queue is full, the connection is
+// closed or a frame is over MaxFrame.
+func (o *Outbox) Send(frames ...[]byte) bool {
+	if o.offer(o.limit, nil, frames) {
+		return true
+	}
+	o.conn.traffic.sendFailures.Inc()
+	return false
+}
+
+// SendWait is Send for a sender that would rather wait for room.
+func (o *Outbox) SendWait(ctx context.Context, frame []byte) error {
+	if len(frame) > MaxFrame {
+		return tooLarge(len(frame), MaxFrame)
+	}
+	return o.sendBelow(ctx, o.limit, nil, frame)
+}
+
+// Done is closed once the connection is: see Conn.Done.
+func (o *Outbox) Done() <-chan struct{} { return o.conn.done }
+
+// Close closes the connection and drops whatever is still queued.
+func (o *Outbox) Close() {
+	o.conn.Close()
+	<-o.stopped
+}
+
+// sendBelow sends head and body as one frame, once fewer than limit bytes are queued.
+func (o *Outbox) sendBelow(ctx context.Context, limit int, head, body []byte) error {
+	for !o.offer(limit, head, [][]byte{body}) {
+		if o.closed() {
+			return net.ErrClosed
+		}
+		o.mu.Lock()
+		if o.taken == nil {
+			o.taken = make(chan struct{})
+		}
+		taken, full := o.taken, len(o.queue) >= limit
+		o.mu.Unlock()
+		if full {
+			select {
+			case <-taken:
+			case <-o.conn.done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+func (o *Outbox) closed() bool {
+	select {
+	case <-o.conn.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// offer sends a frame for each body, each starting with head.
+func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
+	for _, body := range bodies {
+		if len(head)+len(body) > MaxFrame {
+			return false
+		}
+	}
+	o.mu.Lock()
+	if len(o.queue) >= limit || o.closed() {
+		o.mu.Unlock()
+		return false
+	}
+	for _, body := range bodies {
+		o.queue = appendFrame(o.queue, head, body)
+	}
+	mine := !o.writing
+	direct := mine && o.raw != nil && len(o.queue) <= directLimit
+	o.writing = true
+	if direct {
+		o.takeLocked()
+	}
+	o.mu.Unlock()
+
+	if mine && (!direct || o.writeDirect()) {
+		o.wake <- struct{}{}
+	}
+	return true
+}
+
+// writeDirect writes what the socket takes at once, and reports whether more is left.
+func (o *Outbox) writeDirect() (more bool) {
+	_ = o.raw.Write(o.tryWrite) // after an error nothing counts as written
+	o.conn.traffic.sent.Add(float64(o.written))
+	return o.written < len(o.batch) || o.next()
+}
+
+// next takes the queue as the next batch. If it is empty, next gives up the turn.
+func (o *Outbox) next() (more bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.takeLocked()
+	o.writing = len(o.batch) > 0
+	return o.writing
+}
+
+func (o *Outbox) takeLocked() {
+	spare := o.batch[:0]
+	if cap(spare) > keptBuffer {
+		spare = nil
+	}
+	o.batch, o.queue, o.written = o.queue, spare, 0
+	if o.taken != nil {
+		close(o.taken)
+		o.taken = nil
+	}
+}
+
+func (o *Outbox) run() {
+	defer close(o.stopped)
+	defer o.conn.Close()
+	for {
+		select {
+		case <-o.wake:
+		case <-o.conn.done:
+			return
+		}
+		for more := o.written < len(o.batch) || o.next(); more; more = o.next() {
+			if _, err := o.conn.Write(o.batch[o.written:]); err != nil {
+				return
+			}
+		}
+	}
+}
