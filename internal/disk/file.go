@@ -70,3 +70,28 @@ func (f *File) Name() string { return f.f.Name() }
 
 // Close closes the file without syncing it.
 func (f *File) Close() error { return f.f.Close() }
+
+// ReadAhead asks the kernel to start reading the whole file. It is only a hint.
+func (f *File) ReadAhead() {
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_WILLNEED)
+}
+
+// Identity tells a file from a copy of it. It survives renames, remounts and
+// changes of owner, which the device number and the change time do not.
+type Identity struct {
+	Inode uint64
+	Birth int64 // Unix nanoseconds; 0 if the file system keeps none
+}
+
+// Identity returns the file's identity.
+func (f *File) Identity() (Identity, error) {
+	var stat unix.Statx_t
+	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+		return Identity{}, &os.PathError{Op: "statx", Path: f.Name(), Err: err}
+	}
+	id := Identity{Inode: stat.Ino}
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		id.Birth = stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+	}
+	return id, nil
+}

@@ -1,0 +1,162 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A batch is one or more frames. A frame is a header, little-endian:
+//
+//	0  uint32  checksum of the rest of the header, the segment's salt and the offset
+//	4  uint32  checksum of the body
+//	8  uint32  length of the body
+//	12 uint64  number of the batch
+//
+// and a body: the varints of [frame.numbers], a length and the note, and for
+// each entry its type, a length and its data. The header has a checksum of its
+// own so that the length can be trusted when the body is torn. The salt keeps a
+// client's value from passing for a header.
+const frameHeaderSize = 20
+
+// frameBytes ends a frame, so that a read from a big batch decodes little of it.
+const frameBytes = 128 << 10
+
+const (
+	flagEndsBatch = 1 << iota
+	flagReset     // drops every earlier entry
+	flagNote      // sets the note, perhaps to nothing
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	le         = binary.LittleEndian
+)
+
+func checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli) }
+
+// frame says: the entries after prev are these, and the state is this.
+type frame struct {
+	start, end int64 // where it lies in its segment
+	batch      uint64
+
+	flags   uint64
+	prev    position
+	count   uint64 // of entries
+	term    uint64 // of every entry
+	state   state
+	note    []byte
+	entries []byte // encoded; set by decodeFrame only
+}
+
+// numbers lists the fields that open the body.
+func (f *frame) numbers() [9]*uint64 {
+	s := &f.state
+	return [...]*uint64{&f.flags, &f.prev.index, &f.prev.term, &f.count, &f.term, &s.term, &s.vote, &s.commit, &s.counter}
+}
+
+// appendFrame encodes f with its entries, to lie at f.start, and sets f.end.
+func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry) []byte {
+	at := len(buf)
+	buf = append(buf, make([]byte, frameHeaderSize)...)
+	for _, n := range f.numbers() {
+		buf = binary.AppendUvarint(buf, *n)
+	}
+	buf = appendBytes(buf, f.note)
+	for _, e := range entries {
+		buf = binary.AppendUvarint(buf, uint64(e.GetType()))
+		buf = appendBytes(buf, e.GetData())
+	}
+	header, body := buf[at:at+frameHeaderSize], buf[at+frameHeaderSize:]
+	le.PutUint32(header[4:], checksum(body))
+	le.PutUint32(header[8:], uint32(len(body)))
+	le.PutUint64(header[12:], f.batch)
+	le.PutUint32(header, s.headerSum(header, f.start))
+	f.end = f.start + int64(len(buf)-at)
+	return buf
+}
+
+func appendBytes(buf, p []byte) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(p))), p...)
+}
+
+func (s *segment) headerSum(header []byte, at int64) uint32 {
+	return crc32.Update(s.salt+uint32(at), castagnoli, header[4:frameHeaderSize])
+}
+
+// claimedBatch returns the batch number in what may or may not be a header.
+func claimedBatch(header []byte) uint64 { return le.Uint64(header[12:]) }
+
+// frameSize checks the header that opens data, which lies at the given offset,
+// and returns the size of the whole frame.
+func (s *segment) frameSize(data []byte, at int64) (size int64, ok bool) {
+	if len(data) < frameHeaderSize || claimedBatch(data) == 0 || le.Uint32(data) != s.headerSum(data, at) {
+		return 0, false
+	}
+	return frameHeaderSize + int64(le.Uint32(data[8:])), true
+}
+
+// decodeFrame checks and decodes the frame that opens data. It borrows data.
+func (s *segment) decodeFrame(data []byte, at int64) (f frame, ok bool) {
+	size, ok := s.frameSize(data, at)
+	if !ok || size > int64(len(data)) || le.Uint32(data[4:]) != checksum(data[frameHeaderSize:size]) {
+		return frame{}, false
+	}
+	f = frame{start: at, end: at + size, batch: claimedBatch(data)}
+	d := decoder{rest: data[frameHeaderSize:size]}
+	for _, n := range f.numbers() {
+		*n = d.number()
+	}
+	f.note = d.bytes()
+	f.entries = d.rest
+	return f, !d.failed && f.count <= uint64(len(f.entries))
+}
+
+// collect adds the frame's entries in [lo, hi) to out. They borrow the frame's
+// bytes. It reports whether they were well formed.
+func (f *frame) collect(lo, hi uint64, out *page) bool {
+	d := decoder{rest: f.entries}
+	for index := f.prev.index + 1; index <= f.prev.index+f.count && index < hi && !out.full; index++ {
+		kind, data := raftpb.EntryType(d.number()), d.bytes()
+		if index < lo {
+			continue
+		}
+		e := &raftpb.Entry{Index: new(index), Term: new(f.term), Data: data}
+		if kind != raftpb.EntryNormal {
+			e.Type = new(kind)
+		}
+		out.add(e)
+	}
+	return !d.failed
+}
+
+// decoder reads a frame's body. After a failure it returns zeros.
+type decoder struct {
+	rest   []byte
+	failed bool
+}
+
+func (d *decoder) number() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		*d = decoder{failed: true}
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *decoder) bytes() []byte {
+	n := d.number()
+	if n > uint64(len(d.rest)) {
+		*d = decoder{failed: true}
+		return nil
+	}
+	if n == 0 {
+		return nil
+	}
+	p := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return p
+}

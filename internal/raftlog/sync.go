@@ -1,0 +1,229 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ErrBroken reports a log that will never sync again. After a failed fsync the
+// kernel may have dropped the data, so only opening the log again shows what
+// is there.
+var ErrBroken = errors.New("the log can no longer be written")
+
+// writeBytes is how much of a batch is encoded before it is written. It bounds
+// the buffer that the writer keeps.
+const writeBytes = 512 << 10
+
+// writer is the end of the log on disk.
+type writer struct {
+	segment *segment
+	end     int64  // of the last durable batch in segment
+	batch   uint64 // its number
+	state   state  // its state
+	soiled  bool   // a failed write may have left bytes after end
+	broken  error
+
+	buf    []byte
+	frames []frame
+}
+
+// batch is what has changed since the last Sync that succeeded.
+type batch struct {
+	prev    position
+	entries []*raftpb.Entry
+	state   state
+	note    []byte
+	flags   uint64
+}
+
+// Sync makes everything that was appended before the call durable.
+//
+// If the disk is full, the error wraps [syscall.ENOSPC], nothing is lost, and
+// Sync may be called again. Any other error wraps [ErrBroken] and is final.
+func (l *Log) Sync() error {
+	w := &l.writer
+	if w.broken != nil {
+		return w.broken
+	}
+	b := l.takeBatch()
+	if len(b.entries) > 0 || b.state.term != w.state.term || b.state.vote != w.state.vote {
+		b.state.counter++
+	}
+	if b.state == w.state && b.flags == 0 {
+		return nil
+	}
+	err := l.writeBatch(&b)
+	l.finishBatch(&b, err == nil)
+	return err
+}
+
+// Reset durably drops every entry, so that the log follows (index, term). It
+// keeps the hard state, the counter and the note. It fails as Sync does; the
+// entries are then gone from memory, and a later Sync completes the reset.
+func (l *Log) Reset(index, term uint64) error {
+	l.mu.Lock()
+	l.restartLocked(position{index, term})
+	l.reset = true
+	l.mu.Unlock()
+	return l.Sync()
+}
+
+func (l *Log) restartLocked(at position) {
+	l.trimmed, l.stable, l.last = at.index, at.index, at.index
+	l.terms, l.spans, l.tail = terms{at}, nil, tail{}
+}
+
+func (l *Log) takeBatch() batch {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := batch{
+		prev:    position{l.stable, l.terms.at(l.stable)},
+		entries: slices.Clone(l.tail.from(l.stable + 1)),
+		state:   l.state,
+		note:    l.note,
+	}
+	if l.noted {
+		b.flags |= flagNote
+	}
+	if l.reset {
+		b.flags |= flagReset
+	}
+	l.syncing, l.noted = l.last, false
+	return b
+}
+
+func (l *Log) finishBatch(b *batch, durable bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !durable {
+		l.noted = l.noted || b.flags&flagNote != 0
+		return
+	}
+	l.newest = l.writer.segment
+	for i := range l.writer.frames {
+		l.spans.add(l.newest, &l.writer.frames[i])
+	}
+	l.stable, l.state.counter, l.reset = l.syncing, b.state.counter, false
+	l.releaseLocked()
+}
+
+func (l *Log) writeBatch(b *batch) error {
+	w := &l.writer
+	if w.soiled {
+		if err := w.cut(); err != nil {
+			return w.fail(err)
+		}
+	}
+	if w.end+b.size() > w.segment.size {
+		// Without a spare the segment just grows, which is slower but needs no file.
+		if spare := l.keeper.takeSpare(); spare != nil {
+			w.segment, w.end = spare, firstFrame
+		}
+	}
+	if w.end == firstFrame {
+		b.flags |= flagNote
+	}
+	end, err := w.write(b)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		w.soiled = true
+		return fmt.Errorf("log disk is full (%w): %w", syscall.ENOSPC, err)
+	}
+	if err != nil {
+		return w.fail(err)
+	}
+	began := time.Now()
+	if err := w.segment.file.Sync(stepSync); err != nil {
+		return w.fail(err)
+	}
+	l.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+	l.metrics.writtenBytes.Add(float64(end - w.end))
+	w.end, w.batch, w.state = end, w.batch+1, b.state
+
+	if err := l.marks.set(stepMark, markSynced, w.batch); err != nil {
+		l.logger.Warn("could not mark a log batch as synced", "error", err)
+	}
+	if end > max(w.segment.size, minSegmentBytes)/2 {
+		l.keeper.wantSpare(w.segment, 2*max(end, w.segment.size))
+	}
+	return nil
+}
+
+// size is a little more than the batch is likely to take on disk.
+func (b *batch) size() int64 {
+	size := 4*frameHeaderSize + len(b.note)
+	for _, e := range b.entries {
+		size += 8 + len(e.GetData())
+	}
+	return int64(size)
+}
+
+// write writes b as frames, which it leaves in w.frames, and returns their end.
+func (w *writer) write(b *batch) (end int64, err error) {
+	w.frames = w.frames[:0]
+	buf := w.buf[:0]
+	f := frame{start: w.end, batch: w.batch + 1, flags: b.flags, prev: b.prev, state: b.state}
+	if b.flags&flagNote != 0 {
+		f.note = b.note
+	}
+	for rest := b.entries; ; {
+		entries := frameful(rest)
+		rest = rest[len(entries):]
+		if f.count = uint64(len(entries)); f.count > 0 {
+			f.term = entries[0].GetTerm()
+		}
+		if len(rest) == 0 {
+			f.flags |= flagEndsBatch
+		}
+		buf = w.segment.appendFrame(buf, &f, entries)
+		w.frames = append(w.frames, f)
+		if len(rest) == 0 || len(buf) >= writeBytes {
+			if cap(buf) <= 2*writeBytes {
+				w.buf = buf
+			}
+			err := w.segment.file.WriteAt(stepWrite, buf, f.end-int64(len(buf)))
+			if err != nil || len(rest) == 0 {
+				return f.end, err
+			}
+			buf = buf[:0]
+		}
+		f = frame{start: f.end, batch: f.batch, prev: position{f.prev.index + f.count, f.term}, state: f.state}
+	}
+}
+
+// frameful returns the leading entries that share a frame.
+func frameful(entries []*raftpb.Entry) []*raftpb.Entry {
+	size := 0
+	for i, e := range entries {
+		if size >= frameBytes || e.GetTerm() != entries[0].GetTerm() {
+			return entries[:i]
+		}
+		size += 2 + len(e.GetData())
+	}
+	return entries
+}
+
+// cut durably erases all that follows the last durable batch. Otherwise a torn
+// write could mix with those bytes, and look like damage.
+func (w *writer) cut() error {
+	if err := w.segment.file.Truncate(stepCut, w.end); err != nil {
+		return err
+	}
+	w.segment.size = w.end
+	if err := w.segment.file.Sync(stepCutEnd); err != nil {
+		return err
+	}
+	w.soiled = false
+	return nil
+}
+
+// fail breaks the log. The cause is kept as text alone: an ENOSPC from fsync
+// must not look like the one that can be retried.
+func (w *writer) fail(cause error) error {
+	w.broken = fmt.Errorf("%w: %s", ErrBroken, cause.Error())
+	return w.broken
+}
