@@ -1,0 +1,123 @@
+// Package certs turns certificate files into TLS configurations that follow
+// the files as they are replaced.
+//
+// Every handshake uses one complete, valid set of files: the newest that
+// loaded. A half-finished rotation therefore breaks nothing, and connections
+// that are already open keep the certificates that they began with.
+package certs
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// Files names one side's certificates, and says whom that side admits.
+type Files struct {
+	Cert, Key             string // presented when listening
+	ClientCert, ClientKey string // presented when dialling; default to Cert and Key
+
+	// Authorities verifies the other end. If it is set, callers must present a certificate.
+	Authorities string
+	// Revocations lists certificates that are no longer accepted.
+	Revocations string
+	// If Names or Hosts is set, a caller's certificate must have one of these
+	// common names or be valid for one of these hosts.
+	Names, Hosts []string
+
+	MinVersion, MaxVersion uint16
+	CipherSuites           []uint16
+	Protocols              []string // for ALPN
+}
+
+// Store holds the current contents of a set of Files. It is safe for concurrent use.
+type Store struct {
+	files  Files
+	logger *slog.Logger
+
+	mu      sync.Mutex
+	stamps  []stamp // of the files that were last tried
+	current *contents
+}
+
+// stamp changes whenever a file is written or replaced.
+type stamp struct {
+	inode   uint64
+	size    int64
+	changed syscall.Timespec
+}
+
+// Open loads the files.
+func Open(files Files, logger *slog.Logger) (*Store, error) {
+	files.ClientCert, files.ClientKey = cmp.Or(files.ClientCert, files.Cert), cmp.Or(files.ClientKey, files.Key)
+	s := &Store{files: files, logger: logger}
+	s.stamps = s.stat()
+	var err error
+	s.current, err = load(files)
+	return s, err
+}
+
+// Server returns a configuration for listening, which picks up new files by itself.
+func (s *Store) Server() *tls.Config {
+	return &tls.Config{
+		NextProtos:         s.files.Protocols,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.latest().server, nil },
+	}
+}
+
+// Client returns a configuration for one dial. The caller must not change it.
+func (s *Store) Client() *tls.Config { return s.latest().client }
+
+// Admits reports whether s would accept a caller on the strength of a
+// certificate from one of other's authorities, whatever name it bears.
+func (s *Store) Admits(other *Store) bool {
+	if len(s.files.Names)+len(s.files.Hosts) > 0 {
+		return false
+	}
+	for _, ours := range s.latest().authorities {
+		for _, theirs := range other.latest().authorities {
+			if ours.Equal(theirs) || theirs.CheckSignatureFrom(ours) == nil || ours.CheckSignatureFrom(theirs) == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// latest reloads the files if they have changed. Looking costs a few
+// microseconds, and a handshake costs hundreds.
+func (s *Store) latest() *contents {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stamps := s.stat()
+	if slices.Equal(stamps, s.stamps) {
+		return s.current
+	}
+	loaded, err := load(s.files)
+	if !errors.Is(err, syscall.EMFILE) { // that one is worth another try
+		s.stamps = stamps
+	}
+	if err != nil {
+		s.logger.Warn("keeping the previous certificates", "error", err)
+		return s.current
+	}
+	s.logger.Info("reloaded certificates", "file", s.files.Cert, "expires", loaded.server.Certificates[0].Leaf.NotAfter)
+	s.current = loaded
+	return loaded
+}
+
+func (s *Store) stat() []stamp {
+	f := s.files
+	var stamps []stamp
+	for _, path := range []string{f.Cert, f.Key, f.ClientCert, f.ClientKey, f.Authorities, f.Revocations} {
+		var info syscall.Stat_t
+		if path != "" && syscall.Stat(path, &info) == nil {
+			stamps = append(stamps, stamp{info.Ino, info.Size, info.Ctim})
+		}
+	}
+	return stamps
+}

@@ -1,0 +1,139 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// contents is one consistent reading of a set of Files.
+type contents struct {
+	server, client *tls.Config
+	authorities    []*x509.Certificate
+}
+
+func load(files Files) (*contents, error) {
+	listening, err := loadPair(files.Cert, files.Key)
+	if err != nil {
+		return nil, err
+	}
+	dialling, err := loadPair(files.ClientCert, files.ClientKey)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := loadRevocations(files.Revocations)
+	if err != nil {
+		return nil, err
+	}
+	c := &contents{}
+	c.client = &tls.Config{
+		MinVersion: files.MinVersion, MaxVersion: files.MaxVersion, CipherSuites: files.CipherSuites,
+		NextProtos: files.Protocols, Certificates: dialling, VerifyConnection: revoked.check,
+	}
+	c.server = c.client.Clone()
+	c.server.Certificates = listening
+	c.server.SessionTicketsDisabled = true // a resumed session would outlive a change of authority
+	if files.Authorities == "" {
+		return c, nil
+	}
+
+	if c.authorities, err = loadAuthorities(files.Authorities); err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	for _, authority := range c.authorities {
+		pool.AddCert(authority)
+	}
+	c.client.RootCAs, c.server.ClientCAs = pool, pool
+	c.server.ClientAuth = tls.RequireAndVerifyClientCert
+	c.server.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := revoked.check(state); err != nil {
+			return err
+		}
+		return files.allow(state.PeerCertificates[0])
+	}
+	return c, nil
+}
+
+func (f Files) allow(caller *x509.Certificate) error {
+	validFor := func(host string) bool { return caller.VerifyHostname(host) == nil }
+	if len(f.Names)+len(f.Hosts) == 0 || slices.Contains(f.Names, caller.Subject.CommonName) || slices.ContainsFunc(f.Hosts, validFor) {
+		return nil
+	}
+	return fmt.Errorf("the certificate of %q has none of the allowed names", caller.Subject.CommonName)
+}
+
+func loadPair(cert, key string) ([]tls.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(cert, key)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %s with key %s: %w", cert, key, err)
+	}
+	return []tls.Certificate{pair}, nil
+}
+
+func loadAuthorities(path string) ([]*x509.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := x509.ParseCertificates(bytes.Join(pemBlocks(text, "CERTIFICATE"), nil))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(authorities) == 0 {
+		return nil, fmt.Errorf("%s holds no certificate in PEM form", path)
+	}
+	return authorities, nil
+}
+
+func pemBlocks(text []byte, kind string) (blocks [][]byte) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == kind {
+			blocks = append(blocks, block.Bytes)
+		}
+	}
+	return blocks
+}
+
+// revocations is a set of certificates. A serial number means nothing without its issuer.
+type revocations map[revocation]bool
+
+type revocation struct{ issuer, serial string }
+
+func loadRevocations(path string) (revocations, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	lists := pemBlocks(text, "X509 CRL")
+	if lists == nil {
+		lists = [][]byte{text} // etcd takes DER
+	}
+	revoked := revocations{}
+	for _, der := range lists {
+		list, err := x509.ParseRevocationList(der)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, entry := range list.RevokedCertificateEntries {
+			revoked[revocation{list.Issuer.String(), entry.SerialNumber.String()}] = true
+		}
+	}
+	return revoked, nil
+}
+
+func (r revocations) check(state tls.ConnectionState) error {
+	for _, cert := range slices.Concat(state.VerifiedChains...) {
+		if r[revocation{cert.Issuer.String(), cert.SerialNumber.String()}] {
+			return fmt.Errorf("the certificate of %q has been revoked", cert.Subject.CommonName)
+		}
+	}
+	return nil
+}

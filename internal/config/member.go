@@ -1,0 +1,108 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Member says who this replica is and where it can be reached.
+type Member struct {
+	Name                        string        `default:"default" help:"This replica's name."`
+	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
+	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
+	AdvertiseClientURLs         URLs          `name:"advertise-client-urls" placeholder:"URLS" help:"Where clients can reach it (default: where it listens)."`
+	ListenPeerURLs              URLs          `name:"listen-peer-urls" default:"http://localhost:2380" help:"Where to listen for other replicas."`
+	InitialAdvertisePeerURLs    URLs          `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"Where other replicas can reach it (default: its entry in --initial-cluster, or where it listens)."`
+	ListenMetricsURLs           URLs          `name:"listen-metrics-urls" placeholder:"URLS" help:"More places to serve metrics, health checks and the status page, without the store."`
+	WatchProgressNotifyInterval time.Duration `default:"10m" help:"How often an idle watch that asked for it is told the revision."`
+}
+
+// Membership says which cluster this replica belongs to.
+type Membership struct {
+	InitialCluster      []string `placeholder:"NAME=URL" help:"Every voter's name and peer URL (default: this replica alone)."`
+	InitialClusterState string   `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
+	InitialClusterToken string   `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
+	Follow              URLs     `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
+	HeartbeatInterval   uint32   `default:"100" help:"Milliseconds between a leader's heartbeats."`
+	ElectionTimeout     uint32   `default:"1000" help:"Milliseconds of silence before a follower stands for election."`
+
+	Voters map[string][]string `kong:"-"` // InitialCluster, by name
+}
+
+func (m *Member) complete() error {
+	if m.Name == "" || strings.ContainsAny(m.Name, "=,/") {
+		return fmt.Errorf("--name %q cannot be used: give a name without '=', ',' or '/'", m.Name)
+	}
+	m.DataDir = cmp.Or(m.DataDir, m.Name+".swapline")
+	if len(m.ListenClientURLs) == 0 || len(m.ListenPeerURLs) == 0 {
+		return errors.New("--listen-client-urls and --listen-peer-urls cannot be empty: give each a URL, or leave it out")
+	}
+	if len(m.AdvertiseClientURLs) == 0 {
+		m.AdvertiseClientURLs = m.ListenClientURLs
+	}
+	return errors.Join(
+		m.AdvertiseClientURLs.checkReachable("advertise-client-urls"),
+		checkInterval("watch-progress-notify-interval", m.WatchProgressNotifyInterval),
+	)
+}
+
+func (c *Membership) complete(m *Member) error {
+	if c.HeartbeatInterval == 0 || c.ElectionTimeout/minHeartbeats < c.HeartbeatInterval {
+		return fmt.Errorf("--election-timeout is %d and --heartbeat-interval is %d: make the first at least %d times the second, and neither zero",
+			c.ElectionTimeout, c.HeartbeatInterval, minHeartbeats)
+	}
+	if len(c.Follow) > 0 && len(c.InitialCluster) > 0 {
+		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
+	}
+	voters, err := parseVoters(c.InitialCluster)
+	if err != nil {
+		return fmt.Errorf("--initial-cluster: %w", err)
+	}
+	own, listed := voters[m.Name]
+	if len(voters) > 0 && !listed {
+		return fmt.Errorf("--initial-cluster has no entry for --name %q: add one, or use one of the names %q", m.Name, slices.Sorted(maps.Keys(voters)))
+	}
+	if !listed {
+		own = m.ListenPeerURLs
+	}
+	if len(m.InitialAdvertisePeerURLs) == 0 {
+		m.InitialAdvertisePeerURLs = own
+	}
+	if listed && !own.equal(m.InitialAdvertisePeerURLs) {
+		return fmt.Errorf("--initial-advertise-peer-urls is %s but --initial-cluster puts %q at %s: make them the same", m.InitialAdvertisePeerURLs, m.Name, own)
+	}
+	if !listed && len(c.Follow) == 0 {
+		voters[m.Name] = m.InitialAdvertisePeerURLs
+	}
+	c.Voters = map[string][]string{}
+	for name, urls := range voters {
+		c.Voters[name] = urls.Strings()
+	}
+	return errors.Join(m.InitialAdvertisePeerURLs.checkReachable("initial-advertise-peer-urls"), c.Follow.checkReachable("follow"))
+}
+
+// parseVoters reads NAME=URL entries. A name appears once for each of its URLs.
+func parseVoters(entries []string) (map[string]URLs, error) {
+	voters, seen := map[string]URLs{}, map[URL]bool{}
+	for _, entry := range entries {
+		name, text, found := strings.Cut(entry, "=")
+		if name = strings.TrimSpace(name); !found || name == "" {
+			return nil, fmt.Errorf("%q has no name: write NAME=URL", entry)
+		}
+		u, err := parseURL(text)
+		if err != nil {
+			return nil, err
+		}
+		if seen[u] {
+			return nil, fmt.Errorf("%s appears twice: give each replica a URL of its own", u)
+		}
+		seen[u] = true
+		voters[name] = append(voters[name], u)
+	}
+	return voters, nil
+}

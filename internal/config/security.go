@@ -1,0 +1,127 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/swapline/swapline/internal/certs"
+)
+
+// Security holds the TLS settings. A URL's scheme decides whether it uses them.
+type Security struct {
+	CertFile                  string   `placeholder:"FILE" help:"Certificate to show clients."`
+	KeyFile                   string   `placeholder:"FILE" help:"Its key."`
+	TrustedCAFile             string   `name:"trusted-ca-file" placeholder:"FILE" help:"Require clients to show a certificate from one of these authorities."`
+	ClientCertAuth            bool     `help:"Also take the common name in a client's certificate as its user name."`
+	ClientCRLFile             string   `name:"client-crl-file" placeholder:"FILE" help:"Client certificates that have been revoked."`
+	ClientCertAllowedHostname []string `placeholder:"HOST" help:"Admit only clients whose certificate is valid for one of these hosts."`
+
+	PeerCertFile            string   `placeholder:"FILE" help:"Certificate to show other replicas."`
+	PeerKeyFile             string   `placeholder:"FILE" help:"Its key."`
+	PeerClientCertFile      string   `placeholder:"FILE" help:"Certificate to show when dialling them, if it is another."`
+	PeerClientKeyFile       string   `placeholder:"FILE" help:"Its key."`
+	PeerTrustedCAFile       string   `name:"peer-trusted-ca-file" placeholder:"FILE" help:"Require replicas to show a certificate from one of these authorities."`
+	PeerClientCertAuth      bool     `help:"Refuse to start without --peer-trusted-ca-file."`
+	PeerCRLFile             string   `name:"peer-crl-file" placeholder:"FILE" help:"Peer certificates that have been revoked."`
+	PeerCertAllowedCN       []string `name:"peer-cert-allowed-cn" placeholder:"NAME" help:"Admit only replicas whose certificate has one of these common names."`
+	PeerCertAllowedHostname []string `placeholder:"HOST" help:"Admit only replicas whose certificate is valid for one of these hosts."`
+
+	TLSMinVersion string   `name:"tls-min-version" default:"TLS1.2" enum:"TLS1.2,TLS1.3" help:"Either TLS1.2 or TLS1.3."`
+	TLSMaxVersion string   `name:"tls-max-version" default:"TLS1.3" enum:"TLS1.2,TLS1.3" help:"Either TLS1.2 or TLS1.3."`
+	CipherSuites  []string `placeholder:"SUITE" help:"Cipher suites for TLS 1.2, by their IANA names (default: Go's)."`
+}
+
+var tlsVersions = map[string]uint16{"TLS1.2": tls.VersionTLS12, "TLS1.3": tls.VersionTLS13}
+
+// check refuses any setting that would have no effect, since whoever set it expects protection.
+func (s *Security) check(m *Member) error {
+	clientTLS, peerTLS := m.ListenClientURLs.anyTLS() || m.ListenMetricsURLs.anyTLS(), m.ListenPeerURLs.anyTLS()
+	const clientURL, peerURL = "an https URL in --listen-client-urls", "an https URL in --listen-peer-urls"
+	clientCA, peerCA := s.TrustedCAFile != "", s.PeerTrustedCAFile != ""
+	var mistakes []error
+	need := func(set bool, what string, met bool, needed string) {
+		if set && !met {
+			mistakes = append(mistakes, fmt.Errorf("%s needs %s: add that, or leave this out", what, needed))
+		}
+	}
+	need(clientTLS, "an https client URL", s.CertFile != "" && s.KeyFile != "", "--cert-file and --key-file")
+	need(s.CertFile+s.KeyFile != "", "--cert-file or --key-file", clientTLS, clientURL)
+	need(clientCA, "--trusted-ca-file", clientTLS, clientURL)
+	need(s.ClientCertAuth, "--client-cert-auth", clientCA, "--trusted-ca-file")
+	need(s.ClientCRLFile != "", "--client-crl-file", clientCA, "--trusted-ca-file")
+	need(len(s.ClientCertAllowedHostname) > 0, "--client-cert-allowed-hostname", clientCA, "--trusted-ca-file")
+
+	need(peerTLS, "an https peer URL", s.PeerCertFile != "" && s.PeerKeyFile != "", "--peer-cert-file and --peer-key-file")
+	need(s.PeerCertFile+s.PeerKeyFile != "", "--peer-cert-file or --peer-key-file", peerTLS, peerURL)
+	need(peerCA, "--peer-trusted-ca-file", peerTLS, peerURL)
+	need(s.PeerClientCertFile != "", "--peer-client-cert-file", peerTLS && s.PeerClientKeyFile != "", "--peer-client-key-file and "+peerURL)
+	need(s.PeerClientKeyFile != "", "--peer-client-key-file", s.PeerClientCertFile != "", "--peer-client-cert-file")
+	need(s.PeerClientCertAuth, "--peer-client-cert-auth", peerCA, "--peer-trusted-ca-file")
+	need(s.PeerCRLFile != "", "--peer-crl-file", peerCA, "--peer-trusted-ca-file")
+	need(len(s.PeerCertAllowedCN) > 0, "--peer-cert-allowed-cn", peerCA, "--peer-trusted-ca-file")
+	need(len(s.PeerCertAllowedHostname) > 0, "--peer-cert-allowed-hostname", peerCA, "--peer-trusted-ca-file")
+	need(s.TLSMinVersion == "TLS1.3", "--tls-min-version TLS1.3", s.TLSMaxVersion == "TLS1.3", "--tls-max-version TLS1.3")
+
+	_, err := s.cipherSuites()
+	return errors.Join(append(mistakes, err)...)
+}
+
+func (s *Security) cipherSuites() (ids []uint16, err error) {
+	known := tls.CipherSuites()
+	for _, name := range s.CipherSuites {
+		i := slices.IndexFunc(known, func(suite *tls.CipherSuite) bool { return suite.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("--cipher-suites: %q is unknown or insecure: use names such as TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", name)
+		}
+		ids = append(ids, known[i].ID)
+	}
+	return ids, nil
+}
+
+// Certificates holds each side's certificates, or nil for a side without TLS.
+type Certificates struct{ Client, Peer *certs.Store }
+
+// OpenCertificates loads the files that valid settings name.
+func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err error) {
+	open := func(files certs.Files) (*certs.Store, error) {
+		if files.Cert == "" {
+			return nil, nil
+		}
+		files.MinVersion, files.MaxVersion = tlsVersions[s.TLSMinVersion], tlsVersions[s.TLSMaxVersion]
+		if files.CipherSuites, err = s.cipherSuites(); err != nil {
+			return nil, err
+		}
+		return certs.Open(files, logger)
+	}
+	if c.Client, err = open(certs.Files{
+		Cert: s.CertFile, Key: s.KeyFile, Authorities: s.TrustedCAFile, Revocations: s.ClientCRLFile,
+		Hosts: s.ClientCertAllowedHostname, Protocols: []string{"h2", "http/1.1"},
+	}); err != nil {
+		return c, fmt.Errorf("client TLS (--cert-file and its companions): %w", err)
+	}
+	if c.Peer, err = open(certs.Files{
+		Cert: s.PeerCertFile, Key: s.PeerKeyFile, ClientCert: s.PeerClientCertFile, ClientKey: s.PeerClientKeyFile,
+		Authorities: s.PeerTrustedCAFile, Revocations: s.PeerCRLFile, Names: s.PeerCertAllowedCN, Hosts: s.PeerCertAllowedHostname,
+	}); err != nil {
+		return c, fmt.Errorf("peer TLS (--peer-cert-file and its companions): %w", err)
+	}
+	return c, nil
+}
+
+// PeerExposure explains how someone other than a replica could use the peer
+// port, where no password is asked for. It is nil if nobody could.
+func (s *Settings) PeerExposure(c Certificates) error {
+	for _, u := range s.ListenPeerURLs {
+		switch {
+		case u.ip().IsLoopback():
+		case !u.TLS || s.PeerTrustedCAFile == "":
+			return fmt.Errorf("anyone can connect to %s as a replica: use https with --peer-trusted-ca-file, or listen on loopback", u)
+		case c.Client != nil && c.Peer.Admits(c.Client):
+			return fmt.Errorf("any client's certificate is accepted at %s as a replica's: give peers an authority of their own, or set --peer-cert-allowed-cn", u)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+// Package config holds the settings of `swapline serve`: their names, where
+// they come from and what makes them valid.
+//
+// A setting comes from the first of these that has it: a flag, a SWAPLINE_*
+// variable, the YAML file, its default. No setting is ignored in silence, and
+// every error names the setting and the fix.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
+)
+
+const (
+	// defaultQuota is twice the file that the store is designed for.
+	defaultQuota = 16 << 30
+	// With one of the two snapshot settings given, the other takes etcd's default.
+	defaultSnapshotCount, defaultCatchupEntries = 10_000, 5_000
+	// minHeartbeats per election timeout lets a few be lost without an election.
+	minHeartbeats = 5
+	// minInterval catches a duration that was given without its unit.
+	minInterval = 100 * time.Millisecond
+)
+
+// Settings are the flags of `swapline serve`. They have etcd's names wherever
+// they mean the same. Validate fills in the defaults that depend on other settings.
+type Settings struct {
+	ConfigFile string `placeholder:"FILE" help:"Read settings from this YAML file. Flags and SWAPLINE_* variables win over it."`
+
+	Member     `embed:"" group:"Member"`
+	Membership `embed:"" group:"Cluster"`
+	Storage    `embed:"" group:"Storage"`
+	Security   `embed:"" group:"Security"`
+	Insight    `embed:"" group:"Logs and profiles"`
+}
+
+// Storage says how much is kept.
+type Storage struct {
+	QuotaBackendBytes       int64         `placeholder:"BYTES" help:"Refuse writes once this much of the file is in use (default: 16 GiB)."`
+	AutoCompactionMode      string        `default:"periodic" enum:"periodic,revision" help:"Whether the retention is a time (periodic) or a count (revision)."`
+	AutoCompactionRetention string        `default:"0" help:"History to keep: a time such as 30m (a bare number is hours), or a count of revisions. 0 keeps all."`
+	SnapshotCount           uint64        `placeholder:"N" help:"Trim the log every N entries (default: keep the log by size)."`
+	SnapshotCatchupEntries  *uint64       `placeholder:"N" help:"Entries left after such a trim. A replica further behind needs a snapshot."`
+	CorruptCheckTime        time.Duration `default:"10m" help:"How often replicas compare hashes of their state."`
+
+	CompactRevisions int64         `kong:"-"`
+	CompactPeriod    time.Duration `kong:"-"`
+}
+
+// Insight says what the replica reveals about itself.
+type Insight struct {
+	LogLevel    string `default:"info" enum:"debug,info,warn,error" help:"One of debug, info, warn and error."`
+	LogFormat   string `default:"console" enum:"console,json" help:"Either console or json. Logs go to standard error."`
+	EnablePprof bool   `help:"Serve Go's profiles at /debug/pprof/, to anyone who can reach a client URL."`
+}
+
+// Validate completes the settings and reports every mistake in them.
+func (s *Settings) Validate() error {
+	if err := s.Member.complete(); err != nil {
+		return err
+	}
+	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.Security.check(&s.Member))
+}
+
+func (s *Storage) complete() error {
+	if s.QuotaBackendBytes < 0 {
+		return errors.New("--quota-backend-bytes is negative: the quota cannot be turned off, so give a size in bytes")
+	}
+	if s.QuotaBackendBytes == 0 {
+		s.QuotaBackendBytes = defaultQuota
+	}
+	if s.SnapshotCatchupEntries == nil {
+		s.SnapshotCatchupEntries = new(uint64(defaultCatchupEntries))
+	} else if s.SnapshotCount == 0 {
+		s.SnapshotCount = defaultSnapshotCount
+	}
+	return errors.Join(checkInterval("corrupt-check-time", s.CorruptCheckTime), s.parseRetention())
+}
+
+func (s *Storage) parseRetention() error {
+	text := s.AutoCompactionRetention
+	count, err := strconv.ParseUint(text, 10, 63)
+	if s.AutoCompactionMode == "revision" {
+		if err != nil {
+			return fmt.Errorf("--auto-compaction-retention %q is not a count of revisions: give a whole number, or set --auto-compaction-mode periodic", text)
+		}
+		s.CompactRevisions = int64(count)
+		return nil
+	}
+	if err == nil {
+		text += "h"
+	}
+	if s.CompactPeriod, err = time.ParseDuration(text); err != nil || s.CompactPeriod < 0 {
+		return fmt.Errorf("--auto-compaction-retention %q is not a time: give one such as 30m or 12h, or set --auto-compaction-mode revision", s.AutoCompactionRetention)
+	}
+	return nil
+}
+
+func checkInterval(flag string, interval time.Duration) error {
+	if interval < minInterval {
+		return fmt.Errorf("--%s is %v: give at least %v, with its unit, such as 10m", flag, interval, minInterval)
+	}
+	return nil
+}
+
+// Logger returns a logger that writes to standard error.
+func (i Insight) Logger() *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(i.LogLevel)) // the flag admits only slog's names
+	options := &slog.HandlerOptions{Level: level}
+	if i.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,100 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+const variablePrefix = "SWAPLINE_"
+
+// entry is one setting from the environment or from the file.
+type entry struct {
+	name, value string
+	origin      string // the variable, or the file and line
+	nanoseconds bool   // a bare number, which is how etcd's file gives a duration
+}
+
+// BeforeResolve is kong's hook. It offers the environment and the file to
+// every flag that the command line left unset.
+func (*Settings) BeforeResolve(command *kong.Context) error {
+	flags := map[string]*kong.Flag{}
+	for _, flag := range command.Selected().Flags {
+		flags[flag.Name] = flag
+	}
+	// Unknown variables are let by: Kubernetes, for one, adds its own with this prefix.
+	entries := slices.DeleteFunc(variables(variablePrefix), func(e entry) bool { return flags[e.name] == nil && refuseEtcd(e.name) == nil })
+
+	path, _ := command.FlagValue(flags["config-file"]).(string)
+	if path == "" {
+		path = os.Getenv(variablePrefix + "CONFIG_FILE")
+	}
+	if path != "" {
+		fromFile, err := readFile(path)
+		if err != nil {
+			return err
+		}
+		entries = append(fromFile, entries...)
+	}
+
+	values := map[*kong.Flag]any{}
+	var mistakes []error
+	for _, e := range entries {
+		value, err := e.check(flags[e.name])
+		if err != nil {
+			mistakes = append(mistakes, fmt.Errorf("%s: %w", e.origin, err))
+		}
+		values[flags[e.name]] = value
+	}
+	command.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		return values[flag], nil
+	}))
+	return errors.Join(mistakes...)
+}
+
+// check returns the entry's value as its flag would take it. Trying it here lets an error say where it came from.
+func (e entry) check(flag *kong.Flag) (string, error) {
+	if flag == nil {
+		if err := refuseEtcd(e.name); err != nil {
+			return "", err
+		}
+		return "", fmt.Errorf("there is no setting %q: see `swapline serve --help` for their names", e.name)
+	}
+	if e.nanoseconds && flag.Target.Type() == reflect.TypeFor[time.Duration]() {
+		e.value += "ns"
+	}
+	if flag.Enum != "" && !flag.EnumMap()[e.value] {
+		return "", fmt.Errorf("--%s is %q: use one of %s", e.name, e.value, flag.Enum)
+	}
+	trial := *flag.Value
+	return e.value, trial.Parse(kong.Scan().PushTyped(e.value, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem())
+}
+
+// variables lists the variables with this prefix that are not empty.
+func variables(prefix string) (entries []entry) {
+	for _, assignment := range os.Environ() {
+		variable, value, _ := strings.Cut(assignment, "=")
+		if name, ok := strings.CutPrefix(variable, prefix); ok && value != "" {
+			entries = append(entries, entry{name: strings.ToLower(strings.ReplaceAll(name, "_", "-")), value: value, origin: variable})
+		}
+	}
+	return entries
+}
+
+// IgnoredVariables lists variables that look like settings and are not: those
+// with a misspelt name, and etcd's.
+func IgnoredVariables(flags []*kong.Flag) (names []string) {
+	for _, e := range slices.Concat(variables(variablePrefix), variables("ETCD_")) {
+		known := slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == e.name })
+		if ours := strings.HasPrefix(e.origin, variablePrefix); ours != known {
+			names = append(names, e.origin)
+		}
+	}
+	return names
+}
