@@ -1,0 +1,87 @@
+package backend
+
+// A Batch is the applier's next state. It is a Reader that sees its own
+// writes, which nobody else sees before Publish.
+type Batch struct {
+	layers
+	handle *Handle
+	parent *View
+}
+
+// write is one Put or Delete of a batch.
+type write struct {
+	bucket Bucket
+	change
+}
+
+// Begin starts a batch on the published view. Only the applier may call it.
+// A batch that was begun and not published is dropped.
+func (h *Handle) Begin() *Batch {
+	h.dropBatch()
+	parent := h.Pin()
+	h.batch = &Batch{handle: h, parent: parent, layers: parent.layers}
+	h.batch.upper, h.batch.mortal = parent.upper.fork(), false
+	return h.batch
+}
+
+func (h *Handle) dropBatch() {
+	if h.batch != nil {
+		h.batch.parent.Release()
+		h.batch = nil
+		clear(h.writes)
+		h.writes = h.writes[:0]
+	}
+}
+
+// Put sets a key. The batch keeps both slices, which must not be bytes that a
+// Reader returned.
+func (b *Batch) Put(bucket Bucket, key, value []byte) { b.write(bucket, put(key, value)) }
+
+// Delete removes a key, if it exists. The batch keeps the slice, as Put does.
+func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: key}) }
+
+func (b *Batch) write(bucket Bucket, c change) {
+	b.upper.set(bucket, c)
+	b.handle.writes = append(b.handle.writes, write{bucket, c})
+}
+
+// SetMark records which state the batch now holds.
+func (b *Batch) SetMark(m Mark) { b.mark = m }
+
+// Publish makes the batch the state that new readers see, and ends it. It does
+// no I/O: the raft log makes writes durable until the flusher has stored them.
+func (b *Batch) Publish() {
+	h := b.handle
+	if h.batch != b {
+		panic("backend: Publish of a batch that a later Begin, Install or Close ended")
+	}
+	defer h.dropBatch()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	// Since Begin, a flush or a defragmentation may have moved the same state
+	// to other layers or another file. The batch goes on top of today's.
+	now := h.view.Load()
+	next := now.layers
+	next.upper, next.mark = b.upper, b.mark
+	if now.upper != b.parent.upper {
+		next.upper = now.upper.fork()
+		for _, w := range h.writes {
+			next.upper.set(w.bucket, w.change)
+		}
+	}
+	h.publish(now.generation, next)
+	if now.upper == noChanges {
+		signal(now.generation.dirty)
+	}
+	if next.upper.bytes >= h.limits.flushBytes {
+		signal(now.generation.urgent)
+	}
+}
+
+// signal leaves a token in a channel of capacity one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,93 @@
+package backend
+
+import (
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// probeOneIn is how often a warm file's pages are checked. About this many
+	// page faults, a third of a millisecond each, pass before it counts as cold.
+	probeOneIn = 64
+	// coldFor is how long a file counts as cold after a page was missing.
+	coldFor = 2 * time.Second
+	// maxDiskReads bounds the threads that wait for one file's pages.
+	maxDiskReads = 32
+)
+
+var osPageSize = os.Getpagesize()
+
+// A pageCache keeps a file that is not in memory from freezing the process.
+//
+// A goroutine that faults on a mapped page keeps its scheduler slot until the
+// disk answers, so a few cold readers stop everything, raft's timers included.
+// One in a system call gives its slot up. So while a file is cold, each page is
+// looked up with mincore and, if missing, fetched by a system call.
+type pageCache struct {
+	mapped    []byte
+	file      *os.File
+	coldUntil atomic.Int64 // on the sinceStart clock; zero when warm
+	diskReads chan struct{}
+}
+
+func newPageCache(file *os.File, mapped []byte) *pageCache {
+	return &pageCache{file: file, mapped: mapped, diskReads: make(chan struct{}, maxDiskReads)}
+}
+
+var processStart = time.Now()
+
+func sinceStart() int64 { return int64(time.Since(processStart)) }
+
+// need is called before reading a page-aligned part of the map.
+func (c *pageCache) need(part []byte) {
+	if until := c.coldUntil.Load(); until != 0 || rand.Uint32()%probeOneIn == 0 {
+		c.probe(part, until)
+	}
+}
+
+func (c *pageCache) probe(part []byte, coldUntil int64) {
+	if resident(part) {
+		if coldUntil != 0 && sinceStart() > coldUntil {
+			c.coldUntil.CompareAndSwap(coldUntil, 0)
+		}
+		return
+	}
+	c.coldUntil.Store(sinceStart() + int64(coldFor))
+	c.diskReads <- struct{}{}
+	c.fetch(part)
+	<-c.diskReads
+}
+
+// fetch brings a part of the map into memory, and returns when its last byte
+// is there. It leaves errors for the read of the map to find.
+func (c *pageCache) fetch(part []byte) {
+	offset := int64(cap(c.mapped) - cap(part))
+	_ = unix.Fadvise(int(c.file.Fd()), offset, int64(len(part)), unix.FADV_WILLNEED)
+	var last [1]byte
+	_, _ = c.file.ReadAt(last[:], offset+int64(len(part))-1)
+}
+
+// resident reports whether all of a page-aligned part of a map is in memory.
+func resident(part []byte) bool {
+	var status [64]byte
+	for len(part) > 0 {
+		size := min(len(part), len(status)*osPageSize)
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+			uintptr(unsafe.Pointer(&part[0])), uintptr(size), uintptr(unsafe.Pointer(&status)))
+		if errno != 0 {
+			return true // nothing better to do than to touch it
+		}
+		for _, s := range status[:(size+osPageSize-1)/osPageSize] {
+			if s&1 == 0 {
+				return false
+			}
+		}
+		part = part[size:]
+	}
+	return true
+}

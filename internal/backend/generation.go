@@ -1,0 +1,105 @@
+package backend
+
+import (
+	"context"
+	"time"
+)
+
+// A generation is one file's time as the live file, and the flusher that
+// writes it. The flusher never touches the state of another generation, and
+// nobody but Close waits for it to end.
+type generation struct {
+	handle *Handle
+	file   *file
+
+	life   context.Context // ends when the generation is replaced, or at Close
+	end    context.CancelFunc
+	dirty  chan struct{} // changes are waiting
+	urgent chan struct{} // someone is waiting for the flusher
+
+	// Under Handle.mu.
+	progress
+	queuedDefrag *defragmentation
+
+	// The flusher's own.
+	base     *base // the file's last commit
+	sweeping bool  // compaction may have more to remove
+	defrag   *defragmentation
+}
+
+// progress is what a defragmented file inherits from the one that it replaces.
+type progress struct {
+	lineage                   uint64 // counts installs
+	flushesBegun, flushesDone uint64
+	swept                     int64 // the floor that compaction has finished
+}
+
+// startGeneration makes first's file the live one, with the given changes on
+// top, and ends the generation before it. It takes over the caller's reference
+// to first. The caller holds h.mu.
+func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *generation {
+	g := &generation{
+		handle: h, file: first.file, base: first, sweeping: true,
+		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+	}
+	g.life, g.end = context.WithCancel(h.life)
+	g.file.onDamage = func(err error) {
+		if g.life.Err() == nil { // damage to a retired file harms only its readers
+			h.fail(err)
+		}
+	}
+	if old := h.view.Load(); old != nil {
+		old.generation.end()
+	}
+	h.publish(g, layers{upper: changes, lower: noChanges, base: first, mark: mark})
+	h.wake()
+	h.workers.Go(g.run)
+	return g
+}
+
+// run is the flusher. It ends by closing the file, or by retiring it.
+func (g *generation) run() {
+	h := g.handle
+	for g.life.Err() == nil && h.stopped() == nil {
+		began := time.Now()
+		if err := g.flush(); err != nil {
+			if g.life.Err() == nil {
+				h.fail(err)
+			}
+			break
+		}
+		g.stepDefragmentation()
+		g.rest(time.Since(began))
+	}
+	g.abandonDefragmentations()
+	<-g.life.Done()
+	index := g.base.header.Mark.Index
+	g.base.release()
+	if h.view.Load().generation != g {
+		h.retire(g.file, index)
+	} else if err := h.closeFile(g.file); err != nil {
+		h.opts.Logger.Warn("could not close the state file", "error", err)
+	}
+}
+
+// rest waits until the flusher has work. Background work takes at most half of
+// its time; an idle flusher has no timer running.
+func (g *generation) rest(worked time.Duration) {
+	var due <-chan time.Time
+	if g.sweeping || g.defrag != nil {
+		due = time.After(min(worked, g.handle.limits.flushEvery))
+	}
+	for {
+		select {
+		case <-g.dirty:
+			if due == nil {
+				due = time.After(g.handle.limits.flushEvery)
+			}
+			continue
+		case <-due:
+		case <-g.urgent:
+		case <-g.life.Done():
+		}
+		return
+	}
+}

@@ -1,0 +1,50 @@
+package backend
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	installs       prometheus.Counter
+	publishSeconds prometheus.Histogram
+	commitSeconds  prometheus.Histogram
+	defragSeconds  prometheus.Histogram
+}
+
+// newMetrics uses etcd's names for what etcd's dashboards and alerts read.
+func newMetrics(registerer prometheus.Registerer, h *Handle) *metrics {
+	with := promauto.With(registerer)
+	gauge := func(name, help string, read func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	seconds := func(name, help string, least float64) prometheus.Histogram {
+		return with.NewHistogram(prometheus.HistogramOpts{
+			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 2, 14),
+		})
+	}
+	gauge("etcd_mvcc_db_total_size_in_bytes", "Size of the live state file.",
+		func() int64 { size, _ := h.Size(); return size })
+	gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Bytes of the live state file that are not in free pages.",
+		func() int64 { _, inUse := h.Size(); return inUse })
+	gauge("etcd_server_quota_backend_bytes", "Limit on the bytes in use.",
+		func() int64 { return h.opts.Quota })
+	gauge("swapline_backend_overlay_bytes", "Memory held by changes that are not in the file yet.",
+		func() int64 { v := h.view.Load(); return int64(v.upper.bytes + v.lower.bytes) })
+	gauge("swapline_backend_open_generations", "Open state files: live, staged, being built, or retired and still read.",
+		func() int64 { return int64(h.openFiles()) })
+	return &metrics{
+		installs: with.NewCounter(prometheus.CounterOpts{
+			Name: "swapline_snapshot_installs_total", Help: "Snapshots that replaced the live file.",
+		}),
+		publishSeconds: seconds("swapline_snapshot_publish_duration_seconds", "Time that the applier spent on a swap.", 10e-6),
+		commitSeconds:  seconds("etcd_disk_backend_commit_duration_seconds", "Time to write and sync one flush.", 0.001),
+		defragSeconds:  seconds("etcd_disk_backend_defrag_duration_seconds", "Time to defragment the file, online.", 0.1),
+	}
+}
+
+func (h *Handle) openFiles() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.files)
+}

@@ -1,0 +1,111 @@
+package backend
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+
+	"github.com/tidwall/btree"
+)
+
+// entryOverhead is about what an entry costs in memory beyond its own bytes.
+const entryOverhead = 96
+
+// A change sets a key, or deletes it if value is nil.
+type change struct{ key, value []byte }
+
+type changeTree = btree.BTreeG[change]
+
+func newChangeTree() *changeTree {
+	// Each batch copies the nodes that it touches, so they are kept small.
+	return btree.NewBTreeGOptions(func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 },
+		btree.Options{Degree: 8, NoLocks: true})
+}
+
+// An overlay holds changes that are not in the file. It is written by one
+// goroutine, and never again once it has been shared.
+type overlay struct {
+	trees   [bucketCount]*changeTree
+	private uint16 // a bit for each tree that is no longer shared with the parent
+	bytes   int
+}
+
+// noChanges is the empty overlay.
+var noChanges = &overlay{}
+
+// fork returns an overlay to write to, which shares o's nodes until it does.
+func (o *overlay) fork() *overlay { return &overlay{trees: o.trees, bytes: o.bytes} }
+
+func (o *overlay) set(b Bucket, c change) {
+	if len(c.key) == 0 || len(c.key) > MaxKeySize {
+		panic(fmt.Sprintf("backend: a key of %d bytes", len(c.key)))
+	}
+	if o.private&(1<<b) == 0 {
+		o.private |= 1 << b
+		if o.trees[b] == nil {
+			o.trees[b] = newChangeTree()
+		} else {
+			o.trees[b] = o.trees[b].Copy()
+		}
+	}
+	if old, replaced := o.trees[b].Set(c); replaced {
+		o.bytes += len(c.value) - len(old.value)
+	} else {
+		o.bytes += len(c.key) + len(c.value) + entryOverhead
+	}
+}
+
+func (o *overlay) get(b Bucket, key []byte) (change, bool) {
+	if o.trees[b] == nil {
+		return change{}, false
+	}
+	return o.trees[b].Get(change{key: key})
+}
+
+// seek returns the first change after key, or at it if inclusive. Its key is
+// nil if there is none.
+func (o *overlay) seek(b Bucket, key []byte, inclusive bool) (found change) {
+	if o.trees[b] != nil {
+		o.trees[b].Ascend(change{key: key}, func(c change) bool {
+			if !inclusive && bytes.Equal(c.key, key) {
+				return true
+			}
+			found = c
+			return false
+		})
+	}
+	return found
+}
+
+// put is the change that sets key to value, which may be empty.
+func put(key, value []byte) change {
+	if value == nil {
+		value = []byte{}
+	}
+	return change{key, value}
+}
+
+// len returns the number of changes.
+func (o *overlay) len() (n int) {
+	for _, t := range o.trees {
+		if t != nil {
+			n += t.Len()
+		}
+	}
+	return n
+}
+
+// all yields every change, by bucket and then by key.
+func (o *overlay) all() iter.Seq2[Bucket, change] {
+	return func(yield func(Bucket, change) bool) {
+		more := true
+		for b, t := range o.trees {
+			if t != nil && more {
+				t.Scan(func(c change) bool {
+					more = yield(Bucket(b), c)
+					return more
+				})
+			}
+		}
+	}
+}

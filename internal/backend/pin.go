@@ -1,0 +1,88 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/bbolt"
+)
+
+// ErrPinExpired ends a read or a checkpoint that has held an old state for too
+// long. A new one may succeed.
+var ErrPinExpired = errors.New("the read took too long: the state that it began on has been dropped")
+
+// A base is one commit of a file, kept readable by an open read transaction:
+// bbolt reuses none of its pages. All views of that commit share it.
+type base struct {
+	tree
+	file  *file
+	tx    *bbolt.Tx
+	inUse int64 // bytes in pages that are not free
+	refs  atomic.Int64
+
+	// A base that was superseded but stays pinned makes the file grow, or keeps
+	// a retired file on disk. Past a limit it expires.
+	expired atomic.Bool
+	life    context.Context
+	end     context.CancelFunc
+	timeout *time.Timer
+}
+
+func (b *base) retain() { b.refs.Add(1) }
+
+func (b *base) release() {
+	if b.refs.Add(-1) == 0 {
+		// Rollback takes a lock that bbolt holds while writing a meta page.
+		go b.close()
+	}
+}
+
+func (b *base) close() {
+	_ = b.tx.Rollback() // fails only if called twice
+	b.file.mu.Lock()
+	delete(b.file.bases, b)
+	if b.timeout != nil {
+		b.timeout.Stop()
+	}
+	b.file.mu.Unlock()
+	b.file.pinned.Done()
+}
+
+func (b *base) expire() {
+	b.expired.Store(true)
+	b.end()
+}
+
+// limitPins starts the clock on every base but the newest, which may be nil,
+// and expires those under which the file has grown too much.
+func (f *file) limitPins(newest *base, l limits) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for b := range f.bases {
+		if b == newest {
+			continue
+		}
+		if b.timeout == nil {
+			b.timeout = time.AfterFunc(l.pinTime, b.expire)
+		}
+		if newest != nil && newest.meta.size()-b.meta.size() > max(l.pinGrowth, b.inUse) {
+			b.expire()
+		}
+	}
+}
+
+// expirePins expires every base.
+func (f *file) expirePins() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for b := range f.bases {
+		b.expire()
+	}
+}
+
+// reader reads the commit alone.
+func (b *base) reader() Reader {
+	return &layers{upper: noChanges, lower: noChanges, base: b, mark: b.header.Mark}
+}
