@@ -1,0 +1,88 @@
+package state
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// Alarms returns the raised alarms, oldest first.
+func Alarms(r backend.Reader) ([]*pb.AlarmMember, error) {
+	stored, err := r.Get(metaBucket, alarmsKey)
+	var alarms []*pb.AlarmMember
+	d := decoder{rest: stored}
+	for len(d.rest) > 0 {
+		alarms = append(alarms, &pb.AlarmMember{MemberID: d.uint(), Alarm: pb.AlarmType(d.int())})
+	}
+	if d.bad {
+		return nil, damaged("malformed alarms")
+	}
+	return alarms, err
+}
+
+func storeAlarms(b *backend.Batch, alarms []*pb.AlarmMember) {
+	if len(alarms) == 0 {
+		b.Delete(metaBucket, alarmsKey)
+		return
+	}
+	var stored []byte
+	for _, a := range alarms {
+		stored = appendInt(appendInt(stored, int64(a.MemberID)), int64(a.Alarm))
+	}
+	b.Put(metaBucket, alarmsKey, stored)
+}
+
+// checkAlarms refuses what a raised alarm forbids. CORRUPT stops every change of
+// keys or leases but renewal; NOSPACE stops those that need room.
+func checkAlarms(r backend.Reader, k kind, grows bool) error {
+	switch k {
+	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindLeaseGrant, kindLeaseRevoke, kindExpire:
+	default:
+		return nil
+	}
+	alarms, err := Alarms(r)
+	for _, a := range alarms {
+		if a.Alarm == pb.AlarmType_CORRUPT {
+			return rpctypes.ErrGRPCCorrupt
+		}
+		if a.Alarm == pb.AlarmType_NOSPACE && grows {
+			err = rpctypes.ErrGRPCNoSpace
+		}
+	}
+	return err
+}
+
+func (q *query) listAlarms(req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if req.Action != pb.AlarmRequest_GET {
+		return nil, errUnknownRequest
+	}
+	alarms, err := Alarms(q.r)
+	alarms = slices.DeleteFunc(alarms, func(a *pb.AlarmMember) bool {
+		return req.Alarm != pb.AlarmType_NONE && a.Alarm != req.Alarm
+	})
+	return &pb.AlarmResponse{Header: q.header(), Alarms: alarms}, err
+}
+
+func (u *update) alarm(req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if req.Action != pb.AlarmRequest_ACTIVATE && req.Action != pb.AlarmRequest_DEACTIVATE {
+		return u.listAlarms(req)
+	}
+	alarms, err := Alarms(u.r)
+	if err != nil {
+		return nil, err
+	}
+	alarm := &pb.AlarmMember{MemberID: req.MemberID, Alarm: req.Alarm}
+	i := slices.IndexFunc(alarms, func(a *pb.AlarmMember) bool { return a.MemberID == req.MemberID && a.Alarm == req.Alarm })
+	switch raise := req.Action == pb.AlarmRequest_ACTIVATE; {
+	case req.Alarm == pb.AlarmType_NONE, !raise && i < 0:
+		return &pb.AlarmResponse{Header: u.header()}, nil
+	case !raise:
+		storeAlarms(u.batch, slices.Delete(alarms, i, i+1))
+	case i < 0:
+		storeAlarms(u.batch, append(alarms, alarm))
+	}
+	return &pb.AlarmResponse{Header: u.header(), Alarms: []*pb.AlarmMember{alarm}}, nil
+}

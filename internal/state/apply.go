@@ -1,0 +1,152 @@
+package state
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// Effects is what applied commands mean for the rest of the replica. Apply
+// appends to it, so one value can cover a batch.
+type Effects struct {
+	Events         []Event
+	Leases         []LeaseChange
+	MembersChanged bool
+	AuthChanged    bool
+}
+
+var errReplyDropped = status.Error(codes.ResourceExhausted,
+	"swapline: the write was applied, but its reply would exceed 1 GiB")
+
+// An update is the application of one command.
+type update struct {
+	query
+	batch   *backend.Batch
+	effects *Effects
+	caller  *principal
+	index   uint64
+	base    int64  // the revision before the one being written
+	changes uint32 // how many keys that revision has changed so far
+
+	wantReply    bool
+	replyDropped bool
+}
+
+// Apply applies the log entry at index to b and sets b's mark. An empty command
+// does nothing else. Without wantReply the result may lack its Reply.
+//
+// A refusal is in the result. An error means that this replica cannot go on: its
+// file is damaged, or the command comes from a later version.
+func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
+	u := update{
+		query: query{keyspace: keyspaceOf(b), ctx: context.Background()},
+		batch: b, effects: fx, index: index, wantReply: wantReply,
+	}
+	u.base = u.revision
+	var result Result
+	if len(cmd) > 0 {
+		if err := u.apply(cmd, &result); isRefusal(err) {
+			result = Result{Err: err}
+		} else if err != nil {
+			return Result{}, err
+		}
+	}
+	b.SetMark(backend.Mark{Index: index, Term: term, Revision: u.revision, Floor: u.floor})
+	result.Index, result.Revision = index, u.revision
+	return result, nil
+}
+
+func isRefusal(err error) bool {
+	_, ok := err.(interface{ GRPCStatus() *status.Status })
+	return ok
+}
+
+func (u *update) apply(cmd Command, result *Result) error {
+	e, err := cmd.open()
+	if err != nil {
+		return err
+	}
+	if u.caller, err = identify(u.r, e.credential); err != nil {
+		return err
+	}
+	if err := checkAlarms(u.r, e.kind, cmd.Grows()); err != nil {
+		return err
+	}
+	switch e.kind {
+	case kindRenew:
+		result.TTLs, err = u.renew(e.body)
+	case kindExpire:
+		err = u.expire(e.body)
+	case kindMembers:
+		result.Members, err = u.changeMembers(e.body)
+	default:
+		result.Reply, err = u.request(e)
+	}
+	return err
+}
+
+func (u *update) request(e envelope) (proto.Message, error) {
+	req, err := e.request()
+	if err != nil {
+		return nil, err
+	}
+	if err := validateShape(req); err != nil {
+		return nil, err
+	}
+	if err := u.caller.authorize(u.r, req); err != nil {
+		return nil, err
+	}
+	switch reply, err := u.perform(req, e); {
+	case err != nil:
+		return nil, err
+	case u.replyDropped:
+		return nil, errReplyDropped
+	case u.wantReply:
+		return reply, nil
+	}
+	return nil, nil
+}
+
+func (u *update) perform(req proto.Message, e envelope) (proto.Message, error) {
+	switch req := req.(type) {
+	case *pb.PutRequest:
+		if err := u.checkPut(req); err != nil {
+			return nil, err
+		}
+		return u.put(req)
+	case *pb.DeleteRangeRequest:
+		return u.deleteRange(req)
+	case *pb.TxnRequest:
+		return u.txn(req, u.txnOp)
+	case *pb.CompactionRequest:
+		return u.compact(req)
+	case *pb.LeaseGrantRequest:
+		return u.grant(req)
+	case *pb.LeaseRevokeRequest:
+		return u.revoke(req)
+	case *pb.AlarmRequest:
+		return u.alarm(req)
+	}
+	return u.performAuth(req, e)
+}
+
+// rangeForReply reads for the client's benefit only. Replicas without a waiting
+// client skip it, so it must not be able to stop the command: a reply that
+// outgrows its limit is dropped and the writes go on.
+func (u *update) rangeForReply(req *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if !u.wantReply {
+		return nil, nil
+	}
+	reply, err := u.rangeKeys(req)
+	if errors.Is(err, errReplyTooLarge) {
+		u.wantReply, u.replyDropped = false, true
+		return nil, nil
+	}
+	return reply, err
+}

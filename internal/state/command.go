@@ -1,0 +1,166 @@
+package state
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/disk"
+)
+
+// A Command is one log entry, and the wire form of a forwarded request. It is a
+// version byte, a kind byte and a byte of flags; the token, the common name and
+// a random secret, each after its length; and then the body.
+type Command []byte
+
+const (
+	commandVersion = 1
+	commandPrefix  = 3
+
+	flagGrows  = 1 << 0
+	flagServer = 1 << 1
+)
+
+var errMalformed = status.Error(codes.InvalidArgument, "swapline: malformed command")
+
+// An envelope is a Command taken apart. Its slices point into the command.
+type envelope struct {
+	kind       kind
+	grows      bool
+	credential Credential
+	secret     []byte
+	body       []byte
+}
+
+// seal encodes all of e but the body, leaving room for that.
+func (e envelope) seal(bodySize int) Command {
+	const lengths = 8
+	c := e.credential
+	var flags byte
+	if e.grows {
+		flags |= flagGrows
+	}
+	if c.server {
+		flags |= flagServer
+	}
+	b := make([]byte, 0, commandPrefix+lengths+len(c.Token)+len(c.CommonName)+len(e.secret)+bodySize)
+	b = append(b, commandVersion, byte(e.kind), flags)
+	return appendBytes(appendBytes(appendBytes(b, c.Token), c.CommonName), e.secret)
+}
+
+func (c Command) open() (envelope, error) {
+	if len(c) < commandPrefix {
+		return envelope{}, errMalformed
+	}
+	if c[0] != commandVersion || !kind(c[1]).known() {
+		// Refusing it would let this replica drift from those that understand it.
+		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", disk.ErrVersion, c[0], c[1])
+	}
+	d := decoder{rest: c[commandPrefix:]}
+	e := envelope{kind: kind(c[1]), grows: c.Grows()}
+	e.credential = Credential{Token: string(d.bytes()), CommonName: string(d.bytes()), server: c[2]&flagServer != 0}
+	e.secret = d.bytes()
+	e.body = d.rest
+	if d.bad {
+		return envelope{}, errMalformed
+	}
+	return e, nil
+}
+
+func (e envelope) request() (proto.Message, error) {
+	req := e.kind.newRequest()
+	if req == nil || proto.Unmarshal(e.body, req) != nil {
+		return nil, errMalformed
+	}
+	return req, nil
+}
+
+// Request encodes a client's request for [Apply] or, once decoded, [Query].
+//
+// The password of a new user or of a password change is replaced by its bcrypt
+// hash here, which takes tens of milliseconds. req itself is left as it is.
+func Request(c Credential, req proto.Message) (Command, error) {
+	e := envelope{kind: requestKind(req), credential: c, grows: grows(req)}
+	if e.kind == kindNone {
+		return nil, errUnknownRequest
+	}
+	if e.kind == kindAuthEnable {
+		e.secret = []byte(rand.Text())
+	}
+	req, err := hashPassword(req)
+	if err != nil {
+		return nil, err
+	}
+	cmd, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(e.seal(proto.Size(req)), req)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return cmd, nil
+}
+
+// Internal encodes a request of the server's own, which needs no permission.
+func Internal(req proto.Message) (Command, error) { return Request(Server, req) }
+
+func grows(req proto.Message) bool {
+	switch req := req.(type) {
+	case *pb.PutRequest, *pb.LeaseGrantRequest:
+		return true
+	case *pb.TxnRequest:
+		return hasPut(req)
+	}
+	return false
+}
+
+// Renew encodes keep-alives, which the caller has authorised with [MayRenew].
+func Renew(ids []int64) Command {
+	cmd := envelope{kind: kindRenew, credential: Server}.seal(9 * len(ids))
+	for _, id := range ids {
+		cmd = appendInt(cmd, id)
+	}
+	return cmd
+}
+
+// Expire encodes the end of leases. Each is spared if it was renewed after its
+// stamp, so a paused or deposed leader cannot end a live lease.
+func Expire(stamps []LeaseStamp) Command {
+	cmd := envelope{kind: kindExpire, credential: Server}.seal(14 * len(stamps))
+	for _, s := range stamps {
+		cmd = appendInt(appendInt(cmd, s.ID), int64(s.Renewed))
+	}
+	return cmd
+}
+
+// ChangeMembers encodes a change of membership.
+func ChangeMembers(c Credential, change MemberChange) Command {
+	body := encodeJSON(change)
+	return append(envelope{kind: kindMembers, credential: c}.seal(len(body)), body...)
+}
+
+func encodeJSON[T MemberChange | []Member](v T) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // these types hold only strings, integers and booleans
+	}
+	return b
+}
+
+// Decode is the inverse of [Request].
+func (c Command) Decode() (Credential, proto.Message, error) {
+	e, err := c.open()
+	if err != nil {
+		return Credential{}, nil, err
+	}
+	req, err := e.request()
+	return e.credential, req, err
+}
+
+// Grows reports whether the command is refused when space has run out.
+func (c Command) Grows() bool { return len(c) >= commandPrefix && c[2]&flagGrows != 0 }
+
+// ChangesMembers reports whether the command was made by [ChangeMembers].
+func (c Command) ChangesMembers() bool { return len(c) >= commandPrefix && kind(c[1]) == kindMembers }

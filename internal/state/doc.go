@@ -1,0 +1,23 @@
+// Package state is the replicated state machine: keys and their history,
+// leases, alarms, members, users and roles, with etcd's behaviour and errors.
+//
+// [Apply] turns one log entry into writes on a backend batch. [Query] answers a
+// read from one view. [Sweep] removes compacted history from a file.
+//
+// Invariants:
+//
+//  1. Apply is deterministic. It reads no clock, draws no random number and
+//     starts no goroutine. What must be random is drawn by [Request], before the
+//     command enters the log.
+//  2. A refused command writes nothing but the batch's mark: every check comes
+//     before the first write. Whether a client waits for the reply changes no
+//     decision.
+//  3. All state is in the file and is read through the caller's view, so a swap
+//     has nothing to rebuild. The one cache is keyed by a digest of the state
+//     that it was derived from.
+//  4. No answer and no hash depends on how far the sweep has got.
+//  5. Replies and events never point into the file's mapping.
+//
+// A refusal is a gRPC status. Any other error means that the file is damaged
+// or of an unknown version. docs/file-format.md describes what is stored.
+package state

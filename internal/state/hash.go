@@ -1,0 +1,97 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// A hasher digests logical state: what can be read, not how it is stored.
+type hasher struct {
+	*query
+	digest  *xxhash.Digest
+	scratch []byte
+}
+
+// Hash digests all replicated state. Replicas at one index have equal hashes,
+// however far their sweeps have got.
+func Hash(ctx context.Context, r backend.Reader) (uint64, error) {
+	h := hasher{query: &query{keyspace: keyspaceOf(r), ctx: ctx}, digest: xxhash.New()}
+	h.add(nil, nil, h.revision, h.floor)
+	if err := h.addHistory(h.revision); err != nil {
+		return 0, err
+	}
+	err := h.eachLive(span{}, h.revision, func(v *version) (bool, error) {
+		h.addVersion(v, nil)
+		return true, nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	for _, b := range []backend.Bucket{metaBucket, leaseBucket, leaseKeysBucket, userBucket, roleBucket} {
+		if err := h.addBucket(b); err != nil {
+			return 0, err
+		}
+	}
+	return h.digest.Sum64(), nil
+}
+
+func (q *query) hashKV(req *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	revision, err := q.resolve(req.Revision)
+	if err != nil {
+		return nil, err
+	}
+	h := hasher{query: q, digest: xxhash.New()}
+	if err := h.addHistory(revision); err != nil {
+		return nil, err
+	}
+	last, err := q.lastCompaction()
+	return &pb.HashKVResponse{Header: q.header(), Hash: uint32(h.digest.Sum64()), CompactRevision: last, HashRevision: revision}, err
+}
+
+func (h *hasher) add(key, value []byte, numbers ...int64) {
+	h.scratch = appendInt(appendBytes(h.scratch[:0], key), int64(len(value)))
+	for _, n := range numbers {
+		h.scratch = appendInt(h.scratch, n)
+	}
+	_, _ = h.digest.Write(h.scratch) // a digest never fails
+	_, _ = h.digest.Write(value)
+}
+
+func (h *hasher) addVersion(v *version, value []byte) {
+	h.add(v.key, value, v.at.revision, int64(v.at.sub), v.number, v.created, v.lease)
+}
+
+// addHistory digests the records up to a revision that a finished sweep leaves.
+func (h *hasher) addHistory(revision int64) error {
+	cursor, err := loadSweepCursor(h.keyspace)
+	if err != nil {
+		return err
+	}
+	return h.records(locator{}, func(v *version) (bool, error) {
+		if v.at.revision > revision {
+			return false, nil
+		}
+		if v.at.revision < h.floor && !cursor.done() {
+			if atFloor, err := h.get(v.key, h.floor); err != nil || !atFloor.live() || atFloor.at != v.at {
+				return true, cmp.Or(err, h.step())
+			}
+		}
+		h.addVersion(v, v.value)
+		return true, h.step()
+	})
+}
+
+func (h *hasher) addBucket(b backend.Bucket) error {
+	return scan(h.r, b, span{}, func(key, value []byte) (bool, error) {
+		if b != metaBucket || !bytes.Equal(key, sweepKey) {
+			h.add(key, value, int64(b))
+		}
+		return true, h.step()
+	})
+}

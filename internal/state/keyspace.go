@@ -1,0 +1,146 @@
+package state
+
+import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// A keyspace finds versions of keys in one view or batch.
+type keyspace struct {
+	r        backend.Reader
+	revision int64 // the newest; during a write it includes that write's changes
+	floor    int64 // the oldest that may be read
+}
+
+func keyspaceOf(r backend.Reader) keyspace {
+	mark := r.Mark()
+	return keyspace{r: r, revision: max(mark.Revision, 1), floor: mark.Floor}
+}
+
+// resolve returns the revision that a read asks for, if it can be served.
+func (k keyspace) resolve(revision int64) (int64, error) {
+	switch {
+	case revision <= 0:
+		return k.revision, nil
+	case revision > k.revision:
+		return 0, rpctypes.ErrGRPCFutureRev
+	case revision < k.floor:
+		return 0, rpctypes.ErrGRPCCompacted
+	}
+	return revision, nil
+}
+
+// lastCompaction is the floor as etcd counts it: -1 before any compaction.
+func (k keyspace) lastCompaction() (int64, error) {
+	if k.floor > 0 {
+		return k.floor, nil
+	}
+	if flag, err := k.r.Get(metaBucket, compactedKey); flag == nil {
+		return -1, err
+	}
+	return 0, nil
+}
+
+// newest returns the last change of key, which may be a deletion, or the zero
+// version.
+func (k keyspace) newest(key []byte) (v version, err error) {
+	entry, err := k.r.Get(indexBucket, key)
+	if entry != nil {
+		err = v.decodeIndexEntry(key, entry)
+	}
+	return v, err
+}
+
+// get returns key as it was at a revision no older than the floor.
+func (k keyspace) get(key []byte, revision int64) (version, error) {
+	v, err := k.newest(key)
+	if err == nil {
+		err = k.rewind(&v, revision)
+	}
+	return v, err
+}
+
+// rewind takes v back to a revision no older than the floor. It reads only
+// records that the sweep must keep: those after that revision, and the version
+// that was live at it.
+func (k keyspace) rewind(v *version, revision int64) error {
+	for v.at.revision > revision {
+		link, ok := v.furthestAfter(revision)
+		if !ok {
+			if v.number == 1 || len(v.links) == 0 {
+				*v = version{}
+				return nil
+			}
+			link = v.previous()
+		}
+		if err := k.read(v, link.key()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k keyspace) read(v *version, recordKey []byte) error {
+	record, err := k.r.Get(recordBucket, recordKey)
+	if err != nil {
+		return err
+	}
+	return v.decodeRecord(recordKey, record)
+}
+
+// load fetches the value of a live version.
+func (k keyspace) load(v *version) error {
+	if v.loaded {
+		return nil
+	}
+	return k.read(v, v.recordKey)
+}
+
+// walk visits, in key order, every indexed key of s as it was at a revision.
+// Those that were not live then are visited too, so that the caller can give up
+// in a long run of them. The visitor must copy *v to keep it.
+func (k keyspace) walk(s span, revision int64, visit func(v *version) (more bool, err error)) error {
+	if s.empty() {
+		return nil
+	}
+	var v version
+	return scan(k.r, indexBucket, s, func(key, entry []byte) (bool, error) {
+		if err := v.decodeIndexEntry(key, entry); err != nil {
+			return false, err
+		}
+		if err := k.rewind(&v, revision); err != nil {
+			return false, err
+		}
+		return visit(&v)
+	})
+}
+
+// records visits the stored changes from a locator on, oldest first.
+func (k keyspace) records(from locator, visit func(v *version) (more bool, err error)) error {
+	var v version
+	return scan(k.r, recordBucket, span{from: from.key()}, func(key, record []byte) (bool, error) {
+		if err := v.decodeRecord(key, record); err != nil {
+			return false, err
+		}
+		return visit(&v)
+	})
+}
+
+// store writes next as the version after old, and moves the key between their
+// leases. Afterwards next's key and value are the batch's immutable copies.
+func store(b *backend.Batch, old, next *version, floor int64) {
+	var links [maxLinkBytes]byte
+	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
+	b.Put(recordBucket, next.recordKey, record)
+	b.Put(indexBucket, next.key, indexEntry)
+	if old.lease == next.lease {
+		return
+	}
+	if old.lease != 0 {
+		b.Delete(leaseKeysBucket, leaseKey(old.lease, next.key))
+	}
+	if next.lease != 0 {
+		b.Put(leaseKeysBucket, leaseKey(next.lease, next.key), []byte{})
+	}
+}

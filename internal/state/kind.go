@@ -1,0 +1,84 @@
+package state
+
+import (
+	"reflect"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A kind says what a command or reply holds. The numbers are stored in the log.
+type kind uint8
+
+// The kinds that are treated specially. The table below has the rest.
+const (
+	kindNone        kind = 0
+	kindRenew       kind = 1
+	kindExpire      kind = 2
+	kindMembers     kind = 3
+	kindPut         kind = 5
+	kindDeleteRange kind = 6
+	kindTxn         kind = 7
+	kindCompact     kind = 8
+	kindLeaseGrant  kind = 9
+	kindLeaseRevoke kind = 10
+	kindAuthEnable  kind = 16
+)
+
+var messages = [...]struct{ request, reply proto.Message }{
+	4:               {&pb.RangeRequest{}, &pb.RangeResponse{}},
+	kindPut:         {&pb.PutRequest{}, &pb.PutResponse{}},
+	kindDeleteRange: {&pb.DeleteRangeRequest{}, &pb.DeleteRangeResponse{}},
+	kindTxn:         {&pb.TxnRequest{}, &pb.TxnResponse{}},
+	kindCompact:     {&pb.CompactionRequest{}, &pb.CompactionResponse{}},
+	kindLeaseGrant:  {&pb.LeaseGrantRequest{}, &pb.LeaseGrantResponse{}},
+	kindLeaseRevoke: {&pb.LeaseRevokeRequest{}, &pb.LeaseRevokeResponse{}},
+	11:              {&pb.LeaseTimeToLiveRequest{}, &pb.LeaseTimeToLiveResponse{}},
+	12:              {&pb.LeaseLeasesRequest{}, &pb.LeaseLeasesResponse{}},
+	13:              {&pb.AlarmRequest{}, &pb.AlarmResponse{}},
+	14:              {&pb.HashRequest{}, &pb.HashResponse{}},
+	15:              {&pb.HashKVRequest{}, &pb.HashKVResponse{}},
+	kindAuthEnable:  {&pb.AuthEnableRequest{}, &pb.AuthEnableResponse{}},
+	17:              {&pb.AuthDisableRequest{}, &pb.AuthDisableResponse{}},
+	18:              {&pb.AuthStatusRequest{}, &pb.AuthStatusResponse{}},
+	19:              {&pb.InternalAuthenticateRequest{}, &pb.AuthenticateResponse{}},
+	20:              {&pb.AuthUserAddRequest{}, &pb.AuthUserAddResponse{}},
+	21:              {&pb.AuthUserGetRequest{}, &pb.AuthUserGetResponse{}},
+	22:              {&pb.AuthUserListRequest{}, &pb.AuthUserListResponse{}},
+	23:              {&pb.AuthUserDeleteRequest{}, &pb.AuthUserDeleteResponse{}},
+	24:              {&pb.AuthUserChangePasswordRequest{}, &pb.AuthUserChangePasswordResponse{}},
+	25:              {&pb.AuthUserGrantRoleRequest{}, &pb.AuthUserGrantRoleResponse{}},
+	26:              {&pb.AuthUserRevokeRoleRequest{}, &pb.AuthUserRevokeRoleResponse{}},
+	27:              {&pb.AuthRoleAddRequest{}, &pb.AuthRoleAddResponse{}},
+	28:              {&pb.AuthRoleGetRequest{}, &pb.AuthRoleGetResponse{}},
+	29:              {&pb.AuthRoleListRequest{}, &pb.AuthRoleListResponse{}},
+	30:              {&pb.AuthRoleDeleteRequest{}, &pb.AuthRoleDeleteResponse{}},
+	31:              {&pb.AuthRoleGrantPermissionRequest{}, &pb.AuthRoleGrantPermissionResponse{}},
+	32:              {&pb.AuthRoleRevokePermissionRequest{}, &pb.AuthRoleRevokePermissionResponse{}},
+}
+
+var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {
+	requests, replies = map[reflect.Type]kind{}, map[reflect.Type]kind{}
+	for k, m := range messages {
+		if m.request != nil {
+			requests[reflect.TypeOf(m.request)], replies[reflect.TypeOf(m.reply)] = kind(k), kind(k)
+		}
+	}
+	return requests, replies
+}()
+
+func requestKind(req proto.Message) kind { return requestKinds[reflect.TypeOf(req)] }
+func replyKind(reply proto.Message) kind { return replyKinds[reflect.TypeOf(reply)] }
+
+func (k kind) known() bool { return k != kindNone && int(k) < len(messages) }
+
+// newRequest and newReply return nil for a kind that has no message.
+func (k kind) newRequest() proto.Message { return newLike(messages[k].request) }
+func (k kind) newReply() proto.Message   { return newLike(messages[k].reply) }
+
+func newLike(m proto.Message) proto.Message {
+	if m == nil {
+		return nil
+	}
+	return m.ProtoReflect().New().Interface()
+}

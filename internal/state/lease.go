@@ -1,0 +1,241 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// etcd's bounds on a TTL, in seconds, at its default election timeout.
+const (
+	minTTL = 2
+	maxTTL = 9_000_000_000
+)
+
+const leaseIDBytes = 8
+
+// A LeaseStamp names one renewal of one lease.
+type LeaseStamp struct {
+	ID      int64
+	Renewed uint64 // the log index of the grant or the last renewal
+}
+
+// A LeaseChange is a lease as a grant, a renewal or its end left it.
+type LeaseChange struct {
+	LeaseStamp
+	TTL int64 // seconds; 0 if the lease has ended
+}
+
+// leaseKey is a key of leaseKeysBucket or, with a nil key, of leaseBucket.
+func leaseKey(id int64, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, leaseIDBytes+len(key)), uint64(id)), key...)
+}
+
+func decodeLease(key, value []byte) (LeaseChange, error) {
+	d := decoder{rest: value}
+	ttl, renewed := d.int(), d.uint()
+	if d.bad || len(key) != leaseIDBytes {
+		return LeaseChange{}, damaged("malformed lease")
+	}
+	return LeaseChange{LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, ttl}, nil
+}
+
+func storeLease(b *backend.Batch, l LeaseChange) {
+	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(l.ID))
+	entry = appendInt(appendInt(entry, l.TTL), int64(l.Renewed))
+	b.Put(leaseBucket, entry[:leaseIDBytes:leaseIDBytes], entry[leaseIDBytes:])
+}
+
+// findLease returns a TTL of 0 for an unknown lease.
+func findLease(r backend.Reader, id int64) (LeaseChange, error) {
+	key := leaseKey(id, nil)
+	value, err := r.Get(leaseBucket, key)
+	if value == nil {
+		return LeaseChange{}, err
+	}
+	return decodeLease(key, value)
+}
+
+func requireLease(r backend.Reader, id int64) (LeaseChange, error) {
+	l, err := findLease(r, id)
+	if err == nil && l.TTL == 0 {
+		err = rpctypes.ErrGRPCLeaseNotFound
+	}
+	return l, err
+}
+
+// Leases visits every lease.
+func Leases(r backend.Reader, visit func(LeaseChange)) error {
+	return scan(r, leaseBucket, span{}, func(key, value []byte) (bool, error) {
+		l, err := decodeLease(key, value)
+		if err == nil {
+			visit(l)
+		}
+		return true, err
+	})
+}
+
+// attachedKeys visits a lease's keys from a key on, in order. They are borrowed.
+func attachedKeys(r backend.Reader, id int64, from []byte, visit func(key []byte) (more bool, err error)) error {
+	start := leaseKey(id, from)
+	return scan(r, leaseKeysBucket, span{from: start}, func(key, _ []byte) (bool, error) {
+		if !bytes.HasPrefix(key, start[:leaseIDBytes]) {
+			return false, nil
+		}
+		return visit(key[leaseIDBytes:])
+	})
+}
+
+func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	if req.TTL > maxTTL {
+		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
+	}
+	id, err := u.freeLeaseID(req.ID)
+	if err != nil {
+		return nil, err
+	}
+	ttl := max(req.TTL, minTTL)
+	u.stamp(id, ttl)
+	return &pb.LeaseGrantResponse{Header: u.header(), ID: id, TTL: ttl}, nil
+}
+
+// freeLeaseID checks the ID that a client asked for, or picks one from the
+// cluster ID and the log index. Picked IDs do not repeat, and a client that
+// outlives a restore is unlikely to find its old ID given to another.
+func (u *update) freeLeaseID(wanted int64) (int64, error) {
+	if wanted != 0 {
+		l, err := findLease(u.r, wanted)
+		if l.TTL != 0 {
+			err = rpctypes.ErrGRPCLeaseExist
+		}
+		return wanted, err
+	}
+	cluster, err := ClusterID(u.r)
+	if err != nil {
+		return 0, err
+	}
+	const stride = 1 << 40 // more entries than a log will ever have
+	for n := cluster*stride + u.index; ; n += stride + 1 {
+		id := max(int64(n&math.MaxInt64), 1)
+		if l, err := findLease(u.r, id); l.TTL == 0 {
+			return id, err
+		}
+	}
+}
+
+// stamp records that a lease was granted or renewed by this command.
+func (u *update) stamp(id, ttl int64) {
+	l := LeaseChange{LeaseStamp{id, u.index}, ttl}
+	storeLease(u.batch, l)
+	u.effects.Leases = append(u.effects.Leases, l)
+}
+
+func decodeInts(body []byte) ([]int64, error) {
+	ints := make([]int64, 0, len(body)/8)
+	d := decoder{rest: body}
+	for len(d.rest) > 0 {
+		ints = append(ints, d.int())
+	}
+	if d.bad {
+		return nil, errMalformed
+	}
+	return ints, nil
+}
+
+func (u *update) renew(body []byte) (ttls []int64, err error) {
+	ids, err := decodeInts(body)
+	if err != nil {
+		return nil, err
+	}
+	ttls = make([]int64, len(ids))
+	for i, id := range ids {
+		l, err := findLease(u.r, id)
+		if err != nil {
+			return nil, err
+		}
+		if ttls[i] = l.TTL; l.TTL != 0 {
+			u.stamp(id, l.TTL)
+		}
+	}
+	return ttls, nil
+}
+
+func (u *update) expire(body []byte) error {
+	pairs, err := decodeInts(body)
+	if err != nil || len(pairs)%2 != 0 {
+		return errMalformed
+	}
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		l, err := findLease(u.r, pairs[0])
+		if err == nil && l.TTL != 0 && l.Renewed == uint64(pairs[1]) {
+			err = u.endLease(l.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	if _, err := requireLease(u.r, req.ID); err != nil {
+		return nil, err
+	}
+	if err := u.endLease(req.ID); err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: u.header()}, nil
+}
+
+// endLease removes a lease, and deletes its keys in a revision of their own.
+func (u *update) endLease(id int64) error {
+	u.base, u.changes = u.revision, 0
+	var doomed []version
+	for from := []byte(nil); ; from = successor(doomed[deleteChunk-1].key) {
+		doomed = doomed[:0]
+		err := attachedKeys(u.r, id, from, func(key []byte) (bool, error) {
+			v, err := u.newest(key)
+			if err == nil && v.lease != id {
+				err = damaged("a lease lists a key that is not attached to it")
+			}
+			doomed = append(doomed, v)
+			return len(doomed) < deleteChunk, err
+		})
+		if err != nil {
+			return err
+		}
+		if u.delete(doomed); len(doomed) < deleteChunk {
+			break
+		}
+	}
+	u.batch.Delete(leaseBucket, leaseKey(id, nil))
+	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})
+	return nil
+}
+
+func (q *query) timeToLive(req *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	l, err := findLease(q.r, req.ID)
+	reply := &pb.LeaseTimeToLiveResponse{Header: q.header(), ID: req.ID, TTL: l.TTL, GrantedTTL: l.TTL}
+	if l.TTL == 0 {
+		reply.TTL = -1
+	} else if req.Keys {
+		err = attachedKeys(q.r, req.ID, nil, func(key []byte) (bool, error) {
+			reply.Keys = append(reply.Keys, bytes.Clone(key))
+			return true, q.spend(len(key))
+		})
+	}
+	return reply, err
+}
+
+func (q *query) listLeases() (*pb.LeaseLeasesResponse, error) {
+	reply := &pb.LeaseLeasesResponse{Header: q.header()}
+	err := Leases(q.r, func(l LeaseChange) {
+		reply.Leases = append(reply.Leases, &pb.LeaseStatus{ID: l.ID})
+	})
+	return reply, err
+}

@@ -1,0 +1,200 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// A Member is one replica that takes part in raft.
+type Member struct {
+	ID         uint64   `json:"id"`
+	Name       string   `json:"name,omitempty"`
+	PeerURLs   []string `json:"peerURLs,omitempty"`
+	ClientURLs []string `json:"clientURLs,omitempty"`
+	Learner    bool     `json:"learner,omitempty"`
+	// WantsVote marks a learner that the leader promotes once it has caught up.
+	WantsVote bool `json:"wantsVote,omitempty"`
+	// Claim is nonzero once a disk has taken this ID.
+	Claim uint64 `json:"claim,omitempty"`
+}
+
+// A MemberChange changes one member, and so at most one voter.
+type MemberChange struct {
+	Kind   MemberChangeKind `json:"kind"`
+	ID     uint64           `json:"id,omitempty"`
+	Member Member           `json:"member"`
+}
+
+// A MemberChangeKind says which fields of a MemberChange count. The numbers are
+// stored in the log.
+type MemberChangeKind uint8
+
+const (
+	// MemberAdd adds Member, whose ID the caller draws. It always enters as a
+	// learner, and wants a vote unless Member.Learner is set without WantsVote.
+	MemberAdd MemberChangeKind = iota + 1
+	// MemberRemove removes ID, unless it is the last voter.
+	MemberRemove
+	// MemberUpdate gives ID Member.PeerURLs.
+	MemberUpdate
+	// MemberPromote makes the learner ID a voter.
+	MemberPromote
+	// MemberPublish gives ID Member.Name and Member.ClientURLs.
+	MemberPublish
+	// MemberClaim sets ID's claim to Member.Claim. It can be repeated, and is
+	// refused with "member ID already exist" if another disk came first.
+	MemberClaim
+	// MemberReplace turns ID into a claimed learner Member.ID with the same name,
+	// URLs and wish to vote. It can be repeated.
+	MemberReplace
+)
+
+// Members returns the members in order of ID. A blank file has none.
+func Members(r backend.Reader) ([]Member, error) {
+	stored, err := r.Get(metaBucket, membersKey)
+	if stored == nil {
+		return nil, err
+	}
+	var members []Member
+	if json.Unmarshal(stored, &members) != nil {
+		return nil, damaged("malformed members")
+	}
+	return members, nil
+}
+
+func storeMembers(b *backend.Batch, members []Member) {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	b.Put(metaBucket, membersKey, encodeJSON(members))
+}
+
+// ClusterID returns the ID given to [Found], or 0 for a blank file.
+func ClusterID(r backend.Reader) (uint64, error) {
+	stored, err := r.Get(metaBucket, clusterKey)
+	if stored == nil {
+		return 0, err
+	}
+	if len(stored) != 8 {
+		return 0, damaged("malformed cluster ID")
+	}
+	return binary.BigEndian.Uint64(stored), nil
+}
+
+// Found makes a blank or restored file the first state of a new cluster. It
+// replaces the membership, clears the alarms and takes the next log index.
+func Found(b *backend.Batch, clusterID uint64, members []Member) error {
+	for i, m := range members {
+		if err := roster(members[:i]).admit(m); err != nil {
+			return err
+		}
+	}
+	b.Put(metaBucket, clusterKey, binary.BigEndian.AppendUint64(nil, clusterID))
+	storeMembers(b, slices.Clone(members))
+	storeAlarms(b, nil)
+	mark := b.Mark()
+	b.SetMark(backend.Mark{Index: mark.Index + 1, Term: max(mark.Term, 1), Revision: max(mark.Revision, 1), Floor: mark.Floor})
+	return nil
+}
+
+func (u *update) changeMembers(body []byte) ([]Member, error) {
+	var change MemberChange
+	if json.Unmarshal(body, &change) != nil {
+		return nil, errMalformed
+	}
+	if err := u.caller.administer(); err != nil {
+		return nil, err
+	}
+	members, err := Members(u.r)
+	if err != nil {
+		return nil, err
+	}
+	if members, err = roster(members).changed(change); err != nil {
+		return nil, err
+	}
+	storeMembers(u.batch, members)
+	u.effects.MembersChanged = true
+	return members, nil
+}
+
+type roster []Member
+
+func (r roster) index(id uint64) int {
+	return slices.IndexFunc(r, func(m Member) bool { return m.ID == id })
+}
+
+func (r roster) lastVoter(id uint64) bool {
+	return !slices.ContainsFunc(r, func(m Member) bool { return !m.Learner && m.ID != id })
+}
+
+func (r roster) admit(m Member) error {
+	if m.ID == 0 {
+		return errMalformed
+	}
+	if r.index(m.ID) >= 0 {
+		return rpctypes.ErrGRPCMemberExist
+	}
+	return r.checkURLs(m.ID, m.PeerURLs)
+}
+
+func (r roster) checkURLs(id uint64, urls []string) error {
+	for _, other := range r {
+		if other.ID != id && slices.ContainsFunc(urls, func(url string) bool { return slices.Contains(other.PeerURLs, url) }) {
+			return rpctypes.ErrGRPCPeerURLExist
+		}
+	}
+	return nil
+}
+
+// changed may overwrite r, whether or not it refuses the change.
+func (r roster) changed(c MemberChange) (roster, error) {
+	switch i := r.index(c.ID); {
+	case c.Kind == MemberAdd:
+		m := c.Member
+		m.Learner, m.WantsVote = true, m.WantsVote || !m.Learner
+		return append(r, m), r.admit(m)
+	case c.Kind == MemberReplace && i < 0 && r.index(c.Member.ID) >= 0:
+		return r, nil
+	case i < 0:
+		return nil, rpctypes.ErrGRPCMemberNotFound
+	case (c.Kind == MemberRemove || c.Kind == MemberReplace) && r.lastVoter(c.ID):
+		return nil, rpctypes.ErrGRPCMemberNotEnoughStarted
+	case c.Kind == MemberRemove:
+		return slices.Delete(r, i, i+1), nil
+	default:
+		return r, r.edit(&r[i], c.Kind, c.Member)
+	}
+}
+
+func (r roster) edit(m *Member, kind MemberChangeKind, given Member) error {
+	switch kind {
+	case MemberUpdate:
+		m.PeerURLs = given.PeerURLs
+		return r.checkURLs(m.ID, m.PeerURLs)
+	case MemberPromote:
+		if !m.Learner {
+			return rpctypes.ErrGRPCMemberNotLearner
+		}
+		m.Learner, m.WantsVote = false, false
+	case MemberPublish:
+		m.Name, m.ClientURLs = given.Name, given.ClientURLs
+	case MemberClaim:
+		if m.Claim != 0 && m.Claim != given.Claim {
+			return rpctypes.ErrGRPCMemberExist
+		}
+		m.Claim = given.Claim
+	case MemberReplace:
+		if err := r.admit(Member{ID: given.ID}); err != nil {
+			return err
+		}
+		m.ID, m.Claim = given.ID, given.ID
+		m.Learner, m.WantsVote = true, m.WantsVote || !m.Learner
+	default:
+		return errMalformed
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package state
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+const (
+	// maxReplyBytes bounds the memory of one reply, which is held twice while it
+	// is encoded. Larger ranges are for paging or RangeStream.
+	maxReplyBytes = 1 << 30
+	// keyValueOverhead is roughly what a returned key costs beyond its bytes.
+	keyValueOverhead = 256
+	// stepsPerPoll is how many entries a scan reads between looks at its context.
+	stepsPerPoll = 256
+)
+
+var (
+	errReplyTooLarge = status.Error(codes.ResourceExhausted,
+		"swapline: the reply would exceed 1 GiB; set a limit or use RangeStream")
+	errUnknownRequest = status.Error(codes.InvalidArgument, "swapline: unknown kind of request")
+)
+
+// A query is one request's reading of one view or batch.
+type query struct {
+	keyspace
+	ctx        context.Context
+	steps      int
+	replyBytes int
+}
+
+// Query answers a read from r alone, after authorising it against r.
+//
+// It knows Range, read-only Txn, LeaseLeases, LeaseTimeToLive, Alarm GET, Hash,
+// HashKV, the reads of the Auth API, and the request made by [Login]. The TTL of
+// a LeaseTimeToLive reply is the granted one, or -1 if the lease is unknown.
+func Query(ctx context.Context, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
+	if err := validateShape(req); err != nil {
+		return nil, err
+	}
+	k := keyspaceOf(r)
+	if login, ok := req.(*pb.InternalAuthenticateRequest); ok {
+		return orNil(k.authenticate(login))
+	}
+	caller, err := identify(r, c)
+	if err != nil {
+		return nil, err
+	}
+	if err := caller.authorize(r, req); err != nil {
+		return nil, err
+	}
+	if one, ok := req.(*pb.RangeRequest); ok && len(one.RangeEnd) == 0 {
+		return orNil(k.rangeOne(one))
+	}
+	q := query{keyspace: k, ctx: ctx}
+	return orNil(q.answer(req))
+}
+
+// orNil keeps a failed request's nil pointer out of a non-nil interface.
+func orNil(reply proto.Message, err error) (proto.Message, error) {
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (q *query) answer(req proto.Message) (proto.Message, error) {
+	switch req := req.(type) {
+	case *pb.RangeRequest:
+		return q.rangeKeys(req)
+	case *pb.TxnRequest:
+		return q.readOnlyTxn(req)
+	case *pb.LeaseTimeToLiveRequest:
+		return q.timeToLive(req)
+	case *pb.LeaseLeasesRequest:
+		return q.listLeases()
+	case *pb.AlarmRequest:
+		return q.listAlarms(req)
+	case *pb.HashKVRequest:
+		return q.hashKV(req)
+	case *pb.HashRequest:
+		sum, err := Hash(q.ctx, q.r)
+		return &pb.HashResponse{Header: q.header(), Hash: uint32(sum)}, err
+	}
+	return q.answerAuth(req)
+}
+
+func (k keyspace) header() *pb.ResponseHeader { return &pb.ResponseHeader{Revision: k.revision} }
+
+// step counts one entry read, and fails once the request has been abandoned.
+func (q *query) step() error {
+	if q.steps++; q.steps%stepsPerPoll != 0 {
+		return nil
+	}
+	return status.FromContextError(q.ctx.Err()).Err()
+}
+
+// spend charges the reply for one item of the given size.
+func (q *query) spend(size int) error {
+	if q.replyBytes += size + keyValueOverhead; q.replyBytes > maxReplyBytes {
+		return errReplyTooLarge
+	}
+	return q.step()
+}
+
+// eachLive visits the keys of s that existed at a revision, in order.
+func (q *query) eachLive(s span, revision int64, visit func(v *version) (more bool, err error)) error {
+	return q.walk(s, revision, func(v *version) (bool, error) {
+		if err := q.step(); err != nil || !v.live() {
+			return true, err
+		}
+		return visit(v)
+	})
+}

@@ -1,0 +1,279 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+const (
+	// streamChunkBytes is the size at which a RangeStream chunk is sent.
+	streamChunkBytes = 1 << 20
+	// sortSlack is how many losing candidates a sorted, limited range holds
+	// before it drops them, so that its memory follows the limit.
+	sortSlack = 4096
+)
+
+// rangeOne answers a range over a single key, the most frequent request, with
+// two allocations.
+func (k keyspace) rangeOne(req *pb.RangeRequest) (*pb.RangeResponse, error) {
+	revision, err := k.resolve(req.Revision)
+	if err != nil {
+		return nil, err
+	}
+	v, err := k.get(req.Key, revision)
+	if err != nil {
+		return nil, err
+	}
+	all := new(struct {
+		reply  pb.RangeResponse
+		header pb.ResponseHeader
+		kv     mvccpb.KeyValue
+		kvs    [1]*mvccpb.KeyValue
+	})
+	reply := &all.reply
+	reply.Header, all.header.Revision = &all.header, k.revision
+	if !v.live() {
+		return reply, nil
+	}
+	reply.Count = 1
+	if req.CountOnly || !passesFilters(req, &v) {
+		return reply, nil
+	}
+	if err := k.project(req, &v); err != nil {
+		return nil, err
+	}
+	v.own(make([]byte, v.size()))
+	v.describe(&all.kv)
+	all.kvs[0] = &all.kv
+	reply.Kvs = all.kvs[:]
+	return reply, nil
+}
+
+// project leaves in v the fields that req is to get.
+func (k keyspace) project(req *pb.RangeRequest, v *version) error {
+	if !req.KeysOnly {
+		return k.load(v)
+	}
+	v.value = nil
+	if req.SortTarget != pb.RangeRequest_VALUE {
+		v.lease = 0 // as etcd 3.7, whose index has no leases
+	}
+	return nil
+}
+
+func passesFilters(req *pb.RangeRequest, v *version) bool {
+	within := func(n, low, high int64) bool { return n >= low && (high == 0 || n <= high) }
+	return within(v.at.revision, req.MinModRevision, req.MaxModRevision) &&
+		within(v.created, req.MinCreateRevision, req.MaxCreateRevision)
+}
+
+func hasFilters(req *pb.RangeRequest) bool {
+	return req.MinModRevision|req.MaxModRevision|req.MinCreateRevision|req.MaxCreateRevision != 0
+}
+
+// inKeyOrder reports whether a limit applies to the keys in ascending order.
+// In etcd it does whenever no order is named, even with a sort target.
+func inKeyOrder(req *pb.RangeRequest) bool {
+	return req.SortOrder == pb.RangeRequest_NONE ||
+		req.SortOrder == pb.RangeRequest_ASCEND && req.SortTarget == pb.RangeRequest_KEY
+}
+
+var sortTargets = map[pb.RangeRequest_SortTarget]func(a, b *version) int{
+	pb.RangeRequest_KEY:     func(a, b *version) int { return bytes.Compare(a.key, b.key) },
+	pb.RangeRequest_VERSION: func(a, b *version) int { return cmp.Compare(a.number, b.number) },
+	pb.RangeRequest_CREATE:  func(a, b *version) int { return cmp.Compare(a.created, b.created) },
+	pb.RangeRequest_MOD:     func(a, b *version) int { return cmp.Compare(a.at.revision, b.at.revision) },
+	pb.RangeRequest_VALUE:   func(a, b *version) int { return bytes.Compare(a.value, b.value) },
+}
+
+// A selection gathers the versions that a range returns, still borrowed.
+type selection struct {
+	req      *pb.RangeRequest
+	versions []*version
+	spare    []version // allocated in blocks
+	count    int64
+	more     bool
+}
+
+func (s *selection) keep(v *version) {
+	if len(s.spare) == 0 {
+		s.spare = make([]version, min(len(s.versions)+4, 256))
+	}
+	s.spare[0] = *v
+	s.versions, s.spare = append(s.versions, &s.spare[0]), s.spare[1:]
+}
+
+// full reports whether no later key can change the result.
+func (s *selection) full() bool {
+	req := s.req
+	return req.CountOnly || req.Limit > 0 && int64(len(s.versions)) > req.Limit &&
+		inKeyOrder(req) && (req.SortTarget == pb.RangeRequest_KEY || !hasFilters(req))
+}
+
+// settle sorts the selection and cuts it to the limit.
+func (s *selection) settle() {
+	compare := sortTargets[s.req.SortTarget]
+	if s.req.SortOrder == pb.RangeRequest_DESCEND {
+		slices.SortFunc(s.versions, func(a, b *version) int { return compare(b, a) })
+	} else if s.req.SortTarget != pb.RangeRequest_KEY {
+		slices.SortFunc(s.versions, compare)
+	}
+	if s.req.Limit > 0 && int64(len(s.versions)) > s.req.Limit {
+		s.versions, s.more = s.versions[:s.req.Limit], true
+	}
+}
+
+func (q *query) consider(s *selection, v *version) error {
+	s.count++
+	if s.full() || !passesFilters(s.req, v) {
+		return nil
+	}
+	if s.req.SortTarget == pb.RangeRequest_VALUE {
+		if err := q.load(v); err != nil {
+			return err
+		}
+	}
+	s.keep(v)
+	held := int64(len(s.versions))
+	if s.req.Limit > 0 && (held-sortSlack)/2 > s.req.Limit {
+		s.settle()
+	}
+	if held*keyValueOverhead > maxReplyBytes {
+		return errReplyTooLarge
+	}
+	return nil
+}
+
+func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if len(req.RangeEnd) == 0 {
+		reply, err := q.rangeOne(req)
+		if len(reply.GetKvs()) > 0 {
+			err = q.spend(len(req.Key) + len(reply.Kvs[0].Value))
+		}
+		return reply, err
+	}
+	revision, err := q.resolve(req.Revision)
+	if err != nil {
+		return nil, err
+	}
+	s := selection{req: req}
+	err = q.eachLive(spanOf(req.Key, req.RangeEnd), revision, func(v *version) (bool, error) {
+		return true, q.consider(&s, v)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.settle()
+	for _, v := range s.versions {
+		if err := q.prepare(req, v); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.RangeResponse{Header: q.header(), Kvs: copyOut(s.versions), More: s.more, Count: s.count}, nil
+}
+
+// prepare readies v for copyOut and charges it to the reply.
+func (q *query) prepare(req *pb.RangeRequest, v *version) error {
+	if err := q.project(req, v); err != nil {
+		return err
+	}
+	return q.spend(v.size())
+}
+
+// copyOut copies versions out of the file, in three allocations.
+func copyOut(versions []*version) []*mvccpb.KeyValue {
+	size := 0
+	for _, v := range versions {
+		size += v.size()
+	}
+	room := make([]byte, size)
+	block, kvs := make([]mvccpb.KeyValue, len(versions)), make([]*mvccpb.KeyValue, len(versions))
+	for i, v := range versions {
+		room = v.own(room)
+		v.describe(&block[i])
+		kvs[i] = &block[i]
+	}
+	return kvs
+}
+
+// RangeStream sends a range of any size in chunks of about a megabyte, all from
+// r. Only the last chunk has the header, the count and the more flag.
+func RangeStream(ctx context.Context, r backend.Reader, c Credential, req *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+	if err := validateStream(req); err != nil {
+		return err
+	}
+	if err := MayRead(r, c, req.Key, req.RangeEnd); err != nil {
+		return err
+	}
+	s := stream{query: query{ctx: ctx, keyspace: keyspaceOf(r)}, req: req, rest: spanOf(req.Key, req.RangeEnd)}
+	revision, err := s.resolve(req.Revision)
+	if err != nil {
+		return err
+	}
+	for last := false; !last; {
+		chunk, err := s.nextChunk(revision)
+		if err != nil {
+			return err
+		}
+		last = chunk.Header != nil
+		if err := send(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateStream(req *pb.RangeRequest) error {
+	switch err := validateRange(req); {
+	case err != nil:
+		return err
+	case !inKeyOrder(req):
+		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	case hasFilters(req):
+		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+	}
+	return nil
+}
+
+type stream struct {
+	query
+	req   *pb.RangeRequest
+	rest  span
+	count int64
+}
+
+func (s *stream) nextChunk(revision int64) (*pb.RangeResponse, error) {
+	var chunk selection
+	limited := func() bool { return s.req.Limit > 0 && s.count > s.req.Limit }
+	last := true
+	s.replyBytes = 0
+	err := s.eachLive(s.rest, revision, func(v *version) (bool, error) {
+		if s.replyBytes >= streamChunkBytes {
+			s.rest.from, last = v.key, false
+			return false, nil
+		}
+		if s.count++; s.req.CountOnly || limited() {
+			return true, nil
+		}
+		err := s.prepare(s.req, v)
+		chunk.keep(v)
+		return true, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.RangeResponse{Kvs: copyOut(chunk.versions)}
+	if last {
+		reply.Header, reply.Count, reply.More = s.header(), s.count, limited() && !s.req.CountOnly
+	}
+	return reply, nil
+}

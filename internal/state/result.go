@@ -1,0 +1,70 @@
+package state
+
+import (
+	"encoding/json"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// A Result is the outcome of one command, or of a forwarded query.
+type Result struct {
+	Index    uint64
+	Revision int64         // the store's, after the command
+	Reply    proto.Message // its header has only the revision
+	TTLs     []int64       // of Renew, one for each ID; 0 if the lease is gone
+	Members  []Member      // of ChangeMembers, all of them
+	Err      error         // a gRPC status
+}
+
+const resultVersion = 1
+
+var errMalformedResult = errors.New("state: malformed result, or one of an unknown version")
+
+// AppendBinary encodes r for another replica.
+func (r Result) AppendBinary(b []byte) ([]byte, error) {
+	b = appendInt(appendInt(append(b, resultVersion), int64(r.Index)), r.Revision)
+	refusal := status.Convert(r.Err)
+	b = appendBytes(appendInt(b, int64(refusal.Code())), refusal.Message())
+	b = appendInt(b, int64(len(r.TTLs)))
+	for _, ttl := range r.TTLs {
+		b = appendInt(b, ttl)
+	}
+	var members []byte
+	if r.Members != nil {
+		members = encodeJSON(r.Members)
+	}
+	k := replyKind(r.Reply)
+	if k == kindNone && r.Reply != nil {
+		return nil, errUnknownRequest
+	}
+	return proto.MarshalOptions{}.MarshalAppend(append(appendBytes(b, members), byte(k)), r.Reply)
+}
+
+// UnmarshalBinary is the inverse of AppendBinary. It keeps none of data.
+func (r *Result) UnmarshalBinary(data []byte) error {
+	d := decoder{rest: data}
+	if d.uint() != resultVersion {
+		return errMalformedResult
+	}
+	*r = Result{Index: d.uint(), Revision: d.int()}
+	if code, message := codes.Code(d.uint()), d.bytes(); code != codes.OK {
+		r.Err = status.Error(code, string(message))
+	}
+	for n := d.uint(); n > 0 && !d.bad; n-- {
+		r.TTLs = append(r.TTLs, d.int())
+	}
+	if members := d.bytes(); len(members) > 0 && json.Unmarshal(members, &r.Members) != nil {
+		return errMalformedResult
+	}
+	k := kind(d.uint())
+	if k.known() {
+		r.Reply = k.newReply()
+	}
+	if d.bad || k != kindNone && (r.Reply == nil || proto.Unmarshal(d.rest, r.Reply) != nil) {
+		return errMalformedResult
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// findRole returns nil for an unknown name. Permissions are sorted by key.
+func findRole(r backend.Reader, name string) (*authpb.Role, error) {
+	stored, err := r.Get(roleBucket, []byte(name))
+	if stored == nil {
+		return nil, err
+	}
+	role := &authpb.Role{}
+	if proto.Unmarshal(stored, role) != nil {
+		return nil, damaged("malformed role")
+	}
+	return role, nil
+}
+
+func requireRole(r backend.Reader, name string) (*authpb.Role, error) {
+	role, err := findRole(r, name)
+	if err == nil && role == nil {
+		err = rpctypes.ErrGRPCRoleNotFound
+	}
+	return role, err
+}
+
+func storeRole(b *backend.Batch, role *authpb.Role) {
+	b.Put(roleBucket, role.Name, appendMessage(nil, role))
+}
+
+func (a *authUpdate) putRole(role *authpb.Role) {
+	storeRole(a.batch, role)
+	a.changed = true
+}
+
+func (a *authUpdate) addRole(name string) error {
+	switch existing, err := findRole(a.r, name); {
+	case err != nil:
+		return err
+	case name == "":
+		return rpctypes.ErrGRPCRoleEmpty
+	case len(name) > MaxKeyBytes:
+		return errKeyTooLong
+	case existing != nil:
+		return rpctypes.ErrGRPCRoleAlreadyExist
+	}
+	a.putRole(&authpb.Role{Name: []byte(name)})
+	return nil
+}
+
+// deleteRole also takes the role from its holders.
+func (a *authUpdate) deleteRole(name string) error {
+	if a.enabled && name == rootRole {
+		return rpctypes.ErrGRPCInvalidAuthMgmt
+	}
+	role, err := requireRole(a.r, name)
+	if err != nil {
+		return err
+	}
+	var holders []*user
+	err = scan(a.r, userBucket, span{}, func(_, stored []byte) (bool, error) {
+		u, err := decodeUser(stored)
+		if err == nil && u.has(name) {
+			holders = append(holders, u)
+		}
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	for _, u := range holders {
+		u.drop(name)
+		a.putUser(u)
+	}
+	a.batch.Delete(roleBucket, role.Name)
+	a.changed = true
+	return nil
+}
+
+func overRange(key, end []byte) func(*authpb.Permission) bool {
+	return func(p *authpb.Permission) bool { return bytes.Equal(p.Key, key) && bytes.Equal(p.RangeEnd, end) }
+}
+
+// grantPermission replaces any permission that the role has on the same range.
+func (a *authUpdate) grantPermission(name string, perm *authpb.Permission) error {
+	if perm == nil {
+		return rpctypes.ErrGRPCPermissionNotGiven
+	}
+	if len(perm.Key) == 0 || spanOf(perm.Key, perm.RangeEnd).empty() {
+		return rpctypes.ErrGRPCInvalidAuthMgmt
+	}
+	role, err := requireRole(a.r, name)
+	if err != nil {
+		return err
+	}
+	same, found := overRange(perm.Key, perm.RangeEnd), false
+	for _, p := range role.KeyPermission {
+		if same(p) {
+			p.PermType, found = perm.PermType, true
+		}
+	}
+	if !found {
+		role.KeyPermission = append(role.KeyPermission, &authpb.Permission{PermType: perm.PermType, Key: perm.Key, RangeEnd: perm.RangeEnd})
+		slices.SortStableFunc(role.KeyPermission, func(a, b *authpb.Permission) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	a.putRole(role)
+	return nil
+}
+
+func (a *authUpdate) revokePermission(req *pb.AuthRoleRevokePermissionRequest) error {
+	role, err := requireRole(a.r, req.Role)
+	if err != nil {
+		return err
+	}
+	revoked := overRange(req.Key, req.RangeEnd)
+	if !slices.ContainsFunc(role.KeyPermission, revoked) {
+		return rpctypes.ErrGRPCPermissionNotGranted
+	}
+	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, revoked)
+	a.putRole(role)
+	return nil
+}

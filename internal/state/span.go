@@ -1,0 +1,71 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// A span is the keys in [from, to). A nil to means no end.
+type span struct{ from, to []byte }
+
+// spanOf reads etcd's notation: an empty end means the key alone, and an end of
+// one zero byte means every key from there on.
+func spanOf(key, end []byte) span {
+	switch {
+	case len(end) == 0:
+		return span{key, successor(key)}
+	case isOpenEnd(end):
+		return span{key, nil}
+	}
+	return span{key, end}
+}
+
+func isOpenEnd(end []byte) bool { return len(end) == 1 && end[0] == 0 }
+
+// successor returns the first key after key, in new memory.
+func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
+
+func (s span) empty() bool { return !s.endsAfter(s.from) }
+
+func (s span) endsAfter(key []byte) bool { return s.to == nil || bytes.Compare(key, s.to) < 0 }
+
+func (s span) reaches(end []byte) bool {
+	return s.to == nil || end != nil && bytes.Compare(end, s.to) <= 0
+}
+
+// A spanSet is a set of keys, as sorted spans that neither overlap nor touch.
+type spanSet []span
+
+func (set *spanSet) add(s span) {
+	if s.empty() {
+		return
+	}
+	spans := *set
+	first := sort.Search(len(spans), func(i int) bool { return spans[i].reaches(s.from) })
+	last := first
+	for ; last < len(spans) && s.reaches(spans[last].from); last++ {
+		if bytes.Compare(spans[last].from, s.from) < 0 {
+			s.from = spans[last].from
+		}
+		if !s.reaches(spans[last].to) {
+			s.to = spans[last].to
+		}
+	}
+	*set = slices.Replace(spans, first, last, s)
+}
+
+// find returns the span that holds key.
+func (set spanSet) find(key []byte) (span, bool) {
+	i := sort.Search(len(set), func(i int) bool { return set[i].endsAfter(key) })
+	if i == len(set) || bytes.Compare(key, set[i].from) < 0 {
+		return span{}, false
+	}
+	return set[i], true
+}
+
+// covers reports whether the set holds all of a range in etcd's notation.
+func (set spanSet) covers(key, end []byte) bool {
+	s, ok := set.find(key)
+	return ok && (len(end) == 0 || s.reaches(spanOf(key, end).to))
+}

@@ -1,0 +1,146 @@
+package state
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// A token is "1.EXPIRY.NAME.SIGNATURE": a version, Unix seconds, and two fields
+// in base64. No replica stores it. The signature also covers the user's stored
+// password, so the token dies when that changes or the user is deleted.
+const (
+	tokenPrefix = "1."
+	// maxTokenBytes fits the longest user name.
+	maxTokenBytes = 2 * MaxKeyBytes
+	// rejectedToken stands in for a token that has expired or is none of ours.
+	rejectedToken = "-"
+)
+
+var (
+	tokenEncoding = base64.RawURLEncoding
+
+	// etcd has no gRPC form of this one.
+	errNoPasswordUser = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
+)
+
+// A Credential is what a client presented. Make it with [Present]. The token
+// counts if there is one, and otherwise the name in the verified certificate.
+type Credential struct {
+	Token, CommonName string
+	server            bool
+}
+
+// Server is the credential of the server's own requests. It passes every check,
+// and no client can present it.
+var Server = Credential{server: true}
+
+// Present makes the credential of a request that arrives now. This is the only
+// place where a token's expiry is checked, since Apply has no clock. An expired
+// token is refused later, and only if authentication is enabled.
+func Present(token, commonName string, now time.Time) Credential {
+	if token != "" {
+		token = strings.TrimPrefix(token, "Bearer ")
+		expiry, _, _ := splitToken(token)
+		if seconds, err := strconv.ParseInt(expiry, 10, 64); err != nil || now.Unix() >= seconds || len(token) > maxTokenBytes {
+			token = rejectedToken
+		}
+	}
+	return Credential{Token: token, CommonName: commonName}
+}
+
+func splitToken(token string) (expiry, encodedName string, ok bool) {
+	rest, ok := strings.CutPrefix(token, tokenPrefix)
+	if !ok {
+		return "", "", false
+	}
+	expiry, rest, _ = strings.Cut(rest, ".")
+	encodedName, _, ok = strings.Cut(rest, ".")
+	return expiry, encodedName, ok
+}
+
+func signToken(secret []byte, u *user, expiry string) string {
+	claims := tokenPrefix + expiry + "." + tokenEncoding.EncodeToString(u.Name) + "."
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(appendInt(appendBytes(appendBytes(nil, claims), u.Password), int64(u.passwordSet)))
+	return claims + tokenEncoding.EncodeToString(mac.Sum(nil))
+}
+
+// bearer returns the user whom a token was issued to.
+func (a auth) bearer(token string) (*user, error) {
+	expiry, encodedName, ok := splitToken(token)
+	name, err := tokenEncoding.DecodeString(encodedName)
+	if !ok || err != nil {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	u, err := findUser(a.r, string(name))
+	if err == nil && (u == nil || !hmac.Equal([]byte(token), []byte(signToken(a.secret, u, expiry)))) {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return u, err
+}
+
+// Login makes the request with which [Query] checks a password and answers with
+// an AuthenticateResponse. That takes tens of milliseconds of CPU and writes
+// nothing. The view must be linearizable, or an old password could still work.
+func Login(req *pb.AuthenticateRequest, expiry time.Time) proto.Message {
+	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
+}
+
+func (k keyspace) authenticate(req *pb.InternalAuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	a, err := loadAuth(k.r)
+	if err != nil {
+		return nil, err
+	}
+	if !a.enabled {
+		return nil, rpctypes.ErrGRPCAuthNotEnabled
+	}
+	u, err := findUser(k.r, req.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case u != nil && u.Options.GetNoPassword():
+		return nil, errNoPasswordUser
+	case u == nil || bcrypt.CompareHashAndPassword(u.Password, []byte(req.Password)) != nil:
+		return nil, rpctypes.ErrGRPCAuthFailed
+	}
+	return &pb.AuthenticateResponse{Header: k.header(), Token: signToken(a.secret, u, req.SimpleToken)}, nil
+}
+
+// hashPassword returns req, or a copy that has the hash of its password instead.
+func hashPassword(req proto.Message) (proto.Message, error) {
+	var err error
+	switch req := req.(type) {
+	case *pb.AuthUserAddRequest:
+		hashed := &pb.AuthUserAddRequest{Name: req.Name, Options: req.Options, HashedPassword: req.HashedPassword}
+		if !req.Options.GetNoPassword() && (req.Password != "" || req.HashedPassword == "") {
+			hashed.HashedPassword, err = encodeHash(req.Password)
+		}
+		return hashed, err
+	case *pb.AuthUserChangePasswordRequest:
+		hashed := &pb.AuthUserChangePasswordRequest{Name: req.Name, HashedPassword: req.HashedPassword}
+		if req.Password != "" {
+			hashed.HashedPassword, err = encodeHash(req.Password)
+		}
+		return hashed, err
+	}
+	return req, nil
+}
+
+func encodeHash(password string) (string, error) {
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+	if err != nil {
+		return "", status.Error(codes.Unknown, err.Error()) // too long; etcd's code
+	}
+	return base64.StdEncoding.EncodeToString(hash), nil
+}

@@ -1,0 +1,205 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// A branch is the side of a transaction that its comparisons chose. All
+// comparisons, nested ones too, see the state from before the transaction.
+type branch struct {
+	succeeded bool
+	ops       []*pb.RequestOp
+	nested    []branch // one for each transaction among ops
+}
+
+// choose picks t's branch and checks that none of its operations can fail.
+func (q *query) choose(t *pb.TxnRequest) (branch, error) {
+	b := branch{succeeded: true, ops: t.Success}
+	for _, c := range t.Compare {
+		holds, err := q.holds(c)
+		if err != nil {
+			return b, err
+		}
+		if !holds {
+			b = branch{ops: t.Failure}
+			break
+		}
+	}
+	for _, op := range b.ops {
+		var err error
+		switch op := op.Request.(type) {
+		case *pb.RequestOp_RequestRange:
+			err = q.checkRange(op.RequestRange)
+		case *pb.RequestOp_RequestPut:
+			err = q.checkPut(op.RequestPut)
+		case *pb.RequestOp_RequestTxn:
+			var inner branch
+			inner, err = q.choose(op.RequestTxn)
+			b.nested = append(b.nested, inner)
+		}
+		if err != nil {
+			return b, err
+		}
+	}
+	return b, nil
+}
+
+// checkRange differs from a plain range as etcd's does: inside a transaction a
+// negative revision can count as compacted.
+func (k keyspace) checkRange(req *pb.RangeRequest) error {
+	if req.Revision >= 0 {
+		_, err := k.resolve(req.Revision)
+		return err
+	}
+	last, err := k.lastCompaction()
+	if err == nil && req.Revision < last {
+		return rpctypes.ErrGRPCCompacted
+	}
+	return err
+}
+
+// run performs the branch, giving every operation but nested transactions to do.
+func (b branch) run(do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
+	reply := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: b.succeeded, Responses: make([]*pb.ResponseOp, len(b.ops))}
+	for i, op := range b.ops {
+		var err error
+		if op.GetRequestTxn() == nil {
+			reply.Responses[i], err = do(op)
+		} else {
+			var inner *pb.TxnResponse
+			inner, err = b.nested[0].run(do)
+			b.nested = b.nested[1:]
+			reply.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: inner}}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+func (q *query) txn(t *pb.TxnRequest, do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
+	b, err := q.choose(t)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := b.run(do)
+	if err != nil {
+		return nil, err
+	}
+	reply.Header.Revision = q.revision
+	return reply, nil
+}
+
+func (q *query) readOnlyTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if !ReadOnly(t) {
+		return nil, errUnknownRequest
+	}
+	return q.txn(t, func(op *pb.RequestOp) (*pb.ResponseOp, error) {
+		reply, err := q.rangeKeys(op.GetRequestRange())
+		return rangeResponseOp(reply), err
+	})
+}
+
+func rangeResponseOp(reply *pb.RangeResponse) *pb.ResponseOp {
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: reply}}
+}
+
+// holds reports whether every key in c's range satisfies it. If there is none,
+// a comparison of values fails and the others compare with zero.
+func (q *query) holds(c *pb.Compare) (bool, error) {
+	holds, found := true, false
+	test := func(v *version) (bool, error) {
+		if c.Target == pb.Compare_VALUE {
+			if err := q.load(v); err != nil {
+				return false, err
+			}
+		}
+		holds, found = satisfies(c, v), true
+		return holds, nil
+	}
+	if err := q.eachCurrent(c.Key, c.RangeEnd, test); err != nil || found {
+		return holds, err
+	}
+	return c.Target != pb.Compare_VALUE && satisfies(c, &version{}), nil
+}
+
+// eachCurrent visits the live keys of a range in etcd's notation.
+func (q *query) eachCurrent(key, end []byte, visit func(v *version) (more bool, err error)) error {
+	if len(end) > 0 {
+		return q.eachLive(spanOf(key, end), q.revision, visit)
+	}
+	v, err := q.newest(key)
+	if err == nil && v.live() {
+		_, err = visit(&v)
+	}
+	return err
+}
+
+func satisfies(c *pb.Compare, v *version) bool {
+	var order int
+	switch c.Target {
+	case pb.Compare_VALUE:
+		order = bytes.Compare(v.value, c.GetValue())
+	case pb.Compare_CREATE:
+		order = cmp.Compare(v.created, c.GetCreateRevision())
+	case pb.Compare_MOD:
+		order = cmp.Compare(v.at.revision, c.GetModRevision())
+	case pb.Compare_VERSION:
+		order = cmp.Compare(v.number, c.GetVersion())
+	case pb.Compare_LEASE:
+		order = cmp.Compare(v.lease, c.GetLease())
+	}
+	switch c.Result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}
+
+// everyOp reports whether test passes for the operations of both branches.
+func everyOp(t *pb.TxnRequest, test func(*pb.RequestOp) bool) bool {
+	for _, ops := range [...][]*pb.RequestOp{t.GetSuccess(), t.GetFailure()} {
+		for _, op := range ops {
+			if !test(op) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// checkOps returns the first error that check finds in either branch.
+func checkOps(t *pb.TxnRequest, check func(*pb.RequestOp) error) (err error) {
+	everyOp(t, func(op *pb.RequestOp) bool {
+		err = check(op)
+		return err == nil
+	})
+	return err
+}
+
+// ReadOnly reports whether t holds only ranges, so that it can skip the log.
+func ReadOnly(t *pb.TxnRequest) bool {
+	return everyOp(t, func(op *pb.RequestOp) bool { return op.GetRequestRange() != nil })
+}
+
+// Serializable reports whether t holds only serializable ranges.
+func Serializable(t *pb.TxnRequest) bool {
+	return everyOp(t, func(op *pb.RequestOp) bool { return op.GetRequestRange().GetSerializable() })
+}
+
+func hasPut(t *pb.TxnRequest) bool {
+	return !everyOp(t, func(op *pb.RequestOp) bool {
+		return op.GetRequestPut() == nil && (op.GetRequestTxn() == nil || !hasPut(op.GetRequestTxn()))
+	})
+}

@@ -1,0 +1,142 @@
+package state
+
+import (
+	"encoding/base64"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// A user's Password is a bcrypt hash, and its Roles are sorted.
+type user struct {
+	*authpb.User
+	// passwordSet is the auth revision at which the password was set. It keeps
+	// old tokens dead even if the same hash is set again.
+	passwordSet uint64
+}
+
+func (u *user) has(role string) bool { return slices.Contains(u.Roles, role) }
+
+func (u *user) drop(role string) {
+	u.Roles = slices.DeleteFunc(u.Roles, func(r string) bool { return r == role })
+}
+
+func (u *user) store(b *backend.Batch) {
+	b.Put(userBucket, u.Name, appendMessage(appendInt(nil, int64(u.passwordSet)), u.User))
+}
+
+func decodeUser(stored []byte) (*user, error) {
+	d := decoder{rest: stored}
+	u := &user{User: &authpb.User{}, passwordSet: d.uint()}
+	if d.bad || proto.Unmarshal(d.rest, u.User) != nil {
+		return nil, damaged("malformed user")
+	}
+	return u, nil
+}
+
+// findUser returns nil for an unknown name.
+func findUser(r backend.Reader, name string) (*user, error) {
+	stored, err := r.Get(userBucket, []byte(name))
+	if stored == nil {
+		return nil, err
+	}
+	return decodeUser(stored)
+}
+
+func requireUser(r backend.Reader, name string) (*user, error) {
+	u, err := findUser(r, name)
+	if err == nil && u == nil {
+		err = rpctypes.ErrGRPCUserNotFound
+	}
+	return u, err
+}
+
+func (a *authUpdate) putUser(u *user) {
+	u.store(a.batch)
+	a.changed = true
+}
+
+func (a *authUpdate) addUser(req *pb.AuthUserAddRequest) error {
+	switch existing, err := findUser(a.r, req.Name); {
+	case err != nil:
+		return err
+	case req.Name == "":
+		return rpctypes.ErrGRPCUserEmpty
+	case len(req.Name) > MaxKeyBytes:
+		return errKeyTooLong
+	case existing != nil:
+		return rpctypes.ErrGRPCUserAlreadyExist
+	}
+	options := &authpb.UserAddOptions{NoPassword: req.Options.GetNoPassword()}
+	return a.setPassword(&user{User: &authpb.User{Name: []byte(req.Name), Options: options}}, req.HashedPassword)
+}
+
+func (a *authUpdate) changePassword(req *pb.AuthUserChangePasswordRequest) error {
+	u, err := requireUser(a.r, req.Name)
+	if err != nil {
+		return err
+	}
+	return a.setPassword(u, req.HashedPassword)
+}
+
+func (a *authUpdate) setPassword(u *user, encodedHash string) error {
+	if !u.Options.GetNoPassword() {
+		hash, err := base64.StdEncoding.DecodeString(encodedHash)
+		if err != nil {
+			return errNoPasswordUser
+		}
+		u.Password = hash
+	}
+	u.passwordSet = a.revision
+	a.putUser(u)
+	return nil
+}
+
+func (a *authUpdate) deleteUser(name string) error {
+	if a.enabled && name == rootUser {
+		return rpctypes.ErrGRPCInvalidAuthMgmt
+	}
+	u, err := requireUser(a.r, name)
+	if err != nil {
+		return err
+	}
+	a.batch.Delete(userBucket, u.Name)
+	a.changed = true
+	return nil
+}
+
+func (a *authUpdate) grantRole(name, role string) error {
+	u, err := requireUser(a.r, name)
+	if err == nil && role != rootRole { // root can be granted without being added
+		_, err = requireRole(a.r, role)
+	}
+	if err != nil {
+		return err
+	}
+	if i, granted := slices.BinarySearch(u.Roles, role); !granted {
+		u.Roles = slices.Insert(u.Roles, i, role)
+		a.putUser(u)
+	}
+	return nil
+}
+
+func (a *authUpdate) revokeRole(name, role string) error {
+	if a.enabled && name == rootUser && role == rootRole {
+		return rpctypes.ErrGRPCInvalidAuthMgmt
+	}
+	u, err := requireUser(a.r, name)
+	if err != nil {
+		return err
+	}
+	if !u.has(role) {
+		return rpctypes.ErrGRPCRoleNotGranted
+	}
+	u.drop(role)
+	a.putUser(u)
+	return nil
+}

@@ -1,0 +1,182 @@
+package state
+
+import (
+	"maps"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// maxTxnOps is etcd's default limit on the comparisons and on each branch of a
+// transaction. Nested transactions get what their parents leave.
+const maxTxnOps = 128
+
+var errKeyTooLong = status.Errorf(codes.InvalidArgument, "swapline: a key or name may have at most %d bytes", MaxKeyBytes)
+
+// Validate makes the checks that need no state, so that a bad request is
+// refused before it is proposed.
+func Validate(req proto.Message) error {
+	if err := validateShape(req); err != nil {
+		return err
+	}
+	t, ok := req.(*pb.TxnRequest)
+	if !ok {
+		return nil
+	}
+	if _, err := footprintOf(t.Success); err != nil {
+		return err
+	}
+	_, err := footprintOf(t.Failure)
+	return err
+}
+
+// validateShape is the part of Validate that Apply and Query depend on, and so
+// repeat. It takes time linear in the request.
+func validateShape(req proto.Message) error {
+	switch req := req.(type) {
+	case *pb.RangeRequest:
+		return validateRange(req)
+	case *pb.PutRequest:
+		return validatePut(req)
+	case *pb.DeleteRangeRequest:
+		return requireKey(req.GetKey())
+	case *pb.TxnRequest:
+		return validateTxn(req, maxTxnOps)
+	}
+	return nil
+}
+
+func requireKey(key []byte) error {
+	if len(key) == 0 {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	return nil
+}
+
+func validateRange(req *pb.RangeRequest) error {
+	switch {
+	case len(req.GetKey()) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case req.SortOrder < pb.RangeRequest_NONE || req.SortOrder > pb.RangeRequest_DESCEND,
+		req.SortTarget < pb.RangeRequest_KEY || req.SortTarget > pb.RangeRequest_VALUE:
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+func validatePut(req *pb.PutRequest) error {
+	switch {
+	case len(req.GetKey()) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case req.IgnoreValue && len(req.Value) > 0:
+		return rpctypes.ErrGRPCValueProvided
+	case req.IgnoreLease && req.Lease != 0:
+		return rpctypes.ErrGRPCLeaseProvided
+	case len(req.Key) > MaxKeyBytes:
+		return errKeyTooLong
+	}
+	return nil
+}
+
+func validateTxn(t *pb.TxnRequest, allowed int) error {
+	used := max(len(t.GetCompare()), len(t.GetSuccess()), len(t.GetFailure()))
+	if used > allowed {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	for _, c := range t.GetCompare() {
+		if err := requireKey(c.GetKey()); err != nil {
+			return err
+		}
+	}
+	return checkOps(t, func(op *pb.RequestOp) error {
+		switch req := requestOf(op).(type) {
+		case nil:
+			return rpctypes.ErrGRPCKeyNotFound
+		case *pb.TxnRequest:
+			return validateTxn(req, allowed-used)
+		default:
+			return validateShape(req)
+		}
+	})
+}
+
+// requestOf unwraps an operation. It returns nil for an empty one.
+func requestOf(op *pb.RequestOp) proto.Message {
+	switch op := op.GetRequest().(type) {
+	case *pb.RequestOp_RequestRange:
+		return op.RequestRange
+	case *pb.RequestOp_RequestPut:
+		return op.RequestPut
+	case *pb.RequestOp_RequestDeleteRange:
+		return op.RequestDeleteRange
+	case *pb.RequestOp_RequestTxn:
+		return op.RequestTxn
+	}
+	return nil
+}
+
+// A footprint is what a list of operations may write.
+type footprint struct {
+	puts    map[string]struct{}
+	deletes spanSet
+}
+
+// footprintOf refuses a key that is put twice, or put and deleted. It lets
+// through the same cases as etcd: a deletion with an open end, and a nested
+// deletion that follows a nested put. So a key can change twice in a revision.
+func footprintOf(ops []*pb.RequestOp) (footprint, error) {
+	f := footprint{puts: map[string]struct{}{}}
+	for _, op := range ops {
+		if del := op.GetRequestDeleteRange(); del != nil && !isOpenEnd(del.RangeEnd) {
+			f.deletes.add(spanOf(del.Key, del.RangeEnd))
+		}
+	}
+	for _, op := range ops {
+		if t := op.GetRequestTxn(); t != nil {
+			if err := f.addTxn(t); err != nil {
+				return f, err
+			}
+		}
+	}
+	for _, op := range ops {
+		if put := op.GetRequestPut(); put != nil {
+			if err := f.addPut(put.Key); err != nil {
+				return f, err
+			}
+		}
+	}
+	return f, nil
+}
+
+func (f *footprint) addPut(key []byte) error {
+	if _, twice := f.puts[string(key)]; twice || f.deletes.covers(key, nil) {
+		return rpctypes.ErrGRPCDuplicateKey
+	}
+	f.puts[string(key)] = struct{}{}
+	return nil
+}
+
+// addTxn adds both branches of t. They may overlap, as only one will run.
+func (f *footprint) addTxn(t *pb.TxnRequest) error {
+	success, err := footprintOf(t.Success)
+	if err != nil {
+		return err
+	}
+	failure, err := footprintOf(t.Failure)
+	if err != nil {
+		return err
+	}
+	maps.Copy(success.puts, failure.puts)
+	for key := range success.puts {
+		if err := f.addPut([]byte(key)); err != nil {
+			return err
+		}
+	}
+	for _, s := range append(success.deletes, failure.deletes...) {
+		f.deletes.add(s)
+	}
+	return nil
+}

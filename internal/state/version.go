@@ -1,0 +1,198 @@
+package state
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// A locator names one change: its revision, and its place among the changes of
+// that revision. It is the same on every replica. The zero locator names none.
+type locator struct {
+	revision int64
+	sub      uint32
+}
+
+const locatorBytes = 12
+
+// append encodes l so that byte order is the order of the changes.
+func (l locator) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(l.revision)), l.sub)
+}
+
+func (l locator) key() []byte { return l.append(make([]byte, 0, locatorBytes)) }
+
+func decodeLocator(b []byte) locator {
+	return locator{int64(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])}
+}
+
+// The versions of a key form a skip list, newest first. One version in eight
+// reaches each next level, so a past read of a key with 250,000 retained
+// versions takes about 45 hops. A new version's links follow from those of the
+// one before, so a write reads no history.
+const (
+	levelBits = 3
+	maxLinks  = 7
+	// maxLinkBytes is the room for maxLinks pairs of varints.
+	maxLinkBytes = maxLinks * (binary.MaxVarintLen64 + binary.MaxVarintLen32)
+)
+
+// level mixes the revision, so that keys written in rotation get all levels.
+func (l locator) level() int {
+	const golden = 0x9e3779b97f4a7c15
+	h := uint64(l.revision) * golden
+	h = (h ^ h>>32) * golden
+	return min(bits.LeadingZeros64(h)/levelBits, maxLinks-1)
+}
+
+// A version is a key as one change left it. Its slices are borrowed.
+type version struct {
+	key     []byte
+	at      locator
+	number  int64 // etcd's version: 1 at creation, 0 if deleted or absent
+	created int64
+	lease   int64
+	// links holds, for each level, the newest earlier version that reaches it.
+	// The first is thus the previous version.
+	links []byte
+	// value is set once loaded is; until then recordKey says where it is.
+	value     []byte
+	loaded    bool
+	recordKey []byte
+}
+
+func (v *version) live() bool { return v.number != 0 }
+
+// nextLink takes one link from d, which reads v.links.
+func (v *version) nextLink(d *decoder) locator {
+	return locator{v.at.revision - d.int(), uint32(d.uint())}
+}
+
+func (v *version) previous() locator {
+	if len(v.links) == 0 {
+		return locator{}
+	}
+	return v.nextLink(&decoder{rest: v.links})
+}
+
+// furthestAfter returns v's oldest link that is still newer than revision.
+func (v *version) furthestAfter(revision int64) (link locator, ok bool) {
+	for d := (decoder{rest: v.links}); len(d.rest) > 0; {
+		next := v.nextLink(&d)
+		if next.revision <= revision {
+			break
+		}
+		link, ok = next, true
+	}
+	return link, ok
+}
+
+// appendSuccessorLinks encodes the links of the version that follows v at the
+// given revision. Jumps to the floor or below are dropped: no read takes them.
+func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
+	if v.at.revision == 0 {
+		return b
+	}
+	d := decoder{rest: v.links}
+	for level, top := 0, v.at.level(); level <= top || len(d.rest) > 0; level++ {
+		var link locator
+		if len(d.rest) > 0 {
+			link = v.nextLink(&d)
+		}
+		if level <= top {
+			link = v.at
+		}
+		if level > 0 && link.revision <= floor {
+			break
+		}
+		b = appendInt(appendInt(b, revision-link.revision), int64(link.sub))
+	}
+	return b
+}
+
+// encode lays v out as locator, header, key, value in one new buffer, and
+// returns the two stored values, which overlap: the index entry is locator and
+// header, and the record is all but the locator. It points v's key, value and
+// record key into the buffer.
+func (v *version) encode(links []byte) (indexEntry, record []byte) {
+	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
+	head := appendInt(v.at.append(scratch[:0]), v.number)
+	if v.live() {
+		head = appendInt(appendInt(head, v.at.revision-v.created), v.lease)
+	}
+	head = appendBytes(head, links)
+	indexEnd := len(head)
+	head = appendInt(head, int64(len(v.key)))
+
+	keyEnd := len(head) + len(v.key)
+	b := make([]byte, keyEnd+len(v.value))
+	copy(b, head)
+	copy(b[len(head):], v.key)
+	copy(b[keyEnd:], v.value)
+	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], b[keyEnd:]
+	return b[:indexEnd:indexEnd], b[locatorBytes:]
+}
+
+func (v *version) decodeHeader(d *decoder) {
+	if v.number = d.int(); v.live() {
+		v.created = v.at.revision - d.int()
+		v.lease = d.int()
+	}
+	v.links = d.bytes()
+}
+
+func (v *version) decodeIndexEntry(key, entry []byte) error {
+	if len(entry) < locatorBytes {
+		return damaged("short index entry")
+	}
+	*v = version{key: key, at: decodeLocator(entry), recordKey: entry[:locatorBytes]}
+	d := decoder{rest: entry[locatorBytes:]}
+	if v.decodeHeader(&d); d.bad {
+		return damaged("malformed index entry")
+	}
+	return nil
+}
+
+func (v *version) decodeRecord(recordKey, record []byte) error {
+	if len(recordKey) != locatorBytes {
+		return damaged("malformed record key")
+	}
+	*v = version{at: decodeLocator(recordKey), recordKey: recordKey, loaded: true}
+	d := decoder{rest: record}
+	v.decodeHeader(&d)
+	v.key = d.bytes()
+	v.value = d.rest
+	if d.bad {
+		return damaged("missing or malformed record")
+	}
+	return nil
+}
+
+// describe fills kv with v, sharing v's key and value.
+func (v *version) describe(kv *mvccpb.KeyValue) {
+	kv.Key = v.key
+	if len(v.value) > 0 {
+		kv.Value = v.value
+	}
+	kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease = v.created, v.at.revision, v.number, v.lease
+}
+
+// size is the room that own needs.
+func (v *version) size() int { return len(v.key) + len(v.value) }
+
+// own moves v's key and value to the start of room and returns what is left.
+func (v *version) own(room []byte) []byte {
+	keyEnd := copy(room, v.key)
+	end := keyEnd + copy(room[keyEnd:], v.value)
+	v.key, v.value = room[:keyEnd:keyEnd], room[keyEnd:end:end]
+	return room[end:]
+}
+
+// keyValue returns a copy of v that owns its bytes.
+func (v *version) keyValue() *mvccpb.KeyValue {
+	kv := new(mvccpb.KeyValue)
+	v.own(make([]byte, v.size()))
+	v.describe(kv)
+	return kv
+}
