@@ -195,23 +195,19 @@ func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, er
 // endLease removes a lease, and deletes its keys in a revision of their own.
 func (u *update) endLease(id int64) error {
 	u.base, u.changes = u.revision, 0
-	var doomed []version
-	for from := []byte(nil); ; from = successor(doomed[deleteChunk-1].key) {
-		doomed = doomed[:0]
-		err := attachedKeys(u.r, id, from, func(key []byte) (bool, error) {
-			v, err := u.newest(key)
-			if err == nil && v.lease != id {
-				err = damaged("a lease lists a key that is not attached to it")
-			}
-			doomed = append(doomed, v)
-			return len(doomed) < deleteChunk, err
-		})
+	err := attachedKeys(u.r, id, nil, func(key []byte) (bool, error) {
+		v, err := u.newest(key)
 		if err != nil {
-			return err
+			return false, err
 		}
-		if u.delete(doomed); len(doomed) < deleteChunk {
-			break
+		if v.lease != id {
+			return false, damaged("a lease lists a key that is not attached to it")
 		}
+		u.delete(&v)
+		return true, nil
+	})
+	if err != nil {
+		return err
 	}
 	u.batch.Delete(leaseBucket, leaseKey(id, nil))
 	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})

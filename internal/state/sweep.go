@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/swapline/swapline/internal/backend"
 )
@@ -52,20 +51,21 @@ func (c sweepCursor) encode() []byte {
 // Each change at or below the floor makes the version before it unreachable,
 // and a deletion below the floor is itself unreachable. Changes at the floor
 // all stay, because a watch may start there.
-func Sweep(s *backend.Sweep) (more bool, err error) {
+func Sweep(s *backend.Sweep) (more bool, err error) { return sweep(s, sweepStepRecords) }
+
+func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 	k := keyspaceOf(s)
 	cursor, err := loadSweepCursor(k)
 	if err != nil || cursor.done() {
 		return false, err
 	}
-	garbage, err := findGarbage(k, &cursor)
+	garbage, err := findGarbage(k, &cursor, maxRecords)
 	if err != nil {
 		return false, err
 	}
 	for _, key := range garbage.keys {
 		s.Delete(indexBucket, key)
 	}
-	slices.SortFunc(garbage.records, bytes.Compare)
 	for _, key := range garbage.records {
 		s.Delete(recordBucket, key)
 	}
@@ -76,14 +76,14 @@ func Sweep(s *backend.Sweep) (more bool, err error) {
 type garbage struct{ records, keys [][]byte }
 
 // findGarbage examines one step's records and moves the cursor past them.
-func findGarbage(k keyspace, cursor *sweepCursor) (g garbage, err error) {
+func findGarbage(k keyspace, cursor *sweepCursor, maxRecords int) (g garbage, err error) {
 	from, records, size := cursor.next, 0, 0
 	cursor.next = locator{revision: k.floor + 1}
 	err = k.records(from, func(v *version) (bool, error) {
 		if v.at.revision > k.floor {
 			return false, nil
 		}
-		if records == sweepStepRecords || size >= sweepStepBytes {
+		if records == maxRecords || size >= sweepStepBytes {
 			cursor.next = v.at
 			return false, nil
 		}

@@ -5,10 +5,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// deleteChunk is how many keys a large deletion gathers before it writes them,
-// since a batch must not change under its own scan.
-const deleteChunk = 1024
-
 // change makes next the version after old, in the command's revision.
 func (u *update) change(old, next *version) {
 	u.revision = u.base + 1
@@ -81,11 +77,7 @@ func (u *update) inherit(req *pb.PutRequest, old version, next *version) error {
 	return nil
 }
 
-func (u *update) delete(live []version) {
-	for i := range live {
-		u.change(&live[i], &version{key: live[i].key})
-	}
-}
+func (u *update) delete(live *version) { u.change(live, &version{key: live.key}) }
 
 func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	reply := &pb.DeleteRangeResponse{}
@@ -96,22 +88,13 @@ func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeRespons
 		}
 		reply.PrevKvs = before.GetKvs()
 	}
-	var doomed []version
-	for from := req.Key; ; from = successor(doomed[deleteChunk-1].key) {
-		doomed = doomed[:0]
-		err := u.eachCurrent(from, req.RangeEnd, func(v *version) (bool, error) {
-			doomed = append(doomed, *v)
-			return len(doomed) < deleteChunk, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		u.delete(doomed)
-		if reply.Deleted += int64(len(doomed)); len(doomed) < deleteChunk {
-			reply.Header = u.header()
-			return reply, nil
-		}
-	}
+	err := u.eachCurrent(req.Key, req.RangeEnd, func(v *version) (bool, error) {
+		u.delete(v)
+		reply.Deleted++
+		return true, nil
+	})
+	reply.Header = u.header()
+	return reply, err
 }
 
 func (u *update) txnOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
