@@ -36,8 +36,8 @@ type Security struct {
 
 var tlsVersions = map[string]uint16{"TLS1.2": tls.VersionTLS12, "TLS1.3": tls.VersionTLS13}
 
-// check refuses any setting that would have no effect, since whoever set it expects protection.
-func (s *Security) check(m *Member) error {
+// checkTLS refuses any setting that would have no effect, since whoever set it expects protection.
+func (s *Security) checkTLS(m *Member) error {
 	clientTLS, peerTLS := m.ListenClientURLs.anyTLS() || m.ListenMetricsURLs.anyTLS(), m.ListenPeerURLs.anyTLS()
 	const clientURL, peerURL = "an https URL in --listen-client-urls", "an https URL in --listen-peer-urls"
 	clientCA, peerCA := s.TrustedCAFile != "", s.PeerTrustedCAFile != ""

@@ -63,7 +63,7 @@ func (s *Settings) Validate() error {
 	if err := s.Member.complete(); err != nil {
 		return err
 	}
-	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.Security.check(&s.Member))
+	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkTLS(&s.Member))
 }
 
 func (s *Storage) complete() error {

@@ -98,3 +98,19 @@ func IgnoredVariables(flags []*kong.Flag) (names []string) {
 	}
 	return names
 }
+
+// Describe lists the settings that have a value, one flag to a line.
+func Describe(flags []*kong.Flag) string {
+	var text strings.Builder
+	for _, flag := range flags {
+		if flag.Group == nil || flag.Target.IsZero() {
+			continue
+		}
+		value := reflect.Indirect(flag.Target).Interface()
+		if list, ok := value.([]string); ok {
+			value = strings.Join(list, ",")
+		}
+		fmt.Fprintf(&text, "--%s=%v\n", flag.Name, value)
+	}
+	return text.String()
+}
