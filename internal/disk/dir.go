@@ -13,22 +13,22 @@ import (
 
 // Rename moves a file or directory, replacing a file at the destination.
 func Rename(step Step, from, to string) error {
-	return Do(step, func() error { return os.Rename(from, to) })
+	return change(step, func() error { return os.Rename(from, to) })
 }
 
 // Remove removes a file.
 func Remove(step Step, path string) error {
-	return Do(step, func() error { return os.Remove(path) })
+	return change(step, func() error { return os.Remove(path) })
 }
 
 // RemoveAll removes path and all that it holds. A missing path is no error.
 func RemoveAll(step Step, path string) error {
-	return Do(step, func() error { return os.RemoveAll(path) })
+	return change(step, func() error { return os.RemoveAll(path) })
 }
 
 // SyncDir makes the names in dir durable.
 func SyncDir(step Step, dir string) error {
-	return Do(step, func() error {
+	return syncDir(step, dir, func() error {
 		d, err := os.Open(dir)
 		if err != nil {
 			return err
@@ -45,9 +45,11 @@ func Mkdir(step Step, dir string) error {
 			return err
 		}
 	}
-	err := Do(step, func() error { return os.Mkdir(dir, dirMode) })
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	if _, err := os.Stat(dir); err != nil {
+		err := allocate(step, func() error { return os.Mkdir(dir, dirMode) })
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
 	// A directory that exists may have been made just before a crash.
 	return SyncDir(step+".syncdir", parent)
@@ -99,5 +101,5 @@ func Free(dir string) (int64, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return int64(stat.Bavail) * stat.Bsize, nil
+	return room(int64(stat.Bavail) * stat.Bsize), nil
 }

@@ -1,8 +1,8 @@
 // Package disk is the one way in which a replica changes its data directory.
 //
 // Every change carries a [Step], a name such as "install.rename". A build with
-// the tag crashpoints can die, lose power, fail or stall at any step; a release
-// build holds none of that code.
+// the tag crashpoints can die, lose power, fail or stall at any step, as package
+// fault describes. A release build holds none of that code.
 //
 // Nothing is durable unless its function says so. File data becomes durable at
 // [File.Sync], and a created, renamed or removed name at [SyncDir].
@@ -34,5 +34,5 @@ const (
 
 // Do runs op, which is I/O that a library does and syncs by itself, as a step.
 func Do(step Step, op func() error) error {
-	return op()
+	return allocate(step, op)
 }

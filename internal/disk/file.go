@@ -13,7 +13,11 @@ type File struct {
 
 // Create makes an empty file for reading and writing. The path must not exist.
 func Create(step Step, path string) (*File, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
+	var f *os.File
+	err := allocate(step, func() (err error) {
+		f, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +38,7 @@ func (f *File) ReadAt(p []byte, off int64) (int, error) { return f.f.ReadAt(p, o
 
 // WriteAt writes all of p at off. After an error, any part may have been written.
 func (f *File) WriteAt(step Step, p []byte, off int64) error {
-	return Do(step, func() error {
+	return write(step, f.f, off, len(p), func() error {
 		_, err := f.f.WriteAt(p, off)
 		return err
 	})
@@ -42,14 +46,17 @@ func (f *File) WriteAt(step Step, p []byte, off int64) error {
 
 // Truncate sets the file's size.
 func (f *File) Truncate(step Step, size int64) error {
-	return Do(step, func() error { return f.f.Truncate(size) })
+	return truncate(step, f.f, size, func() error { return f.f.Truncate(size) })
 }
 
 // Sync makes the file's data and size durable. A failure is final: the kernel
 // may have dropped the data, and a second call may succeed without it.
 func (f *File) Sync(step Step) error {
-	return Do(step, func() error {
-		return os.NewSyscallError("fdatasync "+f.Name(), unix.Fdatasync(int(f.Fd())))
+	return syncFile(step, f.f, func() error {
+		if err := unix.Fdatasync(int(f.Fd())); err != nil {
+			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+		}
+		return nil
 	})
 }
 

@@ -68,13 +68,18 @@ func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry) []b
 		buf = binary.AppendUvarint(buf, uint64(e.GetType()))
 		buf = appendBytes(buf, e.GetData())
 	}
-	header, body := buf[at:at+frameHeaderSize], buf[at+frameHeaderSize:]
-	le.PutUint32(header[4:], checksum(body))
-	le.PutUint32(header[8:], uint32(len(body)))
-	le.PutUint64(header[12:], f.batch)
-	le.PutUint32(header, s.headerSum(header, f.start))
+	s.sealFrame(buf[at:], f.start, f.batch)
 	f.end = f.start + int64(len(buf)-at)
 	return buf
+}
+
+// sealFrame fills in the header of a frame that will lie at the given offset.
+func (s *segment) sealFrame(data []byte, at int64, batch uint64) {
+	body := data[frameHeaderSize:]
+	le.PutUint32(data[4:], checksum(body))
+	le.PutUint32(data[8:], uint32(len(body)))
+	le.PutUint64(data[12:], batch)
+	le.PutUint32(data, s.headerSum(data, at))
 }
 
 func appendBytes(buf, p []byte) []byte {
