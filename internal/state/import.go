@@ -1,0 +1,139 @@
+package state
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// importBatchBytes is about how much an Importer publishes at a time.
+const importBatchBytes = 4 << 20
+
+// An Importer fills a blank file with another store's state. The same input
+// gives the same state, so each member of a cluster can import for itself.
+//
+// It runs offline and, unlike the rest of the package, holds an entry for every
+// key in memory. That lets it write the index once, in order.
+type Importer struct {
+	handle  *backend.Handle
+	batch   *backend.Batch
+	pending int
+	mark    backend.Mark
+	last    locator
+	index   map[string][]byte
+}
+
+// NewImporter starts an import that will end at the given log index and
+// compaction floor. The importer is h's applier until Finish.
+func NewImporter(h *backend.Handle, index uint64, floor int64) *Importer {
+	mark := backend.Mark{Index: index, Term: 1, Revision: max(floor, 1), Floor: floor}
+	return &Importer{handle: h, batch: h.Begin(), mark: mark, index: map[string][]byte{}}
+}
+
+// wrote publishes the batch once it is large, and waits for the flusher.
+func (im *Importer) wrote(ctx context.Context, size int) error {
+	if im.pending += size + keyValueOverhead; im.pending < importBatchBytes {
+		return nil
+	}
+	im.batch.Publish()
+	select {
+	case <-im.handle.Room():
+	case <-ctx.Done():
+	}
+	im.batch, im.pending = im.handle.Begin(), 0
+	return context.Cause(ctx)
+}
+
+// Change adds the next change, in order of kv.ModRevision and then of sub. A
+// kv.Version of 0 is a deletion.
+func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32) error {
+	v := version{key: kv.Key, at: locator{kv.ModRevision, sub}, number: kv.Version, created: kv.CreateRevision, lease: kv.Lease, value: kv.Value}
+	if len(v.key) == 0 || len(v.key) > MaxKeyBytes {
+		return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows 1 to %d", v.at.revision, len(v.key), MaxKeyBytes)
+	}
+	if v.at.revision < max(im.last.revision, 1) || v.at.revision == im.last.revision && sub <= im.last.sub {
+		return fmt.Errorf("revision %d is out of order", v.at.revision)
+	}
+	var old version
+	if entry := im.index[string(v.key)]; entry != nil {
+		if err := old.decodeIndexEntry(v.key, entry); err != nil {
+			return err
+		}
+	}
+	indexEntry, record := v.encode(old.appendSuccessorLinks(nil, v.at.revision, im.mark.Floor))
+	im.batch.Put(recordBucket, v.recordKey, record)
+	im.index[string(v.key)] = slices.Clone(indexEntry) // without the value's buffer
+	im.last, im.mark.Revision = v.at, max(im.mark.Revision, v.at.revision)
+	return im.wrote(ctx, len(record))
+}
+
+// Lease adds a lease, which starts again at its full TTL.
+func (im *Importer) Lease(ctx context.Context, id, ttl int64) error {
+	storeLease(im.batch, LeaseChange{LeaseStamp{id, im.mark.Index}, min(max(ttl, minTTL), maxTTL)})
+	return im.wrote(ctx, 0)
+}
+
+// User adds a user, and keeps u.
+func (im *Importer) User(ctx context.Context, u *authpb.User) error {
+	if err := checkImportedName(u.Name); err != nil {
+		return err
+	}
+	slices.Sort(u.Roles)
+	(&user{User: u}).store(im.batch)
+	return im.wrote(ctx, len(u.Name))
+}
+
+// Role adds a role, and keeps role.
+func (im *Importer) Role(ctx context.Context, role *authpb.Role) error {
+	if err := checkImportedName(role.Name); err != nil {
+		return err
+	}
+	storeRole(im.batch, role)
+	return im.wrote(ctx, len(role.Name))
+}
+
+func checkImportedName(name []byte) error {
+	if len(name) == 0 || len(name) > MaxKeyBytes {
+		return fmt.Errorf("a user or role has a name of %d bytes, and Swapline allows 1 to %d", len(name), MaxKeyBytes)
+	}
+	return nil
+}
+
+// Auth sets whether authentication is enabled. The secret that signs tokens is
+// derived from seed, which must depend on all users and roles, and be as hard
+// to guess as their salted password hashes.
+func (im *Importer) Auth(enabled bool, revision uint64, seed []byte) {
+	a := auth{revision: max(revision, 1), epoch: sha256.Sum256(append([]byte("epoch"), seed...))}
+	if secret := sha256.Sum256(append([]byte("secret"), seed...)); enabled {
+		a.secret = secret[:]
+	}
+	a.store(im.batch)
+}
+
+// Finish writes the index and publishes the imported state.
+func (im *Importer) Finish(ctx context.Context) error {
+	var v version
+	for _, key := range slices.Sorted(maps.Keys(im.index)) {
+		entry := im.index[key]
+		if err := v.decodeIndexEntry([]byte(key), entry); err != nil {
+			return err
+		}
+		im.batch.Put(indexBucket, v.key, entry)
+		if v.lease != 0 {
+			im.batch.Put(leaseKeysBucket, leaseKey(v.lease, v.key), []byte{})
+		}
+		if err := im.wrote(ctx, len(key)); err != nil {
+			return err
+		}
+	}
+	im.batch.SetMark(im.mark)
+	im.batch.Publish()
+	return nil
+}
