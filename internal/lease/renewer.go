@@ -1,0 +1,150 @@
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// batchSpacing holds a busy replica to 100 log entries a second for its renewals.
+	// A renewal that finds the Renewer idle does not wait.
+	batchSpacing = 10 * time.Millisecond
+	// maxUnanswered is three whole fleets' worth, and keeps an entry near 1 MB.
+	maxUnanswered = 1 << 17
+	// A failed batch is retried for retryWindow, which outlasts an election, so
+	// that a change of leader does not end every keep-alive stream.
+	retryWindow = time.Second
+	retryPause  = 50 * time.Millisecond
+	// commitTimeout leaves a client with a 5 s TTL time to renew elsewhere.
+	commitTimeout = 2 * time.Second
+)
+
+// ErrCannotRenew is the one error of a renewal. Clients reconnect on its code,
+// usually to another replica.
+var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica cannot renew leases now")
+
+// RenewerOptions connects a Renewer to its replica.
+type RenewerOptions struct {
+	// Commit puts one renewal of these leases through the log.
+	Commit  func(ctx context.Context, ids []int64) (state.Result, error)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Renewer gathers keep-alives, from clients and downstream replicas alike,
+// into few log entries.
+type Renewer struct {
+	opts       RenewerOptions
+	batches    *batch.Batcher[renewal]
+	running    context.Context
+	stop       context.CancelFunc
+	unanswered atomic.Int64 // leases
+	failing    atomic.Bool  // the last batch failed: send clients elsewhere without retrying
+
+	renewed, failed prometheus.Counter
+}
+
+type renewal struct {
+	ids  []int64
+	done func(ttls []int64, revision int64, err error)
+}
+
+// NewRenewer returns a Renewer that works until the context given to Run ends.
+func NewRenewer(opts RenewerOptions) *Renewer {
+	metrics := promauto.With(opts.Metrics)
+	r := &Renewer{
+		opts: opts,
+		renewed: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "swapline_lease_renewals_total", Help: "Keep-alives that this replica put through the log.",
+		}),
+		failed: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "swapline_lease_renewals_failed_total", Help: "Keep-alives that this replica could not put through the log.",
+		}),
+	}
+	r.running, r.stop = context.WithCancel(context.Background())
+	r.batches = batch.New(batchSpacing, r.commit)
+	return r
+}
+
+// Renew adds ids to the next batch. It calls done exactly once, with each lease's
+// TTL in seconds (0 if the lease is gone) or with ErrCannotRenew. done must not block.
+func (r *Renewer) Renew(ids []int64, done func(ttls []int64, revision int64, err error)) {
+	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
+		r.fail(renewal{ids, done})
+		return
+	}
+	r.unanswered.Add(int64(len(ids)))
+	r.batches.Add(renewal{ids, done})
+}
+
+// Await is Renew for a caller that can wait. The wait is bounded.
+func (r *Renewer) Await(ids []int64) (ttls []int64, revision int64, err error) {
+	finished := make(chan struct{})
+	r.Renew(ids, func(gotTTLs []int64, gotRevision int64, gotErr error) {
+		ttls, revision, err = gotTTLs, gotRevision, gotErr
+		close(finished)
+	})
+	<-finished
+	return ttls, revision, err
+}
+
+// Run returns once ctx has ended and every renewal has been answered.
+func (r *Renewer) Run(ctx context.Context) {
+	<-ctx.Done()
+	r.stop()
+	r.batches.Wait()
+}
+
+func (r *Renewer) commit(renewals []renewal, _ time.Time) {
+	var ids []int64
+	for _, one := range renewals {
+		ids = append(ids, one.ids...)
+	}
+	defer r.unanswered.Add(-int64(len(ids)))
+	result, err := r.commitWithRetries(ids)
+	if err != nil {
+		if !r.failing.Swap(true) && r.running.Err() == nil {
+			r.opts.Logger.Warn("cannot renew leases; their clients will try another replica", "error", err)
+		}
+		r.fail(renewals...)
+		return
+	}
+	r.failing.Store(false)
+	r.renewed.Add(float64(len(ids)))
+	for _, one := range renewals {
+		one.done(result.TTLs[:len(one.ids)], result.Revision, nil)
+		result.TTLs = result.TTLs[len(one.ids):]
+	}
+}
+
+// commitWithRetries may commit twice, which only lengthens the leases.
+func (r *Renewer) commitWithRetries(ids []int64) (state.Result, error) {
+	ctx, cancel := context.WithTimeout(r.running, commitTimeout)
+	defer cancel()
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		result, err := r.opts.Commit(ctx, ids)
+		if err == nil {
+			err = result.Err
+		}
+		if err == nil || r.failing.Load() || ctx.Err() != nil || time.Since(began) >= retryWindow {
+			return result, err
+		}
+	}
+}
+
+func (r *Renewer) fail(renewals ...renewal) {
+	for _, one := range renewals {
+		r.failed.Add(float64(len(one.ids)))
+		one.done(nil, 0, ErrCannotRenew)
+	}
+}

@@ -1,0 +1,243 @@
+// Package lease times leases and batches their renewals. The leases themselves
+// are replicated state; nothing here survives a restart or needs to.
+//
+// Invariants:
+//
+//  1. A timer starts when this replica applies a grant or a renewal, or later,
+//     and runs no faster than real time. It can fire late, never early.
+//  2. An expiry names the renewal that its timer started from. The state machine
+//     drops it if there has been a later one, so a stale timer is harmless.
+//  3. Every lease in the file has a timer, or a rebuild is under way that will
+//     give it one.
+package lease
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/tidwall/btree"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// slack covers the time from applying a renewal to the client hearing of it,
+	// from which the client counts its TTL.
+	slack = 500 * time.Millisecond
+	// checkInterval is how often due leases are looked for while any exist.
+	checkInterval = 200 * time.Millisecond
+	// expiryBatch and expiryPause spread a mass expiry over the log: 40,000
+	// leases take 157 entries and about two seconds, and renewals and writes
+	// pass between them.
+	expiryBatch = 256
+	expiryPause = 5 * time.Millisecond
+	// expiryTimeout bounds the wait for one entry; what is still due is proposed again.
+	expiryTimeout = 5 * time.Second
+)
+
+// TimerOptions connects Timers to its replica.
+type TimerOptions struct {
+	Pin func() *backend.View
+	// HasLeader is called by Observe, so it must not wait for the applier.
+	HasLeader, IsLeader func() bool
+	// Expire proposes the end of these leases and waits until that is applied.
+	Expire  func(context.Context, []state.LeaseStamp) error
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Timers knows how long each lease has left and, on the leader, ends those that run out.
+type Timers struct {
+	opts    TimerOptions
+	wake    chan struct{}
+	expired prometheus.Counter
+
+	mu         sync.Mutex
+	clock      clock
+	byID       map[int64]timer
+	byDeadline *btree.BTreeG[timer]
+	rebuild    *rebuild // nil unless one is under way
+}
+
+type timer struct {
+	state.LeaseStamp
+	deadline time.Duration // on the lease clock
+}
+
+// A rebuild reads leases from a view while the applier moves on. Whatever the
+// applier reports after the rebuild began is at least as new, and wins.
+type rebuild struct {
+	observed map[int64]bool
+}
+
+// NewTimers returns Timers that know of no lease; Rebuild loads those in the file.
+func NewTimers(opts TimerOptions) *Timers {
+	metrics := promauto.With(opts.Metrics)
+	t := &Timers{
+		opts:  opts,
+		wake:  make(chan struct{}, 1),
+		clock: clock{hasLeader: opts.HasLeader, lastRead: time.Now()},
+		byID:  map[int64]timer{},
+		byDeadline: btree.NewBTreeGOptions(func(a, b timer) bool {
+			return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.ID, b.ID)) < 0
+		}, btree.Options{NoLocks: true}),
+		expired: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "swapline_lease_expiries_proposed_total", Help: "Leases whose expiry this replica proposed as leader.",
+		}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "swapline_leases", Help: "Leases being timed."},
+		func() float64 { return float64(t.count()) })
+	return t
+}
+
+// Observe takes the grants, renewals and ends that the applier has just published.
+func (t *Timers) Observe(changes []state.LeaseChange) {
+	if len(changes) == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.byID) == 0 {
+		signal(t.wake)
+	}
+	now := t.clock.now()
+	for _, change := range changes {
+		t.restart(change, now)
+		if t.rebuild != nil {
+			t.rebuild.observed[change.ID] = true
+		}
+	}
+}
+
+// Rebuild forgets every timer and has Run start one, at full TTL, for each lease
+// in the file. The applier calls it after a start or a swap; it returns at once.
+func (t *Timers) Rebuild() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.byID = map[int64]timer{}
+	t.byDeadline.Clear()
+	t.rebuild = &rebuild{observed: map[int64]bool{}}
+	signal(t.wake)
+}
+
+// Remaining returns what is left of a lease's TTL. It reports false if the lease
+// has no timer: it has ended, or will shortly get one at its full TTL.
+func (t *Timers) Remaining(id int64) (time.Duration, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	running, ok := t.byID[id]
+	return max(running.deadline-slack-t.clock.now(), 0), ok
+}
+
+// Run rebuilds timers and expires leases until ctx ends.
+func (t *Timers) Run(ctx context.Context) {
+	for {
+		err := t.finishRebuild()
+		var next <-chan time.Time
+		switch {
+		case err != nil:
+			t.opts.Logger.Warn("cannot read the leases; trying again", "error", err)
+			next = time.After(checkInterval)
+		case t.expireDue(ctx):
+			next = time.After(expiryPause)
+		case t.count() > 0:
+			next = time.After(checkInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.wake:
+		case <-next:
+		}
+	}
+}
+
+// restart needs t.mu.
+func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
+	if old, ok := t.byID[change.ID]; ok {
+		t.byDeadline.Delete(old)
+	}
+	if change.TTL == 0 {
+		delete(t.byID, change.ID)
+		return
+	}
+	// The longest TTL, 285 years, nearly fills a Duration.
+	left := min(time.Duration(change.TTL)*time.Second+slack, math.MaxInt64-now)
+	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: now + left}
+	t.byID[change.ID] = fresh
+	t.byDeadline.Set(fresh)
+}
+
+func (t *Timers) finishRebuild() error {
+	t.mu.Lock()
+	mine := t.rebuild
+	t.mu.Unlock()
+	if mine == nil {
+		return nil
+	}
+	view := t.opts.Pin()
+	defer view.Release()
+	err := state.Leases(view, func(stored state.LeaseChange) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.rebuild == mine && !mine.observed[stored.ID] {
+			t.restart(stored, t.clock.now())
+		}
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err == nil && t.rebuild == mine {
+		t.rebuild = nil
+	}
+	return err
+}
+
+// expireDue proposes one batch of expiries and reports whether more may be due.
+func (t *Timers) expireDue(ctx context.Context) (more bool) {
+	due := t.due()
+	if len(due) == 0 || !t.opts.IsLeader() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
+	defer cancel()
+	if err := t.opts.Expire(ctx, due); err != nil {
+		t.opts.Logger.Debug("lease expiry will be retried", "leases", len(due), "error", err)
+		return false
+	}
+	t.expired.Add(float64(len(due)))
+	return len(due) == expiryBatch
+}
+
+func (t *Timers) due() (due []state.LeaseStamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.clock.now()
+	t.byDeadline.Scan(func(running timer) bool {
+		if running.deadline > now {
+			return false
+		}
+		due = append(due, running.LeaseStamp)
+		return len(due) < expiryBatch
+	})
+	return due
+}
+
+func (t *Timers) count() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.byID)
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

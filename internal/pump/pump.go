@@ -1,0 +1,67 @@
+// Package pump drains a queue in order on a goroutine that exists only while
+// there is work. A replica holds thousands of mostly idle streams, and a parked
+// goroutine for each would cost more memory than the streams themselves.
+package pump
+
+import "sync"
+
+// A Queue hands what is pushed to its drain function: in order, in batches and
+// one batch at a time. It must not be copied after Init.
+type Queue[T any] struct {
+	drain func([]T)
+
+	mu       sync.Mutex
+	finished sync.Cond // signalled after each batch
+	waiting  []T
+	held     int // items waiting or being drained
+}
+
+// Init sets the drain function, which may block.
+func (q *Queue[T]) Init(drain func([]T)) {
+	q.drain = drain
+	q.finished.L = &q.mu
+}
+
+// Push adds an item and never blocks. Callers bound the queue with WaitBelow.
+func (q *Queue[T]) Push(item T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, item)
+	q.held++
+	if q.held == 1 {
+		go q.run()
+	}
+}
+
+// WaitBelow returns once fewer than n items are waiting or being drained.
+func (q *Queue[T]) WaitBelow(n int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.held >= n {
+		q.finished.Wait()
+	}
+}
+
+// Wait returns once everything has been drained.
+func (q *Queue[T]) Wait() { q.WaitBelow(1) }
+
+func (q *Queue[T]) run() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.held > 0 {
+		batch := q.waiting
+		q.waiting = nil
+		q.mu.Unlock()
+		q.drain(batch)
+		q.mu.Lock()
+		q.held -= len(batch)
+		q.finished.Broadcast()
+	}
+}
+
+// Len returns how many items are waiting or being drained.
+func (q *Queue[T]) Len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.held
+}

@@ -1,0 +1,216 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.uber.org/goleak"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/statetest"
+)
+
+// patience is how long a test waits for something that must happen.
+const patience = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// A fixture is a hub on a real store, which it can lag behind.
+type fixture struct {
+	*statetest.Store
+	t        testing.TB
+	hub      *Hub
+	notReady atomic.Bool
+
+	mu     sync.Mutex
+	frozen *backend.View // all that the hub can see while it lags
+}
+
+func newFixture(t testing.TB, progressInterval time.Duration) *fixture {
+	f := &fixture{Store: statetest.New(t), t: t}
+	f.hub = NewHub(Options{
+		Pin: f.pin, Ready: func() bool { return !f.notReady.Load() }, ProgressInterval: progressInterval,
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	f.Published = func(view *backend.View, fx state.Effects) {
+		if f.frozen == nil {
+			f.hub.Publish(view, fx)
+		}
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { f.hub.Run(ctx) })
+	t.Cleanup(func() {
+		f.swap()
+		stop()
+		running.Wait()
+	})
+	return f
+}
+
+func (f *fixture) pin() *backend.View {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.frozen == nil {
+		return f.Pin()
+	}
+	f.frozen.Retain()
+	return f.frozen
+}
+
+// lag hides further writes from the hub, until swap.
+func (f *fixture) lag() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.frozen == nil {
+		f.frozen = f.Pin()
+	}
+}
+
+func (f *fixture) swap() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.frozen != nil {
+		f.frozen.Release()
+		f.frozen = nil
+		f.hub.Swapped()
+	}
+}
+
+// settle returns once the hub has done what it was given before the call.
+func (f *fixture) settle() {
+	done := make(chan struct{})
+	f.hub.inbox.post(func() { close(done) })
+	<-done
+}
+
+func put(key, value string) *pb.PutRequest {
+	return &pb.PutRequest{Key: []byte(key), Value: []byte(value)}
+}
+
+func txn(puts ...*pb.PutRequest) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	for _, one := range puts {
+		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: one}})
+	}
+	return request
+}
+
+// A client reads only when the test does, as its channel has no buffer.
+type client struct {
+	*Stream
+	t         testing.TB
+	responses chan *pb.WatchResponse
+	ended     chan struct{}
+	reason    error
+}
+
+func (f *fixture) connect(credential state.Credential) *client {
+	c := &client{t: f.t, responses: make(chan *pb.WatchResponse), ended: make(chan struct{})}
+	c.Stream = f.hub.Open(credential, c)
+	return c
+}
+
+func (c *client) Send(response *pb.WatchResponse) error {
+	wire, err := proto.Marshal(response)
+	if err != nil {
+		return err
+	}
+	received := &pb.WatchResponse{}
+	if err := proto.Unmarshal(wire, received); err != nil {
+		return err
+	}
+	select {
+	case c.responses <- received:
+		return nil
+	case <-c.ended:
+		return c.reason
+	}
+}
+
+func (c *client) End(reason error) {
+	c.reason = reason
+	close(c.ended)
+}
+
+func (c *client) request(request *pb.WatchCreateRequest) {
+	c.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+}
+
+func (c *client) watch(request *pb.WatchCreateRequest) *pb.WatchResponse {
+	c.t.Helper()
+	c.request(request)
+	response := c.next()
+	if !response.Created {
+		c.t.Fatalf("got %v, want the reply to a create", response)
+	}
+	return response
+}
+
+func (c *client) askProgress() {
+	c.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+}
+
+func (c *client) cancel(id int64) {
+	c.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}})
+}
+
+func (c *client) next() *pb.WatchResponse {
+	c.t.Helper()
+	select {
+	case response := <-c.responses:
+		return response
+	case <-c.ended:
+		c.t.Fatalf("the stream ended: %v", c.reason)
+	case <-time.After(patience):
+		c.t.Fatal("no response")
+	}
+	return nil
+}
+
+func (c *client) awaitEnd() error {
+	c.t.Helper()
+	select {
+	case response := <-c.responses:
+		c.t.Fatalf("got %v, want the stream to end", response)
+	case <-time.After(patience):
+		c.t.Fatal("the stream did not end")
+	case <-c.ended:
+	}
+	return c.reason
+}
+
+// expect reads exactly these events, in any number of responses.
+func (c *client) expect(want ...string) {
+	c.t.Helper()
+	for len(want) > 0 {
+		response := c.next()
+		if len(response.Events) == 0 || len(response.Events) > len(want) {
+			c.t.Fatalf("got %v, want %q", response, want)
+		}
+		for _, event := range response.Events {
+			if got := describe(event); got != want[0] {
+				c.t.Fatalf("got event %q, want %q", got, want[0])
+			}
+			want = want[1:]
+		}
+	}
+}
+
+func describe(event *mvccpb.Event) string {
+	text := fmt.Sprintf("%d %s %s=%.8s", event.Kv.ModRevision, event.Type, event.Kv.Key, event.Kv.Value)
+	if event.PrevKv != nil {
+		text += fmt.Sprintf(" was %.8s", event.PrevKv.Value)
+	}
+	return text
+}

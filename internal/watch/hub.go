@@ -1,0 +1,255 @@
+// Package watch serves etcd's Watch streams. Each watcher is a cursor over the
+// revisions. One that is current hears of events as the applier publishes them.
+// One that is behind, because it began in the past, its client is slow or the
+// file was swapped, reads the same events from the file's history.
+//
+// Invariants:
+//
+//  1. One goroutine, the hub's, owns every cursor. An idle stream has no goroutine here.
+//  2. A cursor moves only past events that are in its stream's outbox, a whole
+//     revision at a time, so there is no gap and no repeat. A cursor below the
+//     compaction floor ends as compacted.
+//  3. Events, progress and cancellations share the outbox, so none overtakes another.
+//  4. The head never passes a change of permissions before every watcher has
+//     been checked against it.
+//  5. The applier never waits for the hub, nor the hub for a client.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// DefaultProgressInterval is etcd's.
+const DefaultProgressInterval = 10 * time.Minute
+
+// On these errors a client opens a new stream, usually to another replica, and resumes its watches there.
+var (
+	errNotReady     = status.Error(codes.Unavailable, "swapline: this replica is catching up and cannot serve watches")
+	errUnreadable   = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
+	errAuthenticate = status.Error(codes.Unavailable, "swapline: the stream's credential is no longer valid")
+)
+
+// Options connects a Hub to its replica.
+type Options struct {
+	Pin func() *backend.View
+	// Ready is false while nothing may be served from the file. Streams are refused meanwhile.
+	Ready func() bool
+	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
+	ProgressInterval time.Duration
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
+}
+
+// A Hub holds all the watchers of one replica.
+type Hub struct {
+	opts        Options
+	inbox       *inbox
+	metrics     metrics
+	listening   atomic.Bool  // there are streams, so the applier's batches matter
+	queuedBytes atomic.Int64 // in all outboxes
+
+	// Owned by Run.
+	head     int64 // every watcher that is not behind has had everything up to here
+	streams  map[*Stream]struct{}
+	watchers index
+	runnable map[*watcher]struct{} // behind, and not known to lack room
+	sweep    int64                 // where the next pass over history looks for cursors
+}
+
+// NewHub returns a Hub that serves nothing until Run is called.
+func NewHub(opts Options) *Hub {
+	h := &Hub{
+		opts:     opts,
+		inbox:    newInbox(),
+		streams:  map[*Stream]struct{}{},
+		runnable: map[*watcher]struct{}{},
+	}
+	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
+	return h
+}
+
+// Publish takes the effects of the view that the applier has just published.
+// It never blocks, and the caller may reuse fx's slices.
+func (h *Hub) Publish(view *backend.View, fx state.Effects) {
+	if !h.listening.Load() || len(fx.Events) == 0 && !fx.AuthChanged {
+		return
+	}
+	published := batch{view: view, events: slices.Clone(fx.Events), authChanged: fx.AuthChanged}
+	h.inbox.put(func(w *work) { w.add(published) })
+}
+
+// Swapped tells the hub that the applier has installed another file.
+func (h *Hub) Swapped() { h.inbox.put((*work).jump) }
+
+// Run serves watchers until ctx ends, then ends every stream.
+func (h *Hub) Run(ctx context.Context) {
+	progress := time.NewTicker(cmp.Or(h.opts.ProgressInterval, DefaultProgressInterval))
+	defer progress.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			h.stop()
+			return
+		case <-progress.C:
+			h.reportProgress()
+		case <-h.inbox.wake:
+			h.do(h.inbox.take())
+			if h.catchUp(); len(h.runnable) > 0 {
+				h.inbox.signal()
+			}
+		}
+	}
+}
+
+func (h *Hub) do(w work) {
+	if w.jumped {
+		h.jump()
+	}
+	for _, b := range w.batches {
+		h.advance(b)
+		b.view.Release()
+	}
+	for _, task := range w.tasks {
+		task()
+	}
+}
+
+func (h *Hub) stop() {
+	h.inbox.close()
+	h.do(h.inbox.take())
+	for s := range h.streams {
+		h.evict(s, rpctypes.ErrGRPCStopped)
+		s.out.queue.Wait()
+	}
+}
+
+// advance delivers a batch to the watchers that are current.
+func (h *Hub) advance(b batch) {
+	if b.authChanged {
+		h.recheckPermissions()
+	}
+	revision := b.view.Mark().Revision
+	if revision <= h.head {
+		return
+	}
+	if len(b.events) == 0 || b.events[0].Kv.ModRevision > h.head+1 {
+		h.jump()
+		return
+	}
+	d := delivery{hub: h, reader: b.view, to: &h.watchers}
+	for _, event := range b.events {
+		if event.Kv.ModRevision > h.head && d.wanted(event.Kv.Key) {
+			d.offer(event)
+		}
+	}
+	h.head = revision
+	d.finish()
+}
+
+// jump moves the head to the newest view, and leaves the watchers to read the gap from the file.
+func (h *Hub) jump() {
+	view := h.opts.Pin()
+	defer view.Release()
+	h.recheckPermissions()
+	from, to := h.head+1, view.Mark().Revision
+	for w := range h.all {
+		if next := max(w.next, from); !w.behind && next <= to {
+			h.fallBehind(w, next)
+		}
+	}
+	h.head = max(h.head, to)
+}
+
+func (h *Hub) recheckPermissions() {
+	view := h.opts.Pin()
+	defer view.Release()
+	for w := range h.all {
+		switch err := w.permitted(view); {
+		case errors.Is(err, rpctypes.ErrGRPCPermissionDenied):
+			response := newResponse(w.id, h.head)
+			response.CancelReason = err.Error()
+			w.cancel(response)
+		case err != nil:
+			// A client with a password gets a new token and resumes.
+			h.evict(w.stream, errAuthenticate)
+		}
+	}
+}
+
+func (h *Hub) reportProgress() {
+	for w := range h.all {
+		if w.wantsProgress && !w.heard && w.current() && w.stream.out.queue.Len() < maxUnsent {
+			w.stream.reply(newResponse(w.id, h.head))
+		}
+		w.heard = false
+	}
+}
+
+// all yields every watcher. The caller may remove watchers and streams meanwhile.
+func (h *Hub) all(yield func(*watcher) bool) {
+	for s := range h.streams {
+		for _, w := range s.watchers {
+			if !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+func (h *Hub) admit(s *Stream) {
+	if !h.opts.Ready() {
+		s.out.end(errNotReady)
+		return
+	}
+	if !h.listening.Swap(true) {
+		h.jump()
+	}
+	h.streams[s] = struct{}{}
+	h.metrics.streams.Set(float64(len(h.streams)))
+}
+
+func (h *Hub) evict(s *Stream, reason error) {
+	s.out.end(reason)
+	h.dismiss(s)
+}
+
+func (h *Hub) dismiss(s *Stream) {
+	for _, w := range s.watchers {
+		h.remove(w)
+	}
+	delete(h.streams, s)
+	h.listening.Store(len(h.streams) > 0)
+	h.metrics.streams.Set(float64(len(h.streams)))
+}
+
+func (h *Hub) add(w *watcher) {
+	w.stream.watchers[w.id] = w
+	w.slot = h.watchers.add(w)
+	h.metrics.watchers.Inc()
+	if w.next <= h.head {
+		h.fallBehind(w, w.next)
+	}
+}
+
+func (h *Hub) remove(w *watcher) {
+	if w.behind {
+		h.becomeCurrent(w)
+	}
+	delete(w.stream.watchers, w.id)
+	h.watchers.remove(w)
+	h.metrics.watchers.Dec()
+}

@@ -1,0 +1,238 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+var nobody state.Credential
+
+func key(name string) *pb.WatchCreateRequest { return &pb.WatchCreateRequest{Key: []byte(name)} }
+
+func TestCreateAssignsAndRefusesIDs(t *testing.T) {
+	c := newFixture(t, 0).connect(nobody)
+	for _, step := range []struct {
+		request *pb.WatchCreateRequest
+		id      int64
+		refusal error
+	}{
+		{key("a"), 0, nil},
+		{&pb.WatchCreateRequest{WatchId: 1}, 1, nil},
+		{key("a"), 2, nil},
+		{&pb.WatchCreateRequest{WatchId: 2}, -1, errDuplicateID},
+		{&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("b")}, -1, errEmptyRange},
+		{&pb.WatchCreateRequest{StartRevision: -1}, -1, rpctypes.ErrCompacted},
+	} {
+		got := c.watch(step.request)
+		if got.WatchId != step.id || got.Canceled != (step.refusal != nil) || got.Canceled && got.CancelReason != step.refusal.Error() {
+			t.Errorf("create %v: got %v, want ID %d and refusal %v", step.request, got, step.id, step.refusal)
+		}
+	}
+}
+
+func TestCancelledWatcherHearsNoMore(t *testing.T) {
+	f := newFixture(t, 0)
+	c := f.connect(nobody)
+	cancelled := c.watch(key("a")).WatchId
+	c.watch(key("b"))
+	c.cancel(cancelled)
+	if got := c.next(); !got.Canceled || got.WatchId != cancelled {
+		t.Fatalf("got %v, want a cancellation", got)
+	}
+	f.Do(put("a", "1"), put("b", "2"))
+	c.expect("3 PUT b=2")
+}
+
+func TestDeleteAtTheCompactionFloorIsDelivered(t *testing.T) {
+	f := newFixture(t, 0)
+	floor := f.Do(put("a", "1"), &pb.DeleteRangeRequest{Key: []byte("a")}).Revision
+	f.Do(&pb.CompactionRequest{Revision: floor})
+	if err := f.AwaitSwept(t.Context(), floor); err != nil {
+		t.Fatal(err)
+	}
+	c := f.connect(nobody)
+	c.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: floor})
+	c.expect("3 DELETE a=")
+	c.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: floor - 1})
+	if got := c.next(); !got.Canceled || got.CompactRevision != floor {
+		t.Fatalf("got %v, want compacted at %d", got, floor)
+	}
+}
+
+func TestSwapKeepsAFutureWatcherAndCancelsOneInTheGap(t *testing.T) {
+	f := newFixture(t, 0)
+	current, future := f.connect(nobody), f.connect(nobody)
+	current.watch(key("a"))
+	future.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5})
+	f.lag()
+	f.Do(put("a", "1"), put("a", "2"), &pb.CompactionRequest{Revision: 3})
+	f.swap()
+	if got := current.next(); got.CompactRevision != 3 {
+		t.Fatalf("got %v, want compacted at 3", got)
+	}
+	f.Do(put("a", "3"), put("a", "4"))
+	future.expect("5 PUT a=4")
+}
+
+func TestWatchersShareThePassesAfterASwap(t *testing.T) {
+	const watchers = 2000
+	f := newFixture(t, 0)
+	clients, puts := make([]*client, watchers), make([]proto.Message, watchers)
+	for i := range clients {
+		clients[i], puts[i] = f.connect(nobody), put(fmt.Sprint(i), "v")
+		clients[i].watch(key(fmt.Sprint(i)))
+	}
+	f.lag()
+	f.Do(puts...)
+	f.swap()
+	for i, c := range clients {
+		c.expect(fmt.Sprintf("%d PUT %d=v", i+2, i))
+	}
+	f.settle()
+	if passes := testutil.ToFloat64(f.hub.metrics.passes); passes != 1 {
+		t.Errorf("%v passes over history, want 1", passes)
+	}
+}
+
+// The story is etcd's issue 17529: a full stream lost its "compacted" notices.
+func TestStreamThatStopsReadingStaysBoundedAndSkipsNothing(t *testing.T) {
+	const watchers, writes, valueBytes = 800, 200, 4 << 10
+	f := newFixture(t, 0)
+	c := f.connect(nobody)
+	for range watchers {
+		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
+	}
+	for range writes {
+		f.Do(put("a", strings.Repeat("v", valueBytes)))
+	}
+	f.settle()
+	if queued := f.hub.queuedBytes.Load(); queued > streamBytes+3*valueBytes {
+		t.Errorf("%d bytes are queued, want at most one revision over %d", queued, streamBytes)
+	}
+	f.Do(&pb.CompactionRequest{Revision: writes})
+	delivered := map[int64]int64{}
+	for cancelled := 0; cancelled < watchers; {
+		response := c.next()
+		for _, event := range response.Events {
+			if delivered[response.WatchId]++; event.Kv.ModRevision != delivered[response.WatchId]+1 {
+				t.Fatalf("watcher %d skipped to revision %d", response.WatchId, event.Kv.ModRevision)
+			}
+		}
+		if response.CompactRevision == writes {
+			cancelled++
+		}
+	}
+}
+
+func TestHubThatFallsBehindTheApplierReadsTheFile(t *testing.T) {
+	f := newFixture(t, 0)
+	c := f.connect(nobody)
+	c.watch(key("a"))
+	stuck := make(chan struct{})
+	f.hub.inbox.post(func() { <-stuck })
+	var want []string
+	for i := range 2*maxBatches + 10 {
+		f.Do(put("a", "v"))
+		want = append(want, fmt.Sprintf("%d PUT a=v", i+2))
+	}
+	close(stuck)
+	c.expect(want...)
+}
+
+func TestOnlyWatchersThatAskGetFragments(t *testing.T) {
+	f := newFixture(t, 0)
+	whole, pieces := f.connect(nobody), f.connect(nobody)
+	whole.watch(&pb.WatchCreateRequest{RangeEnd: []byte{0}})
+	pieces.watch(&pb.WatchCreateRequest{RangeEnd: []byte{0}, Fragment: true})
+	value := strings.Repeat("v", 900<<10)
+	f.Do(txn(put("a", value), put("b", value), put("c", value)))
+	if got := whole.next(); got.Fragment || len(got.Events) != 3 {
+		t.Errorf("got %d events and fragment=%t, want the whole revision", len(got.Events), got.Fragment)
+	}
+	if first, last := pieces.next(), pieces.next(); !first.Fragment || len(first.Events) != 2 || last.Fragment || len(last.Events) != 1 {
+		t.Errorf("got fragments of %d and %d events, want 2 and then a last of 1", len(first.Events), len(last.Events))
+	}
+}
+
+func TestPeriodicProgressWaitsForTheStartRevision(t *testing.T) {
+	f := newFixture(t, time.Millisecond)
+	c := f.connect(nobody)
+	c.watch(key("silent"))
+	c.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 3, ProgressNotify: true})
+	for range 2 {
+		time.Sleep(10 * time.Millisecond)
+		f.Do(put("b", "v"))
+	}
+	if got := c.next(); got.WatchId != 1 || got.Header.Revision != 3 || len(got.Events) > 0 {
+		t.Errorf("got %v, want progress of watcher 1 at revision 3", got)
+	}
+}
+
+func TestStreamsAreRefusedUntilTheReplicaIsReady(t *testing.T) {
+	f := newFixture(t, 0)
+	f.notReady.Store(true)
+	c := f.connect(nobody)
+	c.request(key("a"))
+	if err := c.awaitEnd(); !errors.Is(err, errNotReady) {
+		t.Errorf("the stream ended with %v", err)
+	}
+}
+
+// withReader turns auth on, and returns a user that may read keys a and b.
+func withReader(f *fixture) state.Credential {
+	noPassword := &authpb.UserAddOptions{NoPassword: true}
+	grant := func(key string) proto.Message {
+		return &pb.AuthRoleGrantPermissionRequest{Name: "reader", Perm: &authpb.Permission{Key: []byte(key)}}
+	}
+	f.Do(&pb.AuthUserAddRequest{Name: "root", Options: noPassword}, &pb.AuthRoleAddRequest{Name: "root"},
+		&pb.AuthUserGrantRoleRequest{User: "root", Role: "root"},
+		&pb.AuthUserAddRequest{Name: "machine", Options: noPassword}, &pb.AuthRoleAddRequest{Name: "reader"},
+		&pb.AuthUserGrantRoleRequest{User: "machine", Role: "reader"}, grant("a"), grant("b"), &pb.AuthEnableRequest{})
+	return state.Credential{CommonName: "machine"}
+}
+
+func TestRevokedPermissionEndsItsWatcherBeforeTheNextEvent(t *testing.T) {
+	for _, throughSwap := range []bool{false, true} {
+		t.Run(fmt.Sprint("swap=", throughSwap), func(t *testing.T) {
+			f := newFixture(t, 0)
+			c := f.connect(withReader(f))
+			denied := rpctypes.ErrGRPCPermissionDenied.Error()
+			if got := c.watch(key("c")); got.CancelReason != denied {
+				t.Fatalf("got %v, want permission denied", got)
+			}
+			c.watch(key("a"))
+			c.watch(key("b"))
+			if throughSwap {
+				f.lag()
+			}
+			f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")}, put("a", "secret"), put("b", "open"))
+			f.swap()
+			if got := c.next(); !got.Canceled || got.WatchId != 0 || got.CancelReason != denied {
+				t.Fatalf("got %v, want watcher 0 denied", got)
+			}
+			c.expect("3 PUT b=open")
+		})
+	}
+}
+
+func TestEnablingAuthEndsAnonymousStreams(t *testing.T) {
+	f := newFixture(t, 0)
+	c := f.connect(nobody)
+	c.watch(key("a"))
+	withReader(f)
+	f.Do(put("a", "secret"))
+	if err := c.awaitEnd(); !errors.Is(err, errAuthenticate) {
+		t.Errorf("the stream ended with %v", err)
+	}
+}

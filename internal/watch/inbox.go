@@ -1,0 +1,113 @@
+package watch
+
+import (
+	"sync"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// The applier never waits for the hub. Past either limit its batches are
+	// dropped, and the hub reads the same events from the file.
+	maxBatches    = 1024
+	maxBatchBytes = 32 << 20
+	// maxTasks makes clients' requests wait for the hub.
+	maxTasks = 1024
+)
+
+// A batch is what one publication of the applier changed.
+type batch struct {
+	view        *backend.View // retained
+	events      []state.Event
+	authChanged bool
+}
+
+// work is what the hub has been given since it last looked, in the order to do it.
+type work struct {
+	jumped  bool // the file moved on, and batches do not say how
+	batches []batch
+	bytes   int
+	tasks   []func()
+}
+
+// An inbox carries work from other goroutines to the hub's.
+type inbox struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	taken  sync.Cond
+	work   work
+	closed bool
+}
+
+func newInbox() *inbox {
+	in := &inbox{wake: make(chan struct{}, 1)}
+	in.taken.L = &in.mu
+	return in
+}
+
+// put changes the waiting work, unless the hub has stopped.
+func (in *inbox) put(change func(*work)) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.closed {
+		return false
+	}
+	change(&in.work)
+	in.signal()
+	return true
+}
+
+func (in *inbox) signal() {
+	select {
+	case in.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (in *inbox) post(task func()) bool {
+	return in.put(func(w *work) { w.tasks = append(w.tasks, task) })
+}
+
+func (in *inbox) postWhenRoom(task func()) {
+	in.mu.Lock()
+	for len(in.work.tasks) >= maxTasks {
+		in.taken.Wait()
+	}
+	in.mu.Unlock()
+	in.post(task)
+}
+
+func (in *inbox) take() work {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	taken := in.work
+	in.work = work{}
+	in.taken.Broadcast()
+	return taken
+}
+
+func (in *inbox) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.closed = true
+}
+
+func (w *work) add(b batch) {
+	for _, event := range b.events {
+		w.bytes += len(event.Kv.Key) + len(event.Kv.Value)
+	}
+	b.view.Retain()
+	w.batches = append(w.batches, b)
+	if len(w.batches) > maxBatches || w.bytes > maxBatchBytes && len(w.batches) > 1 {
+		w.jump()
+	}
+}
+
+func (w *work) jump() {
+	for _, b := range w.batches {
+		b.view.Release()
+	}
+	w.jumped, w.batches, w.bytes = true, nil, 0
+}

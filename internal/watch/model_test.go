@@ -1,0 +1,221 @@
+package watch
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// Random writes, compactions, swaps and watchers, with clients that read in
+// fits: every watcher gets exactly the model's events, or a true "compacted".
+func TestWatchersFollowTheModel(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			m := &model{fixture: newFixture(t, 5*time.Millisecond), rng: rand.New(rand.NewPCG(seed, 0)), values: map[string][]byte{}}
+			for range 4 {
+				m.clients = append(m.clients, &checkedClient{client: m.connect(nobody), model: m})
+			}
+			for range 600 {
+				m.step()
+			}
+			m.swap()
+			for m.Revision() < m.latestStart {
+				m.write()
+			}
+			for _, c := range m.clients {
+				c.readToTheEnd()
+			}
+		})
+	}
+}
+
+type model struct {
+	*fixture
+	rng                *rand.Rand
+	clients            []*checkedClient
+	values             map[string][]byte
+	events             []*mvccpb.Event
+	floor, latestStart int64
+}
+
+func (m *model) key() string { return string(rune('a' + m.rng.IntN(8))) }
+
+func (m *model) step() {
+	c := m.clients[m.rng.IntN(len(m.clients))]
+	switch n := m.rng.IntN(100); {
+	case n < 55:
+		m.write()
+	case n < 62:
+		c.create()
+	case n < 63:
+		c.cancel(m.rng.Int64N(10))
+	case n < 64:
+		if floor := m.Revision() - m.rng.Int64N(100); floor > m.floor {
+			m.floor = floor
+			m.Do(&pb.CompactionRequest{Revision: floor})
+		}
+	case n < 66:
+		m.lag()
+	case n < 72:
+		m.swap()
+	case n < 85:
+		c.askProgress()
+	default:
+		c.readSome(m.rng.IntN(30))
+	}
+}
+
+func (m *model) write() {
+	revision := m.Revision() + 1
+	record := func(kind mvccpb.Event_EventType, key string, value []byte) {
+		event := &mvccpb.Event{Type: kind, Kv: &mvccpb.KeyValue{Key: []byte(key), Value: value, ModRevision: revision}}
+		if old, ok := m.values[key]; ok {
+			event.PrevKv = &mvccpb.KeyValue{Value: old}
+		}
+		m.events = append(m.events, event)
+	}
+	if m.rng.IntN(8) == 0 {
+		from := m.key()
+		for _, key := range slices.Sorted(maps.Keys(m.values)) {
+			if key >= from {
+				record(mvccpb.Event_DELETE, key, nil)
+				delete(m.values, key)
+			}
+		}
+		m.Do(&pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte{0}})
+		return
+	}
+	var puts []*pb.PutRequest
+	for _, key := range slices.Compact([]string{m.key(), m.key()}) {
+		one := put(key, fmt.Sprint(revision, strings.Repeat(".", m.rng.IntN(20<<10))))
+		record(mvccpb.Event_PUT, key, one.Value)
+		m.values[key], puts = one.Value, append(puts, one)
+	}
+	m.Do(txn(puts...))
+}
+
+// A checkedClient compares every response with the model. Watchers are indexed by ID.
+type checkedClient struct {
+	*client
+	model    *model
+	watchers []*modelWatcher
+	created  int
+}
+
+type modelWatcher struct {
+	*pb.WatchCreateRequest
+	open bool
+	next int64 // everything before it has been accounted for
+}
+
+func (c *checkedClient) create() {
+	m := c.model
+	request := &pb.WatchCreateRequest{Key: []byte(m.key()), PrevKv: m.rng.IntN(2) == 0, ProgressNotify: m.rng.IntN(4) == 0}
+	request.RangeEnd = [][]byte{nil, {0}, {request.Key[0] + 3}}[m.rng.IntN(3)]
+	if m.rng.IntN(3) > 0 {
+		request.StartRevision = max(1, m.Revision()+20-m.rng.Int64N(120))
+		m.latestStart = max(m.latestStart, request.StartRevision)
+	}
+	if m.rng.IntN(4) == 0 {
+		request.Filters = []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_FilterType(m.rng.IntN(2))}
+	}
+	c.watchers = append(c.watchers, &modelWatcher{WatchCreateRequest: request, next: request.StartRevision})
+	c.request(request)
+}
+
+func (c *checkedClient) readSome(limit int) {
+	for range limit {
+		select {
+		case response := <-c.responses:
+			c.check(response)
+		case <-time.After(100 * time.Microsecond):
+			return
+		}
+	}
+}
+
+func (c *checkedClient) readToTheEnd() {
+	c.t.Helper()
+	unfinished := func(w *modelWatcher) bool { return w.open && w.next <= c.model.Revision() }
+	for deadline := time.Now().Add(patience); c.created < len(c.watchers) || slices.ContainsFunc(c.watchers, unfinished); {
+		if time.Now().After(deadline) {
+			c.t.Fatal("a watcher never caught up")
+		}
+		c.askProgress()
+		c.readSome(1000)
+	}
+}
+
+func (c *checkedClient) check(response *pb.WatchResponse) {
+	if response.WatchId == noWatchID {
+		for _, w := range c.watchers {
+			if w.open {
+				c.advance(w, response.Header.Revision, nil)
+			}
+		}
+		return
+	}
+	w := c.watchers[response.WatchId]
+	switch {
+	case response.Created == w.open:
+		c.t.Fatalf("watcher %v, open=%t, got %v", w.WatchCreateRequest, w.open, response.Header)
+	case response.Created:
+		c.created++
+		if w.open = true; w.next == 0 {
+			w.next = response.Header.Revision + 1
+		}
+	case response.Canceled:
+		w.open = false
+		if floor := response.CompactRevision; floor != 0 && (floor <= w.next || floor > c.model.floor) {
+			c.t.Fatalf("a watcher at %d was told of compaction at %d; the floor is %d", w.next, floor, c.model.floor)
+		}
+	case len(response.Events) == 0:
+		c.advance(w, response.Header.Revision, nil)
+	default:
+		c.advance(w, response.Events[len(response.Events)-1].Kv.ModRevision, response.Events)
+	}
+}
+
+// advance checks the claim that got is all that w is due through a revision.
+func (c *checkedClient) advance(w *modelWatcher, through int64, got []*mvccpb.Event) {
+	if through < w.next-1 {
+		c.t.Fatalf("a watcher at %d was moved back to %d", w.next, through)
+	}
+	for _, event := range c.model.events {
+		revision := event.Kv.ModRevision
+		if revision < w.next || revision > through || !w.wants(event) {
+			continue
+		}
+		if len(got) == 0 {
+			c.t.Fatalf("watcher %v missed %q", w.WatchCreateRequest, describe(event))
+		}
+		want := &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+		if w.PrevKv && (revision > c.model.floor || got[0].PrevKv != nil) {
+			want.PrevKv = event.PrevKv
+		}
+		if describe(got[0]) != describe(want) {
+			c.t.Fatalf("watcher %v got %q, want %q", w.WatchCreateRequest, describe(got[0]), describe(want))
+		}
+		got = got[1:]
+	}
+	if len(got) > 0 {
+		c.t.Fatalf("watcher %v was not due %q", w.WatchCreateRequest, describe(got[0]))
+	}
+	w.next = through + 1
+}
+
+func (w *modelWatcher) wants(event *mvccpb.Event) bool {
+	key, start, end := string(event.Kv.Key), string(w.Key), string(w.RangeEnd)
+	filter := pb.WatchCreateRequest_NOPUT
+	if event.Type == mvccpb.Event_DELETE {
+		filter = pb.WatchCreateRequest_NODELETE
+	}
+	return !slices.Contains(w.Filters, filter) && (key == start || key > start && (end == "\x00" || key < end))
+}

@@ -1,0 +1,198 @@
+package watch
+
+import (
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// noWatchID marks a refused create, and progress for a whole stream.
+	noWatchID = -1
+	// maxUnsent responses stop a stream's requests from being read, so that a
+	// client which asks without listening cannot queue replies for ever.
+	maxUnsent = 4096
+)
+
+// Reasons for refusing a create, in etcd's words.
+var (
+	errEmptyRange  = errors.New("mvcc: watcher range is empty")
+	errDuplicateID = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+)
+
+// A Stream is one client's Watch call, with any number of watchers.
+type Stream struct {
+	hub        *Hub
+	credential state.Credential
+	out        outbox
+
+	// Owned by the hub's goroutine.
+	watchers map[int64]*watcher
+	nextID   int64
+}
+
+// A watcher is one cursor over the revisions. The hub's goroutine owns it.
+type watcher struct {
+	span
+	stream *Stream
+	id     int64
+	slot   int // in the hub's index
+
+	// Nothing before next is still to be delivered. While the watcher is not
+	// behind, nor is anything up to the hub's head.
+	next   int64
+	behind bool
+	// firstProgress is the lowest revision that progress may report: a client
+	// resumes from there, and must not be moved back before its start.
+	firstProgress int64
+	heard         bool // has had events since the last periodic progress
+
+	oneKey, noPut, noDelete, prevKV, mayFragment, wantsProgress bool
+
+	// The response being gathered by the current delivery.
+	events [][]byte
+	bytes  int
+}
+
+// Open starts a stream. The caller passes it each request, and closes it.
+func (h *Hub) Open(credential state.Credential, sink Sink) *Stream {
+	s := &Stream{hub: h, credential: credential, watchers: map[int64]*watcher{}}
+	s.out.sink, s.out.shared = sink, &h.queuedBytes
+	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
+	s.out.queue.Init(s.out.drain)
+	if !h.inbox.post(func() { h.admit(s) }) {
+		s.out.end(rpctypes.ErrGRPCStopped)
+	}
+	return s
+}
+
+// Handle takes one request. It blocks while the client is not reading its responses.
+func (s *Stream) Handle(request *pb.WatchRequest) {
+	s.out.queue.WaitBelow(maxUnsent)
+	s.hub.inbox.postWhenRoom(func() {
+		switch {
+		case s.out.closed.Load():
+		case request.GetCreateRequest() != nil:
+			s.create(request.GetCreateRequest())
+		case request.GetCancelRequest() != nil:
+			if w := s.watchers[request.GetCancelRequest().WatchId]; w != nil {
+				w.cancel(newResponse(w.id, s.hub.head))
+			}
+		case request.GetProgressRequest() != nil:
+			s.reportProgress()
+		}
+	})
+}
+
+// Close drops the stream's watchers and whatever they have not sent.
+func (s *Stream) Close() {
+	s.out.closed.Store(true)
+	s.hub.inbox.post(func() { s.hub.dismiss(s) })
+}
+
+func (s *Stream) reply(response *pb.WatchResponse) {
+	s.out.queue.Push(message{control: response})
+}
+
+func (s *Stream) create(request *pb.WatchCreateRequest) {
+	view := s.hub.opts.Pin()
+	defer view.Release()
+	// The view may be ahead of the hub, and the client may have heard of it already.
+	now := max(view.Mark().Revision, s.hub.head)
+	response := newResponse(noWatchID, now)
+	response.Created = true
+	w := s.newWatcher(request, now)
+	if err := s.mayCreate(view, w); err != nil {
+		response.Canceled, response.CancelReason = true, err.Error()
+		s.reply(response)
+		return
+	}
+	if w.id == 0 {
+		w.id = s.freeID()
+	}
+	response.WatchId = w.id
+	s.reply(response)
+	s.hub.add(w)
+}
+
+func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher {
+	key := request.Key
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	w := &watcher{
+		span: spanOf(key, request.RangeEnd), oneKey: len(request.RangeEnd) == 0,
+		stream: s, id: request.WatchId,
+		next: request.StartRevision, firstProgress: request.StartRevision,
+		prevKV: request.PrevKv, mayFragment: request.Fragment, wantsProgress: request.ProgressNotify,
+	}
+	if request.StartRevision == 0 {
+		w.next, w.firstProgress = now+1, now
+	}
+	for _, filter := range request.Filters {
+		w.noPut = w.noPut || filter == pb.WatchCreateRequest_NOPUT
+		w.noDelete = w.noDelete || filter == pb.WatchCreateRequest_NODELETE
+	}
+	return w
+}
+
+func (s *Stream) mayCreate(r backend.Reader, w *watcher) error {
+	if w.next < 0 {
+		return rpctypes.ErrCompacted
+	}
+	if err := w.permitted(r); err != nil {
+		return err
+	}
+	if w.empty() {
+		return errEmptyRange
+	}
+	if w.id != 0 && s.watchers[w.id] != nil {
+		return errDuplicateID
+	}
+	return nil
+}
+
+func (s *Stream) freeID() int64 {
+	for s.watchers[s.nextID] != nil {
+		s.nextID++
+	}
+	s.nextID++
+	return s.nextID - 1
+}
+
+// reportProgress speaks for every watcher of the stream, or stays silent; the client asks again.
+func (s *Stream) reportProgress() {
+	for _, w := range s.watchers {
+		if !w.current() {
+			return
+		}
+	}
+	if len(s.watchers) > 0 {
+		s.reply(newResponse(noWatchID, s.hub.head))
+	}
+}
+
+// current reports whether progress at the hub's head would be true of this watcher.
+func (w *watcher) current() bool {
+	return !w.behind && w.firstProgress <= w.stream.hub.head
+}
+
+func (w *watcher) permitted(r backend.Reader) error {
+	rangeEnd := w.end
+	if w.oneKey {
+		rangeEnd = nil
+	} else if w.end == nil {
+		rangeEnd = []byte{0}
+	}
+	return state.MayRead(r, w.stream.credential, w.start, rangeEnd)
+}
+
+func (w *watcher) cancel(response *pb.WatchResponse) {
+	response.Canceled = true
+	w.stream.reply(response)
+	w.stream.hub.remove(w)
+}
