@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
+	"slices"
 )
 
 // A span is the keys in [start, end). A nil end has no bound.
@@ -13,7 +14,7 @@ type span struct{ start, end []byte }
 func spanOf(key, rangeEnd []byte) span {
 	switch string(rangeEnd) {
 	case "":
-		end := append(key[:len(key):len(key)], 0)
+		end := append(slices.Clip(key), 0)
 		return span{end[:len(key)], end}
 	case "\x00":
 		return span{key, nil}

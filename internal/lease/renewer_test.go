@@ -1,0 +1,94 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+// withRenewer runs a Renewer whose commits wait on gate, and give each lease its ID as its TTL.
+func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRenewer(RenewerOptions{
+			Commit: func(ctx context.Context, ids []int64) (state.Result, error) {
+				return state.Result{TTLs: ids, Revision: 7}, gate(ctx)
+			},
+			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		})
+		var running sync.WaitGroup
+		running.Go(func() { r.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		test(t, r)
+	})
+}
+
+func TestRenewalsShareEntriesAndGetTheirOwnAnswers(t *testing.T) {
+	var entries atomic.Int64
+	slowCommit := func(context.Context) error { entries.Add(1); time.Sleep(30 * time.Millisecond); return nil }
+	withRenewer(t, slowCommit, func(t *testing.T, r *Renewer) {
+		var clients sync.WaitGroup
+		for id := range int64(1000) {
+			clients.Go(func() {
+				ids := []int64{id, -id}
+				if ttls, revision, err := r.Await(ids); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
+					t.Errorf("renew %v = %v, %d, %v", ids, ttls, revision, err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		clients.Wait()
+		if most := int64(time.Second/batchSpacing) + 1; entries.Load() > most {
+			t.Errorf("a second's renewals took %d entries, want at most %d", entries.Load(), most)
+		}
+	})
+}
+
+func TestRenewalRidesOutAnElectionButNotAnOutage(t *testing.T) {
+	var leaderless atomic.Bool
+	gate := func(context.Context) error {
+		if leaderless.Load() {
+			return errors.New("no leader")
+		}
+		return nil
+	}
+	withRenewer(t, gate, func(t *testing.T, r *Renewer) {
+		expect := func(when string, want error, wait time.Duration) {
+			began := time.Now()
+			if _, _, err := r.Await([]int64{1}); !errors.Is(err, want) || time.Since(began) > wait {
+				t.Errorf("%s: got %v after %v, want %v within %v", when, err, time.Since(began), want, wait)
+			}
+		}
+		leaderless.Store(true)
+		time.AfterFunc(retryWindow/2, func() { leaderless.Store(false) })
+		expect("election", nil, retryWindow/2+retryPause)
+		leaderless.Store(true)
+		expect("outage begins", ErrCannotRenew, retryWindow+retryPause)
+		expect("outage goes on", ErrCannotRenew, batchSpacing)
+		leaderless.Store(false)
+		expect("outage over", nil, batchSpacing)
+	})
+}
+
+func TestStuckCommitsAreBoundedInTimeAndNumber(t *testing.T) {
+	stuck := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+	withRenewer(t, stuck, func(t *testing.T, r *Renewer) {
+		began, answered := time.Now(), make(chan error)
+		r.Renew(make([]int64, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
+		if _, _, err := r.Await([]int64{1}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
+			t.Errorf("one renewal too many got %v after %v", err, time.Since(began))
+		}
+		if err := <-answered; !errors.Is(err, ErrCannotRenew) || time.Since(began) != commitTimeout {
+			t.Errorf("a stuck renewal got %v after %v", err, time.Since(began))
+		}
+	})
+}

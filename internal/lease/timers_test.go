@@ -1,0 +1,214 @@
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/statetest"
+)
+
+// lateness is the most that a lease outlives its TTL while there is a leader.
+const lateness = slack + checkInterval + time.Millisecond
+
+// A fixture is Timers on a real store. Time is synctest's, so the limits are exact.
+type fixture struct {
+	*statetest.Store
+	t                    *testing.T
+	timers               *Timers
+	leaderless, follower atomic.Bool
+	onPin, onExpire      func([]state.LeaseStamp) // set before the call that they interrupt
+}
+
+func withTimers(t *testing.T, test func(*fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Store: statetest.New(t), t: t}
+		f.timers = NewTimers(TimerOptions{
+			Pin: func() *backend.View {
+				defer interrupt(&f.onPin, nil)
+				return f.Pin()
+			},
+			HasLeader: func() bool { return !f.leaderless.Load() },
+			IsLeader:  func() bool { return !f.leaderless.Load() && !f.follower.Load() },
+			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
+				interrupt(&f.onExpire, stamps)
+				return f.Apply(state.Expire(stamps)).Err
+			},
+			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		})
+		f.Published = func(_ *backend.View, fx state.Effects) { f.timers.Observe(fx.Leases) }
+		var running sync.WaitGroup
+		running.Go(func() { f.timers.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		synctest.Wait()
+		test(f)
+	})
+}
+
+// interrupt runs a hook once.
+func interrupt(hook *func([]state.LeaseStamp), stamps []state.LeaseStamp) {
+	if run := *hook; run != nil {
+		*hook = nil
+		run(stamps)
+	}
+}
+
+func (f *fixture) grant(id, ttl int64) { f.Do(&pb.LeaseGrantRequest{ID: id, TTL: ttl}) }
+
+func (f *fixture) renew(id int64) { f.Apply(state.Renew([]int64{id})) }
+
+func (f *fixture) leases() (count int) {
+	view := f.Pin()
+	defer view.Release()
+	if err := state.Leases(view, func(state.LeaseChange) { count++ }); err != nil {
+		f.t.Fatal(err)
+	}
+	return count
+}
+
+// expectEndAfter checks that the one lease lasts this much longer, and little more.
+func (f *fixture) expectEndAfter(left time.Duration) {
+	f.t.Helper()
+	if time.Sleep(left); f.leases() != 1 {
+		f.t.Fatal("the lease ended early")
+	}
+	if time.Sleep(lateness); f.leases() != 0 {
+		f.t.Fatal("the lease did not end")
+	}
+}
+
+func TestLeaseEndsItsTTLAfterTheLastRenewal(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		time.Sleep(time.Hour)
+		f.grant(1, 10)
+		time.Sleep(9 * time.Second)
+		if left, ok := f.timers.Remaining(1); !ok || left != time.Second {
+			f.t.Errorf("Remaining = %v, %t, want 1s", left, ok)
+		}
+		f.renew(1)
+		f.expectEndAfter(10 * time.Second)
+	})
+}
+
+func TestLongestTTLDoesNotOverflow(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.timers.mu.Lock()
+		f.timers.clock.elapsed = 20 * 365 * 24 * time.Hour
+		f.timers.mu.Unlock()
+		f.grant(1, 9_000_000_000)
+		if time.Sleep(time.Minute); f.leases() != 1 {
+			f.t.Error("the lease ended")
+		}
+	})
+}
+
+func TestOutageDoesNotCount(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 10)
+		time.Sleep(4 * time.Second)
+		synctest.Wait()
+		f.leaderless.Store(true)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		f.leaderless.Store(false)
+		f.expectEndAfter(6 * time.Second)
+	})
+}
+
+func TestPauseDoesNotCount(t *testing.T) {
+	c := clock{hasLeader: func() bool { return true }, lastRead: time.Now().Add(-time.Hour)}
+	if got := c.now(); got != longestStep {
+		t.Errorf("an hour's pause counted for %v, want %v", got, longestStep)
+	}
+}
+
+func TestNewLeaderKnowsWhatIsLeft(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.follower.Store(true)
+		f.grant(1, 10)
+		if time.Sleep(time.Minute); f.leases() != 1 {
+			f.t.Fatal("a follower ended the lease")
+		}
+		f.renew(1)
+		time.Sleep(7 * time.Second)
+		f.follower.Store(false)
+		f.expectEndAfter(3 * time.Second)
+	})
+}
+
+func TestRenewalAheadOfAnExpiryInTheLogWins(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		renewed := make(chan struct{})
+		f.onExpire = func([]state.LeaseStamp) { f.renew(1); close(renewed) }
+		f.grant(1, 5)
+		<-renewed
+		f.expectEndAfter(5 * time.Second)
+	})
+}
+
+func TestRebuildYieldsToWhatTheApplierReportsMeanwhile(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 10)
+		f.grant(2, 10)
+		f.grant(3, 5)
+		time.Sleep(4 * time.Second)
+		f.onPin = func([]state.LeaseStamp) { // the rebuild now holds a view from before these
+			f.renew(1)
+			f.Do(&pb.LeaseRevokeRequest{ID: 2})
+		}
+		f.timers.Rebuild()
+		synctest.Wait()
+		if left, _ := f.timers.Remaining(3); left != 5*time.Second {
+			f.t.Errorf("a rebuilt timer has %v left, want its full TTL", left)
+		}
+		if _, ok := f.timers.Remaining(2); ok {
+			f.t.Error("the rebuild revived a revoked lease's timer")
+		}
+		time.Sleep(6 * time.Second)
+		f.expectEndAfter(4 * time.Second) // with the view's older stamp, lease 1 would never end
+	})
+}
+
+func TestSwapDuringARebuildStartsAnother(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.onPin = func([]state.LeaseStamp) {
+			f.Published = nil // the lease arrives inside a file
+			f.grant(1, 10)
+			f.timers.Rebuild()
+		}
+		f.timers.Rebuild()
+		f.expectEndAfter(10 * time.Second)
+	})
+}
+
+func TestFleetExpiresInSmallEntries(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		const fleet = 40_000
+		grants := make([]proto.Message, fleet)
+		for i := range grants {
+			grants[i] = &pb.LeaseGrantRequest{ID: int64(i + 1), TTL: 5}
+		}
+		var largest atomic.Int64
+		f.Published = func(_ *backend.View, fx state.Effects) {
+			if fx.Leases[0].TTL == 0 {
+				largest.Store(max(largest.Load(), int64(len(fx.Leases))))
+			}
+			f.timers.Observe(fx.Leases)
+		}
+		f.Do(grants...)
+		time.Sleep(5*time.Second + lateness + (fleet/expiryBatch+1)*expiryPause)
+		if left := f.leases(); left != 0 || largest.Load() != expiryBatch {
+			f.t.Errorf("%d leases are left and one entry ended %d, want 0 and %d", left, largest.Load(), expiryBatch)
+		}
+	})
+}
