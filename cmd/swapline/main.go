@@ -15,6 +15,7 @@ import (
 
 // commandLine lists the subcommands.
 type commandLine struct {
+	Torture tortureCommand `cmd:"" help:"Check every promise under load and faults."`
 	Version versionCommand `cmd:"" help:"Print the version of this build."`
 }
 

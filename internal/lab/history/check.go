@@ -90,6 +90,9 @@ func (c *checker) checkReplies() {
 		if r.Outcome != OK || c.beyondWitness(r, r.Revision) {
 			continue
 		}
+		if r.Txn.Anonymous {
+			c.fail(Guarded, r, "it was answered")
+		}
 		base := r.Revision
 		if r.Txn.wrote() {
 			base--
@@ -142,12 +145,13 @@ func (c *checker) checkHashes() {
 	}
 }
 
-// checkRecovery counts the faults, and reports what did not recover from them.
+// checkRecovery counts the faults and installs, and reports what did not recover.
 func (c *checker) checkRecovery() {
 	for _, r := range c.Records {
 		if r.Fault != nil {
 			c.Faults[r.Fault.Name]++
 		}
+		c.Counts[Installs] += r.Installs
 		if r.Stuck != "" {
 			c.fail(Recovers, r, "%s", r.Stuck)
 		}

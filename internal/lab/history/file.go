@@ -70,6 +70,13 @@ func (w *Writer) Now() time.Duration { return time.Since(w.began) }
 // Add appends a record, which must not change afterwards.
 func (w *Writer) Add(r *Record) { w.queue <- r }
 
+// Note appends a record of something that happens now.
+func (w *Writer) Note(r *Record) {
+	r.Call = w.Now()
+	r.Return = r.Call
+	w.Add(r)
+}
+
 // Close finishes the file and reports the first failure to write it.
 func (w *Writer) Close() error {
 	close(w.queue)

@@ -50,7 +50,7 @@ func (c *checker) absencesOf(node int) *absences {
 	var excused, silent periods
 	for _, r := range c.Records {
 		switch {
-		case r.Fault != nil && slices.Contains(r.Fault.Down, node), r.Silent && r.Node == Recorder:
+		case slices.Contains(r.Down, node), r.Silent && r.Node == Recorder:
 			excused = append(excused, period{r.Call, r.Return})
 		case r.Silent && r.Node == node:
 			silent = append(silent, period{r.Call, r.Return})

@@ -48,15 +48,17 @@ type Record struct {
 	Error    string  `json:",omitzero"`
 	Revision int64   `json:",omitzero"` // from the reply's header
 
-	Txn     *Txn   `json:",omitzero"`
-	Watch   *Watch `json:",omitzero"`
-	Lease   *Lease `json:",omitzero"`
-	Hash    *Hash  `json:",omitzero"`
-	Fault   *Fault `json:",omitzero"`
-	Compact int64  `json:",omitzero"` // the revision asked for
-	Applied uint64 `json:",omitzero"` // the applied index in a status reply
-	Silent  bool   `json:",omitzero"` // the node was slow to answer even a ping
-	Stuck   string `json:",omitzero"` // what failed to happen once all faults were healed
+	Txn      *Txn   `json:",omitzero"`
+	Watch    *Watch `json:",omitzero"`
+	Lease    *Lease `json:",omitzero"`
+	Hash     *Hash  `json:",omitzero"`
+	Fault    *Fault `json:",omitzero"`
+	Compact  int64  `json:",omitzero"` // the revision asked for
+	Applied  uint64 `json:",omitzero"` // the applied index in a status reply
+	Installs int    `json:",omitzero"` // snapshots installed since the node was last asked
+	Down     []int  `json:",omitzero"` // nodes whose process was stopped or paused on purpose
+	Silent   bool   `json:",omitzero"` // the node was slow to answer even a ping
+	Stuck    string `json:",omitzero"` // what failed to happen once all faults were healed
 }
 
 // Txn is any key-value request. A plain read, put or delete is a Txn of one Op.
@@ -65,6 +67,7 @@ type Txn struct {
 	Then         []Op
 	Else         []Op `json:",omitzero"`
 	Serializable bool `json:",omitzero"`
+	Anonymous    bool `json:",omitzero"` // sent with no credential to a cluster that requires one
 
 	Failed  bool     `json:",omitzero"` // the reply says that Else ran
 	Results []Result `json:",omitzero"`
@@ -180,7 +183,6 @@ type Hash struct {
 type Fault struct {
 	Name   string
 	Detail string `json:",omitzero"`
-	Down   []int  `json:",omitzero"` // nodes whose process was dead or paused
 }
 
 // digestPrefix is how much of a value stays readable in a history.

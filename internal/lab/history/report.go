@@ -27,6 +27,7 @@ const (
 	LeasesStayEnded Promise = "an ended lease stays ended"
 	AppliedIndex    Promise = "the applied index names the state"
 	Converges       Promise = "replicas converge"
+	Guarded         Promise = "no answer without a credential"
 	Recovers        Promise = "the cluster recovers"
 	Complete        Promise = "the history can be checked"
 )
@@ -65,6 +66,7 @@ const (
 	Renewals        = "lease renewals"
 	LeasesEnded     = "leases ended"
 	Compactions     = "compactions"
+	Installs        = "snapshot installs"
 	HashesCompared  = "hashes compared"
 )
 

@@ -1,0 +1,104 @@
+package torture
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/history"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// slowPing is the delay, of a ping or of this process's own timer, that counts as silence.
+	slowPing    = 25 * time.Millisecond
+	statusEvery = 200 * time.Millisecond
+	// chorePace spaces out compactions and hashes. A large file stretches it.
+	chorePace = time.Second
+)
+
+// ping records when a replica is slow to answer a ping.
+func (w *Workload) ping(r *replica) {
+	for heard := w.log.Now(); sleep(w.observers.ctx, pingEvery); heard = w.log.Now() {
+		ctx, cancel := context.WithTimeout(w.observers.ctx, readTimeout)
+		_ = r.ping(ctx)
+		cancel()
+		w.noteSilence(r.index, heard)
+	}
+}
+
+// watchOwnClock records when this process was kept from running.
+func (w *Workload) watchOwnClock() {
+	for woke := w.log.Now(); sleep(w.observers.ctx, pingEvery); woke = w.log.Now() {
+		w.noteSilence(history.Recorder, woke)
+	}
+}
+
+func (w *Workload) noteSilence(node int, since time.Duration) {
+	if now := w.log.Now(); now-since > pingEvery+slowPing {
+		w.log.Add(&history.Record{Node: node, Call: since, Return: now, Silent: true})
+	}
+}
+
+func (w *Workload) sampleStatus(r *replica) {
+	for sleep(w.observers.ctx, statusEvery) {
+		w.status(r)
+	}
+}
+
+func (w *Workload) status(r *replica) *history.Record {
+	record := new(history.Record)
+	return w.record(r, record, readTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
+		reply, err := r.Status(ctx, &pb.StatusRequest{})
+		record.Applied = reply.GetRaftAppliedIndex()
+		return reply.GetHeader(), err
+	})
+}
+
+// chorePause is chorePace plus a time for each gigabyte of ballast.
+func (w *Workload) chorePause(perGigabyte time.Duration) time.Duration {
+	return chorePace + perGigabyte/1024*time.Duration(w.load.Ballast>>20)
+}
+
+// compact sometimes goes right up to the witness, which is then at the floor's edge.
+func (w *Workload) compact(random *rand.Rand) {
+	for !w.load.OthersCompact && sleep(w.clients.ctx, between(random, 0, 2*w.chorePause(3*time.Second))) {
+		r := pick(random, w.replicas)
+		request := &pb.CompactionRequest{Revision: w.witnessed.Load(), Physical: random.IntN(3) == 0}
+		if random.IntN(4) > 0 {
+			request.Revision = max(1, request.Revision-random.Int64N(4*pastRevisions))
+		}
+		w.record(r, &history.Record{Compact: request.Revision}, writeTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
+			reply, err := r.Compact(ctx, request)
+			return reply.GetHeader(), err
+		})
+	}
+}
+
+func (w *Workload) compareKeyHashes() {
+	for sleep(w.clients.ctx, w.chorePause(30*time.Second)) {
+		revision := w.witnessed.Load()
+		w.everywhere(func(r *replica) { w.hashKeys(r, revision, w.chorePause(30*time.Second)) })
+	}
+}
+
+func (w *Workload) hashKeys(r *replica, revision int64, timeout time.Duration) *history.Record {
+	hash := &history.Hash{Revision: revision}
+	return w.record(r, &history.Record{Hash: hash}, timeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
+		reply, err := r.HashKV(ctx, &pb.HashKVRequest{Revision: revision})
+		hash.Floor, hash.Sum = reply.GetCompactRevision(), reply.GetHash()
+		return reply.GetHeader(), err
+	})
+}
+
+// everywhere runs a job for all replicas at once, and waits.
+func (w *Workload) everywhere(job func(*replica)) {
+	var jobs sync.WaitGroup
+	for _, r := range w.replicas {
+		jobs.Go(func() { job(r) })
+	}
+	jobs.Wait()
+}

@@ -1,0 +1,125 @@
+package torture
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/history"
+)
+
+// HistoryFile is the name of a run's history inside its directory.
+const HistoryFile = "history.jsonl.gz"
+
+// Options describe a run on a cluster of its own.
+type Options struct {
+	Load
+	Command      []string // such as {"swapline", "serve"} or {"etcd"}
+	Dir          string   // gets the data directories, the logs and the history
+	Voters       int
+	ReadReplicas int
+	Secure       bool     // TLS everywhere, and authentication
+	Faults       []string // from FaultNames; empty means all
+	Duration     time.Duration
+}
+
+// ShortLog makes a replica that misses a fraction of a second of the load need a snapshot.
+func ShortLog(load Load) []string {
+	entries := max(10, (load.Rate/3+load.BallastRate)/5)
+	return []string{fmt.Sprint("--snapshot-count=", entries), fmt.Sprint("--snapshot-catchup-entries=", entries)}
+}
+
+// Run starts a cluster, puts it under load and faults, heals it and judges the
+// history. An error means that there is no verdict.
+func Run(ctx context.Context, options Options) (*history.Report, error) {
+	faults, err := chooseFaults(options.Faults)
+	if err != nil {
+		return nil, err
+	}
+	c, err := startCluster(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	path := filepath.Join(options.Dir, HistoryFile)
+	w, err := Begin(ctx, Conns(c), options.Load, path, true)
+	if err != nil {
+		return nil, err
+	}
+	n := newNemesis(c, w, faults)
+	err = n.strike(ctx, options.Duration)
+	w.wind(ctx)
+	n.takeStock(ctx)
+	err = errors.Join(err, w.log.Close(), ctx.Err())
+	c.KillAll()
+	if err != nil {
+		return nil, err
+	}
+	return Check(path)
+}
+
+// Conns lists a connection to each node of a cluster.
+func Conns(c *cluster.Cluster) []*grpc.ClientConn {
+	var conns []*grpc.ClientConn
+	for _, node := range c.Nodes() {
+		conns = append(conns, node.Conn())
+	}
+	return conns
+}
+
+func startCluster(ctx context.Context, options *Options) (*cluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, err := cluster.Start(ctx, cluster.Options{
+		Command: options.Command, Dir: options.Dir, Size: options.Voters,
+		Flags: ShortLog(options.Load), Proxy: true, TLS: options.Secure,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if options.Secure {
+		options.User, options.Password = "root", rand.Text()
+		err = enableAuth(ctx, c, options.Load)
+	}
+	for range options.ReadReplicas {
+		if err == nil {
+			_, err = c.AddReadReplica()
+		}
+	}
+	if err == nil {
+		err = c.WaitHealthy(ctx)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// enableAuth returns once every voter refuses a read without a credential.
+func enableAuth(ctx context.Context, c *cluster.Cluster, load Load) error {
+	auth := pb.NewAuthClient(c.Node(0).Conn())
+	_, addUser := auth.UserAdd(ctx, &pb.AuthUserAddRequest{Name: load.User, Password: load.Password})
+	_, addRole := auth.RoleAdd(ctx, &pb.AuthRoleAddRequest{Name: "root"})
+	_, grant := auth.UserGrantRole(ctx, &pb.AuthUserGrantRoleRequest{User: load.User, Role: "root"})
+	_, enable := auth.AuthEnable(ctx, &pb.AuthEnableRequest{})
+	if err := errors.Join(addUser, addRole, grant, enable); err != nil {
+		return fmt.Errorf("enable authentication: %w", err)
+	}
+	return cluster.Poll(ctx, func() error {
+		for _, conn := range Conns(c) {
+			_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: true})
+			if !isAny(err, tokenErrors) {
+				return errors.Join(errors.New("a replica does not ask for a credential"), err)
+			}
+		}
+		return nil
+	})
+}

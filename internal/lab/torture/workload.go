@@ -1,0 +1,188 @@
+// Package torture puts a cluster under load and faults, and records a history
+// for package history to judge. It uses only etcd's API, signals, proxies and
+// the replicas' files as opaque bytes, so it runs real etcd too.
+//
+// Invariants:
+//  1. A request goes to one chosen replica, once. Nothing retries unseen.
+//  2. Every put has a value of its own, under a prefix that is new to this run.
+//  3. Compaction never passes the witness, so the model has no holes.
+//  4. Faults stay inside what is promised: at most one voter's disk is bad at a
+//     time, and one that is changed in place meets a healthy network.
+//
+// The seed fixes the choices of requests and faults, but not their timing.
+package torture
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swapline/swapline/internal/lab/history"
+)
+
+const (
+	// readTimeout is long enough to tell a late answer from none.
+	readTimeout = 3 * history.ReadLimit
+	// writeTimeout outlasts an election, so that most writes learn their outcome.
+	writeTimeout = 3 * time.Second
+	// patience bounds every wait for a cluster that has no fault left to recover.
+	patience = time.Minute
+	// watchStreams is the number of watch streams on each replica.
+	watchStreams = 2
+	// leaseHolders is the number of clients that hold one lease after another.
+	leaseHolders = 6
+)
+
+// Load describes the clients.
+type Load struct {
+	Seed uint64
+	Rate int // checked reads and writes a second, over all replicas
+
+	// Ballast is how many bytes of other data make the file large, and
+	// BallastRate how many of its values are rewritten each second.
+	Ballast     int64
+	BallastRate int
+
+	// User and Password are set if the cluster requires them. The user needs the root role.
+	User, Password string
+	// OthersCompact leaves compaction to someone else, who must keep several seconds of history.
+	OthersCompact bool
+}
+
+// Workload is a running set of clients and their recording.
+type Workload struct {
+	load     Load
+	replicas []*replica
+	log      *history.Writer
+	prefix   string
+	firstID  int64 // this run's leases count up from here
+
+	serial    atomic.Int64 // numbers values, leases and watches
+	newest    atomic.Int64 // about the highest revision seen
+	witnessed atomic.Int64 // the witness has every event up to here
+	final     atomic.Int64 // the revision that watchers must reach; 0 until the end
+	streams   atomic.Uint64
+
+	clients, watchers, observers crew
+}
+
+// crew is goroutines that stop together.
+type crew struct {
+	ctx  context.Context
+	stop context.CancelFunc
+	sync.WaitGroup
+}
+
+func (c *crew) open(ctx context.Context) { c.ctx, c.stop = context.WithCancel(ctx) }
+
+func (c *crew) dismiss() {
+	c.stop()
+	c.Wait()
+}
+
+// Begin loads the ballast and starts the clients, with one connection for each
+// replica. They run until Finish. allFaults promises that the caller will
+// record every stop and pause of a replica.
+func Begin(ctx context.Context, conns []*grpc.ClientConn, load Load, path string, allFaults bool) (*Workload, error) {
+	run := rand.Int64N(1 << 30)
+	w := &Workload{load: load, prefix: fmt.Sprintf("torture/%08x/", run), firstID: run << 32}
+	for i, conn := range conns {
+		w.replicas = append(w.replicas, newReplica(i, conn, load))
+	}
+	if err := w.loadBallast(ctx); err != nil {
+		return nil, err
+	}
+	revision, err := w.currentRevision(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("no replica answers: %w", err)
+	}
+	w.newest.Store(revision)
+	w.witnessed.Store(revision)
+	w.log, err = history.Create(path, history.Header{Seed: load.Seed, AllFaults: allFaults, OthersCompact: load.OthersCompact})
+	if err != nil {
+		return nil, err
+	}
+	w.startCrews(context.WithoutCancel(ctx))
+	return w, nil
+}
+
+func (w *Workload) startCrews(ctx context.Context) {
+	w.clients.open(ctx)
+	w.watchers.open(ctx)
+	w.observers.open(ctx)
+	w.observers.Go(w.witness)
+	w.observers.Go(w.watchOwnClock)
+	for _, r := range w.replicas {
+		w.observers.Go(func() { w.ping(r) })
+		w.observers.Go(func() { w.sampleStatus(r) })
+		w.employ(&w.clients, func(random *rand.Rand) { w.sendRequests(r, random) })
+		for range watchStreams {
+			w.employ(&w.watchers, func(random *rand.Rand) { w.keepWatching(r, random) })
+		}
+	}
+	for holder := range leaseHolders {
+		w.employ(&w.clients, func(random *rand.Rand) { w.holdLeases(holder, random) })
+	}
+	w.employ(&w.clients, w.compact)
+	w.employ(&w.clients, w.churnBallast)
+	w.clients.Go(w.compareKeyHashes)
+}
+
+// employ runs a job with its own stream of the seed's random numbers.
+func (w *Workload) employ(c *crew, job func(*rand.Rand)) {
+	random := w.newRandom()
+	c.Go(func() { job(random) })
+}
+
+func (w *Workload) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(w.load.Seed, w.streams.Add(1)))
+}
+
+// Finish stops the clients, requires every replica to catch up and agree, and
+// closes the history. Heal all faults first.
+func (w *Workload) Finish(ctx context.Context) error {
+	w.wind(ctx)
+	return w.log.Close()
+}
+
+func (w *Workload) wind(ctx context.Context) {
+	w.clients.dismiss()
+	w.settle(ctx)
+	w.watchers.dismiss()
+	w.observers.dismiss()
+}
+
+// Check judges a finished history.
+func Check(path string) (*history.Report, error) {
+	h, err := history.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return history.Check(h), nil
+}
+
+// stuck records that something which had to happen did not.
+func (w *Workload) stuck(node int, format string, args ...any) {
+	w.log.Note(&history.Record{Node: node, Stuck: fmt.Sprintf(format, args...)})
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}
+
+// sleep reports whether it slept the whole time.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
