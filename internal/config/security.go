@@ -98,7 +98,8 @@ func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err er
 	}
 	if c.Client, err = open(certs.Files{
 		Cert: s.CertFile, Key: s.KeyFile, Authorities: s.TrustedCAFile, Revocations: s.ClientCRLFile,
-		Hosts: s.ClientCertAllowedHostname, Protocols: []string{"h2", "http/1.1"},
+		Hosts:     s.ClientCertAllowedHostname,
+		Protocols: []string{"http/1.1", "h2"}, // a client that offers both wants HTTP, and gRPC offers only h2
 	}); err != nil {
 		return c, fmt.Errorf("client TLS (--cert-file and its companions): %w", err)
 	}

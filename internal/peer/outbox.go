@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// directLimit is the most that a sender writes itself. Copying more into the
 	// kernel costs it more than waking the writer does.
 	directLimit = 64 << 10
+	// burstGap tells a burst from a lone frame. A frame that follows a write this
+	// closely has others behind it, and one write for all of them costs less.
+	burstGap = 5 * time.Microsecond
 	// keptBuffer is the largest buffer that is kept for the next write.
 	keptBuffer = 512 << 10
 )
@@ -25,17 +29,18 @@ const (
 // Outbox sends frames on a Conn, in order, without making senders wait.
 //
 // A sender that finds a plain socket idle writes to it directly, which wakes no
-// goroutine. Frames that arrive during a write are queued and go out together.
+// goroutine. Frames that arrive during a write, or just after, are queued and go out together.
 // An Outbox is safe for concurrent use, and must be the Conn's only writer.
 type Outbox struct {
 	conn    *Conn
 	limit   int
-	wake    chan struct{} // passes the turn to the writer goroutine
+	wake    chan bool // passes the turn to the writer goroutine; true in a burst
 	stopped chan struct{}
 
 	mu      sync.Mutex
 	queue   []byte
 	writing bool          // someone holds the turn to write
+	rested  time.Time     // when the turn was last given up
 	taken   chan struct{} // if not nil, closed when the queue is next emptied
 
 	// These belong to whoever holds the turn.
@@ -49,7 +54,7 @@ type Outbox struct {
 func NewOutbox(conn *Conn, limitBytes int) *Outbox {
 	o := &Outbox{
 		conn: conn, limit: limitBytes, raw: rawSocket(conn.Conn),
-		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		wake: make(chan bool, 1), stopped: make(chan struct{}),
 	}
 	o.tryWrite = func(fd uintptr) bool {
 		n, _ := unix.Write(int(fd), o.batch) // the writer goroutine meets any error again
@@ -138,7 +143,8 @@ func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 		o.queue = appendFrame(o.queue, head, body)
 	}
 	mine := !o.writing
-	direct := mine && o.raw != nil && len(o.queue) <= directLimit
+	burst := mine && time.Since(o.rested) < burstGap
+	direct := mine && !burst && o.raw != nil && len(o.queue) <= directLimit
 	o.writing = true
 	if direct {
 		o.takeLocked()
@@ -146,7 +152,7 @@ func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 	o.mu.Unlock()
 
 	if mine && (!direct || o.writeDirect()) {
-		o.wake <- struct{}{}
+		o.wake <- burst
 	}
 	return true
 }
@@ -163,7 +169,9 @@ func (o *Outbox) next() (more bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.takeLocked()
-	o.writing = len(o.batch) > 0
+	if o.writing = len(o.batch) > 0; !o.writing {
+		o.rested = time.Now()
+	}
 	return o.writing
 }
 
@@ -184,7 +192,10 @@ func (o *Outbox) run() {
 	defer o.conn.Close()
 	for {
 		select {
-		case <-o.wake:
+		case burst := <-o.wake:
+			if burst {
+				runtime.Gosched() // lets the rest of it join the queue
+			}
 		case <-o.conn.done:
 			return
 		}
