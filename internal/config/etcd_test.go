@@ -1,0 +1,30 @@
+//go:build external
+
+package config
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestEveryFlagOfEtcdIsTakenOrRefusedByName(t *testing.T) {
+	help, err := exec.Command("etcd", "--help").CombinedOutput()
+	theirs := regexp.MustCompile(`(?m)^  --([a-z0-9-]+)`).FindAllStringSubmatch(string(help), -1)
+	if len(theirs) < 50 {
+		t.Fatalf("etcd --help lists %d flags: %v", len(theirs), err)
+	}
+	_, ours, err := parse(t, "", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range theirs {
+		taken := slices.ContainsFunc(ours, func(flag *kong.Flag) bool { return flag.Name == match[1] })
+		if refused := RefuseEtcdFlags([]string{"--" + match[1] + "=x"}) != nil; taken == refused {
+			t.Errorf("--%s: taken %v, refused %v", match[1], taken, refused)
+		}
+	}
+}

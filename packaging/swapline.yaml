@@ -1,0 +1,21 @@
+# Settings for `swapline serve`. As it stands, this is one replica on loopback.
+# Check changes with: swapline serve --config-file swapline.yaml --check
+name: default
+data-dir: /var/lib/swapline
+listen-client-urls: http://localhost:2379
+listen-peer-urls: http://localhost:2380
+
+# Keep an hour of history. Leave this out if the clients compact, as Kubernetes does.
+auto-compaction-mode: periodic
+auto-compaction-retention: 1h
+
+# For a cluster, use this machine's address and https in the URLs above, and add:
+#
+# initial-cluster: a=https://10.0.0.1:2380,b=https://10.0.0.2:2380,c=https://10.0.0.3:2380
+# client-transport-security:
+#   cert-file: /etc/swapline/server.pem
+#   key-file: /etc/swapline/server.key
+# peer-transport-security:
+#   cert-file: /etc/swapline/peer.pem
+#   key-file: /etc/swapline/peer.key
+#   trusted-ca-file: /etc/swapline/peer-ca.pem
