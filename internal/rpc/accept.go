@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
+)
+
+// acceptPause follows a failed accept, which usually means no descriptors.
+const acceptPause = 20 * time.Millisecond
+
+// sniffSize is enough of a plaintext connection to tell HTTP/2's preface from
+// an HTTP/1 request.
+const sniffSize = len("PRI ")
+
+// Serve accepts connections from a TCP or Unix listener, with TLS if config is
+// not nil. It returns nil after Shutdown, which closes the listener, and an
+// error if something else closed it. No other failure ends it.
+func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
+	defer listener.Close()
+	if !s.startAccepting() {
+		return nil
+	}
+	defer s.accepting.Done()
+	defer context.AfterFunc(s.draining, func() { listener.Close() })()
+	config = withProtocols(config)
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil && s.conns.acquire():
+			s.accepting.Go(func() { s.greet(&countedConn{Conn: accepted, count: &s.conns}, config) })
+		case err == nil:
+			accepted.Close()
+			s.metrics.refusedConns.Inc()
+			warnings.Do(func() {
+				s.opts.Logger.Warn("refusing clients: too many connections; raise the open file limit", "limit", s.conns.limit)
+			})
+		case s.draining.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			warnings.Do(func() { s.opts.Logger.Warn("cannot accept clients", "error", err) })
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+func (s *Server) startAccepting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.draining.Err() != nil {
+		return false
+	}
+	s.accepting.Add(1)
+	return true
+}
+
+// withProtocols returns config, and any that it hands out per client, set up
+// to offer both HTTP versions.
+func withProtocols(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	config = config.Clone()
+	config.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
+	config.DynamicRecordSizingDisabled = true // each record costs a system call
+	if perClient := config.GetConfigForClient; perClient != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			chosen, err := perClient(hello)
+			return withProtocols(chosen), err
+		}
+	}
+	return config
+}
+
+// greet finds out which protocol a new connection speaks, and passes it on.
+func (s *Server) greet(accepted *countedConn, config *tls.Config) {
+	raw := accepted.Conn
+	_ = raw.SetDeadline(time.Now().Add(greetingTimeout)) // on failure, so does the read
+	defer context.AfterFunc(s.draining, func() { _ = raw.SetDeadline(time.Unix(1, 0)) })()
+	var err error
+	if config == nil {
+		err = s.greetPlain(accepted)
+	} else {
+		err = s.greetTLS(accepted, config)
+	}
+	if err != nil {
+		s.opts.Logger.Debug("dropped a new connection", "client", raw.RemoteAddr(), "error", err)
+		accepted.Close()
+	}
+}
+
+func (s *Server) greetPlain(accepted *countedConn) error {
+	first := make([]byte, sniffSize)
+	if _, err := io.ReadFull(accepted, first); err != nil {
+		return err
+	}
+	if string(first) == http2.ClientPreface[:sniffSize] {
+		return s.adopt(accepted, nil)
+	}
+	accepted.unread = first
+	return s.http1.take(accepted)
+}
+
+func (s *Server) greetTLS(accepted *countedConn, config *tls.Config) error {
+	secure := tls.Server(accepted, config)
+	if err := secure.Handshake(); err != nil {
+		return err
+	}
+	if secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
+		return s.adopt(accepted, secure)
+	}
+	return s.http1.take(secure)
+}
+
+// adopt moves an HTTP/2 connection from the runtime's poller to one of ours.
+func (s *Server) adopt(accepted *countedConn, secure *tls.Conn) error {
+	p := s.pollers[s.adopted.Add(1)%uint64(len(s.pollers))]
+	remote, local := accepted.RemoteAddr(), accepted.LocalAddr()
+	fd, err := detach(accepted.Conn)
+	if err != nil {
+		return err
+	}
+	c := newConn(s, &p.parser, &polledFD{poller: p, fd: fd}, remote, local)
+	if secure == nil {
+		c.preface = c.preface[sniffSize:]
+	} else {
+		c.tls = secure
+		accepted.Conn = &c.sock
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	if err := p.add(fd, c); err != nil {
+		s.opts.Logger.Warn("cannot poll a new connection", "error", err)
+		c.close()
+	}
+	return nil
+}
+
+// countedConn is an accepted connection that holds a place under the
+// connection limit until it is closed or adopted.
+type countedConn struct {
+	net.Conn
+	unread []byte // sniffed, and still to be read
+	count  *gauge
+	once   sync.Once
+}
+
+func (c *countedConn) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *countedConn) Close() error {
+	c.once.Do(c.count.release)
+	return c.Conn.Close()
+}

@@ -1,0 +1,213 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
+)
+
+// phase is where a connection is in its life. It only moves forward.
+type phase uint8
+
+const (
+	serving  phase = iota
+	warned         // told to go away; calls already on their way are still taken
+	draining       // told which call was the last
+	closing        // sending its last bytes; input is discarded
+	halfShut       // waiting for the client to hang up
+	closed
+)
+
+// conn is one HTTP/2 connection. Its methods need mu unless they say otherwise.
+type conn struct {
+	server *Server
+	parser *parser   // shared by the poller's connections
+	tls    *tls.Conn // over sock, or nil
+
+	mu         sync.Mutex
+	sock       socket
+	awaited    uint32 // epoll events
+	phase      phase
+	phaseStart time.Time
+
+	// Input.
+	preface    string // what is still to come of it
+	greeted    bool   // the client's first SETTINGS has arrived
+	partial    []byte // the start of a frame
+	block      *headerBlock
+	decoder    *hpack.Decoder
+	metadata   *metadataSet // of the last call, for the next to share
+	owed       int          // received, and not yet returned to the client's window
+	idleFrames int
+	lastRead   time.Time
+	lastData   time.Time
+	streak     uint8 // see eagerStreak
+
+	// Streams.
+	streams  map[uint32]*Stream
+	lastID   uint32 // the highest that the client has used
+	handlers int    // calls not yet done, reset or not
+	unary    int    // those of them that will send one reply soon
+
+	// Output.
+	out          *buffer   // frames for the next write; nil between writes
+	waiting      []*Stream // have data and stream window, in turn order
+	window       int
+	streamWindow int
+	inTurn       bool // the poller will flush when its turn ends
+	flushDue     bool // a worker will flush
+	lastWrite    time.Time
+	ping         pingState
+
+	// Memory.
+	streamBytes int  // the sum of the streams' charges
+	charged     int  // this connection's part of server.queued
+	moved       int  // message bytes in and out since the last sweep
+	wasCharged  bool // at the last sweep
+}
+
+func newConn(s *Server, p *parser, fd descriptor, remote, local net.Addr) *conn {
+	now := time.Now()
+	c := &conn{
+		server: s, parser: p,
+		sock: socket{fd: fd, remote: remote, local: local},
+		// A new socket is writable, which earns it a first turn to send the
+		// settings and to read whatever TLS has already buffered.
+		awaited:    unix.EPOLLIN | unix.EPOLLOUT,
+		phaseStart: now, lastRead: now,
+		preface: http2.ClientPreface,
+		decoder: hpack.NewDecoder(defaultTableSize, p.addField),
+		streams: map[uint32]*Stream{},
+		window:  defaultWindow, streamWindow: defaultWindow,
+		flushDue: true,
+	}
+	c.decoder.SetMaxStringLength(maxHeaderSize)
+	c.writeFrame(http2.FrameSettings, 0, 0, ourSettings)
+	c.writeWindowUpdate(0, connWindow-defaultWindow)
+	s.open.Add(1)
+	return c
+}
+
+var ourSettings = func() (payload []byte) {
+	for _, setting := range []http2.Setting{
+		{ID: http2.SettingHeaderTableSize, Val: headerTableSize},
+		{ID: http2.SettingMaxConcurrentStreams, Val: maxConnStreams},
+		{ID: http2.SettingInitialWindowSize, Val: streamWindow},
+		{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderSize},
+	} {
+		payload = binary.BigEndian.AppendUint16(payload, uint16(setting.ID))
+		payload = binary.BigEndian.AppendUint32(payload, setting.Val)
+	}
+	return payload
+}()
+
+// unlock sends or schedules whatever was written under the lock, settles the
+// connection's account with the budget, and releases mu.
+func (c *conn) unlock() {
+	if c.out != nil && !c.inTurn && !c.flushDue {
+		c.flushNowOrSoon()
+	}
+	if queued := c.queued(); queued != c.charged {
+		c.server.queued.Add(int64(queued - c.charged))
+		c.charged = queued
+	}
+	c.mu.Unlock()
+}
+
+func (c *conn) queued() int {
+	n := c.streamBytes + cap(c.partial) + cap(c.sock.unsent)
+	if c.block != nil {
+		n += cap(c.block.encoded)
+	}
+	return n
+}
+
+// strained reports whether the connection may queue nothing more for now.
+func (c *conn) strained() bool { return c.queued() > allowance && c.server.overBudget() }
+
+// stalled reports whether the connection has sat on queued bytes for a whole sweep.
+func (c *conn) stalled() bool { return c.wasCharged && c.charged > 0 && c.moved < minProgress }
+
+// tick runs the connection's timers.
+func (c *conn) tick(now time.Time) {
+	c.idleFrames, c.moved, c.wasCharged = 0, 0, c.charged > 0
+	switch {
+	case c.phase >= closing:
+		if now.Sub(c.phaseStart) > lingerTime {
+			c.close()
+		}
+	case !c.greeted:
+		if now.Sub(c.phaseStart) > greetingTimeout {
+			c.close()
+		}
+	default:
+		c.tickPings(now)
+	}
+}
+
+func (c *conn) enter(next phase) { c.phase, c.phaseStart = next, time.Now() }
+
+// warnOfShutdown is the first of a drain's two steps. Calls that the client
+// sent before hearing of it arrive before its answer to the ping.
+func (c *conn) warnOfShutdown() {
+	if c.phase == serving {
+		c.enter(warned)
+		c.writeGoAway(maxStreamID, http2.ErrCodeNo)
+		c.writeFrame(http2.FramePing, 0, 0, drainPing[:])
+	}
+}
+
+// startDraining is the second step.
+func (c *conn) startDraining() {
+	if c.phase == warned {
+		c.enter(draining)
+		c.writeGoAway(c.lastID, http2.ErrCodeNo)
+	}
+}
+
+// fail ends the connection for breaking the protocol.
+func (c *conn) fail(code http2.ErrCode) {
+	if c.phase >= closing {
+		return
+	}
+	c.server.opts.Logger.Debug("closing a connection", "client", c.sock.remote, "reason", code)
+	c.writeGoAway(c.lastID, code)
+	c.enter(closing)
+	c.dropStreams()
+}
+
+// finishIfDone hangs up once a closing or drained connection has sent
+// everything. Closing outright could reset it and discard those last bytes.
+func (c *conn) finishIfDone() {
+	done := c.phase == closing || c.phase == draining && len(c.streams) == 0
+	if done && c.out == nil && len(c.sock.unsent) == 0 {
+		c.enter(halfShut)
+		c.sock.fd.closeWrite()
+	}
+}
+
+func (c *conn) close() {
+	if c.phase == closed {
+		return
+	}
+	c.phase = closed
+	c.dropStreams()
+	c.out, c.partial, c.block, c.sock.unsent = nil, nil, nil, nil
+	c.sock.err = net.ErrClosed
+	c.sock.fd.close()
+	c.server.conns.release()
+	c.server.open.Done()
+}
+
+func (c *conn) dropStreams() {
+	for _, s := range c.streams {
+		s.drop()
+	}
+	c.waiting = nil
+}

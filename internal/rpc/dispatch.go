@@ -1,0 +1,231 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// method is one registered RPC. It has either unary or stream.
+type method struct {
+	name    string // "/package.Service/Method"
+	service any
+	unary   grpc.MethodHandler
+	inline  InlineHandler
+	stream  *grpc.StreamDesc
+	running *gauge
+	stats   *methodStats
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
+	add := func(name string, m *method) {
+		m.name, m.service = "/"+desc.ServiceName+"/"+name, service
+		m.stats = s.metrics.forMethod(desc.ServiceName, name, m.stream)
+		s.methods[m.name] = m
+	}
+	for _, d := range desc.Methods {
+		add(d.MethodName, &method{unary: d.Handler, running: &s.calls})
+	}
+	for _, d := range desc.Streams {
+		add(d.StreamName, &method{stream: &d, running: &gauge{limit: maxMethodStreams}})
+	}
+}
+
+// InlineHandler is offered a unary call on the goroutine that reads from
+// thousands of connections, so it must not block or take long. The encoded
+// request is only lent.
+//
+// If it returns true, it must call call.Reply exactly once: now, or later
+// from any goroutine. If it returns false, the generated handler takes the call.
+type InlineHandler func(call *Stream, request []byte) bool
+
+// maxInlineRequest keeps the decoding of large requests off the pollers.
+const maxInlineRequest = 4 << 10
+
+// Inline gives handler the first offer of each small call to a registered
+// unary method.
+func (s *Server) Inline(fullMethod string, handler InlineHandler) {
+	m := s.methods[fullMethod]
+	if m == nil || m.unary == nil {
+		panic(fmt.Sprintf("rpc: %s is not a registered unary method", fullMethod))
+	}
+	m.inline = handler
+}
+
+var errNotOneMessage = status.Error(codes.Internal, "rpc: a unary call takes exactly one whole message")
+
+// startUnary hands a complete request, which is only lent, to its handler.
+// It needs conn.mu, and lets go of it while an inline handler runs.
+func (s *Stream) startUnary(request []byte) {
+	c := s.conn
+	if limit := c.server.opts.MaxRequest; messageSize(request)-prefixSize > limit {
+		s.end(errTooLarge(messageSize(request)-prefixSize, limit))
+		return
+	}
+	if len(request) != messageSize(request) {
+		s.end(errNotOneMessage)
+		return
+	}
+	lent := s.input == nil
+	s.input = nil
+	if !s.admit(len(request)) {
+		return
+	}
+	s.countReceived(request)
+	if s.method.inline != nil && request[0] == 0 && len(request) <= maxInlineRequest {
+		c.mu.Unlock()
+		taken := s.method.inline(s, request[prefixSize:])
+		c.mu.Lock()
+		if taken {
+			return
+		}
+	}
+	if s.request = request; lent {
+		s.request = bytes.Clone(request)
+	}
+	c.server.workers.start((*handlerTask)(s))
+}
+
+// admit counts the call against the limits until release, or ends it. A
+// request of this size stays in memory meanwhile. It needs conn.mu.
+func (s *Stream) admit(requestSize int) bool {
+	c := s.conn
+	if c.handlers >= maxConnStreams || !s.gauge().acquire() {
+		c.server.metrics.shed.Inc()
+		s.end(errOverloaded)
+		return false
+	}
+	c.handlers++
+	if !s.streaming() {
+		c.unary++
+	}
+	if requestSize > maxInlineRequest { // MaxCalls bounds the small ones
+		s.requestSize = requestSize
+		c.server.queued.Add(int64(requestSize))
+	}
+	s.admitted = true
+	s.recharge()
+	return true
+}
+
+// release undoes admit. It needs conn.mu.
+func (s *Stream) release() {
+	c := s.conn
+	s.gauge().release()
+	c.handlers--
+	if !s.streaming() {
+		c.unary--
+	}
+	if s.requestSize > 0 {
+		c.server.queued.Add(-int64(s.requestSize))
+	}
+	s.admitted = false
+	s.recharge()
+}
+
+func (s *Stream) gauge() *gauge {
+	if s.plain != nil {
+		return &s.conn.server.plainCalls
+	}
+	return s.method.running
+}
+
+// handlerTask is the task of running a stream's generated handler.
+type handlerTask Stream
+
+func (t *handlerTask) run() {
+	s := (*Stream)(t)
+	if s.streaming() {
+		s.runStream()
+		return
+	}
+	request := s.request
+	s.request = nil
+	decode := func(value any) error { return s.decode(request, value) }
+	s.reply(s.method.unary(s.method.service, s.Context(), decode, nil))
+}
+
+func (s *Stream) runStream() {
+	m := s.method
+	if !s.deadline.IsZero() {
+		// Wakes a handler that is waiting to send or receive.
+		ctx := s.Context()
+		context.AfterFunc(ctx, func() { s.End(ctx.Err()) })
+	}
+	err := m.stream.Handler(m.service, s)
+	if s.parking != nil && errors.Is(err, errParked) {
+		err = nil
+	} else if err == nil {
+		s.End(nil)
+	}
+	s.resume(err)
+}
+
+// parking is what stands in for a parked stream's goroutine.
+type parking struct {
+	step func() error
+	done func()
+}
+
+var errParked = errors.New("rpc: stream is parked")
+
+// Park lets a streaming handler give up its goroutine: it must return Park's
+// result at once, and the stream stays open.
+//
+// From then on step is called, one call at a time, whenever RecvMsg has a
+// message or io.EOF to return, and must call RecvMsg once. It may block. The
+// stream ends when step returns an error, End is called or the client leaves.
+// Then done is called, once.
+func (s *Stream) Park(step func() error, done func()) error {
+	s.parking = &parking{step, done}
+	return errParked
+}
+
+// resume runs a stream's steps until it has to wait or is over. err is the
+// result of whatever ran last.
+func (s *Stream) resume(err error) {
+	c := s.conn
+	for {
+		c.mu.Lock()
+		if err != nil {
+			s.end(err)
+		}
+		if s.ended {
+			break
+		}
+		if !s.stepReady() {
+			s.parked = true
+			c.unlock()
+			return
+		}
+		c.unlock()
+		err = s.parking.step()
+	}
+	s.release()
+	c.unlock()
+	if s.parking != nil {
+		s.parking.done()
+	}
+}
+
+func (s *Stream) stepReady() bool { return s.receivable() && !s.sawEOF }
+
+// notify wakes the handler, parked or waiting, if it has something to do. It
+// needs conn.mu.
+func (s *Stream) notify() {
+	s.changed.Broadcast()
+	if s.parked && (s.ended || s.stepReady()) {
+		s.parked = false
+		s.conn.server.workers.start((*resumeTask)(s))
+	}
+}
+
+type resumeTask Stream
+
+func (t *resumeTask) run() { (*Stream)(t).resume(nil) }

@@ -1,0 +1,273 @@
+package rpc
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
+)
+
+// readSize is the most that one connection reads before others get a turn.
+const readSize = 64 << 10
+
+// parser is the working memory for input. A poller has one, which its
+// connections use in turn, so that none needs its own.
+type parser struct {
+	now       time.Time // when this pass over the ready sockets began
+	lastEager time.Time // when a client last could not afford pacing
+
+	plain      []byte
+	ciphertext []byte
+	frame      bytes.Reader
+	framer     *http2.Framer // reads frame
+
+	fields     []hpack.HeaderField // of the header block being decoded
+	fieldBytes uint32
+}
+
+func (p *parser) init() {
+	p.plain = make([]byte, frameHeaderSize+maxFrameSize+readSize)
+	p.ciphertext = make([]byte, readSize)
+	p.framer = http2.NewFramer(nil, &p.frame)
+	p.framer.SetReuseFrames()
+	p.framer.AllowIllegalReads = true // frame order is per connection: onFrame checks it
+}
+
+// takeTurn reads what has arrived and writes what it can. It takes the lock.
+func (c *conn) takeTurn() {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.phase == closed {
+		return
+	}
+	c.inTurn = true
+	err := c.read()
+	c.inTurn = false
+	if err != nil {
+		c.close()
+		return
+	}
+	if c.greeted && len(c.waiting) > 0 {
+		c.parser.lastEager = c.parser.now // a large reply is waiting on the poller
+	}
+	c.flush()
+}
+
+func (c *conn) read() error {
+	p := c.parser
+	if c.tls == nil {
+		return c.readFrames(c.sock.fd.receive)
+	}
+	n, err := c.sock.fd.receive(p.ciphertext)
+	c.sock.incoming = p.ciphertext[:n]
+	for err == nil && c.phase < closing {
+		err = c.readFrames(c.tls.Read)
+	}
+	c.sock.incoming = nil
+	if errors.Is(err, unix.EAGAIN) {
+		return nil
+	}
+	return err
+}
+
+// readFrames reads once, and handles every frame that is then complete.
+func (c *conn) readFrames(read func([]byte) (int, error)) error {
+	p := c.parser
+	kept := copy(p.plain, c.partial)
+	n, err := read(p.plain[kept:])
+	if n == 0 || c.phase >= closing {
+		return err
+	}
+	c.lastRead = p.now
+	input := c.skipPreface(p.plain[:kept+n])
+	for len(input) >= frameHeaderSize && c.phase < closing {
+		size := frameHeaderSize + int(input[0])<<16 + int(input[1])<<8 + int(input[2])
+		if size > frameHeaderSize+maxFrameSize {
+			c.fail(http2.ErrCodeFrameSize)
+		} else if size <= len(input) {
+			c.parseFrame(input[:size])
+			input = input[size:]
+		} else {
+			break
+		}
+	}
+	c.partial = nil
+	if len(input) > 0 && c.phase < closing {
+		c.partial = bytes.Clone(input)
+	}
+	return err
+}
+
+func (c *conn) skipPreface(input []byte) []byte {
+	n := min(len(c.preface), len(input))
+	if string(input[:n]) != c.preface[:n] {
+		c.fail(http2.ErrCodeProtocol)
+	}
+	c.preface = c.preface[n:]
+	return input[n:]
+}
+
+func (c *conn) parseFrame(encoded []byte) {
+	c.parser.frame.Reset(encoded)
+	frame, err := c.parser.framer.ReadFrame()
+	if err == nil {
+		err = c.onFrame(frame)
+	}
+	if c.idleFrames > maxIdleFrames {
+		err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if err == nil {
+		return
+	}
+	// Every error of the framer's ends the connection: after a bad HEADERS
+	// frame, for one, the header table is out of step.
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.fail(http2.ErrCode(code))
+	} else {
+		c.fail(http2.ErrCodeProtocol)
+	}
+}
+
+var (
+	errProtocol    error = http2.ConnectionError(http2.ErrCodeProtocol)
+	errFlowControl error = http2.ConnectionError(http2.ErrCodeFlowControl)
+)
+
+// onFrame handles one frame. An error ends the connection.
+func (c *conn) onFrame(frame http2.Frame) error {
+	header := frame.Header()
+	if (c.block != nil) != (header.Type == http2.FrameContinuation) || !c.greeted && header.Type != http2.FrameSettings {
+		return errProtocol
+	}
+	if header.Length == 0 || header.Type != http2.FrameData && header.Type != http2.FrameHeaders {
+		c.idleFrames++
+	}
+	switch f := frame.(type) {
+	case *http2.HeadersFrame:
+		return c.onHeaders(f)
+	case *http2.ContinuationFrame:
+		return c.onContinuation(f)
+	case *http2.DataFrame:
+		return c.onData(f)
+	case *http2.WindowUpdateFrame:
+		return c.onWindowUpdate(f)
+	case *http2.RSTStreamFrame:
+		return c.onReset(f)
+	case *http2.SettingsFrame:
+		return c.onSettings(f)
+	case *http2.PingFrame:
+		c.onPing(f)
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			return errProtocol
+		}
+	case *http2.PushPromiseFrame:
+		return errProtocol
+	}
+	return nil
+}
+
+// stream returns the open stream with this ID, or nil if it is over. It is an
+// error if the client has not opened it yet.
+func (c *conn) stream(id uint32) (*Stream, error) {
+	// While draining, new streams are ignored without being remembered.
+	if id%2 == 0 || id > c.lastID && c.phase < draining {
+		return nil, errProtocol
+	}
+	return c.streams[id], nil
+}
+
+func (c *conn) onData(f *http2.DataFrame) error {
+	s, err := c.stream(f.StreamID)
+	if err != nil {
+		return err
+	}
+	c.noteData()
+	if c.owed += int(f.Length); c.owed >= connWindow/4 {
+		c.writeWindowUpdate(0, c.owed)
+		c.owed = 0
+	}
+	switch {
+	case s == nil:
+		if f.StreamID <= c.lastID {
+			c.writeReset(f.StreamID, http2.ErrCodeStreamClosed)
+		}
+	case s.inputEnded:
+		s.reset(http2.ErrCodeStreamClosed)
+	case s.owed+int(f.Length) > streamWindow:
+		s.reset(http2.ErrCodeFlowControl)
+	default:
+		s.owed += int(f.Length)
+		c.moved += len(f.Data())
+		s.onInput(f.Data(), f.StreamEnded())
+	}
+	return nil
+}
+
+// noteData tells the poller when this client is sending message after message.
+func (c *conn) noteData() {
+	now := c.parser.now
+	switch gap := now.Sub(c.lastData); {
+	case gap > eagerGap:
+		c.streak = 0
+	case c.streak == eagerStreak:
+		c.parser.lastEager = now
+	case gap > 0:
+		c.streak++
+	}
+	c.lastData = now
+}
+
+func (c *conn) onWindowUpdate(f *http2.WindowUpdateFrame) error {
+	if f.StreamID == 0 {
+		if c.window += int(f.Increment); c.window > maxWindow {
+			return errFlowControl
+		}
+		return nil
+	}
+	s, err := c.stream(f.StreamID)
+	if s != nil && !s.growWindow(int(f.Increment)) {
+		s.reset(http2.ErrCodeFlowControl)
+	}
+	return err
+}
+
+func (c *conn) onReset(f *http2.RSTStreamFrame) error {
+	s, err := c.stream(f.StreamID)
+	if s != nil {
+		c.idleFrames-- // a client may cancel all its calls at once
+		s.drop()
+	}
+	return err
+}
+
+func (c *conn) onSettings(f *http2.SettingsFrame) error {
+	if f.IsAck() {
+		return nil
+	}
+	c.greeted = true
+	window := c.streamWindow
+	err := f.ForeachSetting(func(setting http2.Setting) error {
+		if setting.ID == http2.SettingInitialWindowSize {
+			window = int(setting.Val)
+		}
+		return setting.Valid()
+	})
+	if err != nil {
+		return err
+	}
+	if change := window - c.streamWindow; change != 0 {
+		c.streamWindow = window
+		c.idleFrames += len(c.streams) / 16 // this frame is dearer than most
+		for _, s := range c.streams {
+			if !s.growWindow(change) {
+				return errFlowControl
+			}
+		}
+	}
+	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	return nil
+}

@@ -1,0 +1,93 @@
+package rpc
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/binary"
+	"io"
+	"math"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// messageSize returns the size, with its prefix, of the message that input
+// starts with. Until the prefix is whole, that is at least the prefix.
+func messageSize(input []byte) int {
+	if len(input) < prefixSize {
+		return prefixSize
+	}
+	return prefixSize + int(binary.BigEndian.Uint32(input[1:]))
+}
+
+func hasMessage(input []byte) bool { return len(input) >= messageSize(input) }
+
+// errTooLarge has grpc-go's wording, which some clients look for.
+func errTooLarge(size, limit int) error {
+	return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, limit)
+}
+
+func asMessage(value any) (proto.Message, error) {
+	message, ok := value.(proto.Message)
+	if !ok {
+		return nil, status.Errorf(codes.Internal, "rpc: a %T is not a protobuf message", value)
+	}
+	return message, nil
+}
+
+// encode returns a message with its prefix. Replies are never compressed,
+// which the protocol leaves to the sender.
+func encode(value any) (*buffer, error) {
+	message, err := asMessage(value)
+	if err != nil {
+		return nil, err
+	}
+	b := newBuffer()
+	b.bytes, err = proto.MarshalOptions{}.MarshalAppend(append(b.bytes, 0, 0, 0, 0, 0), message)
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "rpc: cannot encode the reply: %v", err)
+	}
+	size := len(b.bytes) - prefixSize
+	if size > math.MaxInt32 {
+		return nil, status.Errorf(codes.ResourceExhausted, "rpc: a reply of %d bytes is over the limit of 2 GiB", size)
+	}
+	binary.BigEndian.PutUint32(b.bytes[1:], uint32(size))
+	return b, nil
+}
+
+// decode fills value from one whole message with its prefix.
+func (s *Stream) decode(input []byte, value any) error {
+	message, err := asMessage(value)
+	if err != nil {
+		return err
+	}
+	payload := input[prefixSize:]
+	switch flag := input[0]; {
+	case flag == 1 && s.metadata.encoding == "gzip":
+		if payload, err = gunzip(payload, s.conn.server.opts.MaxRequest); err != nil {
+			return err
+		}
+	case flag != 0:
+		return status.Error(codes.Internal, "rpc: a message is marked as compressed, but the call names no compression")
+	}
+	if err := proto.Unmarshal(payload, message); err != nil {
+		return status.Errorf(codes.Internal, "rpc: cannot decode the request: %v", err)
+	}
+	return nil
+}
+
+func gunzip(compressed []byte, limit int) ([]byte, error) {
+	var plain []byte
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err == nil {
+		plain, err = io.ReadAll(io.LimitReader(reader, int64(limit)+1))
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "rpc: cannot decompress the request: %v", err)
+	}
+	if len(plain) > limit {
+		return nil, errTooLarge(len(plain), limit)
+	}
+	return plain, nil
+}

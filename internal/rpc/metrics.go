@@ -1,0 +1,97 @@
+package rpc
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+)
+
+// metrics has the grpc_server_* series under the names that dashboards know.
+type metrics struct {
+	started, handled, received, sent *prometheus.CounterVec
+	seconds                          *prometheus.HistogramVec
+	shed, refusedConns, stalledConns prometheus.Counter
+}
+
+func newMetrics(s *Server) *metrics {
+	auto := promauto.With(s.opts.Metrics)
+	labels := []string{"grpc_type", "grpc_service", "grpc_method"}
+	perMethod := func(name, help string, more ...string) *prometheus.CounterVec {
+		return auto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, append(more, labels...))
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	level := func(name, help string, value *atomic.Int64) {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	level("grpc_server_connections", "Open client connections.", &s.conns.used)
+	level("grpc_server_queued_bytes", "Bytes queued for and from clients.", &s.queued)
+	return &metrics{
+		started:  perMethod("grpc_server_started_total", "Calls started."),
+		handled:  perMethod("grpc_server_handled_total", "Calls ended, by status.", "grpc_code"),
+		received: perMethod("grpc_server_msg_received_total", "Messages received."),
+		sent:     perMethod("grpc_server_msg_sent_total", "Messages sent."),
+		seconds: auto.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "grpc_server_handling_seconds", Help: "Time from a call's arrival to its end.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}, labels),
+		shed:         counter("grpc_server_shed_total", "Calls refused or ended because of overload."),
+		refusedConns: counter("grpc_server_connections_refused_total", "Connections refused at the connection limit."),
+		stalledConns: counter("grpc_server_connections_stalled_total", "Stalled connections closed to free memory."),
+	}
+}
+
+// methodStats holds one method's series, so that a call looks up no labels.
+// They appear with the method's first call.
+type methodStats struct {
+	all    *metrics
+	labels []string
+
+	once                        sync.Once
+	started, ok, received, sent prometheus.Counter
+	seconds                     prometheus.Observer
+}
+
+func (m *metrics) forMethod(service, name string, stream *grpc.StreamDesc) *methodStats {
+	kind := "unary"
+	switch {
+	case stream == nil:
+	case stream.ClientStreams && stream.ServerStreams:
+		kind = "bidi_stream"
+	case stream.ClientStreams:
+		kind = "client_stream"
+	default:
+		kind = "server_stream"
+	}
+	return &methodStats{all: m, labels: []string{kind, service, name}}
+}
+
+func (m *methodStats) onStart() {
+	m.once.Do(func() {
+		m.started = m.all.started.WithLabelValues(m.labels...)
+		m.ok = m.handled(codes.OK)
+		m.received = m.all.received.WithLabelValues(m.labels...)
+		m.sent = m.all.sent.WithLabelValues(m.labels...)
+		m.seconds = m.all.seconds.WithLabelValues(m.labels...)
+	})
+	m.started.Inc()
+}
+
+func (m *methodStats) onEnd(code codes.Code, took time.Duration) {
+	if code == codes.OK {
+		m.ok.Inc()
+	} else {
+		m.handled(code).Inc()
+	}
+	m.seconds.Observe(took.Seconds())
+}
+
+func (m *methodStats) handled(code codes.Code) prometheus.Counter {
+	return m.all.handled.WithLabelValues(append([]string{code.String()}, m.labels...)...)
+}

@@ -1,0 +1,206 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
+)
+
+// burstGap is how soon after a write more output suggests a burst.
+const burstGap = 30 * time.Microsecond
+
+// buffer is pooled scratch space.
+type buffer struct{ bytes []byte }
+
+var buffers = sync.Pool{New: func() any { return &buffer{make([]byte, 0, 4<<10)} }}
+
+func newBuffer() *buffer { return buffers.Get().(*buffer) }
+
+func (b *buffer) pooled() bool { return cap(b.bytes) <= 2*writeSize }
+
+func (b *buffer) release() {
+	if b.pooled() {
+		b.bytes = b.bytes[:0]
+		buffers.Put(b)
+	}
+}
+
+// writeFrame adds a frame to the next write.
+func (c *conn) writeFrame(kind http2.FrameType, flags http2.Flags, stream uint32, payload []byte) {
+	if c.phase >= closing {
+		return
+	}
+	if c.out == nil {
+		c.out = newBuffer()
+	}
+	n := len(payload)
+	out := append(c.out.bytes, byte(n>>16), byte(n>>8), byte(n), byte(kind), byte(flags))
+	c.out.bytes = append(binary.BigEndian.AppendUint32(out, stream), payload...)
+}
+
+func (c *conn) writeWords(kind http2.FrameType, stream uint32, words ...uint32) {
+	payload := make([]byte, 0, 8)
+	for _, word := range words {
+		payload = binary.BigEndian.AppendUint32(payload, word)
+	}
+	c.writeFrame(kind, 0, stream, payload)
+}
+
+func (c *conn) writeWindowUpdate(stream uint32, n int) {
+	c.writeWords(http2.FrameWindowUpdate, stream, uint32(n))
+}
+
+func (c *conn) writeReset(stream uint32, code http2.ErrCode) {
+	c.writeWords(http2.FrameRSTStream, stream, uint32(code))
+}
+
+func (c *conn) writeGoAway(lastStream uint32, code http2.ErrCode) {
+	c.writeWords(http2.FrameGoAway, 0, lastStream, uint32(code))
+}
+
+func (c *conn) writeHeaders(stream uint32, block []byte, flags http2.Flags) {
+	c.idleFrames = 0
+	kind := http2.FrameHeaders
+	for len(block) > maxFrameSize {
+		c.writeFrame(kind, flags, stream, block[:maxFrameSize])
+		kind, flags, block = http2.FrameContinuation, 0, block[maxFrameSize:]
+	}
+	c.writeFrame(kind, flags|http2.FlagHeadersEndHeaders, stream, block)
+}
+
+// hasRoom reports whether data may join the next write.
+func (c *conn) hasRoom() bool {
+	return c.window > 0 && len(c.sock.unsent) == 0 && (c.out == nil || len(c.out.bytes) < writeSize)
+}
+
+// writeData writes one frame's worth of data, and returns how much that was.
+func (s *Stream) writeData(data []byte) int {
+	c := s.conn
+	n := min(len(data), maxFrameSize, s.window, c.window)
+	c.writeFrame(http2.FrameData, 0, s.id, data[:n])
+	s.window -= n
+	c.window -= n
+	c.ping.sent += n
+	c.moved += n
+	c.idleFrames = 0
+	return n
+}
+
+// write sends what it can of a message and queues the rest. It takes over b.
+// The stream must have nothing queued.
+func (s *Stream) write(b *buffer) {
+	c := s.conn
+	s.writeResponseHeaders()
+	data := b.bytes
+	for len(data) > 0 && s.window > 0 && len(c.waiting) == 0 && c.hasRoom() {
+		data = data[s.writeData(data):]
+	}
+	if len(data) > 0 {
+		if b.pooled() {
+			data = bytes.Clone(data)
+		}
+		s.unsent, s.unsentSize = data, cap(data)
+		s.recharge()
+		s.joinQueue()
+		if !c.inTurn {
+			c.flush()
+		}
+	}
+	b.release()
+}
+
+// growWindow changes what the stream may send. It reports false on overflow.
+func (s *Stream) growWindow(n int) bool {
+	s.window += n
+	s.joinQueue()
+	return s.window <= maxWindow
+}
+
+func (s *Stream) joinQueue() {
+	if !s.inQueue && len(s.unsent) > 0 && s.window > 0 {
+		s.inQueue = true
+		s.conn.waiting = append(s.conn.waiting, s)
+	}
+}
+
+// fill adds queued data to the next write, a frame from each stream in turn.
+func (c *conn) fill() {
+	for len(c.waiting) > 0 && c.hasRoom() {
+		s := c.waiting[0]
+		c.waiting[0], c.waiting = nil, c.waiting[1:]
+		s.inQueue = false
+		if s.window <= 0 {
+			continue
+		}
+		if s.unsent = s.unsent[s.writeData(s.unsent):]; len(s.unsent) > 0 {
+			s.joinQueue()
+		} else {
+			s.onSent()
+		}
+	}
+	if len(c.waiting) == 0 {
+		c.waiting = nil
+	}
+}
+
+// flushNowOrSoon writes at once, unless more output is likely to follow and
+// can share the system call.
+func (c *conn) flushNowOrSoon() {
+	if c.unary == 0 && time.Since(c.lastWrite) > burstGap || len(c.out.bytes) >= writeSize {
+		c.flush()
+		return
+	}
+	c.flushDue = true
+	c.server.workers.start((*lateFlush)(c))
+}
+
+// flush writes until the output, the socket's room or this turn runs out, and
+// asks the poller to come back for the rest.
+func (c *conn) flush() {
+	c.flushDue = false
+	if c.phase == closed {
+		return
+	}
+	c.sock.retry()
+	for written := 0; written < turnSize; {
+		if c.fill(); c.out == nil {
+			break
+		}
+		written += len(c.out.bytes)
+		c.writeOut()
+	}
+	c.finishIfDone()
+	if c.sock.err != nil || c.updateAwaited() != nil {
+		c.close()
+	}
+}
+
+func (c *conn) writeOut() {
+	c.answerProbeIfDue()
+	if c.tls == nil {
+		_, c.sock.err = c.sock.Write(c.out.bytes)
+	} else {
+		_, c.sock.err = c.tls.Write(c.out.bytes)
+	}
+	c.out.release()
+	c.out, c.lastWrite = nil, time.Now()
+}
+
+func (c *conn) updateAwaited() error {
+	var events uint32
+	if len(c.sock.unsent) < maxUnsent {
+		events |= unix.EPOLLIN
+	}
+	if len(c.sock.unsent) > 0 || len(c.waiting) > 0 && c.window > 0 {
+		events |= unix.EPOLLOUT
+	}
+	if events == c.awaited {
+		return nil
+	}
+	c.awaited = events
+	return c.sock.fd.await(events)
+}

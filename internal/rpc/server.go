@@ -1,0 +1,222 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+)
+
+// Options configures a Server. A zero limit takes its default.
+type Options struct {
+	// HTTP serves requests that are not gRPC. The default answers 404.
+	HTTP http.Handler
+	// MaxRequest bounds one received message, in bytes. Default 4 MiB.
+	MaxRequest int
+	// MaxCalls bounds the unary calls in progress. Default 32,768.
+	MaxCalls int
+	// MaxConns bounds connections. The default stays below the descriptor limit.
+	MaxConns int
+	// Budget bounds the bytes queued for and from all clients. Past it, those
+	// who have bytes queued are refused more. Past half of it, those who have
+	// stopped moving them are disconnected. Default 256 MiB.
+	Budget int
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Server serves gRPC and HTTP. Register every service before calling Serve.
+type Server struct {
+	opts    Options
+	methods map[string]*method
+	metrics *metrics
+	pollers []*poller
+	workers workers
+	http1   *http1Server
+
+	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
+	conns             gauge
+	queued            atomic.Int64 // bytes counted against the budget
+	received, sent    atomic.Uint64
+	adopted           atomic.Uint64 // deals connections to pollers
+
+	mu        sync.Mutex // orders the start of a shutdown with additions to accepting
+	draining  context.Context
+	drain     context.CancelFunc
+	accepting sync.WaitGroup // accept loops and greetings
+	open      sync.WaitGroup // HTTP/2 connections
+	stop      context.CancelFunc
+	running   sync.WaitGroup // pollers, the sweeper and the HTTP/1 server
+}
+
+// NewServer starts a server with no listeners. End it with Shutdown.
+func NewServer(opts Options) (*Server, error) {
+	if err := opts.setDefaults(); err != nil {
+		return nil, err
+	}
+	s := &Server{opts: opts, methods: map[string]*method{}}
+	s.calls.limit = int64(opts.MaxCalls)
+	s.plainCalls.limit = maxPlainCalls
+	s.conns.limit = int64(opts.MaxConns)
+	// Fewer pollers find more work per wake-up; one feeds about four cores.
+	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
+		p, err := newPoller()
+		if err != nil {
+			s.closePollers()
+			return nil, fmt.Errorf("create poller: %w", err)
+		}
+		s.pollers = append(s.pollers, p)
+	}
+	s.metrics = newMetrics(s)
+	s.http1 = newHTTP1Server(opts)
+	s.draining, s.drain = context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	for _, p := range s.pollers {
+		s.running.Go(func() { p.run(ctx) })
+	}
+	s.running.Go(func() { s.sweepUntil(ctx) })
+	s.running.Go(s.http1.run)
+	return s, nil
+}
+
+func (o *Options) setDefaults() error {
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return fmt.Errorf("read the descriptor limit: %w", err)
+	}
+	limit := int(min(files.Cur, 1<<30))
+	o.MaxConns = cmp.Or(o.MaxConns, max(limit-spareDescriptors, limit/2))
+	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
+	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
+	o.Budget = cmp.Or(o.Budget, 256<<20)
+	if o.HTTP == nil {
+		o.HTTP = http.NotFoundHandler()
+	}
+	return nil
+}
+
+// Traffic returns the bytes of gRPC messages received and sent so far.
+func (s *Server) Traffic() (received, sent uint64) { return s.received.Load(), s.sent.Load() }
+
+// Shutdown closes the listeners, asks clients to go elsewhere, and lets calls
+// in progress finish until ctx ends. Then it closes what is left and waits for
+// the handlers to return.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.mu.Lock()
+	s.drain()
+	s.mu.Unlock()
+	s.accepting.Wait()
+
+	s.eachConn((*conn).warnOfShutdown)
+	var closing sync.WaitGroup
+	closing.Go(func() { s.http1.shutdown(ctx) })
+	drained := make(chan struct{})
+	closing.Go(func() { s.open.Wait(); close(drained) })
+	select {
+	case <-drained:
+	case <-ctx.Done():
+		s.eachConn((*conn).close)
+	}
+	closing.Wait()
+
+	s.stop()
+	for _, p := range s.pollers {
+		p.interrupt()
+	}
+	s.running.Wait()
+	s.closePollers()
+	s.workers.close()
+}
+
+func (s *Server) closePollers() {
+	for _, p := range s.pollers {
+		p.close()
+	}
+}
+
+// eachConn calls visit on every HTTP/2 connection, with its lock held.
+func (s *Server) eachConn(visit func(*conn)) {
+	for _, p := range s.pollers {
+		for _, c := range p.snapshot() {
+			c.mu.Lock()
+			visit(c)
+			c.unlock()
+		}
+	}
+}
+
+func (s *Server) overBudget() bool { return s.queued.Load() > int64(s.opts.Budget) }
+
+// sweepUntil runs every connection's timers from one ticker.
+func (s *Server) sweepUntil(ctx context.Context) {
+	ticker := time.NewTicker(sweepPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.sweep(time.Now())
+		}
+	}
+}
+
+type stalledConn struct {
+	conn   *conn
+	remote net.Addr
+	queued int
+}
+
+func (s *Server) sweep(now time.Time) {
+	var stalled []stalledConn
+	s.eachConn(func(c *conn) {
+		if c.stalled() {
+			stalled = append(stalled, stalledConn{c, c.sock.remote, c.charged})
+		}
+		c.tick(now)
+	})
+	slices.SortFunc(stalled, func(a, b stalledConn) int { return b.queued - a.queued })
+	// Shedding keeps the total near the budget, so stopping there would let
+	// stalled clients keep all of it.
+	dropped := 0
+	for ; dropped < len(stalled) && s.queued.Load() > int64(s.opts.Budget/2); dropped++ {
+		c := stalled[dropped].conn
+		c.mu.Lock()
+		c.close()
+		c.unlock()
+	}
+	if dropped > 0 {
+		s.metrics.stalledConns.Add(float64(dropped))
+		s.opts.Logger.Warn("disconnected stalled clients to free memory",
+			"clients", dropped, "largest", stalled[0].remote.String(), "bytes", stalled[0].queued)
+	}
+	s.workers.trim()
+}
+
+// gauge counts things in use, up to a limit.
+type gauge struct {
+	used  atomic.Int64
+	limit int64
+}
+
+func (g *gauge) acquire() bool {
+	if g.used.Add(1) > g.limit {
+		g.release()
+		return false
+	}
+	return true
+}
+
+func (g *gauge) release() { g.used.Add(-1) }

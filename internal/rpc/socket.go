@@ -1,0 +1,137 @@
+package rpc
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// descriptor is the kernel's side of a connection. No method blocks.
+type descriptor interface {
+	// receive and send return 0 and no error if they would have to wait.
+	receive(p []byte) (int, error)
+	send(p []byte) (int, error)
+	// await says which epoll events should bring the poller back.
+	await(events uint32) error
+	closeWrite()
+	close()
+}
+
+// socket makes a descriptor into a connection that never blocks, for TLS to
+// run over. Write keeps what the kernel has no room for.
+type socket struct {
+	net.Conn      // nil: after its handshake, crypto/tls only reads and writes
+	fd            descriptor
+	remote, local net.Addr
+	unsent        []byte
+	incoming      []byte // ciphertext lent by the poller for one turn
+	err           error  // the first failure to send
+}
+
+// Read hands over the ciphertext that the poller has received. When that runs
+// out it returns a temporary error, which leaves a TLS connection usable.
+func (s *socket) Read(p []byte) (int, error) {
+	if len(s.incoming) == 0 {
+		return 0, unix.EAGAIN
+	}
+	n := copy(p, s.incoming)
+	s.incoming = s.incoming[n:]
+	return n, nil
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	n := 0
+	if len(s.unsent) == 0 && s.err == nil {
+		n, s.err = s.fd.send(p)
+	}
+	if s.err != nil {
+		return n, s.err
+	}
+	s.unsent = append(s.unsent, p[n:]...)
+	return len(p), nil
+}
+
+// retry offers the unsent bytes to the kernel again.
+func (s *socket) retry() {
+	if len(s.unsent) == 0 || s.err != nil {
+		return
+	}
+	var n int
+	n, s.err = s.fd.send(s.unsent)
+	if s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+}
+
+// detach closes conn and returns a descriptor for the same socket that the
+// runtime does not poll.
+func detach(conn net.Conn) (int, error) {
+	withFD, ok := conn.(syscall.Conn)
+	if !ok {
+		return 0, fmt.Errorf("a %T has no descriptor", conn)
+	}
+	raw, err := withFD.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var fd int
+	var dupErr error
+	if err := raw.Control(func(old uintptr) { fd, dupErr = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return 0, err
+	}
+	conn.Close()
+	return fd, dupErr
+}
+
+// polledFD is a non-blocking socket that belongs to a poller.
+type polledFD struct {
+	poller *poller
+	fd     int
+}
+
+func (f *polledFD) receive(p []byte) (int, error) {
+	n, errno := f.transfer(unix.SYS_RECVFROM, p, 0)
+	if n == 0 && errno == 0 {
+		return 0, io.EOF
+	}
+	return n, failure(errno)
+}
+
+func (f *polledFD) send(p []byte) (int, error) {
+	n, errno := f.transfer(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
+	return n, failure(errno)
+}
+
+// transfer makes a raw system call: one that cannot block has no need to tell
+// the scheduler, which would wake its monitor thread.
+func (f *polledFD) transfer(call uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(f.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// failure returns errno unless it only means "not now".
+func failure(errno syscall.Errno) error {
+	if errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR {
+		return nil
+	}
+	return errno
+}
+
+func (f *polledFD) await(events uint32) error {
+	return epollControl(f.poller.sockets, unix.EPOLL_CTL_MOD, f.fd, events)
+}
+
+// closeWrite can only fail on a dead socket, which the next read reports.
+func (f *polledFD) closeWrite() { _ = unix.Shutdown(f.fd, unix.SHUT_WR) }
+
+func (f *polledFD) close() {
+	f.poller.remove(f.fd)
+	unix.Close(f.fd)
+}

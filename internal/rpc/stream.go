@@ -1,0 +1,278 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// Stream is one call, unary or streaming. It implements grpc.ServerStream.
+// Any number of goroutines may send on it.
+type Stream struct {
+	// Set before the handler starts.
+	conn        *conn
+	id          uint32
+	method      *method    // nil for plain HTTP and unknown methods
+	plain       *plainCall // nil for gRPC
+	metadata    *metadataSet
+	started     time.Time
+	deadline    time.Time
+	request     []byte   // of a unary call, on its way to a worker
+	parking     *parking // set by the handler
+	contextOnce sync.Once
+	ctx         context.Context
+
+	// Guarded by conn.mu.
+	changed         sync.Cond // input arrived, output left, or the call ended
+	cancel          context.CancelFunc
+	input           []byte // received, and not yet taken by the handler
+	owed            int    // received, and not yet returned to the client's window
+	unsent          []byte // the rest of one message
+	window          int
+	header, trailer metadata.MD
+	outcome         *status.Status // nil is OK
+
+	headerSize, requestSize, unsentSize int // for the budget
+	charge                              int
+
+	admitted    bool // a handler has it
+	parked      bool // and has no goroutine now
+	inputEnded  bool
+	sawEOF      bool // the handler knows that
+	headersSent bool
+	inQueue     bool // in conn.waiting
+	ended       bool // outcome is settled
+	gone        bool // no longer in conn.streams
+}
+
+// StreamOf returns the stream that a handler's context belongs to, or nil.
+func StreamOf(ctx context.Context) *Stream {
+	t, _ := grpc.ServerTransportStreamFromContext(ctx).(*transportStream)
+	return (*Stream)(t)
+}
+
+// Context returns a context with the call's metadata, peer and deadline, which
+// ends with the call. It is built on first use.
+func (s *Stream) Context() context.Context {
+	s.contextOnce.Do(func() {
+		ctx := grpc.NewContextWithServerTransportStream(s.metadata.context(s.conn), (*transportStream)(s))
+		var cancel context.CancelFunc
+		if s.deadline.IsZero() {
+			s.ctx, cancel = context.WithCancel(ctx)
+		} else {
+			s.ctx, cancel = context.WithDeadline(ctx, s.deadline)
+		}
+		s.conn.mu.Lock()
+		defer s.conn.mu.Unlock()
+		if s.cancel = cancel; s.ended {
+			cancel()
+		}
+	})
+	return s.ctx
+}
+
+// Metadata returns the first value of a request header, or "". It costs less
+// than going through Context.
+func (s *Stream) Metadata(name string) string { return s.metadata.get(name) }
+
+// TLS returns the connection's TLS state, and whether it has any.
+func (s *Stream) TLS() (tls.ConnectionState, bool) {
+	if s.conn.tls == nil {
+		return tls.ConnectionState{}, false
+	}
+	return s.conn.tls.ConnectionState(), true
+}
+
+// Reply finishes a call that an InlineHandler took, with a reply or an error.
+// It does not block.
+func (s *Stream) Reply(reply proto.Message, err error) { s.reply(reply, err) }
+
+func (s *Stream) reply(reply any, err error) {
+	var b *buffer
+	if err == nil {
+		b, err = encode(reply)
+	}
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	if err == nil {
+		err = s.send(b)
+	}
+	s.end(err)
+	s.release()
+}
+
+// End ends a streaming call with this error, or with OK, unless it has already ended.
+func (s *Stream) End(err error) {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.end(err)
+}
+
+// SendMsg sends a message, first waiting until the one before it has left.
+func (s *Stream) SendMsg(message any) error {
+	b, err := encode(message)
+	if err != nil {
+		s.End(err)
+		return err
+	}
+	return s.awaitAndSend(b)
+}
+
+func (s *Stream) awaitAndSend(b *buffer) error {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	for len(s.unsent) > 0 && !s.ended {
+		s.changed.Wait()
+	}
+	return s.send(b)
+}
+
+// TrySend is SendMsg, unless that would have to wait: then it returns false.
+func (s *Stream) TrySend(message proto.Message) (bool, error) {
+	b, err := encode(message)
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	switch {
+	case err != nil:
+		s.end(err)
+	case len(s.unsent) > 0 && !s.ended:
+		b.release()
+		return false, nil
+	default:
+		err = s.send(b)
+	}
+	return err == nil, err
+}
+
+// send needs conn.mu, and takes over b.
+func (s *Stream) send(b *buffer) error {
+	c := s.conn
+	if !s.ended && c.strained() && (len(b.bytes) > s.window || !c.hasRoom() || len(b.bytes) > writeSize) {
+		c.server.metrics.shed.Inc()
+		s.end(errOverloaded)
+	}
+	if s.ended {
+		b.release()
+		return s.endError()
+	}
+	if s.method != nil {
+		s.method.stats.sent.Add(1)
+		c.server.sent.Add(uint64(len(b.bytes) - prefixSize))
+	}
+	s.write(b)
+	return nil
+}
+
+func (s *Stream) endError() error {
+	if s.outcome == nil {
+		return errStreamGone
+	}
+	return s.outcome.Err()
+}
+
+// RecvMsg waits for the client's next message. It returns io.EOF after the
+// last; any other error ends the call.
+func (s *Stream) RecvMsg(message any) error {
+	input, err := s.awaitMessage()
+	if err != nil {
+		return err
+	}
+	s.countReceived(input)
+	if err = s.decode(input, message); err != nil {
+		s.End(err)
+	}
+	return err
+}
+
+func (s *Stream) receivable() bool { return s.ended || s.inputEnded || hasMessage(s.input) }
+
+func (s *Stream) awaitMessage() ([]byte, error) {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	for !s.receivable() {
+		s.changed.Wait()
+	}
+	if !s.ended && len(s.input) > 0 && !hasMessage(s.input) {
+		s.end(status.Error(codes.Internal, "rpc: the request ended inside a message"))
+	}
+	if s.ended {
+		return nil, s.endError()
+	}
+	if len(s.input) == 0 {
+		s.sawEOF = true
+		return nil, io.EOF
+	}
+	message := s.takeMessage()
+	if err := s.checkInput(); err != nil {
+		s.end(err)
+		return nil, err
+	}
+	return message, nil
+}
+
+func (s *Stream) countReceived(message []byte) {
+	s.method.stats.received.Add(1)
+	s.conn.server.received.Add(uint64(len(message) - prefixSize))
+}
+
+var errHeadersSent = status.Error(codes.Internal, "rpc: the response headers have already been sent")
+
+// SetHeader adds to the response headers.
+func (s *Stream) SetHeader(md metadata.MD) error {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	return s.addHeader(md)
+}
+
+// SendHeader adds to the response headers, and sends them.
+func (s *Stream) SendHeader(md metadata.MD) error {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	err := s.addHeader(md)
+	if err == nil {
+		s.writeResponseHeaders()
+	}
+	return err
+}
+
+func (s *Stream) addHeader(md metadata.MD) error {
+	if s.headersSent || s.ended {
+		return errHeadersSent
+	}
+	s.header = metadata.Join(s.header, md)
+	return nil
+}
+
+// SetTrailer adds to the trailers.
+func (s *Stream) SetTrailer(md metadata.MD) {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.trailer = metadata.Join(s.trailer, md)
+}
+
+// transportStream is a Stream in the form that grpc.SetHeader and its kin
+// look for in a context.
+type transportStream Stream
+
+func (t *transportStream) Method() string                  { return t.method.name }
+func (t *transportStream) SetHeader(md metadata.MD) error  { return (*Stream)(t).SetHeader(md) }
+func (t *transportStream) SendHeader(md metadata.MD) error { return (*Stream)(t).SendHeader(md) }
+
+// WriteStatus is End, under the name that grpc-go's streams have for it.
+func (t *transportStream) WriteStatus(st *status.Status) error {
+	(*Stream)(t).End(st.Err())
+	return nil
+}
+
+func (t *transportStream) SetTrailer(md metadata.MD) error {
+	(*Stream)(t).SetTrailer(md)
+	return nil
+}
