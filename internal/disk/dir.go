@@ -37,21 +37,26 @@ func SyncDir(step Step, dir string) error {
 	})
 }
 
-// Mkdir durably makes dir and any missing parents. It may exist already.
+// Mkdir durably makes dir and any missing parents. It may exist already. Its
+// steps are step, and step followed by ".syncdir".
 func Mkdir(step Step, dir string) error {
 	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); err == nil {
+		// It may have been made just before a crash, unless that was not ours to do.
+		if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+			return nil
+		}
+		return SyncDir(step+".syncdir", parent)
+	}
 	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
 		if err := Mkdir(step, parent); err != nil {
 			return err
 		}
 	}
-	if _, err := os.Stat(dir); err != nil {
-		err := allocate(step, func() error { return os.Mkdir(dir, dirMode) })
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
+	err := allocate(step, func() error { return os.Mkdir(dir, dirMode) })
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
 	}
-	// A directory that exists may have been made just before a crash.
 	return SyncDir(step+".syncdir", parent)
 }
 
