@@ -38,17 +38,18 @@ type update struct {
 	replyDropped bool
 }
 
+func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) update {
+	q := query{keyspace: keyspaceOf(b), ctx: context.Background()}
+	return update{query: q, batch: b, effects: fx, index: index, base: q.revision, wantReply: wantReply}
+}
+
 // Apply applies the log entry at index to b and sets b's mark. An empty command
 // does nothing else. Without wantReply the result may lack its Reply.
 //
 // A refusal is in the result. An error means that this replica cannot go on: its
 // file is damaged, or the command comes from a later version.
 func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
-	u := update{
-		query: query{keyspace: keyspaceOf(b), ctx: context.Background()},
-		batch: b, effects: fx, index: index, wantReply: wantReply,
-	}
-	u.base = u.revision
+	u := newUpdate(b, index, wantReply, fx)
 	var result Result
 	if len(cmd) > 0 {
 		if err := u.apply(cmd, &result); isRefusal(err) {
@@ -63,8 +64,8 @@ func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx
 }
 
 func isRefusal(err error) bool {
-	_, ok := err.(interface{ GRPCStatus() *status.Status })
-	return ok
+	_, ok := status.FromError(err)
+	return ok && err != nil
 }
 
 func (u *update) apply(cmd Command, result *Result) error {

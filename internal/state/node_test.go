@@ -178,6 +178,13 @@ func (n *node) query(c Credential, req proto.Message) (proto.Message, error) {
 	return Query(context.Background(), v, c, req)
 }
 
+func (n *node) queryError(c Credential, req proto.Message) error {
+	_, err := n.query(c, req)
+	return err
+}
+
+func (n *node) change(c MemberChange) Result { return n.applyCommand(ChangeMembers(Server, c), true) }
+
 func (n *node) get(req *pb.RangeRequest) *pb.RangeResponse {
 	n.t.Helper()
 	reply, err := n.query(Server, req)
@@ -216,6 +223,10 @@ func keys(key, end string) *pb.RangeRequest {
 }
 
 func compact(revision int64) *pb.CompactionRequest { return &pb.CompactionRequest{Revision: revision} }
+
+func raise(alarm pb.AlarmType) *pb.AlarmRequest {
+	return &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: alarm}
+}
 
 func op(req proto.Message) *pb.RequestOp {
 	switch req := req.(type) {

@@ -65,14 +65,15 @@ func (k keyspace) checkRange(req *pb.RangeRequest) error {
 // run performs the branch, giving every operation but nested transactions to do.
 func (b branch) run(do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
 	reply := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: b.succeeded, Responses: make([]*pb.ResponseOp, len(b.ops))}
+	nested := b.nested
 	for i, op := range b.ops {
 		var err error
 		if op.GetRequestTxn() == nil {
 			reply.Responses[i], err = do(op)
 		} else {
 			var inner *pb.TxnResponse
-			inner, err = b.nested[0].run(do)
-			b.nested = b.nested[1:]
+			inner, err = nested[0].run(do)
+			nested = nested[1:]
 			reply.Responses[i] = &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: inner}}
 		}
 		if err != nil {
