@@ -162,5 +162,16 @@ func (c Command) Decode() (Credential, proto.Message, error) {
 // Grows reports whether the command is refused when space has run out.
 func (c Command) Grows() bool { return len(c) >= commandPrefix && c[2]&flagGrows != 0 }
 
-// ChangesMembers reports whether the command was made by [ChangeMembers].
-func (c Command) ChangesMembers() bool { return len(c) >= commandPrefix && kind(c[1]) == kindMembers }
+// KeepsLeases reports whether the command was made by [Renew] or [Expire].
+func (c Command) KeepsLeases() bool {
+	return len(c) >= commandPrefix && (kind(c[1]) == kindRenew || kind(c[1]) == kindExpire)
+}
+
+// MemberChange is the inverse of [ChangeMembers].
+func (c Command) MemberChange() (change MemberChange, err error) {
+	e, err := c.open()
+	if err != nil || e.kind != kindMembers || json.Unmarshal(e.body, &change) != nil {
+		return change, errMalformed
+	}
+	return change, nil
+}

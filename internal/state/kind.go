@@ -55,6 +55,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	30:              {&pb.AuthRoleDeleteRequest{}, &pb.AuthRoleDeleteResponse{}},
 	31:              {&pb.AuthRoleGrantPermissionRequest{}, &pb.AuthRoleGrantPermissionResponse{}},
 	32:              {&pb.AuthRoleRevokePermissionRequest{}, &pb.AuthRoleRevokePermissionResponse{}},
+	33:              {&pb.MemberListRequest{}, &pb.MemberListResponse{}},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

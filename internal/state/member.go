@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/backend"
@@ -66,6 +67,22 @@ func Members(r backend.Reader) ([]Member, error) {
 		return nil, damaged("malformed members")
 	}
 	return members, nil
+}
+
+func (q *query) listMembers() (*pb.MemberListResponse, error) {
+	members, err := Members(q.r)
+	reply := &pb.MemberListResponse{Header: q.header()}
+	for _, m := range members {
+		reply.Members = append(reply.Members, m.Proto())
+	}
+	return reply, err
+}
+
+// Proto returns the member as clients see it. One that was added as a voter
+// shows as that until it starts.
+func (m Member) Proto() *pb.Member {
+	unstarted := m.WantsVote && m.Name == ""
+	return &pb.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, IsLearner: m.Learner && !unstarted}
 }
 
 func storeMembers(b *backend.Batch, members []Member) {

@@ -38,7 +38,7 @@ type query struct {
 // Query answers a read from r alone, after authorising it against r.
 //
 // It knows Range, read-only Txn, LeaseLeases, LeaseTimeToLive, Alarm GET, Hash,
-// HashKV, the reads of the Auth API, and the request made by [Login]. The TTL of
+// MemberList, HashKV, the reads of the Auth API, and the request made by [Login]. The TTL of
 // a LeaseTimeToLive reply is the granted one, or -1 if the lease is unknown.
 func Query(ctx context.Context, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
 	if err := validateShape(req); err != nil {
@@ -82,6 +82,8 @@ func (q *query) answer(req proto.Message) (proto.Message, error) {
 		return q.listLeases()
 	case *pb.AlarmRequest:
 		return q.listAlarms(req)
+	case *pb.MemberListRequest:
+		return q.listMembers()
 	case *pb.HashKVRequest:
 		return q.hashKV(req)
 	case *pb.HashRequest:

@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/apply"
+	"github.com/swapline/swapline/internal/state"
+)
+
+var (
+	// ErrNotLeader is a definite refusal: nothing happened, and the request
+	// may be sent again, to whoever leads by then.
+	ErrNotLeader = rpctypes.ErrGRPCNotLeader
+	// errUnknown means that a proposal may or may not take effect.
+	errUnknown = rpctypes.ErrGRPCTimeout
+)
+
+// proposal is a request that waits for the entry at its index.
+type proposal struct {
+	term uint64
+	done func(state.Result)
+}
+
+// Propose replicates commands in one batch, and returns their results once
+// they are applied here. Both the error and a result's can be ErrNotLeader.
+func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
+	entries := make([]*raftpb.Entry, len(commands))
+	for i, command := range commands {
+		entries[i] = &raftpb.Entry{Data: command}
+	}
+	return n.propose(ctx, entries)
+}
+
+func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry) ([]state.Result, error) {
+	var (
+		results  = make([]state.Result, len(entries))
+		finished = make(chan struct{})
+		missing  atomic.Int64
+		accepted bool
+	)
+	missing.Store(int64(len(entries)))
+	n.drive(func() {
+		status, first := n.raft.BasicStatus(), n.Store.LastIndex()+1
+		accepted = status.RaftState == raft.StateLeader &&
+			n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.id, Entries: entries}) == nil
+		if !accepted {
+			return
+		}
+		for i := range entries {
+			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
+				results[i] = r
+				if missing.Add(-1) == 0 {
+					close(finished)
+				}
+			}})
+		}
+	})
+	if !accepted {
+		return nil, ErrNotLeader
+	}
+	select {
+	case <-finished:
+		return results, nil
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	n.metrics.proposalsFailed.Add(float64(len(entries)))
+	return nil, errUnknown
+}
+
+func (n *Node) await(index uint64, p proposal) {
+	// An entry that was overwritten here may survive on a peer, and win yet.
+	if earlier, ok := n.proposals[index]; ok {
+		earlier.done(state.Result{Err: errUnknown})
+	}
+	n.proposals[index] = p
+}
+
+// apply hands committed entries to the applier.
+func (n *Node) apply(m *raftpb.Message) {
+	entries := make([]apply.Entry, len(m.GetEntries()))
+	for i, e := range m.GetEntries() {
+		entries[i] = Unpack(e)
+		p, ok := n.proposals[e.GetIndex()]
+		if !ok {
+			continue
+		}
+		delete(n.proposals, e.GetIndex())
+		// Another leader's entry took the index, or raft blanked a second
+		// membership change: the proposal can never be applied.
+		if p.term != e.GetTerm() || len(e.GetData()) == 0 {
+			p.done(state.Result{Err: ErrNotLeader})
+		} else {
+			entries[i].Done = p.done
+		}
+	}
+	last := entries[len(entries)-1].Index
+	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
+		n.drive(func() {
+			if members != nil {
+				n.reconfigure(members, last)
+			}
+			for _, response := range m.GetResponses() {
+				n.step(response)
+			}
+		})
+	})
+}
+
+// ReadIndex returns an index that covers every write acknowledged before the
+// call, once a majority has confirmed that this node still leads.
+func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
+	var (
+		confirmed = make(chan uint64, 1)
+		leading   bool
+	)
+	n.drive(func() {
+		if leading = n.raft.BasicStatus().RaftState == raft.StateLeader; leading {
+			n.lastRead++
+			n.reads[n.lastRead] = confirmed
+			n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, n.lastRead))
+		}
+	})
+	if !leading {
+		return 0, ErrNotLeader
+	}
+	select {
+	case index, ok := <-confirmed:
+		if !ok {
+			return 0, ErrNotLeader
+		}
+		return index, nil
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+}
+
+func (n *Node) confirmRead(read raft.ReadState) {
+	id := binary.BigEndian.Uint64(read.RequestCtx)
+	if confirmed, ok := n.reads[id]; ok {
+		delete(n.reads, id)
+		// A sole voter answers even before it knows how much of its log is
+		// committed. Its first entry covers all of that.
+		confirmed <- max(read.Index, n.termStart)
+	}
+}
+
+func (n *Node) abandonReads() {
+	for _, confirmed := range n.reads {
+		close(confirmed)
+	}
+	clear(n.reads)
+}
+
+// abandonRequests gives up on all that waits for raft.
+func (n *Node) abandonRequests() {
+	n.abandonReads()
+	for _, p := range n.proposals {
+		p.done(state.Result{Err: errUnknown})
+	}
+	clear(n.proposals)
+}

@@ -1,0 +1,13 @@
+package peer
+
+// The calls that replicas make. The numbers are part of the protocol.
+const (
+	CallStanding      Method = 1 // who are you, and of which cluster?
+	CallAdmit         Method = 2 // let this new disk join
+	CallReadIndex     Method = 3
+	CallRead          Method = 4 // answer this read, at this index or later
+	CallWrite         Method = 5
+	CallRenew         Method = 6
+	CallTimeToLive    Method = 7
+	CallChangeMembers Method = 8
+)

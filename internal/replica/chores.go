@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	choreInterval = time.Second
+	catchUpPause  = 10 * time.Millisecond
+)
+
+// chore is background work that is tried once a second on a member that has caught up.
+type chore func(context.Context) error
+
+func (r *Replica) keepHouse(ctx context.Context) {
+	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory()}
+	for pause := catchUpPause; sleep(ctx, pause); {
+		if !r.ready.Load() {
+			continue
+		}
+		pause = choreInterval
+		for _, chore := range chores {
+			if err := chore(ctx); err != nil && ctx.Err() == nil {
+				r.config.Logger.Warn("background work failed, and will be tried again", "error", err)
+			}
+		}
+	}
+}
+
+// catchUp runs read rounds until one finds this replica up to date, in case
+// no client asks for one. From then on, a disk that was set aside has nothing
+// that the cluster lacks.
+func (r *Replica) catchUp(ctx context.Context) {
+	for !r.awaitRound(false).Here {
+		if !sleep(ctx, catchUpPause) {
+			return
+		}
+	}
+	r.config.Logger.Info("caught up and serving", "index", r.store.Applier.Applied())
+	if !r.store.Dir.Doubted().Exists() {
+		return
+	}
+	if err := r.store.Dir.DropDoubted(); err != nil {
+		r.config.Logger.Warn("cannot delete the disk that was set aside", "error", err)
+	}
+}
+
+// sleep waits for d, and reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

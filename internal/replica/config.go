@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Config describes one replica. Every field is required unless it says otherwise.
+type Config struct {
+	Name    string
+	DataDir string
+
+	// ListenPeerURLs are where the replica listens for peers. PeerURLs and
+	// ClientURLs are what it tells others.
+	ListenPeerURLs, PeerURLs, ClientURLs []string
+	// PeerServerTLS and PeerClientTLS serve and dial https peer URLs. Optional.
+	PeerServerTLS *tls.Config
+	PeerClientTLS func() *tls.Config
+	// PeersTrusted says that strangers cannot use the peer port. Without it,
+	// authentication would be no barrier, and is refused.
+	PeersTrusted bool
+
+	// InitialCluster maps each founder's name to its peer URLs. Existing
+	// forbids founding. Only replicas with equal tokens found a cluster.
+	InitialCluster map[string][]string
+	Existing       bool
+	Token          string
+	// Follow, if not empty, makes this a read replica of the cluster that
+	// answers at these peer URLs.
+	Follow []string
+
+	HeartbeatInterval, ElectionTimeout time.Duration
+
+	// With SnapshotCount above zero, the log is cut back to its last
+	// SnapshotCatchupEntries every SnapshotCount entries. With zero, it is
+	// kept by size.
+	SnapshotCount, SnapshotCatchupEntries uint64
+
+	// Quota bounds the bytes in use in the storage file.
+	Quota int64
+
+	// Auto-compaction keeps the last CompactRevisions revisions, or the last
+	// CompactPeriod of history. Zero turns each off.
+	CompactRevisions int64
+	CompactPeriod    time.Duration
+
+	// AuditInterval is how often replicas compare hashes of their state.
+	AuditInterval time.Duration
+	// WatchProgressInterval is how often an idle watch that asked for it is told the revision.
+	WatchProgressInterval time.Duration
+
+	Logger *slog.Logger
+	// Metrics must be fresh for each Open.
+	Metrics prometheus.Registerer
+}

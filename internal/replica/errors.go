@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var (
+	// ErrBehind refuses a read that this replica cannot prove right.
+	ErrBehind = status.Error(codes.Unavailable, "swapline: this replica is catching up")
+	// errUnknown is the answer to a write that may or may not take effect. Its
+	// code is one on which no client sends the write again.
+	errUnknown = rpctypes.ErrGRPCTimeout
+)
+
+// asStatus turns the failure of a read, or of other work that changes nothing, into a gRPC status.
+func asStatus(err error) error {
+	if _, ok := status.FromError(err); ok {
+		return err
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Error(codes.Unavailable, "swapline: "+err.Error())
+}
+
+// interrupted reports whether a peer gave up on a call, rather than answering it.
+func interrupted(err error) bool {
+	code := status.Code(err)
+	return code == codes.Canceled || code == codes.DeadlineExceeded || code == codes.Unknown
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// commitRenewals puts a batch of keep-alives into the log. A read replica hands
+// it to its upstream's renewer instead, so batches merge on the way up.
+func (r *Replica) commitRenewals(ctx context.Context, ids []int64) (result state.Result, err error) {
+	if r.node != nil {
+		result = r.commit(ctx, state.Renew(ids))
+		return result, result.Err
+	}
+	body, err := binary.Append(nil, binary.BigEndian, ids)
+	if err != nil {
+		return result, err
+	}
+	err = r.run(ctx, errand{repeatable: true, there: func(ctx context.Context, to peer.Address) (err error) {
+		result, err = r.call(ctx, to, peer.CallRenew, body)
+		return err
+	}})
+	return result, err
+}
+
+// expire ends leases. It is never forwarded: only the leader's timers count.
+func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
+	results, err := r.node.Propose(ctx, []state.Command{state.Expire(stamps)})
+	if err != nil {
+		return err
+	}
+	return results[0].Err
+}
+
+// timeToLive asks the leader, for the same reason.
+func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
+	command, err := state.Request(c, req)
+	if err != nil {
+		return nil, err
+	}
+	var result state.Result
+	err = r.run(ctx, errand{
+		repeatable: true,
+		patience:   indexLimit,
+		here: func(ctx context.Context) error {
+			round := r.awaitRound(false)
+			if !round.Here {
+				return consensus.ErrNotLeader
+			}
+			result.Reply, result.Err = r.query(ctx, c, req)
+			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {
+				if left, timed := r.timers.Remaining(req.ID); timed {
+					reply.TTL = int64(left / time.Second)
+				}
+			}
+			return nil
+		},
+		there: func(ctx context.Context, to peer.Address) (err error) {
+			result, err = r.call(ctx, to, peer.CallTimeToLive, append(r.callHeader(), command...))
+			return err
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result.Reply, result.Err
+}

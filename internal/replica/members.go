@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Members returns the cluster's membership.
+func (r *Replica) Members(ctx context.Context, consistency Consistency) ([]state.Member, error) {
+	if consistency == Serializable {
+		members, _, err := r.store.Members()
+		if len(members) == 0 && err == nil {
+			return r.store.Identity().Members, nil
+		}
+		return members, asStatus(err)
+	}
+	reply, err := r.Read(ctx, state.Server, &pb.MemberListRequest{}, Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	var members []state.Member
+	for _, m := range reply.(*pb.MemberListResponse).Members {
+		members = append(members, state.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, Learner: m.IsLearner})
+	}
+	return members, nil
+}
+
+// ChangeMembers has the leader make a change, and returns the new membership.
+// A member to be added gets an ID here, unless it has one.
+func (r *Replica) ChangeMembers(ctx context.Context, c state.Credential, change state.MemberChange) ([]state.Member, error) {
+	if change.Kind == state.MemberAdd && change.Member.ID == 0 {
+		change.Member.ID = datadir.NewID()
+	}
+	result, err := r.changeMembers(ctx, state.ChangeMembers(c, change))
+	return result.Members, err
+}
+
+func (r *Replica) changeMembers(ctx context.Context, command state.Command) (result state.Result, err error) {
+	ctx, cancel := context.WithTimeout(ctx, writeLimit+2*r.config.ElectionTimeout)
+	defer cancel()
+	err = r.run(ctx, errand{
+		patience: 3 * r.config.ElectionTimeout,
+		here: func(ctx context.Context) (err error) {
+			result, err = r.node.ChangeMembers(ctx, command)
+			return err
+		},
+		there: func(ctx context.Context, to peer.Address) (err error) {
+			result, err = r.call(ctx, to, peer.CallChangeMembers, append(r.callHeader(), command...))
+			return err
+		},
+	})
+	r.reach(result.Index)
+	return result, err
+}
+
+func (r *Replica) serveChangeMembers(ctx context.Context, body []byte) ([]byte, error) {
+	result, err := r.changeMembers(ctx, body)
+	if err != nil {
+		return nil, err
+	}
+	return result.AppendBinary(nil)
+}
+
+// publish is the chore that keeps this member's name and client URLs on record.
+func (r *Replica) publish(ctx context.Context) error {
+	members, _, err := r.store.Members()
+	id := r.store.Identity().Member
+	i := slices.IndexFunc(members, func(m state.Member) bool { return m.ID == id })
+	if i < 0 || members[i].Name == r.config.Name && slices.Equal(members[i].ClientURLs, r.config.ClientURLs) {
+		return err
+	}
+	self := state.Member{Name: r.config.Name, ClientURLs: r.config.ClientURLs}
+	_, err = r.ChangeMembers(ctx, state.Server, state.MemberChange{Kind: state.MemberPublish, ID: id, Member: self})
+	return err
+}
+
+// MoveLeader passes the lead from this replica to another voter.
+func (r *Replica) MoveLeader(ctx context.Context, to uint64) error {
+	if r.node == nil {
+		return consensus.ErrNotLeader
+	}
+	return r.node.MoveLeader(ctx, to)
+}

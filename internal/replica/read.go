@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// helperLimit is how long a forwarded read waits for its index at a helper.
+	helperLimit = 50 * time.Millisecond
+	// hopLimit is how long a one-key read waits for one helper before it tries the next.
+	hopLimit = 150 * time.Millisecond
+	// maxHops is how many helpers a read is offered to.
+	maxHops = 3
+)
+
+// Consistency says how new a read's answer must be.
+type Consistency int
+
+const (
+	// Linearizable reads see every write acknowledged before they began.
+	Linearizable Consistency = iota
+	// Serializable reads see what this replica has, and are never forwarded.
+	Serializable
+)
+
+// Read answers any request that state.Query knows.
+func (r *Replica) Read(ctx context.Context, c state.Credential, req proto.Message, consistency Consistency) (proto.Message, error) {
+	if ttl, ok := req.(*pb.LeaseTimeToLiveRequest); ok {
+		return r.timeToLive(ctx, c, ttl)
+	}
+	if consistency == Linearizable {
+		return r.ReadAfter(ctx, r.awaitRound(false), c, req)
+	}
+	if !r.ready.Load() {
+		return nil, ErrBehind
+	}
+	return r.query(ctx, c, req)
+}
+
+// ReadAfter finishes a linearizable read whose round is over. It only waits for
+// other replicas if the round is neither Here nor failed.
+func (r *Replica) ReadAfter(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
+	switch {
+	case round.Err != nil:
+		r.metrics.refusedReads.Inc()
+		return nil, round.Err
+	case round.Here:
+		return r.query(ctx, c, req)
+	}
+	return r.forwardRead(ctx, round, c, req)
+}
+
+// Pin returns a view that is new enough, or ErrBehind if only another replica has one.
+func (r *Replica) Pin(_ context.Context, consistency Consistency) (*backend.View, error) {
+	round := Round{Here: r.ready.Load()}
+	if consistency == Linearizable {
+		round = r.awaitRound(false)
+	}
+	switch {
+	case round.Err != nil:
+		return nil, round.Err
+	case !round.Here:
+		return nil, ErrBehind
+	}
+	return r.PinLocal(), nil
+}
+
+func (r *Replica) query(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	view := r.PinLocal()
+	defer view.Release()
+	reply, err := state.Query(ctx, view, c, req)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	return reply, nil
+}
+
+// forwardRead has another replica answer at the round's index. It takes the
+// index along, so the helper needs no round of its own.
+func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
+	command, err := state.Request(c, req)
+	if err != nil {
+		return nil, err
+	}
+	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), round.Index), command...)
+	deadline, turn := round.opened.Add(forwardLimit), r.turn.Add(1)
+	r.metrics.forwardedReads.Inc()
+	for hop := 0; hop < maxHops && ctx.Err() == nil && time.Now().Before(deadline); hop++ {
+		if helper, ok := r.pickHelper(turn, hop); ok {
+			limit := time.Duration(0)
+			if isOneKey(req) {
+				limit = min(hopLimit, time.Until(deadline))
+			}
+			if result, err := r.callWithin(ctx, limit, helper, body); err == nil {
+				return result.Reply, result.Err
+			}
+		}
+		if r.store.Applier.Applied() >= round.Index {
+			return r.query(ctx, c, req)
+		}
+	}
+	// Perhaps everyone is behind, as just after a large write.
+	last, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if r.store.Applier.Await(last, round.Index) == nil {
+		return r.query(ctx, c, req)
+	}
+	r.metrics.refusedReads.Inc()
+	return nil, ErrBehind
+}
+
+// callWithin forwards a read. Without a limit it waits for as long as the helper lives.
+func (r *Replica) callWithin(ctx context.Context, limit time.Duration, helper peer.Address, body []byte) (state.Result, error) {
+	if limit != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	return r.call(ctx, helper, peer.CallRead, body)
+}
+
+// pickHelper takes the helpers in turn, and the upstream as the last resort.
+func (r *Replica) pickHelper(turn uint64, hop int) (peer.Address, bool) {
+	if helpers := r.source.Helpers(); hop < min(len(helpers), maxHops-1) {
+		return helpers[(turn+uint64(hop))%uint64(len(helpers))], true
+	}
+	way, _ := r.routes.Get()
+	return way.Upstream, way.Upstream.URL != ""
+}
+
+// isOneKey reports whether a request is small enough to be held to the 500 ms limit.
+func isOneKey(req proto.Message) bool {
+	switch req := req.(type) {
+	case *pb.RangeRequest:
+		return len(req.RangeEnd) == 0
+	case *pb.AlarmRequest, *pb.MemberListRequest:
+		return true
+	}
+	return false
+}

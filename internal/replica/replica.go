@@ -1,0 +1,230 @@
+// Package replica wires one replica together, and decides for each request
+// whether to answer it here, forward it or refuse it.
+//
+// Invariants:
+//  1. A read pins one view and reads nothing else.
+//  2. After a start, nothing is served from the file until the replica has
+//     caught up once, so the revision that it shows never goes back.
+//  3. A write is only sent again after a definite refusal.
+//  4. Every error that leaves the package is a gRPC status.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/lease"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/route"
+	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/watch"
+)
+
+// ErrRejoin means that the disk was set aside. Open the replica again, and it
+// rejoins its cluster as a new member.
+var ErrRejoin = errors.New("the disk was set aside")
+
+// handOverTimeout bounds what a leader adds to its own shutdown.
+const handOverTimeout = 2 * time.Second
+
+// source is where a replica's committed entries come from.
+type source interface {
+	Run(context.Context) error
+	// Helpers returns other replicas that can answer reads while this one is behind.
+	Helpers() []peer.Address
+}
+
+// Replica is one running replica.
+type Replica struct {
+	config    Config
+	store     *store.Store
+	network   *peer.Network
+	listeners []net.Listener
+	routes    *route.Table
+	source    source
+	// node and timers are nil on a read replica.
+	node    *consensus.Node
+	timers  *lease.Timers
+	renewer *lease.Renewer
+	watches *watch.Hub
+	metrics metrics
+
+	// life ends when the replica stops, and its cause says why.
+	life context.Context
+	stop context.CancelCauseFunc
+
+	reads  *batch.Batcher[reader]
+	writes *batch.Batcher[write]
+	// writeBytes is the weight of the writes that are not yet answered.
+	writeBytes atomic.Int64
+	// ready is set once the replica has caught up.
+	ready atomic.Bool
+	// missed is the last index that the applier did not reach in time.
+	missed atomic.Uint64
+	// turn spreads forwarded reads over the helpers.
+	turn atomic.Uint64
+}
+
+// Open opens the data directory and the peer port. It does not wait for peers.
+// The caller must then call Run.
+func Open(config Config) (_ *Replica, err error) {
+	r := &Replica{config: config, routes: route.NewTable()}
+	r.life, r.stop = context.WithCancelCause(context.Background())
+	dir, err := datadir.Open(config.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	r.store, err = store.Open(store.Options{
+		Dir: dir, ReadReplica: len(config.Follow) > 0, Quota: config.Quota,
+		Retention: store.Retention{Every: config.SnapshotCount, Keep: config.SnapshotCatchupEntries},
+		Fail:      r.stop, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	if err != nil {
+		return nil, r.release(dir, err)
+	}
+	if err := r.wire(); err != nil {
+		return nil, r.close(err)
+	}
+	return r, nil
+}
+
+func (r *Replica) wire() error {
+	c := r.config
+	r.metrics = newMetrics(r)
+	r.reads = batch.New(readSpacing, r.runReadRound)
+	r.writes = batch.New(writeSpacing, r.runWrites)
+	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
+	r.watches = watch.NewHub(watch.Options{
+		Pin: r.PinLocal, Ready: r.ready.Load, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.network = peer.New(peer.Options{
+		Identity: func() peer.Identity {
+			id := r.store.Identity()
+			return peer.Identity{Cluster: id.Cluster, Member: id.Member}
+		},
+		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.servePeers()
+	if err := r.wireMember(); err != nil {
+		return err
+	}
+	for _, url := range c.ListenPeerURLs {
+		listener, err := r.network.Listen(url)
+		if err != nil {
+			return fmt.Errorf("listen for peers: %w", err)
+		}
+		r.listeners = append(r.listeners, listener)
+	}
+	return r.guardAuth()
+}
+
+func (r *Replica) wireMember() (err error) {
+	c := r.config
+	r.node, err = consensus.New(consensus.Options{
+		Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs,
+		Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token,
+		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout,
+		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	r.source = r.node
+	r.timers = lease.NewTimers(lease.TimerOptions{
+		Pin: r.PinLocal, HasLeader: r.node.InTouch, IsLeader: r.leading, Expire: r.expire, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.timers.Rebuild()
+	return nil
+}
+
+// Run serves until ctx ends or the replica cannot go on, and then closes it.
+// A leader hands over before it stops.
+func (r *Replica) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	start := func(task func(context.Context)) { tasks.Go(func() { task(r.life) }) }
+	vital := func(task func(context.Context) error) {
+		start(func(ctx context.Context) { r.stop(task(ctx)) })
+	}
+	vital(func(ctx context.Context) error { return r.store.Applier.Run(ctx, observer{r}) })
+	vital(r.source.Run)
+	for _, listener := range r.listeners {
+		vital(func(ctx context.Context) error { return r.network.Serve(ctx, listener) })
+	}
+	start(r.renewer.Run)
+	start(r.watches.Run)
+	start(r.catchUp)
+	if r.node != nil {
+		start(r.timers.Run)
+		start(r.keepHouse)
+	}
+
+	select {
+	case <-ctx.Done():
+		r.HandOver()
+		r.stop(nil)
+	case <-r.life.Done():
+	}
+	r.ready.Store(false)
+	tasks.Wait()
+	r.reads.Wait()
+	r.writes.Wait()
+	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {
+		return r.close(cause)
+	}
+	return r.close(nil)
+}
+
+// HandOver passes on the lead, if this replica has it.
+func (r *Replica) HandOver() {
+	if r.node == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.life, handOverTimeout)
+	defer cancel()
+	if err := r.node.HandOver(ctx); err != nil {
+		r.config.Logger.Warn("could not hand over the lead", "error", err)
+	}
+}
+
+// close frees everything, and returns what the caller should make of cause.
+func (r *Replica) close(cause error) error {
+	for _, listener := range r.listeners {
+		_ = listener.Close()
+	}
+	r.network.Close()
+	if err := r.store.Close(); cause == nil {
+		cause = err
+	}
+	return r.release(r.store.Dir, cause)
+}
+
+// release unlocks the data directory, after setting the disk aside if cause casts doubt on it.
+func (r *Replica) release(dir *datadir.Dir, cause error) error {
+	defer dir.Close()
+	if !store.Doubted(cause) {
+		return cause
+	}
+	r.config.Logger.Error("this disk cannot be trusted: setting it aside and rejoining", "reason", cause, "keptAt", dir.Doubted())
+	if err := store.SetAside(dir, cause); err != nil {
+		return fmt.Errorf("set the disk aside (%s): %w", cause.Error(), err)
+	}
+	return ErrRejoin
+}
+
+// Renewer takes this replica's keep-alives.
+func (r *Replica) Renewer() *lease.Renewer { return r.renewer }
+
+// Watches holds this replica's watchers.
+func (r *Replica) Watches() *watch.Hub { return r.watches }
+
+// PinLocal pins whatever state is here, however old.
+func (r *Replica) PinLocal() *backend.View { return r.store.Backend.Pin() }

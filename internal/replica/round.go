@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/swapline/swapline/internal/peer"
+)
+
+// A one-key read is answered or refused within 500 ms. Counted from when it arrived:
+const (
+	// readSpacing is how long it may wait for its round to start.
+	readSpacing = time.Millisecond
+	// indexLimit is when its round gives up on the leader.
+	indexLimit = 300 * time.Millisecond
+	// applyLimit is how much longer it waits for this replica to reach the index.
+	applyLimit = 15 * time.Millisecond
+	// forwardLimit is when it gives up on other replicas. The rest is slack.
+	forwardLimit = 400 * time.Millisecond
+)
+
+// Round is what one read round found out. Every write acknowledged before any
+// of its reads arrived is at or below Index.
+type Round struct {
+	Index uint64
+	// Here is set if this replica has applied Index.
+	Here bool
+	Err  error
+	// opened is when the round's first read arrived.
+	opened time.Time
+}
+
+// reader is one who waits for a round.
+type reader struct {
+	done func(Round)
+	// indexOnly is set for a replica further down, which reads its own file.
+	indexOnly bool
+}
+
+// AfterRound calls done with the outcome of a round that starts after this
+// call. The readers of a round are called in turn, so done must be quick.
+func (r *Replica) AfterRound(done func(Round)) { r.reads.Add(reader{done: done}) }
+
+// awaitRound needs no context, since a round always ends in time.
+func (r *Replica) awaitRound(indexOnly bool) Round {
+	outcome := make(chan Round, 1)
+	r.reads.Add(reader{func(round Round) { outcome <- round }, indexOnly})
+	return <-outcome
+}
+
+func (r *Replica) runReadRound(readers []reader, opened time.Time) {
+	round := Round{opened: opened}
+	round.Index, round.Err = r.readIndex(opened.Add(indexLimit))
+	r.metrics.readRounds.Inc()
+	local := readers[:0]
+	for _, reader := range readers {
+		if reader.indexOnly {
+			reader.done(round)
+		} else {
+			local = append(local, reader)
+		}
+	}
+	if len(local) == 0 {
+		return
+	}
+	if round.Here = round.Err == nil && r.reach(round.Index); round.Here && r.life.Err() == nil {
+		r.ready.Store(true)
+	}
+	for _, reader := range local {
+		reader.done(round)
+	}
+}
+
+func (r *Replica) readIndex(deadline time.Time) (index uint64, err error) {
+	ctx, cancel := context.WithDeadline(r.life, deadline)
+	defer cancel()
+	err = r.run(ctx, errand{
+		repeatable: true,
+		here: func(ctx context.Context) (err error) {
+			index, err = r.node.ReadIndex(ctx)
+			return err
+		},
+		there: func(ctx context.Context, to peer.Address) error {
+			reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader())
+			if err == nil {
+				_, err = binary.Decode(reply, binary.BigEndian, &index)
+			}
+			return err
+		},
+	})
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		err = errUnknown
+	}
+	return index, err
+}
+
+// reach waits a little for the applier to get to index, and reports whether it
+// did. It does not wait while the last index that was missed is still ahead.
+func (r *Replica) reach(index uint64) bool {
+	applied := r.store.Applier.Applied()
+	if applied >= index {
+		return true
+	}
+	if applied >= r.missed.Load() {
+		ctx, cancel := context.WithTimeout(r.life, applyLimit)
+		defer cancel()
+		if r.store.Applier.Await(ctx, index) == nil {
+			return true
+		}
+	}
+	r.missed.Store(index)
+	return false
+}

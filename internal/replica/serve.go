@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/snapshot"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// callHandler answers one kind of call from another replica.
+type callHandler func(ctx context.Context, body []byte) ([]byte, error)
+
+// servePeers registers what this replica does for others.
+func (r *Replica) servePeers() {
+	for method, handler := range map[peer.Method]callHandler{
+		peer.CallRead:          r.serveRead,
+		peer.CallRenew:         r.serveRenew,
+		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
+		peer.CallWrite:         r.forLeader(r.serveWrites),
+		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
+		peer.CallChangeMembers: r.forLeader(r.serveChangeMembers),
+	} {
+		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
+			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
+				return nil, consensus.ErrNotLeader
+			}
+			return handler(ctx, body)
+		})
+	}
+	donor := snapshot.NewDonor(snapshot.DonorOptions{
+		Backend: r.store.Backend, Ready: r.mayDonate, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		Term: func() uint64 { return r.store.Log.HardState().GetTerm() },
+	})
+	r.network.Handle(peer.Snapshot, func(ctx context.Context, conn *peer.Conn) {
+		_ = donor.Serve(ctx, conn) // both ends have logged it
+	})
+}
+
+// mayDonate waits until this replica's file is as new as a peer needs.
+func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, r.config.ElectionTimeout)
+	defer cancel()
+	if r.store.Applier.Await(ctx, minIndex) != nil || r.life.Err() != nil {
+		return errors.New("this replica is behind too")
+	}
+	return nil
+}
+
+// callHeader starts a call that is meant for the leader. It says whether the caller is a voter.
+func (r *Replica) callHeader() []byte {
+	if r.node != nil {
+		return []byte{1}
+	}
+	return []byte{0}
+}
+
+func (r *Replica) forLeader(handler callHandler) callHandler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		if len(body) == 0 || !r.relays(body[0] == 1) {
+			return nil, consensus.ErrNotLeader
+		}
+		return handler(ctx, body[1:])
+	}
+}
+
+func (r *Replica) serveReadIndex(context.Context, []byte) ([]byte, error) {
+	round := r.awaitRound(true)
+	return binary.BigEndian.AppendUint64(nil, round.Index), round.Err
+}
+
+// serveRead answers from this replica's own file or not at all.
+func (r *Replica) serveRead(ctx context.Context, body []byte) ([]byte, error) {
+	var index uint64
+	n, err := binary.Decode(body, binary.BigEndian, &index)
+	if err != nil {
+		return nil, err
+	}
+	c, req, err := state.Command(body[n:]).Decode()
+	if err != nil {
+		return nil, err
+	}
+	if r.store.Applier.Applied() < index {
+		wait, cancel := context.WithTimeout(ctx, helperLimit)
+		defer cancel()
+		if r.store.Applier.Await(wait, index) != nil {
+			return nil, ErrBehind
+		}
+	}
+	reply, err := r.query(ctx, c, req)
+	if interrupted(err) || r.life.Err() != nil {
+		return nil, ErrBehind
+	}
+	return state.Result{Reply: reply, Err: err}.AppendBinary(nil)
+}
+
+func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) {
+	commands, err := splitList[state.Command](body)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		writes  = make([]write, len(commands))
+		results = make([]state.Result, len(commands))
+		pending sync.WaitGroup
+	)
+	pending.Add(len(commands))
+	for i, command := range commands {
+		writes[i] = write{ctx: ctx, command: command, relayed: true, done: func(result state.Result) {
+			results[i] = result
+			pending.Done()
+		}}
+	}
+	r.submit(writes...)
+	pending.Wait()
+	encoded := make([][]byte, len(results))
+	for i, result := range results {
+		if encoded[i], err = result.AppendBinary(nil); err != nil {
+			return nil, errUnknown
+		}
+	}
+	return appendList(nil, encoded), nil
+}
+
+func (r *Replica) serveRenew(ctx context.Context, body []byte) ([]byte, error) {
+	ids := make([]int64, len(body)/8)
+	if _, err := binary.Decode(body, binary.BigEndian, ids); err != nil {
+		return nil, err
+	}
+	outcome := make(chan state.Result, 1)
+	r.renewer.Renew(ids, func(ttls []int64, revision int64, err error) {
+		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
+	})
+	select {
+	case result := <-outcome:
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		return result.AppendBinary(nil)
+	case <-ctx.Done():
+		return nil, errUnknown
+	}
+}
+
+func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, error) {
+	c, req, err := state.Command(body).Decode()
+	if err != nil {
+		return nil, err
+	}
+	reply, err := r.Read(ctx, c, req, Linearizable)
+	return state.Result{Reply: reply, Err: err}.AppendBinary(nil)
+}
+
+var errBadList = errors.New("malformed list in a call")
+
+// appendList encodes byte strings, each after its length.
+func appendList[T ~[]byte](b []byte, items []T) []byte {
+	size := 0
+	for _, item := range items {
+		size += len(item) + binary.MaxVarintLen32
+	}
+	b = slices.Grow(b, size)
+	for _, item := range items {
+		b = protowire.AppendBytes(b, item)
+	}
+	return b
+}
+
+// splitList is the inverse of appendList. The items point into b.
+func splitList[T ~[]byte](b []byte) (items []T, err error) {
+	for len(b) > 0 {
+		item, n := protowire.ConsumeBytes(b)
+		if n < 0 {
+			return nil, errBadList
+		}
+		items, b = append(items, item), b[n:]
+	}
+	return items, nil
+}

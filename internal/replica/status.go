@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/snapshot"
+)
+
+// Status is a replica's account of itself. Applied and Revision come from one view.
+type Status struct {
+	Name            string
+	Cluster, Member uint64
+	Leader, Term    uint64
+	Learner         bool
+	ReadReplica     bool
+	// Ready is false until the replica has caught up once.
+	Ready bool
+
+	Committed, Applied           uint64
+	Revision                     int64
+	FileBytes, InUseBytes, Quota int64
+
+	// Transfer is the file on its way here, and Swaps are the recent ones.
+	Transfer snapshot.Progress
+	Swaps    []backend.Event
+}
+
+// Status needs no other replica.
+func (r *Replica) Status() Status {
+	id, mark := r.store.Identity(), r.mark()
+	way, _ := r.routes.Get()
+	s := Status{
+		Name: r.config.Name, Cluster: id.Cluster, Member: id.Member, Leader: way.Leader, Term: way.Term,
+		ReadReplica: r.node == nil, Ready: r.ready.Load(),
+		Committed: mark.Index, Applied: mark.Index, Revision: mark.Revision, Quota: r.config.Quota,
+		Transfer: r.store.Receiver.Progress(), Swaps: r.store.Backend.History(),
+	}
+	s.FileBytes, s.InUseBytes = r.store.Backend.Size()
+	if r.node != nil {
+		member := r.node.Status()
+		s.Committed, s.Learner = max(s.Committed, member.Committed), member.Learner
+	}
+	return s
+}
+
+func (r *Replica) mark() backend.Mark {
+	view := r.PinLocal()
+	defer view.Release()
+	return view.Mark()
+}
+
+// Identity returns what goes into every response's header.
+func (r *Replica) Identity() (cluster, member, term uint64) {
+	id := r.store.Identity()
+	way, _ := r.routes.Get()
+	return id.Cluster, id.Member, way.Term
+}
+
+// HasLeader reports whether this replica knows of a leader.
+func (r *Replica) HasLeader() bool {
+	way, _ := r.routes.Get()
+	return way.Leader != 0
+}
+
+// Defragment rewrites this replica's file, while it goes on serving.
+func (r *Replica) Defragment(ctx context.Context) error {
+	return asStatus(r.store.Backend.Defragment(ctx))
+}
+
+// Checkpoint pins a whole file, for a backup. It has every write acknowledged
+// before the call if there is a leader to say so. Without one it is what this
+// replica has, which is when a backup is needed most.
+func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
+	round := r.awaitRound(false)
+	if round.Err == nil {
+		if err := r.store.Applier.Await(ctx, round.Index); err != nil {
+			return nil, asStatus(err)
+		}
+	} else if !r.ready.Load() {
+		return nil, ErrBehind
+	}
+	checkpoint, err := r.store.Backend.Checkpoint(ctx)
+	return checkpoint, asStatus(err)
+}

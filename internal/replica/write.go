@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// writeSpacing is how long a write may wait to share a message and a sync.
+	writeSpacing = time.Millisecond
+	// writeLimit, plus two election timeouts, is when a write's outcome becomes unknown.
+	writeLimit = 5 * time.Second
+	// maxWriteBytes bounds the writes in progress: about a second of what a
+	// cluster can take. Each counts for writeOverhead more than its bytes.
+	maxWriteBytes = 96 << 20
+	writeOverhead = 1 << 10
+	// maxCallBytes bounds one call's share of a batch.
+	maxCallBytes = 4 << 20
+)
+
+// write is one command on its way to the log.
+type write struct {
+	ctx     context.Context
+	command state.Command
+	done    func(state.Result)
+	// relayed is set for another replica's write, whose client will not read here.
+	relayed bool
+}
+
+// Write commits any request that state.Apply knows, and returns its reply.
+func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	if _, enables := req.(*pb.AuthEnableRequest); enables && !r.config.PeersTrusted {
+		return nil, status.Error(codes.FailedPrecondition, "swapline: "+errOpenPeerPort.Error())
+	}
+	command, err := state.Request(c, req)
+	if err != nil {
+		return nil, err
+	}
+	result := r.commit(ctx, command)
+	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {
+		if r.store.Backend.AwaitSwept(ctx, compact.Revision) != nil {
+			return nil, errUnknown
+		}
+	}
+	return result.Reply, result.Err
+}
+
+// commit puts one command through the log.
+func (r *Replica) commit(ctx context.Context, command state.Command) state.Result {
+	outcome := make(chan state.Result, 1)
+	r.submit(write{ctx: ctx, command: command, done: func(result state.Result) { outcome <- result }})
+	select {
+	case result := <-outcome:
+		return result
+	case <-ctx.Done():
+		return state.Result{Err: errUnknown}
+	}
+}
+
+// submit queues writes, or refuses those that find the queue full. Keep-alives
+// and expiries are never refused for that: their own batching bounds them.
+func (r *Replica) submit(writes ...write) {
+	r.writes.Add(slices.DeleteFunc(writes, func(w write) bool {
+		if r.writeBytes.Add(w.weight()) <= maxWriteBytes || w.command.KeepsLeases() {
+			return false
+		}
+		r.finish(w, state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests})
+		return true
+	})...)
+}
+
+func (w write) weight() int64 { return int64(len(w.command)) + writeOverhead }
+
+func (r *Replica) finish(w write, result state.Result) {
+	r.writeBytes.Add(-w.weight())
+	w.done(result)
+}
+
+// runWrites commits a batch, here or through the next hop.
+func (r *Replica) runWrites(writes []write, opened time.Time) {
+	if n := fitting(writes); n < len(writes) {
+		r.writes.Add(writes[n:]...)
+		writes = writes[:n]
+	}
+	ctx, cancel := context.WithDeadline(r.life, opened.Add(writeLimit+2*r.config.ElectionTimeout))
+	defer cancel()
+	attempt := func(send func([]state.Command) ([]state.Result, error)) (err error) {
+		writes, err = r.attempt(writes, send)
+		return err
+	}
+	err := r.run(ctx, errand{
+		patience: 3 * r.config.ElectionTimeout,
+		here: func(ctx context.Context) error {
+			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.propose(ctx, commands) })
+		},
+		there: func(ctx context.Context, to peer.Address) error {
+			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.forwardWrites(ctx, to, commands) })
+		},
+	})
+	for _, w := range writes {
+		r.finish(w, state.Result{Err: err})
+	}
+}
+
+// fitting returns how many of the writes go in one call.
+func fitting(writes []write) int {
+	size := 0
+	for i, w := range writes {
+		if size += len(w.command); size > maxCallBytes && i > 0 {
+			return i
+		}
+	}
+	return len(writes)
+}
+
+// attempt sends the writes that are still wanted, and returns those that have no outcome yet.
+func (r *Replica) attempt(writes []write, send func([]state.Command) ([]state.Result, error)) ([]write, error) {
+	commands := make([]state.Command, 0, len(writes))
+	writes = slices.DeleteFunc(writes, func(w write) bool {
+		if w.ctx.Err() != nil {
+			r.finish(w, state.Result{Err: errUnknown})
+			return true
+		}
+		commands = append(commands, w.command)
+		return false
+	})
+	if len(writes) == 0 {
+		return nil, nil
+	}
+	results, err := send(commands)
+	if err != nil {
+		return writes, err
+	}
+	// As on etcd, a client that goes on to read or watch here should find its
+	// write. The entry is only a moment behind the reply, unless this replica lags.
+	var newest uint64
+	for i, w := range writes {
+		if !w.relayed {
+			newest = max(newest, results[i].Index)
+		}
+	}
+	r.reach(newest)
+
+	again := writes[:0]
+	for i, w := range writes {
+		if refused(results[i].Err) {
+			again, err = append(again, w), consensus.ErrNotLeader
+		} else {
+			r.finish(w, results[i])
+		}
+	}
+	return again, err
+}
+
+func (r *Replica) forwardWrites(ctx context.Context, to peer.Address, commands []state.Command) ([]state.Result, error) {
+	r.metrics.forwardedWrites.Add(float64(len(commands)))
+	reply, err := r.network.Call(ctx, to, peer.CallWrite, appendList(r.callHeader(), commands))
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := splitList[[]byte](reply)
+	if err != nil || len(encoded) != len(commands) {
+		return nil, errUnknown
+	}
+	results := make([]state.Result, len(commands))
+	for i := range results {
+		if results[i].UnmarshalBinary(encoded[i]) != nil {
+			return nil, errUnknown
+		}
+	}
+	return results, nil
+}

@@ -1,0 +1,61 @@
+// Package route says where a replica sends the requests that it cannot decide
+// itself: to the leader for a voter, and up the tree for a read replica.
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/peer"
+)
+
+// Route is the way to the leader, as known at one moment.
+type Route struct {
+	// Leader is zero while there is none.
+	Leader, Term uint64
+	// Leading is set on the leader itself.
+	Leading bool
+	// Upstream is the next hop. Its URL is empty while there is none.
+	Upstream peer.Address
+}
+
+// Table holds the current Route. Create one with NewTable.
+type Table struct {
+	mu      sync.Mutex
+	current atomic.Pointer[entry]
+}
+
+type entry struct {
+	route    Route
+	validity context.Context
+	expire   context.CancelFunc
+}
+
+// NewTable returns a Table with no way to a leader.
+func NewTable() *Table {
+	t := new(Table)
+	t.store(Route{})
+	return t
+}
+
+// Get returns the route, and a context that ends when the route changes.
+func (t *Table) Get() (Route, context.Context) {
+	e := t.current.Load()
+	return e.route, e.validity
+}
+
+// Set replaces the route, if r differs from it.
+func (t *Table) Set(r Route) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.current.Load(); old.route != r {
+		t.store(r)
+		old.expire()
+	}
+}
+
+func (t *Table) store(r Route) {
+	validity, expire := context.WithCancel(context.Background())
+	t.current.Store(&entry{r, validity, expire})
+}

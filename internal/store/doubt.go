@@ -1,0 +1,39 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/raftlog"
+)
+
+// Doubt is evidence that a disk may have lost something that it once held.
+type Doubt struct {
+	Reason string
+	// Successor, if set, is the identity that the next disk starts with.
+	Successor *datadir.Identity
+}
+
+func (d *Doubt) Error() string { return d.Reason }
+
+// Doubted reports whether err calls for setting the disk aside.
+func Doubted(err error) bool {
+	_, doubt := errors.AsType[*Doubt](err)
+	return doubt || errors.Is(err, disk.ErrDamaged) || errors.Is(err, raftlog.ErrCopied)
+}
+
+// SetAside disowns the live disk, which must be closed, because of cause.
+func SetAside(dir *datadir.Dir, cause error) error {
+	if err := dir.SetAside(); err != nil {
+		return err
+	}
+	doubt, ok := errors.AsType[*Doubt](cause)
+	if !ok || doubt.Successor == nil {
+		return nil
+	}
+	if err := disk.Mkdir("rejoin.create", string(dir.Live())); err != nil {
+		return err
+	}
+	return dir.Live().SaveIdentity(*doubt.Successor)
+}
