@@ -1,0 +1,96 @@
+// Package status shows the state of a cluster: as JSON, as a table and as a page.
+//
+// It is read-only, and never holds a key, a value or a credential. Names come
+// from operators and from other replicas, so they are always shown as text.
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Format is the version of the JSON form. Adding a field does not change it.
+const Format = 1
+
+// Cluster is what one replica could learn about all of them.
+type Cluster struct {
+	Format   int       `json:"format"`
+	ID       string    `json:"id"` // hexadecimal, as are the replicas' IDs
+	Time     time.Time `json:"time"`
+	Replicas []Replica `json:"replicas"`
+}
+
+// Role is a replica's part in the cluster.
+type Role string
+
+// The roles.
+const (
+	Leader      Role = "leader"
+	Follower    Role = "follower"
+	Learner     Role = "learner"
+	ReadReplica Role = "read replica"
+	Joining     Role = "joining"
+	Unreachable Role = "unreachable"
+)
+
+// Replica is one replica's account of itself. An unreachable one has only its ID and name.
+type Replica struct {
+	ID       string `json:"id"`
+	Name     string `json:"name"`
+	Role     Role   `json:"role"`
+	Version  string `json:"version,omitempty"`
+	Term     uint64 `json:"term"`
+	Applied  uint64 `json:"applied"`
+	Lag      uint64 `json:"lag"` // entries behind the furthest replica
+	Revision int64  `json:"revision"`
+
+	FileBytes  int64 `json:"fileBytes"`
+	InUseBytes int64 `json:"inUseBytes"`
+	QuotaBytes int64 `json:"quotaBytes"`
+
+	Problems []string  `json:"problems,omitempty"`
+	Transfer *Transfer `json:"transfer,omitempty"`
+	Swaps    []Swap    `json:"swaps,omitempty"` // since the process started, oldest first
+	Traffic  *Traffic  `json:"traffic,omitempty"`
+}
+
+// Transfer is a swap that is still fetching its file.
+type Transfer struct {
+	Phase         string    `json:"phase"`
+	Started       time.Time `json:"started"`
+	ReceivedBytes int64     `json:"receivedBytes"`
+	TotalBytes    int64     `json:"totalBytes"`
+}
+
+// Swap is a finished swap. The old file served reads until Published.
+type Swap struct {
+	Index     uint64    `json:"index"`
+	Bytes     int64     `json:"bytes"`
+	Started   time.Time `json:"started"`
+	Staged    time.Time `json:"staged"`
+	Published time.Time `json:"published"`
+}
+
+// Add includes more replicas, keeping one account of each, and works out every lag.
+func (c *Cluster) Add(replicas ...Replica) {
+	for _, r := range replicas {
+		i := slices.IndexFunc(c.Replicas, func(known Replica) bool { return known.ID == r.ID })
+		if i < 0 {
+			c.Replicas = append(c.Replicas, r)
+		} else if c.Replicas[i].Role == Unreachable {
+			c.Replicas[i] = r
+		}
+	}
+	slices.SortFunc(c.Replicas, func(a, b Replica) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+
+	var furthest uint64
+	for _, r := range c.Replicas {
+		furthest = max(furthest, r.Applied)
+	}
+	for i, r := range c.Replicas {
+		if r.Role != Unreachable {
+			c.Replicas[i].Lag = furthest - r.Applied
+		}
+	}
+}

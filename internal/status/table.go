@@ -1,0 +1,62 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// WriteTable prints a line for each replica, and then any problems.
+func (c Cluster) WriteTable(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tID\tROLE\tTERM\tAPPLIED\tLAG\tREVISION\tFILE\tIN USE\tSWAP")
+	var problems strings.Builder
+	for _, r := range c.Replicas {
+		fmt.Fprintf(table, "%s\t%s\t%s\t", printable(r.Name), printable(r.ID), printable(string(r.Role)))
+		if r.Role == Unreachable {
+			fmt.Fprintln(table, "-\t-\t-\t-\t-\t-\t-")
+			continue
+		}
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%s\t%s\t%s\n",
+			r.Term, r.Applied, r.Lag, r.Revision, size(r.FileBytes), size(r.InUseBytes), r.describeSwap(c.Time))
+		for _, problem := range r.Problems {
+			fmt.Fprintf(&problems, "%s: %s\n", printable(r.Name), printable(problem))
+		}
+	}
+	if problems.Len() > 0 {
+		fmt.Fprint(table, "\n", problems.String())
+	}
+	return table.Flush()
+}
+
+func (r Replica) describeSwap(now time.Time) string {
+	switch t := r.Transfer; {
+	case t != nil && t.TotalBytes > 0:
+		return fmt.Sprintf("%s, %d%% of %s", printable(t.Phase), 100*t.ReceivedBytes/t.TotalBytes, size(t.TotalBytes))
+	case t != nil:
+		return printable(t.Phase)
+	case len(r.Swaps) > 0:
+		last := r.Swaps[len(r.Swaps)-1]
+		return fmt.Sprintf("done %v ago, in %v",
+			max(0, now.Sub(last.Published)).Round(time.Second), last.Published.Sub(last.Started).Round(time.Millisecond))
+	}
+	return "-"
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+
+// printable quotes text that could move the cursor or break a column.
+func printable(text string) string {
+	if text == "" {
+		return "-"
+	}
+	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
