@@ -15,8 +15,9 @@ import (
 
 // commandLine lists the subcommands.
 type commandLine struct {
-	Torture tortureCommand `cmd:"" help:"Check every promise under load and faults."`
-	Version versionCommand `cmd:"" help:"Print the version of this build."`
+	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
+	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
+	Version  versionCommand  `cmd:"" help:"Print the version of this build."`
 }
 
 func main() {

@@ -3,12 +3,19 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/disk"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -20,6 +27,96 @@ type Options struct {
 	// clients never see it go back, and their watches end instead of resuming
 	// over a history that has changed.
 	BumpRevision uint64
+	// Founders maps each voter's name to its peer URLs. If it is empty, the
+	// flags of `swapline serve` say.
+	Founders map[string][]string
+}
+
+const (
+	stepClear  disk.Step = "restore.clear"
+	stepRename disk.Step = "restore.rename"
+	stepSync   disk.Step = "restore.syncdir"
+
+	// unfinished holds a restore until one rename makes it the live disk.
+	unfinished = "restoring"
+	lockName   = "lock"
+)
+
+// Restore makes a data directory from which a member will found a new cluster,
+// out of a backup or a snapshot of etcd. The directory must be empty or missing.
+// It returns the mark of the restored state.
+func Restore(ctx context.Context, path, dataDir string, opts Options) (mark backend.Mark, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("cannot restore %s: %w", path, err)
+		}
+	}()
+	if err := requireEmpty(dataDir); err != nil {
+		return mark, err
+	}
+	s, err := openSource(ctx, path, opts.SkipHashCheck)
+	if err != nil {
+		return mark, err
+	}
+	defer s.file.Close()
+	created := missingDirs(dataDir)
+	dir, err := datadir.Open(dataDir)
+	if err != nil {
+		return mark, err
+	}
+	defer dir.Close()
+	if err := requireEmpty(dataDir); err != nil { // again, now that it is locked
+		return mark, err
+	}
+	if mark, err = s.restoreInto(ctx, dir, opts); err != nil {
+		for _, ours := range []string{filepath.Join(dataDir, unfinished), string(dir.Live()), filepath.Join(dataDir, lockName)} {
+			err = errors.Join(err, os.RemoveAll(ours))
+		}
+		for _, path := range created {
+			_ = os.Remove(path) // unless something else has been put there
+		}
+	}
+	return mark, err
+}
+
+// requireEmpty allows for what a killed restore leaves, and for the root of a
+// file system.
+func requireEmpty(dataDir string) error {
+	entries, err := os.ReadDir(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		if !slices.Contains([]string{unfinished, lockName, "lost+found"}, e.Name()) {
+			return fmt.Errorf("%s is not empty: move it aside, or give another --data-dir", dataDir)
+		}
+	}
+	return err
+}
+
+// missingDirs lists path and those of its parents that do not exist, deepest first.
+func missingDirs(path string) (missing []string) {
+	for path = filepath.Clean(path); !datadir.Disk(path).Exists(); path = filepath.Dir(path) {
+		missing = append(missing, path)
+	}
+	return missing
+}
+
+func (s *source) restoreInto(ctx context.Context, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
+	work := datadir.Disk(filepath.Join(dir.Path(), unfinished))
+	if err := disk.RemoveAll(stepClear, string(work)); err != nil {
+		return mark, err
+	}
+	if err := s.buildState(ctx, work.State(), opts); err != nil {
+		return mark, err
+	}
+	if mark, err = work.MakeSeed(ctx, opts.Founders); err != nil {
+		return mark, err
+	}
+	if err := disk.Rename(stepRename, string(work), string(dir.Live())); err != nil {
+		return mark, err
+	}
+	return mark, disk.SyncDir(stepSync, dir.Path())
 }
 
 // buildState fills dir, which must be new, with one state file.

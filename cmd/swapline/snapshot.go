@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"github.com/swapline/swapline/internal/backup"
+	"github.com/swapline/swapline/internal/config"
+)
+
+// snapshotCommand works on the files that `etcdctl snapshot save` writes, whether
+// from Swapline or from etcd. Its flags are etcdutl's.
+type snapshotCommand struct {
+	Restore snapshotRestoreCommand `cmd:"" help:"Make a new cluster's data directory from a backup, or from a snapshot of etcd."`
+	Status  snapshotStatusCommand  `cmd:"" help:"Check a backup or a snapshot of etcd, and describe it."`
+}
+
+type snapshotFile struct {
+	File          string `arg:"" help:"A file from etcdctl snapshot save."`
+	SkipHashCheck bool   `help:"Accept a file without a right checksum at its end, such as one copied from a data directory."`
+}
+
+type snapshotRestoreCommand struct {
+	snapshotFile
+	config.Founder
+	BumpRevision  uint64 `placeholder:"N" help:"Raise the revision by N, so that clients never see it go back. Needs --mark-compacted."`
+	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
+}
+
+func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
+	if c.MarkCompacted != (c.BumpRevision > 0) {
+		return errors.New("--bump-revision and --mark-compacted go together: give both, or neither")
+	}
+	dataDir, founders, err := c.Resolve()
+	if err != nil {
+		return err
+	}
+	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{SkipHashCheck: c.SkipHashCheck, BumpRevision: c.BumpRevision, Founders: founders})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
+	return nil
+}
+
+type snapshotStatusCommand struct {
+	snapshotFile
+	WriteOut string `short:"w" default:"table" enum:"table,simple,json" help:"One of table, simple and json."`
+}
+
+func (c *snapshotStatusCommand) Run(ctx context.Context) error {
+	s, err := backup.Inspect(ctx, c.File, c.SkipHashCheck)
+	if err != nil {
+		return err
+	}
+	switch c.WriteOut {
+	case "json":
+		return json.NewEncoder(os.Stdout).Encode(s)
+	case "simple":
+		_, err := fmt.Printf("%08x, %d, %d, %d, %s\n", s.Hash, s.Revision, s.Keys, s.Size, s.Format)
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "HASH\tREVISION\tCOMPACTED\tKEYS\tBYTES\tFORMAT")
+	fmt.Fprintf(table, "%08x\t%d\t%d\t%d\t%d\t%s\n", s.Hash, s.Revision, s.CompactRevision, s.Keys, s.Size, s.Format)
+	return table.Flush()
+}

@@ -1,0 +1,30 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// MakeSeed replaces the disk's identity with one that waits to found a cluster
+// from the storage file, and returns that file's mark. The disk must be closed,
+// and have no log. With no peers, the replica's flags name the founders.
+func (d Disk) MakeSeed(ctx context.Context, peers map[string][]string) (_ backend.Mark, err error) {
+	path, err := backend.NewestFile(d.State())
+	if err != nil {
+		return backend.Mark{}, err
+	}
+	image, err := backend.OpenFile(path)
+	if err != nil {
+		return backend.Mark{}, err
+	}
+	defer func() { err = errors.Join(err, image.Close()) }()
+	mark := image.Mark()
+	hash, err := state.Hash(ctx, image)
+	if err != nil {
+		return mark, err
+	}
+	return mark, d.SaveIdentity(Identity{Seed: &Seed{Contents: Contents{Term: mark.Term, Index: mark.Index, Hash: hash}, Peers: peers}})
+}
