@@ -1,0 +1,191 @@
+// Package api serves etcd's v3 gRPC services and HTTP health endpoints on top of
+// one replica. It checks requests, finds their credentials and fills in response
+// headers. Whether a request is answered here, forwarded or refused is the
+// replica's decision, and what it means is the state machine's.
+//
+// Invariants:
+//
+//  1. Errors are gRPC statuses with etcd's exact messages, which clients match on.
+//  2. A request that reads or changes replicated state is authorised with that
+//     state. Only what concerns this replica alone is authorised here.
+//  3. An idle stream costs one goroutine, its handler's.
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// maxWriteBytes is etcd's limit on one request that goes through the log.
+	maxWriteBytes = 1536 << 10
+	// drainTimeout bounds the wait for calls in flight when the server stops.
+	drainTimeout = 5 * time.Second
+	// httpIdleTimeout closes an HTTP connection that no scraper or probe is using.
+	httpIdleTimeout = 2 * time.Minute
+)
+
+// Options describes the client side of one replica.
+type Options struct {
+	Replica *replica.Replica
+	// Listeners each carry gRPC and HTTP. One that yields TLS connections must
+	// offer "http/1.1" ahead of "h2", so that only gRPC clients get HTTP/2.
+	Listeners []net.Listener
+	// ClientCertAuth takes the common name of a verified certificate as a user name.
+	ClientCertAuth bool
+	// TokenTTL is how long a token from Authenticate lasts; zero means DefaultTokenTTL.
+	TokenTTL time.Duration
+	// HTTP serves every path but /health, /livez, /readyz and /version.
+	HTTP    http.Handler
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Serve answers clients until ctx ends or a listener fails. It then closes the
+// listeners, sends streams elsewhere and lets calls in flight finish.
+func Serve(ctx context.Context, opts Options) error {
+	s := newServer(opts)
+	rpcServer := newRPCServer()
+	s.register(newInstrumented(rpcServer, s.replica.HasLeader, opts.Metrics), opts)
+	httpServer := &http.Server{
+		Handler:           s.httpHandler(opts.HTTP),
+		ReadHeaderTimeout: greetingTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(opts.Logger.Handler(), slog.LevelDebug),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, listener := range opts.Listeners {
+		port := newPort(listener, opts.Logger)
+		group.Go(func() error { return port.run(ctx) })
+		group.Go(func() error { return unlessStopping(ctx, rpcServer.Serve(port.rpc)) })
+		group.Go(func() error { return unlessStopping(ctx, httpServer.Serve(port.http)) })
+	}
+	s.streams.endWhenLeaderless(ctx)
+
+	s.health.Shutdown()
+	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	context.AfterFunc(deadline, rpcServer.Stop)
+	var draining sync.WaitGroup
+	draining.Go(rpcServer.GracefulStop)
+	s.streams.close(rpctypes.ErrGRPCStopped)
+	_ = httpServer.Shutdown(deadline) // Close deals with whatever outlasts the deadline
+	draining.Wait()
+	return errors.Join(httpServer.Close(), group.Wait())
+}
+
+func unlessStopping(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// server is what the services share.
+type server struct {
+	replica        *replica.Replica
+	clientCertAuth bool
+	streams        *streams
+	health         *health.Server
+	log            *slog.Logger
+}
+
+func newServer(opts Options) *server {
+	return &server{
+		replica:        opts.Replica,
+		clientCertAuth: opts.ClientCertAuth,
+		streams:        newStreams(opts.Replica.HasLeader),
+		health:         health.NewServer(),
+		log:            opts.Logger,
+	}
+}
+
+func (s *server) register(registrar grpc.ServiceRegistrar, opts Options) {
+	pb.RegisterKVServer(registrar, kvService{server: s})
+	pb.RegisterWatchServer(registrar, watchService{server: s})
+	pb.RegisterLeaseServer(registrar, leaseService{server: s})
+	pb.RegisterClusterServer(registrar, clusterService{server: s})
+	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
+	pb.RegisterAuthServer(registrar, newAuthService(s, opts.TokenTTL))
+	grpc_health_v1.RegisterHealthServer(registrar, healthService{Server: s.health, streams: s.streams})
+}
+
+// A response is a reply of the state machine, whose header has only its revision.
+type response interface {
+	proto.Message
+	GetHeader() *pb.ResponseHeader
+}
+
+func read[R response](ctx context.Context, s *server, request proto.Message, consistency replica.Consistency) (none R, _ error) {
+	if err := state.Validate(request); err != nil {
+		return none, err
+	}
+	reply, err := s.replica.Read(ctx, s.credential(ctx), request, consistency)
+	return signed[R](s, reply, err)
+}
+
+func write[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
+	if err := state.Validate(request); err != nil {
+		return none, err
+	}
+	if proto.Size(request) > maxWriteBytes {
+		return none, rpctypes.ErrGRPCRequestTooLarge
+	}
+	reply, err := s.replica.Write(ctx, s.credential(ctx), request)
+	return signed[R](s, reply, err)
+}
+
+func signed[R response](s *server, reply proto.Message, err error) (none R, _ error) {
+	if err != nil {
+		return none, asStatus(err)
+	}
+	typed := reply.(R)
+	s.sign(typed.GetHeader())
+	return typed, nil
+}
+
+// sign names this replica in a header, even if a peer gave the answer.
+func (s *server) sign(header *pb.ResponseHeader) {
+	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Identity()
+}
+
+func (s *server) header(revision int64) *pb.ResponseHeader {
+	header := &pb.ResponseHeader{Revision: revision}
+	s.sign(header)
+	return header
+}
+
+func consistencyOf(serializable bool) replica.Consistency {
+	if serializable {
+		return replica.Serializable
+	}
+	return replica.Linearizable
+}
+
+// asStatus reports a failure of this replica's file, such as an expired pin, as
+// Unavailable: another replica or another try may succeed.
+func asStatus(err error) error {
+	if _, ok := status.FromError(err); ok {
+		return err
+	}
+	return status.Errorf(codes.Unavailable, "swapline: %v", err)
+}

@@ -1,0 +1,113 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// DefaultTokenTTL is longer than etcd's, because use does not extend a token here.
+const DefaultTokenTTL = time.Hour
+
+type authService struct {
+	pb.UnimplementedAuthServer
+	*server
+	tokenTTL time.Duration
+	// hashing has a slot for each password being hashed, which takes tens of
+	// milliseconds of CPU. A fleet that logs in at once must not starve reads.
+	hashing *semaphore.Weighted
+}
+
+func newAuthService(s *server, tokenTTL time.Duration) authService {
+	slots := max(1, runtime.GOMAXPROCS(0)/2)
+	return authService{server: s, tokenTTL: cmp.Or(tokenTTL, DefaultTokenTTL), hashing: semaphore.NewWeighted(int64(slots))}
+}
+
+func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	if err := s.hashing.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer s.hashing.Release(1)
+	return read[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), replica.Linearizable)
+}
+
+func (s authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {
+	return writePassword[*pb.AuthUserAddResponse](ctx, s, request)
+}
+
+func (s authService) UserChangePassword(ctx context.Context, request *pb.AuthUserChangePasswordRequest) (*pb.AuthUserChangePasswordResponse, error) {
+	return writePassword[*pb.AuthUserChangePasswordResponse](ctx, s, request)
+}
+
+func writePassword[R response](ctx context.Context, s authService, request proto.Message) (none R, _ error) {
+	if err := s.hashing.Acquire(ctx, 1); err != nil {
+		return none, status.FromContextError(err).Err()
+	}
+	defer s.hashing.Release(1)
+	return write[R](ctx, s.server, request)
+}
+
+func (s authService) AuthEnable(ctx context.Context, request *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
+	return write[*pb.AuthEnableResponse](ctx, s.server, request)
+}
+
+func (s authService) AuthDisable(ctx context.Context, request *pb.AuthDisableRequest) (*pb.AuthDisableResponse, error) {
+	return write[*pb.AuthDisableResponse](ctx, s.server, request)
+}
+
+func (s authService) AuthStatus(ctx context.Context, request *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
+	return read[*pb.AuthStatusResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+func (s authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (*pb.AuthUserGetResponse, error) {
+	return read[*pb.AuthUserGetResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+func (s authService) UserList(ctx context.Context, request *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
+	return read[*pb.AuthUserListResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+func (s authService) UserDelete(ctx context.Context, request *pb.AuthUserDeleteRequest) (*pb.AuthUserDeleteResponse, error) {
+	return write[*pb.AuthUserDeleteResponse](ctx, s.server, request)
+}
+
+func (s authService) UserGrantRole(ctx context.Context, request *pb.AuthUserGrantRoleRequest) (*pb.AuthUserGrantRoleResponse, error) {
+	return write[*pb.AuthUserGrantRoleResponse](ctx, s.server, request)
+}
+
+func (s authService) UserRevokeRole(ctx context.Context, request *pb.AuthUserRevokeRoleRequest) (*pb.AuthUserRevokeRoleResponse, error) {
+	return write[*pb.AuthUserRevokeRoleResponse](ctx, s.server, request)
+}
+
+func (s authService) RoleAdd(ctx context.Context, request *pb.AuthRoleAddRequest) (*pb.AuthRoleAddResponse, error) {
+	return write[*pb.AuthRoleAddResponse](ctx, s.server, request)
+}
+
+func (s authService) RoleGet(ctx context.Context, request *pb.AuthRoleGetRequest) (*pb.AuthRoleGetResponse, error) {
+	return read[*pb.AuthRoleGetResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+func (s authService) RoleList(ctx context.Context, request *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
+	return read[*pb.AuthRoleListResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+func (s authService) RoleDelete(ctx context.Context, request *pb.AuthRoleDeleteRequest) (*pb.AuthRoleDeleteResponse, error) {
+	return write[*pb.AuthRoleDeleteResponse](ctx, s.server, request)
+}
+
+func (s authService) RoleGrantPermission(ctx context.Context, request *pb.AuthRoleGrantPermissionRequest) (*pb.AuthRoleGrantPermissionResponse, error) {
+	return write[*pb.AuthRoleGrantPermissionResponse](ctx, s.server, request)
+}
+
+func (s authService) RoleRevokePermission(ctx context.Context, request *pb.AuthRoleRevokePermissionRequest) (*pb.AuthRoleRevokePermissionResponse, error) {
+	return write[*pb.AuthRoleRevokePermissionResponse](ctx, s.server, request)
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"net/url"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/state"
+)
+
+type clusterService struct {
+	pb.UnimplementedClusterServer
+	*server
+}
+
+func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	if err := s.authorize(ctx, state.MayObserve); err != nil {
+		return nil, err
+	}
+	members, err := s.replica.Members(ctx, consistencyOf(!request.Linearizable))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.MemberListResponse{Header: s.header(0), Members: wireMembers(members)}, nil
+}
+
+func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
+	if !validPeerURLs(request.PeerURLs) {
+		return nil, rpctypes.ErrGRPCMemberBadURLs
+	}
+	added := state.Member{
+		ID:       datadir.NewID(),
+		PeerURLs: slices.Sorted(slices.Values(request.PeerURLs)),
+		Learner:  true, WantsVote: !request.IsLearner,
+	}
+	members, err := s.change(ctx, state.MemberChange{Kind: state.MemberAdd, ID: added.ID, Member: added})
+	if err != nil {
+		return nil, err
+	}
+	member := &pb.Member{ID: added.ID, PeerURLs: added.PeerURLs, IsLearner: request.IsLearner}
+	return &pb.MemberAddResponse{Header: s.header(0), Member: member, Members: members}, nil
+}
+
+func (s clusterService) MemberRemove(ctx context.Context, request *pb.MemberRemoveRequest) (*pb.MemberRemoveResponse, error) {
+	members, err := s.change(ctx, state.MemberChange{Kind: state.MemberRemove, ID: request.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.MemberRemoveResponse{Header: s.header(0), Members: members}, nil
+}
+
+func (s clusterService) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {
+	if !validPeerURLs(request.PeerURLs) {
+		return nil, rpctypes.ErrGRPCMemberBadURLs
+	}
+	updated := state.Member{PeerURLs: request.PeerURLs}
+	members, err := s.change(ctx, state.MemberChange{Kind: state.MemberUpdate, ID: request.ID, Member: updated})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.MemberUpdateResponse{Header: s.header(0), Members: members}, nil
+}
+
+func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPromoteRequest) (*pb.MemberPromoteResponse, error) {
+	members, err := s.change(ctx, state.MemberChange{Kind: state.MemberPromote, ID: request.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.MemberPromoteResponse{Header: s.header(0), Members: members}, nil
+}
+
+func (s clusterService) change(ctx context.Context, change state.MemberChange) ([]*pb.Member, error) {
+	members, err := s.replica.ChangeMembers(ctx, s.credential(ctx), change)
+	return wireMembers(members), err
+}
+
+func validPeerURLs(urls []string) bool {
+	for _, text := range urls {
+		u, err := url.Parse(text)
+		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || u.Path != "" {
+			return false
+		}
+	}
+	return len(urls) > 0
+}
+
+func wireMembers(members []state.Member) []*pb.Member {
+	wire := make([]*pb.Member, len(members))
+	for i, m := range members {
+		wire[i] = m.Proto()
+	}
+	return wire
+}

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lease"
+	"github.com/swapline/swapline/internal/pump"
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// maxUnanswered keep-alives stop a stream from being read.
+const maxUnanswered = 4096
+
+type leaseService struct {
+	pb.UnimplementedLeaseServer
+	*server
+}
+
+func (s leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	return write[*pb.LeaseGrantResponse](ctx, s.server, request)
+}
+
+func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	return write[*pb.LeaseRevokeResponse](ctx, s.server, request)
+}
+
+func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	return read[*pb.LeaseTimeToLiveResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+func (s leaseService) LeaseLeases(ctx context.Context, request *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	return read[*pb.LeaseLeasesResponse](ctx, s.server, request, replica.Linearizable)
+}
+
+// LeaseKeepAlive answers in order. Requests that arrive while some are being
+// renewed go together, so one stream can carry thousands of leases.
+func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	credential := s.credential(stream.Context())
+	return s.streams.serve(stream.Context(), func(open *openStream) error {
+		var requested pump.Queue[int64]
+		requested.Init(func(ids []int64) {
+			if err := s.renew(stream, credential, ids); err != nil {
+				open.End(err)
+			}
+		})
+		defer requested.Wait()
+		for {
+			request, err := stream.Recv()
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			requested.WaitBelow(maxUnanswered)
+			requested.Push(request.ID)
+		}
+	})
+}
+
+// renew answers for the leases up to the first that the client may not renew.
+func (s leaseService) renew(stream pb.Lease_LeaseKeepAliveServer, credential state.Credential, ids []int64) error {
+	if err := stream.Context().Err(); err != nil {
+		return err
+	}
+	ids, refusal := s.renewable(credential, ids)
+	if len(ids) == 0 {
+		return refusal
+	}
+	ttls, revision, err := s.replica.Renewer().Await(ids)
+	for i := 0; err == nil && i < len(ids); i++ {
+		err = stream.Send(&pb.LeaseKeepAliveResponse{Header: s.header(revision), ID: ids[i], TTL: ttls[i]})
+	}
+	return cmp.Or(err, refusal)
+}
+
+func (s leaseService) renewable(credential state.Credential, ids []int64) ([]int64, error) {
+	view := s.replica.PinLocal()
+	defer view.Release()
+	if view.Mark().Index == 0 {
+		return nil, lease.ErrCannotRenew // a blank file cannot say who may renew
+	}
+	for i, id := range ids {
+		if err := state.MayRenew(view, credential, id); err != nil {
+			return ids[:i], err
+		}
+	}
+	return ids, nil
+}

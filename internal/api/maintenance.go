@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/backup"
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/state"
+)
+
+type maintenanceService struct {
+	pb.UnimplementedMaintenanceServer
+	*server
+}
+
+// authorize guards a call that concerns this replica alone.
+func (s *server) authorize(ctx context.Context, may func(backend.Reader, state.Credential) error) error {
+	view := s.replica.PinLocal()
+	defer view.Release()
+	return asStatus(may(view, s.credential(ctx)))
+}
+
+func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if request.Action == pb.AlarmRequest_GET {
+		return read[*pb.AlarmResponse](ctx, s.server, request, replica.Linearizable)
+	}
+	return write[*pb.AlarmResponse](ctx, s.server, request)
+}
+
+func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	if err := s.authorize(ctx, state.MayObserve); err != nil {
+		return nil, err
+	}
+	alarms, err := s.localAlarms()
+	if err != nil {
+		return nil, err
+	}
+	now := s.replica.Status()
+	reply := &pb.StatusResponse{
+		Header:  s.header(now.Revision),
+		Version: etcdVersion, StorageVersion: etcdClusterVersion, DowngradeInfo: &pb.DowngradeInfo{},
+		Leader: now.Leader, IsLearner: now.Learner,
+		RaftTerm: now.Term, RaftIndex: now.Committed, RaftAppliedIndex: now.Applied,
+		DbSize: now.FileBytes, DbSizeInUse: now.InUseBytes, DbSizeQuota: now.Quota,
+	}
+	if now.Leader == 0 {
+		reply.Errors = append(reply.Errors, rpctypes.ErrNoLeader.Error())
+	}
+	for _, alarm := range alarms {
+		reply.Errors = append(reply.Errors, alarm.String())
+	}
+	return reply, nil
+}
+
+func (s maintenanceService) Hash(ctx context.Context, request *pb.HashRequest) (*pb.HashResponse, error) {
+	return hashLocal[*pb.HashResponse](ctx, s.server, request)
+}
+
+func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	return hashLocal[*pb.HashKVResponse](ctx, s.server, request)
+}
+
+// hashLocal reads this replica's file however far behind it is: hashes are for comparing replicas.
+func hashLocal[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
+	view := s.replica.PinLocal()
+	defer view.Release()
+	reply, err := state.Query(ctx, view, s.credential(ctx), request)
+	return signed[R](s, reply, err)
+}
+
+func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+		return nil, err
+	}
+	if err := s.replica.Defragment(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.DefragmentResponse{Header: s.header(0)}, nil
+}
+
+func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
+	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+		return nil, err
+	}
+	if err := s.replica.MoveLeader(ctx, request.TargetID); err != nil {
+		return nil, err
+	}
+	return &pb.MoveLeaderResponse{Header: s.header(0)}, nil
+}
+
+func (maintenanceService) Downgrade(context.Context, *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "swapline: there is no older etcd format to downgrade to")
+}
+
+// Snapshot streams a backup. The checkpoint bounds its own pin if the client stops reading.
+func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	ctx := stream.Context()
+	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+		return err
+	}
+	checkpoint, err := s.replica.Checkpoint(ctx)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Release()
+	return s.streams.serve(ctx, func(*openStream) error {
+		return backup.Write(&blobWriter{stream: stream, remaining: backup.Size(checkpoint)}, checkpoint)
+	})
+}
+
+// blobBytes stays far below the 4 MiB that gRPC clients accept by default.
+const blobBytes = 256 << 10
+
+type blobWriter struct {
+	stream    pb.Maintenance_SnapshotServer
+	remaining int64
+}
+
+func (w *blobWriter) Write(data []byte) (written int, _ error) {
+	for blob := range slices.Chunk(data, blobBytes) {
+		w.remaining -= int64(len(blob))
+		err := w.stream.Send(&pb.SnapshotResponse{Blob: blob, RemainingBytes: uint64(w.remaining), Version: etcdClusterVersion})
+		if err != nil {
+			return written, err
+		}
+		written += len(blob)
+	}
+	return written, nil
+}
