@@ -150,14 +150,17 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 func TestNoVariableIsIgnoredInSilence(t *testing.T) {
 	t.Setenv("SWAPLINE_DATADIR", "x")
 	t.Setenv("SWAPLINE_NAME", "x")
-	t.Setenv("ETCD_CLIENT_CERT_AUTH", "true")
 	_, flags, err := parse(t, "", "")
-	if got := IgnoredVariables(flags); err != nil || !slices.Equal(got, []string{"SWAPLINE_DATADIR", "ETCD_CLIENT_CERT_AUTH"}) {
+	if got := IgnoredVariables(flags); err != nil || !slices.Equal(got, []string{"SWAPLINE_DATADIR"}) {
 		t.Errorf("got %q, %v", got, err)
 	}
 	t.Setenv("SWAPLINE_UNSAFE_NO_FSYNC", "true")
-	if _, _, err := parse(t, "", ""); err == nil || !strings.Contains(err.Error(), "SWAPLINE_UNSAFE_NO_FSYNC: etcd's --unsafe-no-fsync") {
-		t.Errorf("got %v", err)
+	t.Setenv("ETCD_CLIENT_CERT_AUTH", "true")
+	_, _, err = parse(t, "", "")
+	for _, want := range []string{"SWAPLINE_UNSAFE_NO_FSYNC: etcd's --unsafe-no-fsync", "rename it to SWAPLINE_CLIENT_CERT_AUTH"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

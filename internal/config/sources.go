@@ -45,6 +45,12 @@ func (*Settings) BeforeResolve(command *kong.Context) error {
 
 	values := map[*kong.Flag]any{}
 	var mistakes []error
+	for _, e := range variables("ETCD_") {
+		// Ignoring one of these could leave a replica without the protection that it asks for.
+		if flags[e.name] != nil {
+			mistakes = append(mistakes, fmt.Errorf("%s is etcd's variable: rename it to %s, or unset it", e.origin, strings.Replace(e.origin, "ETCD_", variablePrefix, 1)))
+		}
+	}
 	for _, e := range entries {
 		value, err := e.check(flags[e.name])
 		if err != nil {
@@ -87,12 +93,10 @@ func variables(prefix string) (entries []entry) {
 	return entries
 }
 
-// IgnoredVariables lists variables that look like settings and are not: those
-// with a misspelt name, and etcd's.
+// IgnoredVariables lists the SWAPLINE_* variables that name no setting.
 func IgnoredVariables(flags []*kong.Flag) (names []string) {
-	for _, e := range slices.Concat(variables(variablePrefix), variables("ETCD_")) {
-		known := slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == e.name })
-		if ours := strings.HasPrefix(e.origin, variablePrefix); ours != known {
+	for _, e := range variables(variablePrefix) {
+		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == e.name }) {
 			names = append(names, e.origin)
 		}
 	}

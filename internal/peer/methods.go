@@ -10,4 +10,6 @@ const (
 	CallRenew         Method = 6
 	CallTimeToLive    Method = 7
 	CallChangeMembers Method = 8
+	CallReport        Method = 20 // your row of the status table
+	CallExposure      Method = 21 // could a stranger use your peer port?
 )

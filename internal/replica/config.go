@@ -19,9 +19,9 @@ type Config struct {
 	// PeerServerTLS and PeerClientTLS serve and dial https peer URLs. Optional.
 	PeerServerTLS *tls.Config
 	PeerClientTLS func() *tls.Config
-	// PeersTrusted says that strangers cannot use the peer port. Without it,
-	// authentication would be no barrier, and is refused.
-	PeersTrusted bool
+	// PeerExposure says how a stranger could use the peer port, or is nil if
+	// none could. Authentication would be no barrier then, and is refused.
+	PeerExposure error
 
 	// InitialCluster maps each founder's name to its peer URLs. Existing
 	// forbids founding. Only replicas with equal tokens found a cluster.
@@ -55,4 +55,7 @@ type Config struct {
 	Logger *slog.Logger
 	// Metrics must be fresh for each Open.
 	Metrics prometheus.Registerer
+	// Gatherer, which reads Metrics, and Version go into Survey. Optional.
+	Gatherer prometheus.Gatherer
+	Version  string
 }

@@ -1,14 +1,9 @@
 package replica
 
 import (
-	"errors"
-
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
 )
-
-var errOpenPeerPort = errors.New("authentication needs a peer port that strangers cannot use: " +
-	"set --peer-client-cert-auth with https peer URLs, or listen for peers on loopback only")
 
 // observer passes what the applier does on to the parts that follow the state.
 type observer struct{ *Replica }
@@ -35,18 +30,4 @@ func (o observer) recheckAuth() {
 	if err := o.guardAuth(); err != nil {
 		o.stop(err)
 	}
-}
-
-// guardAuth refuses to hold protected data behind an open peer port.
-func (r *Replica) guardAuth() error {
-	if r.config.PeersTrusted {
-		return nil
-	}
-	view := r.PinLocal()
-	defer view.Release()
-	enabled, err := state.AuthEnabled(view)
-	if enabled {
-		return errOpenPeerPort
-	}
-	return err
 }

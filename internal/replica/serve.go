@@ -22,6 +22,8 @@ type callHandler func(ctx context.Context, body []byte) ([]byte, error)
 func (r *Replica) servePeers() {
 	for method, handler := range map[peer.Method]callHandler{
 		peer.CallRead:          r.serveRead,
+		peer.CallReport:        r.serveReport,
+		peer.CallExposure:      r.serveExposure,
 		peer.CallRenew:         r.serveRenew,
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.serveWrites),

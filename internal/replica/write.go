@@ -7,8 +7,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/consensus"
@@ -40,8 +38,10 @@ type write struct {
 
 // Write commits any request that state.Apply knows, and returns its reply.
 func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
-	if _, enables := req.(*pb.AuthEnableRequest); enables && !r.config.PeersTrusted {
-		return nil, status.Error(codes.FailedPrecondition, "swapline: "+errOpenPeerPort.Error())
+	if _, enables := req.(*pb.AuthEnableRequest); enables {
+		if err := r.mayEnableAuth(ctx); err != nil {
+			return nil, err
+		}
 	}
 	command, err := state.Request(c, req)
 	if err != nil {

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Nobody is asked for a password on the peer port, so authentication is only
+// a barrier while strangers cannot use that port on any replica.
+
+// guardAuth refuses to hold protected data behind an open peer port.
+func (r *Replica) guardAuth() error {
+	if r.config.PeerExposure == nil {
+		return nil
+	}
+	view := r.PinLocal()
+	defer view.Release()
+	enabled, err := state.AuthEnabled(view)
+	if enabled {
+		return fmt.Errorf("authentication is on, but %w", r.config.PeerExposure)
+	}
+	return err
+}
+
+// mayEnableAuth asks the other members too, since guardAuth would stop each one that is exposed.
+func (r *Replica) mayEnableAuth(ctx context.Context) error {
+	name, exposure := r.config.Name, r.exposure()
+	for _, a := range r.askOthers(ctx, peer.CallExposure) {
+		if len(exposure) == 0 {
+			name, exposure = a.from.Name, a.reply
+		}
+	}
+	if len(exposure) == 0 {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "swapline: authentication would protect nothing on %q: %s", name, exposure)
+}
+
+func (r *Replica) serveExposure(context.Context, []byte) ([]byte, error) { return r.exposure(), nil }
+
+func (r *Replica) exposure() []byte {
+	if r.config.PeerExposure == nil {
+		return nil
+	}
+	return []byte(r.config.PeerExposure.Error())
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/status"
+)
+
+// surveyLimit is how long a member has to answer before it counts as unreachable.
+const surveyLimit = 750 * time.Millisecond
+
+// Survey asks every member for its account of itself. It needs no leader.
+func (r *Replica) Survey(ctx context.Context) status.Cluster {
+	var cluster status.Cluster
+	if id := r.store.Identity().Cluster; id != 0 {
+		cluster.ID = strconv.FormatUint(id, 16)
+	}
+	for _, a := range r.askOthers(ctx, peer.CallReport) {
+		var report status.Replica
+		if a.err != nil || json.Unmarshal(a.reply, &report) != nil {
+			report = status.Replica{ID: strconv.FormatUint(a.from.ID, 16), Name: a.from.Name, Role: status.Unreachable}
+		}
+		cluster.Add(report)
+	}
+	cluster.Add(r.report())
+	return cluster
+}
+
+type answer struct {
+	from  state.Member
+	reply []byte
+	err   error
+}
+
+// askOthers makes the same call to all the other members that this replica knows of.
+func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []*answer) {
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	members, _ := r.Members(ctx, Serializable) // an unreadable file stops the replica anyway
+	var calls sync.WaitGroup
+	for _, m := range members {
+		if m.ID == r.store.Identity().Member || len(m.PeerURLs) == 0 {
+			continue
+		}
+		a := &answer{from: m}
+		answers = append(answers, a)
+		calls.Go(func() {
+			a.reply, a.err = r.network.Call(ctx, peer.Address{URL: m.PeerURLs[0], Member: m.ID}, method, nil)
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+func (r *Replica) serveReport(context.Context, []byte) ([]byte, error) {
+	return json.Marshal(r.report())
+}
+
+func (r *Replica) report() status.Replica {
+	s := r.Status()
+	report := status.Replica{
+		ID: strconv.FormatUint(s.Member, 16), Name: s.Name, Role: s.role(), Version: r.config.Version,
+		Term: s.Term, Applied: s.Applied, Revision: s.Revision,
+		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: r.problems(s),
+	}
+	if r.config.Gatherer != nil {
+		report.Traffic = status.Measure(r.config.Gatherer)
+	}
+	if t := s.Transfer; t.Active {
+		report.Transfer = &status.Transfer{Phase: t.Phase, Started: t.Started, ReceivedBytes: t.Received, TotalBytes: t.Total}
+	}
+	for _, e := range s.Swaps {
+		if e.Kind == backend.Installed {
+			staged := e.Time.Add(-e.Commit - e.Publish)
+			report.Swaps = append(report.Swaps,
+				status.Swap{Index: e.Index, Bytes: e.Bytes, Started: staged.Add(-e.Build - e.Verify), Staged: staged, Published: e.Time})
+		}
+	}
+	return report
+}
+
+func (s Status) role() status.Role {
+	switch {
+	case s.ReadReplica:
+		return status.ReadReplica
+	case s.Applied == 0 && s.Leader == 0:
+		return status.Joining
+	case s.Learner:
+		return status.Learner
+	case s.Leader == s.Member:
+		return status.Leader
+	}
+	return status.Follower
+}
+
+func (r *Replica) problems(s Status) (problems []string) {
+	if s.Leader == 0 {
+		problems = append(problems, "knows of no leader")
+	}
+	if r.store.Dir.Doubted().Exists() {
+		problems = append(problems, "has set its disk aside, and is waiting to rejoin")
+	} else if !s.Ready {
+		problems = append(problems, "has not caught up since it started")
+	}
+	for _, kind := range []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT} {
+		for _, alarm := range r.alarms(kind) {
+			if alarm.MemberID == s.Member || s.role() == status.Leader {
+				problems = append(problems, fmt.Sprintf("reports a %v alarm on member %x", kind, alarm.MemberID))
+			}
+		}
+	}
+	return problems
+}
