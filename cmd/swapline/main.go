@@ -5,16 +5,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/swapline/swapline/internal/config"
 )
 
 // commandLine lists the subcommands.
 type commandLine struct {
+	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
+	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
 	Version  versionCommand  `cmd:"" help:"Print the version of this build."`
@@ -25,10 +30,20 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	command := kong.Parse(&commandLine{},
+	parser := kong.Must(&commandLine{},
 		kong.Name("swapline"),
 		kong.Description("A replicated key-value store that speaks etcd's v3 API."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	command.FatalIfErrorf(command.Run())
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err != nil && arguments[0] == "serve" {
+		err = cmp.Or(config.RefuseEtcdFlags(arguments), err)
+	}
+	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(command.Run())
 }

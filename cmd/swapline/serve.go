@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/server"
+)
+
+type serveCommand struct {
+	config.Settings `embed:""`
+
+	Check bool `help:"Check the settings and certificates, print what would be used, and exit."`
+}
+
+func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
+	logger, flags := c.Logger(), command.Selected().Flags
+	for _, name := range config.IgnoredVariables(flags) {
+		logger.Warn("ignoring a variable: settings come from SWAPLINE_ followed by a flag's name", "variable", name)
+	}
+	certificates, err := c.OpenCertificates(logger)
+	if err != nil {
+		return err
+	}
+	if c.Check {
+		_, err := fmt.Print(config.Describe(flags))
+		return err
+	}
+	return server.Server{Settings: &c.Settings, Certificates: certificates, Logger: logger, Version: buildVersion()}.Run(ctx)
+}

@@ -1,0 +1,156 @@
+// Package server runs one replica as a process: its client listeners, its
+// HTTP pages, and the order in which things start and stop.
+//
+// A leader hands over first, then the client API drains, and only then does the
+// replica stop, so that every request that was accepted can still be answered.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/replica"
+)
+
+// heapShare is the part of a container's memory at which Go starts to collect
+// harder. The rest is for the page cache, which every read of the file needs.
+const heapShare = 0.5
+
+// Server is a replica that is ready to run.
+type Server struct {
+	Settings     *config.Settings
+	Certificates config.Certificates
+	Logger       *slog.Logger
+	Version      string
+}
+
+// Run serves until ctx ends or the replica fails.
+func (s Server) Run(ctx context.Context) error {
+	if _, err := memlimit.Set(memlimit.WithRatio(heapShare)); err != nil {
+		s.Logger.Debug("cannot read this process's memory limit", "error", err)
+	}
+	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
+		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
+	for {
+		err := s.runOnce(ctx)
+		if !errors.Is(err, replica.ErrRejoin) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		s.Logger.Warn("opening the replica again", "reason", err)
+	}
+}
+
+// runOnce covers one life of the replica, which ends early if its disk is set aside.
+func (s Server) runOnce(ctx context.Context) error {
+	// Listening comes first, so that a port in use leaves no data directory behind.
+	clients, err := s.listen("listen-client-urls", s.Settings.ListenClientURLs)
+	defer closeAll(clients)
+	if err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r, err := replica.Open(s.replicaConfig(registry))
+	if err != nil {
+		return err
+	}
+
+	running, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	serving, stopServing := context.WithCancel(running)
+	var group errgroup.Group
+	group.Go(func() error {
+		defer stopServing()
+		select {
+		case <-ctx.Done():
+			s.Logger.Info("stopping")
+			r.HandOver()
+		case <-serving.Done():
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopServing()
+		return r.Run(running)
+	})
+	group.Go(func() error {
+		defer stopReplica()
+		return api.Serve(serving, api.Options{
+			Replica: r, Listeners: clients, ClientCertAuth: s.Settings.ClientCertAuth,
+			HTTP: s.pages(r, registry), Logger: s.Logger, Metrics: registry,
+		})
+	})
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		s.Logger.Warn("cannot tell systemd that the replica has started", "error", err)
+	}
+	return group.Wait()
+}
+
+func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
+	set := s.Settings
+	c := replica.Config{
+		Name:                   set.Name,
+		DataDir:                set.DataDir,
+		ListenPeerURLs:         set.ListenPeerURLs.Strings(),
+		PeerURLs:               set.InitialAdvertisePeerURLs.Strings(),
+		ClientURLs:             set.AdvertiseClientURLs.Strings(),
+		InitialCluster:         set.Voters,
+		Existing:               set.InitialClusterState == "existing",
+		Token:                  set.InitialClusterToken,
+		Follow:                 set.Follow.Strings(),
+		HeartbeatInterval:      time.Duration(set.HeartbeatInterval) * time.Millisecond,
+		ElectionTimeout:        time.Duration(set.ElectionTimeout) * time.Millisecond,
+		SnapshotCount:          set.SnapshotCount,
+		SnapshotCatchupEntries: *set.SnapshotCatchupEntries,
+		Quota:                  set.QuotaBackendBytes,
+		CompactRevisions:       set.CompactRevisions,
+		CompactPeriod:          set.CompactPeriod,
+		AuditInterval:          set.CorruptCheckTime,
+		WatchProgressInterval:  set.WatchProgressNotifyInterval,
+		Logger:                 s.Logger,
+		Metrics:                registry,
+		Gatherer:               registry,
+		Version:                s.Version,
+		PeerExposure:           set.PeerExposure(s.Certificates),
+	}
+	if peers := s.Certificates.Peer; peers != nil {
+		c.PeerServerTLS, c.PeerClientTLS = peers.Server(), peers.Client
+	}
+	return c
+}
+
+// listen returns the listeners that it opened, even with an error.
+func (s Server) listen(flag string, urls config.URLs) (listeners []net.Listener, err error) {
+	for _, u := range urls {
+		listener, err := net.Listen("tcp", u.Address)
+		if err != nil {
+			return listeners, fmt.Errorf("--%s: %w", flag, err)
+		}
+		if u.TLS {
+			listener = tls.NewListener(listener, s.Certificates.Client.Server())
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, nil
+}
+
+func closeAll(listeners []net.Listener) {
+	for _, listener := range listeners {
+		listener.Close()
+	}
+}
