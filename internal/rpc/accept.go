@@ -21,7 +21,7 @@ const acceptPause = 20 * time.Millisecond
 const sniffSize = len("PRI ")
 
 // Serve accepts connections from a TCP or Unix listener, with TLS if config is
-// not nil. It returns nil after Shutdown, which closes the listener, and an
+// not nil. It returns nil after Drain, which closes the listener, and an
 // error if something else closed it. No other failure ends it.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 	defer listener.Close()

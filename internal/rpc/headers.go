@@ -205,9 +205,17 @@ func (m *metadataSet) get(name string) string {
 	return ""
 }
 
-// context returns a context with the metadata and the peer, as grpc-go's
-// packages of those names expect them.
-func (m *metadataSet) context(c *conn) context.Context {
+// callContext is the root of a handler's context. It has the metadata and the
+// peer, as grpc-go's packages of those names expect them. They are built on
+// demand, since they would be most of an idle stream's memory.
+type callContext Stream
+
+func (*callContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+func (*callContext) Done() <-chan struct{}       { return nil }
+func (*callContext) Err() error                  { return nil }
+
+func (c *callContext) Value(key any) any {
+	m := c.metadata
 	m.once.Do(func() {
 		md := make(metadata.MD, len(m.fields))
 		for _, f := range m.fields {
@@ -215,16 +223,16 @@ func (m *metadataSet) context(c *conn) context.Context {
 				md[f.Name] = append(md[f.Name], value)
 			}
 		}
-		client := &peer.Peer{Addr: c.sock.remote, LocalAddr: c.sock.local}
-		if c.tls != nil {
+		client := &peer.Peer{Addr: c.conn.sock.remote, LocalAddr: c.conn.sock.local}
+		if state, ok := (*Stream)(c).TLS(); ok {
 			client.AuthInfo = credentials.TLSInfo{
-				State:          c.tls.ConnectionState(),
+				State:          state,
 				CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity},
 			}
 		}
 		m.ctx = metadata.NewIncomingContext(peer.NewContext(context.Background(), client), md)
 	})
-	return m.ctx
+	return m.ctx.Value(key)
 }
 
 // metadataValue returns the value that a handler should see, if any.

@@ -71,6 +71,9 @@ func (s *Stream) route(r request) error {
 		// counted from then could pass here first, and clients resend on that.
 		s.deadline = time.Now().Add(timeout)
 	}
+	if check := s.conn.server.opts.Check; check != nil {
+		return check(s)
+	}
 	return nil
 }
 

@@ -21,6 +21,9 @@ import (
 type Options struct {
 	// HTTP serves requests that are not gRPC. The default answers 404.
 	HTTP http.Handler
+	// Check, if set, sees each gRPC call first, and refuses it by returning an
+	// error. It must not block, and may only use the call's Metadata.
+	Check func(*Stream) error
 	// MaxRequest bounds one received message, in bytes. Default 4 MiB.
 	MaxRequest int
 	// MaxCalls bounds the unary calls in progress. Default 32,768.
@@ -110,16 +113,19 @@ func (o *Options) setDefaults() error {
 // Traffic returns the bytes of gRPC messages received and sent so far.
 func (s *Server) Traffic() (received, sent uint64) { return s.received.Load(), s.sent.Load() }
 
-// Shutdown closes the listeners, asks clients to go elsewhere, and lets calls
-// in progress finish until ctx ends. Then it closes what is left and waits for
-// the handlers to return.
-func (s *Server) Shutdown(ctx context.Context) {
+// Drain closes the listeners and asks clients to make their next calls elsewhere.
+func (s *Server) Drain() {
 	s.mu.Lock()
 	s.drain()
 	s.mu.Unlock()
 	s.accepting.Wait()
-
 	s.eachConn((*conn).warnOfShutdown)
+}
+
+// Shutdown drains the server and lets calls in progress finish until ctx ends.
+// Then it closes what is left and waits for the handlers to return.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.Drain()
 	var closing sync.WaitGroup
 	closing.Go(func() { s.http1.shutdown(ctx) })
 	drained := make(chan struct{})

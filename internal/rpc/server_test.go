@@ -113,6 +113,20 @@ func TestClientWithoutCertificateIsRefused(t *testing.T) {
 	wantCode(t, err, codes.Unavailable)
 }
 
+func TestCheckRefusesBeforeTheHandler(t *testing.T) {
+	client := start(t, setup{Options: Options{Check: func(call *Stream) error {
+		if call.Metadata("token") == "" {
+			return status.Error(codes.Unauthenticated, "no token")
+		}
+		return nil
+	}}}).client()
+	_, err := client.UnaryCall(t.Context(), asking(0))
+	wantCode(t, err, codes.Unauthenticated)
+	_, err = must(client.FullDuplexCall(t.Context())).Recv()
+	wantCode(t, err, codes.Unauthenticated)
+	must(client.UnaryCall(metadata.AppendToOutgoingContext(t.Context(), "token", "t"), asking(0)))
+}
+
 func TestErrorKeepsItsDetails(t *testing.T) {
 	want := must(status.New(codes.NotFound, " 100% gone\n ").WithDetails(asking(7)))
 	refuse := func(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) { return nil, want.Err() }

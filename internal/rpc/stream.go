@@ -63,7 +63,7 @@ func StreamOf(ctx context.Context) *Stream {
 // ends with the call. It is built on first use.
 func (s *Stream) Context() context.Context {
 	s.contextOnce.Do(func() {
-		ctx := grpc.NewContextWithServerTransportStream(s.metadata.context(s.conn), (*transportStream)(s))
+		ctx := grpc.NewContextWithServerTransportStream((*callContext)(s), (*transportStream)(s))
 		var cancel context.CancelFunc
 		if s.deadline.IsZero() {
 			s.ctx, cancel = context.WithCancel(ctx)
@@ -265,12 +265,6 @@ type transportStream Stream
 func (t *transportStream) Method() string                  { return t.method.name }
 func (t *transportStream) SetHeader(md metadata.MD) error  { return (*Stream)(t).SetHeader(md) }
 func (t *transportStream) SendHeader(md metadata.MD) error { return (*Stream)(t).SendHeader(md) }
-
-// WriteStatus is End, under the name that grpc-go's streams have for it.
-func (t *transportStream) WriteStatus(st *status.Status) error {
-	(*Stream)(t).End(st.Err())
-	return nil
-}
 
 func (t *transportStream) SetTrailer(md metadata.MD) error {
 	(*Stream)(t).SetTrailer(md)
