@@ -22,6 +22,8 @@ type commandLine struct {
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
+	Dev      devCommand      `cmd:"" help:"Run five replicas on this machine until Ctrl-C."`
+	Bench    benchCommand    `cmd:"" help:"Measure Swapline or etcd under a fleet's load."`
 	Version  versionCommand  `cmd:"" help:"Print the version of this build."`
 }
 

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/bench"
+	"github.com/swapline/swapline/internal/lab/fleet"
+)
+
+type benchCommand struct {
+	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run the Tidewater load through a snapshot swap, checking every answer."`
+	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
+	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
+	Worker benchWorkerCommand `cmd:"" hidden:""`
+}
+
+var errGateFailed = errors.New("a gate failed")
+
+// benchOutputs are the files that a result can be written to.
+type benchOutputs struct {
+	JSON string `group:"Output" name:"json" type:"path" placeholder:"FILE" help:"Write the whole result as JSON."`
+}
+
+func (o benchOutputs) publish(result *bench.Result) error {
+	fmt.Print(result.Report())
+	var err error
+	if o.JSON != "" {
+		err = result.Save(o.JSON)
+	}
+	if err == nil && !result.Summary.Passed {
+		return errGateFailed
+	}
+	return err
+}
+
+type benchRunCommand struct {
+	bench.Options `embed:""`
+	Outputs       benchOutputs `embed:""`
+}
+
+func (c *benchRunCommand) Run(ctx context.Context) (err error) {
+	if c.Worker, err = bench.WorkerCommand(); err != nil {
+		return err
+	}
+	c.Notify = announcePhases()
+	result, err := bench.Run(ctx, c.Options)
+	if result == nil {
+		return err
+	}
+	return c.Outputs.publish(result)
+}
+
+// announcePhases prints each phase once, to standard error.
+func announcePhases() func(bench.Progress) {
+	var mu sync.Mutex
+	var last bench.Phase
+	began := time.Now()
+	return func(p bench.Progress) {
+		mu.Lock()
+		defer mu.Unlock()
+		if p.Phase != last {
+			last = p.Phase
+			fmt.Fprintf(os.Stderr, "%6.1f s  %s\n", time.Since(began).Seconds(), p.Phase)
+		}
+	}
+}
+
+type benchStepCommand struct {
+	bench.Options `embed:""`
+	Scales        []float64 `default:"0.1,0.25,0.5,0.75,1,1.5,2,3,4,5" help:"The multiples of the rates to try, in order."`
+	JSONPrefix    string    `name:"json-prefix" placeholder:"PATH" help:"Write each step's result to PATH-SCALE.json."`
+}
+
+func (c *benchStepCommand) Run(ctx context.Context) (err error) {
+	if c.Worker, err = bench.WorkerCommand(); err != nil {
+		return err
+	}
+	steps, err := bench.Step(ctx, c.Options, c.Scales, os.Stdout)
+	fmt.Printf("Highest load held: %gx steadily, %gx through the fault with every gate passed\n", steps.Steady, steps.Through)
+	for _, result := range steps.Results {
+		if c.JSONPrefix != "" {
+			err = errors.Join(err, result.Save(fmt.Sprintf("%s-%g.json", c.JSONPrefix, result.Load.Scale)))
+		}
+	}
+	return err
+}
+
+type benchMergeCommand struct {
+	Files   []string     `arg:"" type:"existingfile" help:"The JSON result of each copy."`
+	Outputs benchOutputs `embed:""`
+}
+
+func (c *benchMergeCommand) Run() error {
+	parts, err := openResults(c.Files)
+	if err != nil {
+		return err
+	}
+	whole, err := bench.Merge(parts)
+	if err != nil {
+		return err
+	}
+	return c.Outputs.publish(whole)
+}
+
+func openResults(paths []string) ([]*bench.Result, error) {
+	var results []*bench.Result
+	for _, path := range paths {
+		result, err := bench.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+// benchWorkerCommand is one process of the load generator. It takes its
+// orders from its parent, on standard input.
+type benchWorkerCommand struct{}
+
+func (benchWorkerCommand) Run() error { return fleet.Work(os.Stdin, os.Stdout) }

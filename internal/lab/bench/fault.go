@@ -1,0 +1,215 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/record"
+)
+
+const (
+	// drainTime lets the requests on a replica finish before it is taken away.
+	drainTime = 500 * time.Millisecond
+	// bufferedEntries allows for the appends that wait in a paused replica's
+	// sockets and queues, and that it will apply on waking.
+	bufferedEntries = 1000
+	// silence is how long a replica says nothing before it counts as away.
+	silence = 500 * time.Millisecond
+	// closeBehind is how far behind the leader a replica has caught up.
+	closeBehind = 50 * time.Millisecond
+	// staleSample discards a comparison of two indexes read too far apart.
+	staleSample = time.Second
+	// killLead kills a replica just before a slot begins. Every write in that
+	// slot then needs the new leader, so its first success times the failover.
+	killLead = 5 * time.Millisecond
+)
+
+// cast picks the replica that the fault will hit.
+func (r *run) cast(ctx context.Context) (err error) {
+	if r.Fault == NoFault {
+		return nil
+	}
+	if r.leader, err = r.bed.Leader(ctx); err != nil {
+		return err
+	}
+	for _, replica := range r.bed.Replicas {
+		named := r.Victim == replica.Name || r.Victim == replica.Endpoint
+		voter := replica.Node == nil || !replica.Node.ReadReplica
+		if replica != r.leader && (named || (r.Victim == "" && voter)) {
+			r.victim = replica
+		}
+	}
+	if r.Fault == KillLeader {
+		r.victim = r.leader
+	}
+	if r.victim == nil {
+		return fmt.Errorf("--victim must name a monitored replica other than the leader, %s", r.leader.Name)
+	}
+	return nil
+}
+
+func (r *run) inject(ctx context.Context) error {
+	switch r.Fault {
+	case KillLeader:
+		return r.kill(ctx)
+	case Restart:
+		return r.restart(ctx)
+	default:
+		return r.forceSwap(ctx)
+	}
+}
+
+// forceSwap keeps the victim away until the log has moved on without it. Its
+// clients send their requests elsewhere meanwhile, and are back with it the
+// moment that it returns.
+func (r *run) forceSwap(ctx context.Context) error {
+	if err := r.fleet.Avoid(ctx, r.victim.Endpoint); err != nil {
+		return err
+	}
+	if err := r.sleepUntil(ctx, r.now()+drainTime); err != nil {
+		return err
+	}
+	r.result.Timeline.Away = r.now()
+	r.enter(Away)
+	outage := r.ownOutage
+	if r.Fault == Outside {
+		outage = r.outsideOutage
+	}
+	limited, cancel := context.WithTimeout(ctx, r.CatchUp)
+	defer cancel()
+	if err := outage(limited); err != nil {
+		return fmt.Errorf("take %s away: %w", r.victim.Name, err)
+	}
+	r.result.Timeline.Returned = r.now()
+	if err := r.fleet.Avoid(ctx, ""); err != nil {
+		return err
+	}
+	return r.awaitCatchUp(ctx)
+}
+
+func (r *run) ownOutage(ctx context.Context) error {
+	if r.Fault == Pause {
+		r.victim.Node.Pause()
+		defer r.victim.Node.Resume()
+	} else {
+		r.bed.Cluster.Partition(cluster.Reset, r.victim.Node)
+		defer r.bed.Cluster.Heal()
+	}
+	missed := uint64(2*r.retention() + r.retention()/2)
+	if r.Fault == Pause {
+		missed += bufferedEntries
+	}
+	var first uint64
+	return cluster.Poll(ctx, func() error {
+		status, err := r.leader.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if first == 0 {
+			first = status.RaftAppliedIndex
+		}
+		if status.RaftAppliedIndex < first+missed {
+			return errors.New("the log has not moved on far enough")
+		}
+		return nil
+	})
+}
+
+// outsideOutage sees the victim leave and return: away means that it is
+// silent or knows no leader.
+func (r *run) outsideOutage(ctx context.Context) error {
+	present := func() error {
+		ctx, cancel := context.WithTimeout(ctx, silence)
+		defer cancel()
+		status, err := r.victim.Status(ctx)
+		if err == nil && status.Leader == 0 {
+			return errors.New("it has no leader")
+		}
+		return err
+	}
+	if r.AwayHook != "" && r.Copy == 0 {
+		err := r.hook(ctx, r.AwayHook)
+		if err == nil {
+			err = r.sleepUntil(ctx, r.now()+r.Outage)
+		}
+		// Bring the replica back even if the run was interrupted.
+		if err := errors.Join(err, r.hook(context.WithoutCancel(ctx), r.ReturnHook)); err != nil {
+			return err
+		}
+		return cluster.Poll(ctx, present)
+	}
+	err := cluster.Poll(ctx, func() error {
+		if present() == nil {
+			return errors.New("it is still there")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return cluster.Poll(ctx, present)
+}
+
+func (r *run) hook(ctx context.Context, command string) error {
+	shell := exec.CommandContext(ctx, "sh", "-c", command)
+	shell.Env = append(os.Environ(), "VICTIM="+r.victim.Endpoint)
+	shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
+	if err := shell.Run(); err != nil {
+		return fmt.Errorf("hook: %w", err)
+	}
+	return nil
+}
+
+// awaitCatchUp waits until the victim has applied what the leader had a
+// moment before. If it never does, the run goes on and fails its gate.
+func (r *run) awaitCatchUp(ctx context.Context) error {
+	r.enter(CatchingUp)
+	for deadline := r.now() + r.CatchUp; r.now() < deadline && r.bed.Crashed() == nil; {
+		ahead, aheadErr := r.leader.Status(ctx)
+		sampled := r.now()
+		if err := r.sleepUntil(ctx, sampled+closeBehind); err != nil {
+			return err
+		}
+		behind, behindErr := r.victim.Status(ctx)
+		if aheadErr == nil && behindErr == nil && behind.RaftAppliedIndex >= ahead.RaftAppliedIndex && r.now()-sampled < staleSample {
+			r.result.Timeline.CaughtUp = r.now()
+			break
+		}
+	}
+	return nil
+}
+
+// kill ends the victim without warning anybody.
+func (r *run) kill(ctx context.Context) error {
+	if err := r.sleepUntil(ctx, r.now().Truncate(record.SlotLength)+2*record.SlotLength-killLead); err != nil {
+		return err
+	}
+	r.result.Timeline.Away = r.now()
+	r.enter(Away)
+	r.victim.Node.Kill()
+	return nil
+}
+
+// restart times a follower from the start of its process to its first
+// linearizable answer.
+func (r *run) restart(ctx context.Context) error {
+	if err := r.kill(ctx); err != nil {
+		return err
+	}
+	r.result.Timeline.Returned = r.now()
+	if err := r.victim.Node.Start(); err != nil {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, r.CatchUp)
+	defer cancel()
+	if err := r.victim.Node.WaitHealthy(limited); err != nil { // /health makes a linearizable read
+		return err
+	}
+	r.result.Timeline.Serving = r.now()
+	return r.awaitCatchUp(ctx)
+}

@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/dataset"
+	"github.com/swapline/swapline/internal/lab/record"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+const (
+	// scrapeInterval is slower than reading /proc, since a scrape costs the server.
+	scrapeInterval = time.Second
+	// censusTimeout gives an overloaded replica time to recover and be counted.
+	censusTimeout = 30 * time.Second
+)
+
+// sample follows one replica's CPU and memory.
+func (r *run) sample(ctx context.Context, replica *testbed.Replica, trace *Trace) {
+	interval := record.SlotLength
+	if replica.Node == nil {
+		interval = scrapeInterval
+	}
+	for at := time.Duration(0); r.sleepUntil(ctx, at) == nil; at = r.now().Truncate(interval) + interval {
+		if usage, err := replica.Usage(ctx); err == nil { // a replica that is away leaves a gap
+			trace.Samples = append(trace.Samples, Sample{r.now(), usage})
+		}
+	}
+}
+
+// compactRegularly keeps between one and two intervals of history.
+func (r *run) compactRegularly(ctx context.Context) {
+	if r.CompactEvery <= 0 {
+		return
+	}
+	var revision int64
+	for at := time.Duration(0); r.sleepUntil(ctx, at) == nil; at += r.CompactEvery {
+		// Any replica but the victim will do, even after the leader has changed.
+		through := r.bed.Replicas[0]
+		if through == r.victim {
+			through = r.bed.Replicas[len(r.bed.Replicas)-1]
+		}
+		limited, cancel := context.WithTimeout(ctx, client.CallTimeout)
+		if revision > 0 {
+			if _, err := through.Client.Compact(limited, revision); err == nil {
+				r.result.Compactions++
+			}
+		}
+		if reply, err := through.Client.Get(limited, dataset.Prefix); err == nil {
+			revision = reply.Header.Revision
+		}
+		cancel()
+	}
+}
+
+// tally is a replica's counters at one moment.
+type tally struct {
+	known    bool
+	term     uint64
+	installs int
+	file     testbed.Bytes
+}
+
+// census reads every replica's counters, and on its first use begins the traces.
+func (r *run) census(ctx context.Context) []tally {
+	if r.Copy != 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	tallies := make([]tally, len(r.bed.Replicas))
+	var group sync.WaitGroup
+	for i, replica := range r.bed.Replicas {
+		if i == len(r.result.Replicas) {
+			r.result.Replicas = append(r.result.Replicas, Trace{Name: replica.Name, Victim: replica == r.victim, Leader: replica == r.leader})
+		}
+		if replica.Node == nil || replica.Node.Running() {
+			group.Go(func() { tallies[i] = count(ctx, replica) })
+		}
+	}
+	group.Wait()
+	return tallies
+}
+
+func count(ctx context.Context, replica *testbed.Replica) (t tally) {
+	t.known = nil == cluster.Poll(ctx, func() error {
+		status, err := replica.Status(ctx)
+		if err == nil {
+			t.term, t.file = status.RaftTerm, testbed.Bytes(status.DbSize)
+			t.installs, err = replica.Installs(ctx)
+		}
+		return err
+	})
+	return t
+}
+
+// compare writes down what changed over the run.
+func (r *run) compare(before, after []tally) {
+	var firstTerm, lastTerm uint64
+	for i := range after {
+		trace := &r.result.Replicas[i]
+		killed := trace.Victim && (r.Fault == KillLeader || r.Fault == Restart)
+		trace.Lost = !killed && !(before[i].known && after[i].known)
+		trace.File = max(before[i].file, after[i].file)
+		if trace.Installs = after[i].installs; !killed {
+			trace.Installs = max(after[i].installs-before[i].installs, 0)
+		}
+		firstTerm, lastTerm = max(firstTerm, before[i].term), max(lastTerm, after[i].term)
+	}
+	r.result.Elections = int(max(lastTerm, firstTerm) - firstTerm)
+	if err := r.bed.Crashed(); err != nil {
+		r.result.Crashes = err.Error()
+	}
+	if r.Keep {
+		r.result.KeptIn = r.bed.Dir
+	}
+}

@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/swapline/swapline/internal/lab/record"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+// Report is the result as plain text, with the verdict last.
+func (r *Result) Report() string {
+	out := &strings.Builder{}
+	r.writeSetting(out)
+	writeStretch(out, "Steady", r.Summary.Steady)
+	if r.Fault != NoFault {
+		title := "From the fault on"
+		if r.Fault.Swaps() {
+			title = "From the replica's return on"
+		}
+		writeStretch(out, title, r.Summary.During)
+	}
+	r.writeTrouble(out)
+	r.writeVerdict(out)
+	return out.String()
+}
+
+// Describe says in one line what the load was.
+func (l Load) Describe() string {
+	pace := l.pace()
+	return fmt.Sprintf("%s connections, %s reads/s, %s writes/s", whole(float64(l.Machines)), whole(pace.Reads), whole(pace.Writes))
+}
+
+// File is the size of the largest replica's file.
+func (r *Result) File() (size testbed.Bytes) {
+	for _, trace := range r.Replicas {
+		size = max(size, trace.File)
+	}
+	return size
+}
+
+func (r *Result) writeSetting(out io.Writer) {
+	l, s := r.Load, r.Setup
+	fmt.Fprintf(out, "%s: %s, %s keep-alives/s (%s client, seed %d)\n", r.Name, l.Describe(), whole(l.KeepAlives*l.Scale), l.Client, l.Seed)
+	if r.Copies > 1 {
+		fmt.Fprintf(out, "This is copy %d of %d; 'swapline bench merge' gives the figures of the whole load.\n", r.Copy, r.Copies)
+	}
+	fmt.Fprintf(out, "%d replicas, %s keys, a %v file; fault: %s; TLS: %t; auth: %t; %d cores here", len(r.Replicas), whole(float64(l.dataset().Keys())), r.File(), r.Fault, s.TLS, s.Auth, s.Cores)
+	if s.ServerCores > 0 {
+		fmt.Fprintf(out, ", %d for the replicas", s.ServerCores)
+	}
+	fmt.Fprintf(out, "; %d workers\nLoaded in %s", s.Workers, Short(s.Load))
+	if s.Restart > 0 {
+		fmt.Fprintf(out, ", all restarted in %s", Short(s.Restart))
+	}
+	fmt.Fprintf(out, ", fleet connected in %s; %d compactions under load\n", Short(s.Join), r.Compactions)
+}
+
+func writeStretch(out io.Writer, title string, s Stretch) {
+	length := s.Window.Length()
+	fmt.Fprintf(out, "\n%s (%s)\n", title, Short(length))
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "\tcount\tp50\tp99\tp99.9\tmax\tfailed\t\n")
+	for _, kind := range record.Kinds {
+		if l, ok := s.Latency[kind]; ok {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t\n", kind, whole(float64(l.Count)), Short(l.P50), Short(l.P99), Short(l.P999), Short(l.Max), l.Failed)
+		}
+	}
+	_ = table.Flush() // into a strings.Builder
+	fmt.Fprintf(out, "  %s requests/s answered", whole(float64(s.Requests)/length.Seconds()))
+	if s.Cores > 0 {
+		fmt.Fprintf(out, "; the replicas keep %.1f cores busy", s.Cores)
+	}
+	if s.CPUPerRequest > 0 {
+		fmt.Fprintf(out, ", %d µs a request", s.CPUPerRequest.Microseconds())
+	}
+	if fmt.Fprintln(out); s.Memory.Anonymous > 0 {
+		fmt.Fprintf(out, "  peak memory of a replica: %v anonymous, %v file-backed", s.Memory.Anonymous, s.Memory.FileBacked)
+		if s.VictimMemory.Anonymous > 0 {
+			fmt.Fprintf(out, "; of the one taken away: %v and %v", s.VictimMemory.Anonymous, s.VictimMemory.FileBacked)
+		}
+		fmt.Fprintln(out)
+	}
+}
+
+func (r *Result) writeTrouble(out io.Writer) {
+	fmt.Fprintf(out, "\nOver the whole run: %d reads refused and retried, %d watches cancelled by compaction\n", r.Record.Retries, r.Record.Rewatches)
+	for _, text := range slices.Sorted(maps.Keys(r.Record.Errors)) {
+		fmt.Fprintf(out, "  %d x %s\n", r.Record.Errors[text], text)
+	}
+	for _, text := range r.Record.WrongExamples {
+		fmt.Fprintf(out, "  WRONG: %s\n", text)
+	}
+	if r.Crashes != "" {
+		fmt.Fprintln(out, r.Crashes)
+	}
+	if r.KeptIn != "" {
+		fmt.Fprintln(out, "Data and logs are kept in", r.KeptIn)
+	}
+	if r.Summary.Lagged {
+		fmt.Fprintln(out, "The load generator fell behind, which is in the latencies. Give it more cores or --workers.")
+	}
+}
+
+func (r *Result) writeVerdict(out io.Writer) {
+	s := r.Summary
+	fmt.Fprintln(out)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, gate := range s.Gates {
+		verdict := "ok"
+		if !gate.Passed {
+			verdict = "FAILED"
+		}
+		fmt.Fprintf(table, "  %s\t%s\t%s\n", verdict, gate.Name, gate.Detail)
+	}
+	_ = table.Flush()
+	fmt.Fprintln(out)
+	if s.Serving > 0 {
+		fmt.Fprintf(out, "Serving %s after its restart\n", Short(s.Serving))
+	}
+	label := "Late-read seconds"
+	if r.Fault.Swaps() {
+		label += " per swap"
+	}
+	fmt.Fprintf(out, "%s: %.4f (%s reads); worst one-second p99: %s\n", label, s.LateReadSeconds, whole(float64(s.LateReads)), Short(s.WorstSecondP99))
+}
+
+func whole(number float64) string { return humanize.Comma(int64(number + 0.5)) }

@@ -1,0 +1,142 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/record"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+// resultVersion is the format of a result file.
+const resultVersion = 1
+
+// Result is all that a run measured. Summary is derived from the rest.
+type Result struct {
+	Version int       `json:"version"`
+	Name    string    `json:"name"`
+	Summary Summary   `json:"summary"`
+	Load    Load      `json:"load"`
+	Fault   Fault     `json:"fault"`
+	Setup   Setup     `json:"setup"`
+	Start   time.Time `json:"start"`
+	// Copy is which part of the load this is. A merged result is copy 0 of 1.
+	Copy   int `json:"copy"`
+	Copies int `json:"copies"`
+
+	Timeline    Timeline `json:"timeline"`
+	Compactions int      `json:"compactions"`
+	Elections   int      `json:"elections"` // terms that passed
+	Crashes     string   `json:"crashes,omitempty"`
+	KeptIn      string   `json:"kept_in,omitempty"`
+
+	Replicas []Trace        `json:"replicas"`
+	Record   *record.Record `json:"record"`
+}
+
+// Setup is the surroundings of a run, and what came before its traffic.
+type Setup struct {
+	Cores       int           `json:"cores"`
+	ServerCores int           `json:"server_cores,omitempty"`
+	Workers     int           `json:"workers"`
+	TLS         bool          `json:"tls"`
+	Auth        bool          `json:"auth"`
+	Load        time.Duration `json:"load_ns"`
+	Restart     time.Duration `json:"restart_ns"` // of all replicas together, until all were healthy
+	Join        time.Duration `json:"join_ns"`
+}
+
+// Timeline says when things happened, from the start of the traffic. What did
+// not happen is zero.
+type Timeline struct {
+	Steady   record.Window `json:"steady"`
+	Away     time.Duration `json:"away_ns"`
+	Returned time.Duration `json:"returned_ns"`
+	Serving  time.Duration `json:"serving_ns"`
+	CaughtUp time.Duration `json:"caught_up_ns"`
+	End      time.Duration `json:"end_ns"`
+}
+
+// Trace is one replica over a run.
+type Trace struct {
+	Name     string        `json:"name"`
+	Leader   bool          `json:"leader"` // at the start
+	Victim   bool          `json:"victim"`
+	Lost     bool          `json:"lost"` // it should have answered at the end, and did not
+	Installs int           `json:"installs"`
+	File     testbed.Bytes `json:"file"`
+	Samples  []Sample      `json:"samples"`
+}
+
+// Sample is a replica's usage at one time.
+type Sample struct {
+	At time.Duration `json:"at_ns"`
+	testbed.Usage
+}
+
+func newResult(o Options) *Result {
+	return &Result{
+		Version: resultVersion, Name: o.name(), Load: o.Load, Fault: o.Fault, Copy: o.Copy, Copies: o.Copies,
+		Setup: Setup{
+			Cores: runtime.NumCPU(), ServerCores: len(o.ServerCPUs.List), Workers: o.placement().Shards,
+			TLS: o.TLS || o.CACert != "", Auth: o.Auth || o.User != "",
+		},
+	}
+}
+
+// Save writes the result as JSON.
+func (r *Result) Save(path string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// Open reads what Save wrote.
+func Open(path string) (*Result, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := &Result{}
+	if err := json.Unmarshal(text, r); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if r.Version != resultVersion || r.Record == nil {
+		return nil, fmt.Errorf("%s is not a benchmark result of version %d", path, resultVersion)
+	}
+	return r, nil
+}
+
+// Merge joins the results of all the copies that shared one load. The
+// timeline and the replicas' traces are copy 0's.
+func Merge(parts []*Result) (*Result, error) {
+	// earlyEnd allows for copies seeing the catch-up a few polls apart.
+	const earlyEnd = 2 * time.Second
+	if len(parts) == 0 {
+		return nil, errors.New("there is nothing to merge")
+	}
+	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Result) int { return a.Copy - b.Copy })
+	whole := *parts[0]
+	whole.Record, whole.Copies, whole.Setup.Workers = record.New(), 1, 0
+	for i, part := range parts {
+		switch {
+		case part.Copy != i || part.Copies != len(parts):
+			return nil, fmt.Errorf("the load had %d copies; give the result of each exactly once", part.Copies)
+		case part.Load != whole.Load || part.Start.Sub(whole.Start).Abs() > time.Millisecond:
+			return nil, fmt.Errorf("copy %d is of another load or another start time", i)
+		case part.Timeline.End < whole.Timeline.End-earlyEnd:
+			return nil, fmt.Errorf("copy %d stopped after %v, but the run lasted %v", i, part.Timeline.End, whole.Timeline.End)
+		}
+		whole.Record.Merge(part.Record)
+		whole.Setup.Workers += part.Setup.Workers
+	}
+	whole.Summary = summarize(&whole)
+	return &whole, nil
+}

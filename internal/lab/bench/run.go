@@ -1,0 +1,247 @@
+// Package bench runs the Tidewater load against a store, forces a snapshot
+// swap in the middle of it, and judges what the clients saw.
+//
+// A run is: load the data, connect the fleet, warm up, measure steady traffic,
+// inject the fault, wait for the replica to catch up, settle, check. Every
+// step is the same for Swapline and for etcd.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/fleet"
+	"github.com/swapline/swapline/internal/lab/record"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+const (
+	// startDelay lets every worker hear of the start before it comes.
+	startDelay = 250 * time.Millisecond
+	// loadRetention is the log kept during loading, whose entries are a hundred
+	// times the usual size. etcd holds them all in memory.
+	loadRetention = 1000
+	// freshStartAbove is the amount of data from which the replicas restart
+	// after loading, so that their memory shows the traffic and not the load.
+	freshStartAbove = 200_000_000
+	// quotaSlack, on top of four times the data, keeps the quota out of the way.
+	quotaSlack = 8 << 30
+)
+
+// Phase is a part of a run.
+type Phase string
+
+// The phases, in order.
+const (
+	Starting   Phase = "starting the replicas"
+	Loading    Phase = "loading data"
+	Restarting Phase = "restarting on the loaded data"
+	Joining    Phase = "connecting the fleet"
+	Steady     Phase = "steady traffic"
+	Away       Phase = "one replica is away"
+	CatchingUp Phase = "the replica is back and catching up"
+	Settling   Phase = "settling"
+	Checking   Phase = "making the closing checks"
+	Closing    Phase = "closing down"
+)
+
+// Progress is how far a run has got. What it points to may be used until the
+// Closing phase has been announced.
+type Progress struct {
+	Phase   Phase
+	Loaded  float64 // the fraction of the data
+	Testbed *testbed.Testbed
+	Fleet   *fleet.Fleet
+	Victim  *testbed.Replica
+}
+
+// run is one run in progress.
+type run struct {
+	Options
+	bed            *testbed.Testbed
+	fleet          *fleet.Fleet
+	leader, victim *testbed.Replica
+	start          time.Time
+	result         *Result
+}
+
+// Run makes one run. A failed gate is in the result; an error means that
+// there was nothing to judge. With LoadOnly there is no result.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	if err := options.check(); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options, result: newResult(options)}
+	defer r.close()
+	err := r.prepare(ctx)
+	if err == nil && r.LoadOnly {
+		return nil, nil
+	}
+	if err == nil {
+		err = r.measure(ctx)
+	}
+	if err != nil && r.bed != nil {
+		err = errors.Join(err, r.bed.Crashed())
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.result.Summary = summarize(r.result)
+	return r.result, nil
+}
+
+func (r *run) close() {
+	r.enter(Closing)
+	if r.fleet != nil {
+		r.fleet.Close()
+	}
+	if r.bed != nil {
+		r.bed.Close()
+	}
+}
+
+func (r *run) enter(phase Phase) { r.notify(phase, 0) }
+
+func (r *run) notify(phase Phase, loaded float64) {
+	if r.Notify != nil {
+		r.Notify(Progress{phase, loaded, r.bed, r.fleet, r.victim})
+	}
+}
+
+// prepare leaves the store loaded and the fleet connected.
+func (r *run) prepare(ctx context.Context) (err error) {
+	r.enter(Starting)
+	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition}
+	freshStart := len(r.Endpoints) == 0 && r.Data >= freshStartAbove
+	if freshStart {
+		settings.Retention = loadRetention
+	}
+	if r.bed, err = testbed.Open(ctx, r.Options.Options, settings); err != nil {
+		return err
+	}
+	if err := r.load(ctx); err != nil || r.LoadOnly {
+		return err
+	}
+	if freshStart {
+		r.enter(Restarting)
+		if r.result.Setup.Restart, err = r.bed.Restart(ctx, r.retention()); err != nil {
+			return err
+		}
+	}
+	if err := r.bed.Complete(ctx); err != nil {
+		return err
+	}
+	return r.join(ctx)
+}
+
+func (r *run) load(ctx context.Context) error {
+	if r.SkipLoad {
+		return nil
+	}
+	r.enter(Loading)
+	data, began := r.dataset(), time.Now()
+	var loaded atomic.Int64
+	err := data.Load(ctx, r.bed.Admin, r.Copy, r.Copies, func(keys int) {
+		r.notify(Loading, float64(loaded.Add(int64(keys)))*float64(r.Copies)/float64(data.Keys()))
+	})
+	r.result.Setup.Load = time.Since(began)
+	return err
+}
+
+func (r *run) join(ctx context.Context) (err error) {
+	r.enter(Joining)
+	began := time.Now()
+	r.fleet, err = fleet.Join(ctx, fleet.Config{
+		Target: r.bed.Target, Data: r.dataset(), Seed: r.Seed, Stock: r.Client != "lean",
+		KeepAlives: r.KeepAlives * r.Scale, LeaseTTL: r.leaseTTL(), Broadcast: r.Broadcasts > 0,
+	}, r.placement())
+	r.result.Setup.Join = time.Since(began)
+	return err
+}
+
+// measure runs the traffic and the script.
+func (r *run) measure(ctx context.Context) (err error) {
+	if err := r.cast(ctx); err != nil {
+		return err
+	}
+	before := r.census(ctx)
+	if err := r.startTraffic(ctx); err != nil {
+		return err
+	}
+	background, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	if r.Copy == 0 {
+		workers.Go(func() { r.compactRegularly(background) })
+		for i, replica := range r.bed.Replicas {
+			workers.Go(func() { r.sample(background, replica, &r.result.Replicas[i]) })
+		}
+	}
+	err = r.follow(ctx)
+	stop()
+	workers.Wait()
+	if err != nil {
+		return err
+	}
+
+	r.enter(Checking)
+	if r.result.Record, err = r.fleet.Stop(ctx); err != nil {
+		return err
+	}
+	r.compare(before, r.census(ctx))
+	return ctx.Err()
+}
+
+func (r *run) startTraffic(ctx context.Context) error {
+	now := time.Now()
+	r.start = now.Add(startDelay)
+	if r.StartAt != 0 {
+		wait := time.Unix(r.StartAt, 0).Sub(now)
+		if wait < startDelay {
+			return fmt.Errorf("this copy was ready %v too late for --start-at", (startDelay - wait).Round(time.Millisecond))
+		}
+		r.start = now.Add(wait)
+	}
+	plan := fleet.Plan{Pace: r.pace(), At: r.start}
+	if r.Fault.Swaps() {
+		plan.Victim = r.victim.Endpoint
+	}
+	r.result.Start = r.start
+	return r.fleet.Start(ctx, plan)
+}
+
+// follow plays the script, and writes down when each thing happened.
+func (r *run) follow(ctx context.Context) error {
+	r.enter(Steady)
+	timeline := &r.result.Timeline
+	timeline.Steady = record.Window{From: r.Warmup, To: r.Warmup + r.Steady}
+	if err := r.sleepUntil(ctx, timeline.Steady.To); err != nil {
+		return err
+	}
+	if r.Fault != NoFault {
+		if err := r.inject(ctx); err != nil {
+			return err
+		}
+		r.enter(Settling)
+		if err := r.sleepUntil(ctx, r.now()+r.Settle); err != nil {
+			return err
+		}
+	}
+	timeline.End = r.now()
+	return nil
+}
+
+// now is the time since the traffic started.
+func (r *run) now() time.Duration { return time.Since(r.start) }
+
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(at - r.now()):
+		return nil
+	}
+}

@@ -1,0 +1,220 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/record"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+const (
+	// longestWait is the promise: no one-key read waits longer for an answer or
+	// a refusal, and a swap adds no more to a scan.
+	longestWait = 500 * time.Millisecond
+	// tolerableLag is the 99th percentile of the load generator's own lag above
+	// which it colours the latencies.
+	tolerableLag = 10 * time.Millisecond
+)
+
+// Summary is the figures of a run, and its verdict.
+type Summary struct {
+	Passed bool   `json:"passed"`
+	Gates  []Gate `json:"gates"`
+
+	// LateReadSeconds is the linearizable reads that failed or took over 50 ms
+	// in the fault's window, divided by their rate.
+	LateReadSeconds float64       `json:"late_read_seconds"`
+	LateReads       int           `json:"late_reads"`
+	WorstSecondP99  time.Duration `json:"worst_second_p99_ns"`
+	CatchUp         time.Duration `json:"catch_up_ns,omitempty"`
+	WritesResumed   time.Duration `json:"writes_resumed_ns,omitempty"`
+	Serving         time.Duration `json:"serving_after_restart_ns,omitempty"`
+
+	Steady Stretch `json:"steady"`
+	// During covers a swap from the replica's return, and any other fault from
+	// its start, to the end of the run.
+	During Stretch `json:"during_fault"`
+	// Lagged warns that the load generator could not keep its schedule.
+	Lagged bool `json:"generator_lagged"`
+}
+
+// Gate is one condition that every run must meet.
+type Gate struct {
+	Name   string `json:"name"`
+	Passed bool   `json:"passed"`
+	Detail string `json:"detail"`
+}
+
+// Stretch is the figures of one window.
+type Stretch struct {
+	Window        record.Window           `json:"window"`
+	Latency       map[record.Kind]Latency `json:"latency"`
+	Requests      int                     `json:"requests"`
+	Cores         float64                 `json:"server_cores_busy"`
+	CPUPerRequest time.Duration           `json:"cpu_per_request_ns"`
+	Memory        Memory                  `json:"peak_memory"` // the highest of any one replica
+	VictimMemory  Memory                  `json:"victim_peak_memory"`
+}
+
+// Latency sums up one kind of request.
+type Latency struct {
+	Count  int           `json:"count"`
+	Failed int           `json:"failed"`
+	P50    time.Duration `json:"p50_ns"`
+	P99    time.Duration `json:"p99_ns"`
+	P999   time.Duration `json:"p999_ns"`
+	Max    time.Duration `json:"max_ns"`
+}
+
+// Memory is resident memory, by what backs it.
+type Memory struct {
+	Anonymous  testbed.Bytes `json:"anonymous"`
+	FileBacked testbed.Bytes `json:"file_backed"`
+}
+
+func (m *Memory) raise(u testbed.Usage) {
+	m.Anonymous, m.FileBacked = max(m.Anonymous, u.Anonymous), max(m.FileBacked, u.FileBacked)
+}
+
+func summarize(r *Result) Summary {
+	t := r.Timeline
+	s := Summary{Steady: stretch(r, t.Steady)}
+	window := t.Steady
+	if r.Fault != NoFault {
+		window = record.Window{From: t.Away, To: t.End}
+		if r.Fault.Swaps() {
+			window.From = t.Returned
+		}
+		s.During = stretch(r, window)
+	}
+	s.LateReads = r.Record.Sum(window, record.Read).Late
+	rate := r.Load.pace().Reads * (1 - r.Load.Serializable) / float64(r.Copies)
+	if r.Load.Readers > 0 { // they have no set rate
+		rate = float64(s.Steady.Latency[record.Read].Count) / t.Steady.Length().Seconds()
+	}
+	if rate > 0 {
+		s.LateReadSeconds = float64(s.LateReads) / rate
+	}
+	s.WorstSecondP99 = r.Record.WorstSecond(window, record.Read, 0.99)
+	s.CatchUp, s.Serving = max(t.CaughtUp-t.Returned, 0), max(t.Serving-t.Returned, 0)
+	if r.Fault == KillLeader {
+		after := record.Window{From: (t.Away + record.SlotLength/2).Truncate(record.SlotLength), To: t.End}
+		s.WritesResumed = max(r.Record.Sum(after, record.Write).FirstDone-t.Away, 0)
+	}
+	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag
+	s.Gates = gates(r, s)
+	s.Passed = !slices.ContainsFunc(s.Gates, func(g Gate) bool { return !g.Passed })
+	return s
+}
+
+func stretch(r *Result, window record.Window) Stretch {
+	s := Stretch{Window: window, Latency: map[record.Kind]Latency{}}
+	for _, kind := range record.Kinds {
+		if sum := r.Record.Sum(window, kind); sum.Count > 0 {
+			s.Latency[kind] = Latency{sum.Count, sum.Failed, sum.Quantile(0.5), sum.Quantile(0.99), sum.Quantile(0.999), sum.Max}
+		}
+	}
+	all := r.Record.Sum(window, record.Requests...)
+	s.Requests = all.Count - all.Failed
+	for _, trace := range r.Replicas {
+		samples := trace.within(window)
+		s.Cores += coresBusy(samples)
+		for _, sample := range samples {
+			if s.Memory.raise(sample.Usage); trace.Victim {
+				s.VictimMemory.raise(sample.Usage)
+			}
+		}
+	}
+	if s.Requests > 0 && r.Copies == 1 {
+		s.CPUPerRequest = time.Duration(s.Cores * float64(window.Length()) / float64(s.Requests))
+	}
+	return s
+}
+
+func (t Trace) within(window record.Window) []Sample {
+	return slices.DeleteFunc(slices.Clone(t.Samples), func(s Sample) bool { return s.At < window.From || s.At > window.To })
+}
+
+func coresBusy(samples []Sample) float64 {
+	if len(samples) < 2 {
+		return 0
+	}
+	var used time.Duration
+	for i := 1; i < len(samples); i++ {
+		used += max(samples[i].CPU-samples[i-1].CPU, 0) // a restart sets the count back
+	}
+	return float64(used) / float64(samples[len(samples)-1].At-samples[0].At)
+}
+
+func gates(r *Result, s Summary) []Gate {
+	window := r.Timeline.Steady
+	if r.Fault != NoFault {
+		window = record.Window{From: r.Timeline.Away, To: r.Timeline.End}
+	}
+	checked := r.Record.Sum(record.Window{To: r.Timeline.End}, record.Read, record.Serializable, record.Write, record.Scan, record.KeepAlive, record.Event, record.Broadcast)
+	wait := r.Record.Sum(window, record.Wait).Max
+	list := []Gate{
+		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %d checked", r.Record.Wrong, checked.Count-checked.Failed)},
+		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
+		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
+	}
+	if steady, during := s.Steady.Latency[record.Scan], s.During.Latency[record.Scan]; r.Fault.Swaps() && steady.Count > 0 {
+		list = append(list, Gate{
+			"the swap adds at most 500 ms to a scan", during.Max <= steady.Max+longestWait && during.Failed == 0,
+			fmt.Sprintf("longest %s against %s, %d failed", Short(during.Max), Short(steady.Max), during.Failed),
+		})
+	}
+	if len(r.Replicas) > 0 {
+		list = append(list, replicaGates(r, s)...)
+	}
+	return list
+}
+
+func replicaGates(r *Result, s Summary) []Gate {
+	var onVictim, onOthers int
+	var lost []string
+	for _, trace := range r.Replicas {
+		if trace.Victim {
+			onVictim += trace.Installs
+		} else {
+			onOthers += trace.Installs
+		}
+		if trace.Lost {
+			lost = append(lost, trace.Name)
+		}
+	}
+	list := []Gate{{"every replica stays up", len(lost) == 0, strings.Join(lost, ", ")}}
+	if r.Fault == KillLeader {
+		return append(list, Gate{"writes resume", s.WritesResumed > 0, fmt.Sprintf("after %s and %d terms", Short(s.WritesResumed), r.Elections)})
+	}
+	list = append(list, Gate{"no election", r.Elections == 0, fmt.Sprintf("%d new terms", r.Elections)})
+	if r.Fault.Swaps() {
+		list = append(list, Gate{"one install", onVictim == 1 && onOthers == 0, fmt.Sprintf("%d on the returning replica, %d on others", onVictim, onOthers)})
+	}
+	if r.Fault != NoFault {
+		detail := "never"
+		if s.CatchUp > 0 {
+			detail = "in " + Short(s.CatchUp)
+		}
+		list = append(list, Gate{"the replica catches up", s.CatchUp > 0, detail})
+	}
+	return list
+}
+
+// Short writes a duration with about three digits.
+func Short(d time.Duration) string {
+	value, unit := d.Seconds()*1000, "ms"
+	if d >= time.Second {
+		value, unit = d.Seconds(), "s"
+	}
+	switch {
+	case value < 10:
+		return fmt.Sprintf("%.2f %s", value, unit)
+	case value < 100:
+		return fmt.Sprintf("%.1f %s", value, unit)
+	}
+	return fmt.Sprintf("%.0f %s", value, unit)
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net/url"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// HTTP/2's defaults, which grpc-go starts from too.
+const (
+	frameHeaderBytes = 9
+	maxFrameBytes    = 16 << 10
+	initialWindow    = 65535
+	headerTableBytes = 4096
+	// ackThreshold is how much grpc-go receives before it reopens a window.
+	ackThreshold = initialWindow / 4
+	// keptBufferBytes is the largest output buffer that an idle connection keeps.
+	keptBufferBytes = 2 << 10
+)
+
+// leanConn is the sending half of a lean connection; frames.go has the other.
+type leanConn struct {
+	loop    *Loop
+	socket  *socket
+	address *url.URL
+	token   string
+	err     error // set once the connection is broken
+
+	streams map[uint32]*leanStream
+	nextID  uint32
+	encoder *hpack.Encoder
+	decoder *hpack.Decoder
+
+	out          appendWriter
+	flushQueued  bool
+	pollsOutput  bool
+	window       int // what the server will still accept on the connection
+	streamWindow int // and at first on each stream
+
+	partial []byte // the start of a frame whose end has not arrived
+	unacked int
+	probing bool // a bandwidth probe awaits its acknowledgement
+	header  headerBlock
+}
+
+type appendWriter []byte
+
+func (w *appendWriter) Write(p []byte) (int, error) {
+	*w = append(*w, p...)
+	return len(p), nil
+}
+
+func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *leanConn {
+	c := &leanConn{
+		loop: loop, socket: socket, address: address, token: token,
+		streams: map[uint32]*leanStream{}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
+	}
+	c.encoder = hpack.NewEncoder(&c.out)
+	c.decoder = hpack.NewDecoder(headerTableBytes, c.header.add)
+	return c
+}
+
+func (c *leanConn) begin() {
+	c.loop.conns[int32(c.socket.fd)] = c
+	if err := c.loop.poll(unix.EPOLL_CTL_ADD, c.socket.fd, unix.EPOLLIN); err != nil {
+		c.fail(err)
+		return
+	}
+	c.out = append(c.out, http2.ClientPreface...)
+	c.writeFrame(http2.FrameSettings, 0, 0, nil)
+	if c.socket.tls != nil {
+		c.read() // the handshake may have read past its own end
+	}
+}
+
+// Call implements Conn.
+func (c *leanConn) Call(method string, request, reply proto.Message, done func(error)) {
+	s := &leanStream{conn: c, reply: reply, done: done, deadline: time.Now().Add(CallTimeout)}
+	if c.open(method, s) {
+		s.inCalls = c.loop.calls.PushBack(s)
+		s.Send(request)
+	}
+}
+
+// Open implements Conn.
+func (c *leanConn) Open(method string, like proto.Message, receive func(proto.Message, error)) Stream {
+	s := &leanStream{conn: c, reply: like, receive: receive, done: func(err error) { receive(nil, err) }}
+	c.open(method, s)
+	return s
+}
+
+// Close implements Conn.
+func (c *leanConn) Close() { c.fail(errors.New("closed by the client")) }
+
+func (c *leanConn) open(method string, s *leanStream) bool {
+	if c.err != nil {
+		s.ended = true
+		c.loop.After(0, func() { s.done(c.err) })
+		return false
+	}
+	s.id, s.window = c.nextID, c.streamWindow
+	c.nextID += 2
+	c.streams[s.id] = s
+
+	start := len(c.out)
+	c.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, s.id, nil)
+	c.writeField(":method", "POST")
+	c.writeField(":scheme", c.address.Scheme)
+	c.writeField(":path", method)
+	c.writeField(":authority", c.address.Host)
+	c.writeField("content-type", "application/grpc")
+	c.writeField("user-agent", "grpc-go/"+grpc.Version)
+	c.writeField("te", "trailers")
+	if s.unary() {
+		// grpc-go sends the time that is left, which differs from call to call
+		// and so keeps the server's header table churning.
+		c.writeField("grpc-timeout", strconv.FormatInt(CallTimeout.Microseconds()-rand.Int64N(50), 10)+"u")
+	}
+	if c.token != "" {
+		c.writeField(rpctypes.TokenFieldNameGRPC, c.token)
+	}
+	c.writeField(rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+	putLength(c.out[start:], len(c.out)-start-frameHeaderBytes)
+	return true
+}
+
+func (c *leanConn) writeField(name, value string) {
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value}) // appendWriter cannot fail
+}
+
+func (c *leanConn) writeFrame(kind http2.FrameType, flags http2.Flags, stream uint32, payload []byte) {
+	start := len(c.out)
+	c.out = append(c.out, 0, 0, 0, byte(kind), byte(flags))
+	putLength(c.out[start:], len(payload))
+	c.out = append(binary.BigEndian.AppendUint32(c.out, stream), payload...)
+	c.needsFlush()
+}
+
+func (c *leanConn) writeNumber(kind http2.FrameType, stream uint32, number int) {
+	var payload [4]byte
+	binary.BigEndian.PutUint32(payload[:], uint32(number))
+	c.writeFrame(kind, 0, stream, payload[:])
+}
+
+func putLength(frame []byte, length int) {
+	frame[0], frame[1], frame[2] = byte(length>>16), byte(length>>8), byte(length)
+}
+
+func (c *leanConn) needsFlush() {
+	if !c.flushQueued {
+		c.flushQueued = true
+		c.loop.unflushed = append(c.loop.unflushed, c)
+	}
+}
+
+func (c *leanConn) flush() {
+	c.flushQueued = false
+	if c.err != nil {
+		return
+	}
+	err := c.socket.send(c.out)
+	if c.out = c.out[:0]; cap(c.out) > keptBufferBytes {
+		c.out = nil
+	}
+	if blocked := len(c.socket.unsent) > 0; err == nil && blocked != c.pollsOutput {
+		events := uint32(unix.EPOLLIN)
+		if c.pollsOutput = blocked; blocked {
+			events |= unix.EPOLLOUT
+		}
+		err = c.loop.poll(unix.EPOLL_CTL_MOD, c.socket.fd, events)
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+func (c *leanConn) fail(cause error) {
+	if c.err != nil {
+		return
+	}
+	c.err = status.Errorf(codes.Unavailable, "connection to %s: %v", c.address.Host, cause)
+	delete(c.loop.conns, int32(c.socket.fd))
+	_ = c.loop.poll(unix.EPOLL_CTL_DEL, c.socket.fd, 0) // closing is not enough while a forked child shares the socket
+	c.socket.close()
+	for _, s := range c.streams {
+		s.end(c.err)
+	}
+}

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// longestWait bounds how late the loop notices a deadline or its context.
+	longestWait = 20 * time.Millisecond
+	// shortestWait lets timers that are due close together share one wake-up.
+	shortestWait = 100 * time.Microsecond
+	// readyBatch is how many sockets are served between two looks at the timers.
+	readyBatch = 64
+	// readBytes is the size of the one read buffer that all connections share.
+	readBytes = 128 << 10
+)
+
+// Loop is one thread's sockets and timers.
+type Loop struct {
+	epoll, wakeup int
+	conns         map[int32]*leanConn
+	unflushed     []*leanConn
+	calls         list.List // of *leanStream, in order of deadline
+	timers        []timer   // soonest first
+	readBuffer    []byte
+	scratch       []byte
+
+	mu     sync.Mutex
+	posted []func()
+	closed bool
+}
+
+type timer struct {
+	at  time.Time
+	run func()
+}
+
+// NewLoop makes a loop. Run must be called, as it is what frees the loop.
+func NewLoop() (*Loop, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, readBuffer: make([]byte, readBytes)}
+	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return nil, errors.Join(err, unix.Close(epoll))
+	}
+	if err := l.poll(unix.EPOLL_CTL_ADD, l.wakeup, unix.EPOLLIN); err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// Post runs a function on the loop, and reports false if the loop has ended.
+func (l *Loop) Post(run func()) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return false
+	}
+	if len(l.posted) == 0 {
+		_, _ = unix.Write(l.wakeup, binary.NativeEndian.AppendUint64(nil, 1)) // cannot overflow: every wake-up resets it
+	}
+	l.posted = append(l.posted, run)
+	return true
+}
+
+// After runs a function on the loop once the time has passed.
+func (l *Loop) After(wait time.Duration, run func()) {
+	at := time.Now().Add(wait)
+	place := sort.Search(len(l.timers), func(i int) bool { return l.timers[i].at.After(at) })
+	l.timers = slices.Insert(l.timers, place, timer{at, run})
+}
+
+// Run serves the loop until the context ends, then closes its lean
+// connections. It calls pace on every turn; pace sends what is due and says
+// how long it has until more is.
+func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) {
+	defer l.close()
+	ready := make([]unix.EpollEvent, readyBatch)
+	busy := false
+	for ctx.Err() == nil {
+		now := time.Now()
+		l.expireCalls(now)
+		l.runTimers(now)
+		wait := min(pace(now), longestWait)
+		l.flush()
+		if len(l.timers) > 0 {
+			wait = min(wait, l.timers[0].at.Sub(now))
+		}
+		if !busy && wait > 0 {
+			l.sleep(max(wait, shortestWait))
+		}
+		count, _ := unix.EpollWait(l.epoll, ready, 0) // with valid arguments it can only be interrupted
+		for _, event := range ready[:max(count, 0)] {
+			l.serve(event)
+		}
+		busy = count == len(ready)
+	}
+}
+
+// sleep uses ppoll because epoll_wait counts only whole milliseconds.
+func (l *Loop) sleep(wait time.Duration) {
+	timeout := unix.NsecToTimespec(wait.Nanoseconds())
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}}, &timeout, nil)
+}
+
+func (l *Loop) serve(event unix.EpollEvent) {
+	if event.Fd == int32(l.wakeup) {
+		l.runPosted()
+		return
+	}
+	conn := l.conns[event.Fd]
+	if conn == nil {
+		return // closed earlier in this batch
+	}
+	if event.Events&unix.EPOLLOUT != 0 {
+		conn.needsFlush()
+	}
+	if event.Events&^unix.EPOLLOUT != 0 {
+		conn.read()
+	}
+}
+
+func (l *Loop) runPosted() {
+	l.mu.Lock()
+	_, _ = unix.Read(l.wakeup, make([]byte, 8))
+	posted := l.posted
+	l.posted = nil
+	l.mu.Unlock()
+	for _, run := range posted {
+		run()
+	}
+}
+
+func (l *Loop) runTimers(now time.Time) {
+	for len(l.timers) > 0 && !l.timers[0].at.After(now) {
+		run := l.timers[0].run
+		l.timers[0] = timer{}
+		l.timers = l.timers[1:]
+		run()
+	}
+}
+
+func (l *Loop) expireCalls(now time.Time) {
+	for l.calls.Len() > 0 {
+		oldest := l.calls.Front().Value.(*leanStream)
+		if oldest.deadline.After(now) {
+			return
+		}
+		oldest.expire()
+	}
+}
+
+func (l *Loop) flush() {
+	for i := 0; i < len(l.unflushed); i++ { // a failed write runs callbacks, which may add to the list
+		l.unflushed[i].flush()
+	}
+	l.unflushed = l.unflushed[:0]
+}
+
+func (l *Loop) poll(operation, fd int, events uint32) error {
+	return unix.EpollCtl(l.epoll, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+}
+
+func (l *Loop) close() {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	l.runPosted()
+	for _, conn := range l.conns {
+		conn.socket.close()
+	}
+	_ = unix.Close(l.wakeup)
+	_ = unix.Close(l.epoll)
+}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is a TCP connection, with or without TLS, that never blocks once it
+// is detached. Its Read and Write are the layer under TLS.
+type socket struct {
+	net.Conn // serves the TLS handshake, and is closed after detach
+	fd       int
+	tls      *tls.Conn
+	unsent   []byte
+	drained  bool // the last read emptied the kernel's buffer
+}
+
+func (s *socket) detach() error {
+	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return errors.Join(err, dupErr)
+}
+
+// Read returns EAGAIN when there is nothing to read. That counts as temporary,
+// so crypto/tls keeps its partial record and can be asked again.
+func (s *socket) Read(p []byte) (int, error) {
+	if s.fd < 0 {
+		return s.Conn.Read(p)
+	}
+	if s.drained {
+		return 0, unix.EAGAIN
+	}
+	n, err := unix.Read(s.fd, p)
+	s.drained = n < len(p)
+	switch {
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// Write keeps what the kernel does not take at once.
+func (s *socket) Write(p []byte) (int, error) {
+	if s.fd < 0 {
+		return s.Conn.Write(p)
+	}
+	rest, err := p, error(nil)
+	if len(s.unsent) == 0 {
+		rest, err = s.writeSome(p)
+	}
+	s.unsent = append(s.unsent, rest...)
+	return len(p), err
+}
+
+func (s *socket) writeSome(p []byte) (rest []byte, err error) {
+	n, err := unix.Write(s.fd, p)
+	if errors.Is(err, unix.EAGAIN) {
+		return p, nil
+	}
+	return p[max(n, 0):], err
+}
+
+// receive reads plain text, and returns EAGAIN when there is no more.
+func (s *socket) receive(p []byte) (int, error) {
+	if s.tls != nil {
+		return s.tls.Read(p)
+	}
+	return s.Read(p)
+}
+
+// send writes what was left over, and then the given plain text.
+func (s *socket) send(p []byte) (err error) {
+	if len(s.unsent) > 0 {
+		if s.unsent, err = s.writeSome(s.unsent); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(p) == 0:
+	case s.tls != nil:
+		_, err = s.tls.Write(p)
+	default:
+		_, err = s.Write(p)
+	}
+	return err
+}
+
+func (s *socket) close() { _ = unix.Close(s.fd) }

@@ -1,0 +1,147 @@
+// Package dataset defines a fleet's keys and values. A value proves which key
+// and which write it belongs to, so any process can check any reply without
+// remembering what was written.
+package dataset
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// Prefix holds every key that a benchmark touches.
+const Prefix = "/bench/"
+
+const configPrefix = Prefix + "config/"
+
+// Value sizes are log-normal: most are under a kilobyte, one in a hundred is
+// over 11 KB.
+const (
+	smallestValue = 100
+	medianValue   = 700
+	largestValue  = 48_000
+	sizeSpread    = 1.2
+	// MeanValueBytes follows from the four above.
+	MeanValueBytes = 1430
+)
+
+const (
+	// stampBytes is a value's header: key, serial and time, in hexadecimal.
+	stampBytes = 3 * 16
+	// corpusBytes is far more than a compressor's window, so that values
+	// seldom repeat each other within one.
+	corpusBytes = 32 << 20
+)
+
+// Dataset is a fleet's configuration: the same number of keys for each machine.
+type Dataset struct {
+	Machines       int
+	KeysPerMachine int
+}
+
+// OfSize is the dataset whose values come to about that many bytes.
+func OfSize(machines int, size int64) Dataset {
+	return Dataset{machines, max(1, int(math.Round(float64(size)/MeanValueBytes/float64(machines))))}
+}
+
+// Keys is how many keys there are. They are numbered from zero, in key order.
+func (d Dataset) Keys() int { return d.Machines * d.KeysPerMachine }
+
+// Key is the name of a key.
+func (d Dataset) Key(id int) []byte {
+	key := appendPadded(append(make([]byte, 0, 32), configPrefix...), id/d.KeysPerMachine)
+	return appendPadded(append(key, '/'), id%d.KeysPerMachine)
+}
+
+// Span is the range that holds the keys of count machines, from the first.
+func (d Dataset) Span(first, count int) (key, end []byte) {
+	return appendPadded([]byte(configPrefix), first), appendPadded([]byte(configPrefix), first+count)
+}
+
+func appendPadded(text []byte, number int) []byte {
+	const digits, pad = 7, 10_000_000
+	var buffer [digits + 1]byte
+	return append(text, strconv.AppendInt(buffer[:0], int64(pad+number), 10)[1:]...)
+}
+
+// Stamp is what a value says of itself.
+type Stamp struct {
+	Key    int
+	Serial uint64    // tells the writes of a key apart; zero in loaded data
+	Due    time.Time // when the write was due to be sent
+}
+
+// Value is the one value that has this stamp.
+func (s Stamp) Value() []byte {
+	var raw [stampBytes / 2]byte
+	binary.BigEndian.PutUint64(raw[0:], uint64(s.Key))
+	binary.BigEndian.PutUint64(raw[8:], s.Serial)
+	binary.BigEndian.PutUint64(raw[16:], uint64(s.Due.UnixMicro()))
+	body := s.body()
+	return append(hex.AppendEncode(make([]byte, 0, stampBytes+len(body)), raw[:]), body...)
+}
+
+func (s Stamp) body() []byte {
+	random := rand.New(rand.NewPCG(uint64(s.Key), s.Serial))
+	size := int(medianValue * math.Exp(sizeSpread*random.NormFloat64()))
+	return Text(random.Uint64(), min(max(size, smallestValue), largestValue)-stampBytes)
+}
+
+// Check reads the stamp of a value, and fails unless every other byte is as
+// the stamp says.
+func Check(value []byte) (Stamp, error) {
+	var raw [stampBytes / 2]byte
+	if len(value) < stampBytes {
+		return Stamp{}, fmt.Errorf("a value of only %d bytes", len(value))
+	}
+	if _, err := hex.Decode(raw[:], value[:stampBytes]); err != nil {
+		return Stamp{}, fmt.Errorf("a value with a broken stamp: %w", err)
+	}
+	s := Stamp{
+		Key:    int(binary.BigEndian.Uint64(raw[0:])),
+		Serial: binary.BigEndian.Uint64(raw[8:]),
+		Due:    time.UnixMicro(int64(binary.BigEndian.Uint64(raw[16:]))),
+	}
+	if !bytes.Equal(value[stampBytes:], s.body()) {
+		return s, fmt.Errorf("a value of %d bytes that nobody wrote", len(value))
+	}
+	return s, nil
+}
+
+// Text is a piece of JSON-like text of at most 16 MiB, chosen by the seed. It
+// is shared, so it must not be changed.
+func Text(seed uint64, size int) []byte {
+	start := int(seed % uint64(corpusBytes-size))
+	return corpus()[start : start+size : start+size]
+}
+
+// corpus mixes field names, which compress, with digests and numbers, which
+// do not. It shrinks to about half, as real configuration does.
+var corpus = sync.OnceValue(func() []byte {
+	fields := []string{
+		"image", "digest", "owner", "zone", "rack", "kernel", "rollout", "checksum", "certificate", "endpoint",
+		"max_connections", "memory_limit", "cpu_shares", "restart_policy", "health_check", "generation",
+	}
+	words := []string{"enabled", "disabled", "canary", "stable", "on-failure", "eu-west-2", "us-east-1", "draining"}
+	random := rand.New(rand.NewPCG(1, 1))
+	text := make([]byte, 0, corpusBytes+128)
+	for len(text) < corpusBytes {
+		text = append(append(append(text, '"'), fields[random.IntN(len(fields))]...), `": "`...)
+		switch random.IntN(3) {
+		case 0:
+			text = append(text, words[random.IntN(len(words))]...)
+		case 1:
+			text = strconv.AppendInt(text, random.Int64N(1<<24), 10)
+		default:
+			text = strconv.AppendUint(strconv.AppendUint(text, random.Uint64(), 32), random.Uint64(), 32)
+		}
+		text = append(text, `", `...)
+	}
+	return text
+})

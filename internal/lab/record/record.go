@@ -1,0 +1,187 @@
+// Package record holds what clients saw during a run, in a form that merges
+// across processes and machines.
+//
+// A request belongs to the slot in which it was due to be sent, and its
+// latency counts from then. So a stalled server cannot improve its figures by
+// holding the load generator up.
+package record
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// SlotLength is the resolution of a record.
+	SlotLength = 250 * time.Millisecond
+	// LateAfter is the latency past which a request counts as late.
+	LateAfter = 50 * time.Millisecond
+	// keptExamples bounds the wrong answers, and the distinct errors, that a
+	// record spells out. All are counted.
+	keptExamples = 20
+)
+
+// Kind names one series of latencies.
+type Kind string
+
+// Requests, each timed whole, retries included.
+const (
+	Read         Kind = "linearizable read"
+	Serializable Kind = "serializable read"
+	Write        Kind = "write"
+	KeepAlive    Kind = "keep-alive"
+	Scan         Kind = "scan"
+)
+
+// Other things that take time.
+const (
+	// Event runs from when a write was due until its watcher has it.
+	Event Kind = "watch delay"
+	// Broadcast is Event for the key that every machine watches.
+	Broadcast Kind = "broadcast delay"
+	// Reconnect runs from the loss of a connection until the watch is back.
+	Reconnect Kind = "reconnect"
+	// Wait is one attempt at a one-key read, until its answer or refusal.
+	Wait Kind = "one read attempt"
+	// VictimWait is Wait on the replica that swaps.
+	VictimWait Kind = "same, swapping replica"
+	// Lag is how long after its due time the load generator sent a request.
+	Lag Kind = "load generator lag"
+)
+
+// Requests lists the kinds that are requests to a server.
+var Requests = []Kind{Read, Serializable, Write, KeepAlive, Scan}
+
+// Kinds lists every kind, in the order in which reports show them.
+var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Event, Broadcast, Reconnect, Wait, VictimWait, Lag}
+
+// Slot sums up the requests of one kind that were due in one stretch of time.
+type Slot struct {
+	Histogram
+	Failed int `json:"failed,omitempty"`
+	Late   int `json:"late,omitempty"` // failed, or took over LateAfter
+	// FirstDone is when the first of them succeeded, from the record's start.
+	FirstDone time.Duration `json:"first_done_ns,omitempty"`
+}
+
+// Merge adds another slot's requests.
+func (s *Slot) Merge(other Slot) {
+	s.Histogram.Merge(other.Histogram)
+	s.Failed += other.Failed
+	s.Late += other.Late
+	s.noteDone(other.FirstDone)
+}
+
+func (s *Slot) noteDone(at time.Duration) {
+	if at != 0 && (s.FirstDone == 0 || at < s.FirstDone) {
+		s.FirstDone = at
+	}
+}
+
+// Record is one run, or one shard's part of it.
+type Record struct {
+	Start  time.Time       `json:"start"` // until this is set, no latency is kept
+	Series map[Kind][]Slot `json:"series"`
+
+	Wrong         int            `json:"wrong_answers"`
+	WrongExamples []string       `json:"wrong_examples,omitempty"`
+	Errors        map[string]int `json:"errors,omitempty"` // of requests that failed for good
+	Retries       int            `json:"retried_reads"`
+	LeasesLost    int            `json:"leases_lost"`
+	Rewatches     int            `json:"watches_compacted"`
+}
+
+// New makes an empty record.
+func New() *Record { return &Record{Series: map[Kind][]Slot{}, Errors: map[string]int{}} }
+
+// Observe adds something that was due at one time and ended at another.
+func (r *Record) Observe(kind Kind, due, ended time.Time, err error) {
+	if r.Start.IsZero() || due.Before(r.Start) {
+		return
+	}
+	slot := r.slot(kind, int(due.Sub(r.Start)/SlotLength))
+	latency := ended.Sub(due)
+	slot.Add(latency)
+	if err != nil || latency > LateAfter {
+		slot.Late++
+	}
+	if err != nil {
+		slot.Failed++
+		r.countError(fmt.Sprintf("%s: %v", kind, err), 1)
+	} else {
+		slot.noteDone(ended.Sub(r.Start))
+	}
+}
+
+// WrongAnswer notes an answer that broke a promise.
+func (r *Record) WrongAnswer(problem error) {
+	if r.Wrong++; len(r.WrongExamples) < keptExamples {
+		r.WrongExamples = append(r.WrongExamples, problem.Error())
+	}
+}
+
+// Merge adds a record with the same start.
+func (r *Record) Merge(other *Record) {
+	r.Start = other.Start
+	for kind, slots := range other.Series {
+		for i, slot := range slots {
+			r.slot(kind, i).Merge(slot)
+		}
+	}
+	for text, count := range other.Errors {
+		r.countError(text, count)
+	}
+	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)
+	r.WrongExamples = r.WrongExamples[:min(len(r.WrongExamples), keptExamples)]
+	r.Wrong += other.Wrong
+	r.Retries += other.Retries
+	r.LeasesLost += other.LeasesLost
+	r.Rewatches += other.Rewatches
+}
+
+// Window is a stretch of a run, measured from its start.
+type Window struct {
+	From time.Duration `json:"from_ns"`
+	To   time.Duration `json:"to_ns"`
+}
+
+// Length is how long the window lasts.
+func (w Window) Length() time.Duration { return w.To - w.From }
+
+// Sum merges every slot of the given kinds that overlaps the window.
+func (r *Record) Sum(window Window, kinds ...Kind) Slot {
+	var sum Slot
+	for _, kind := range kinds {
+		slots := r.Series[kind]
+		for i := max(int(window.From/SlotLength), 0); i < len(slots) && time.Duration(i)*SlotLength < window.To; i++ {
+			sum.Merge(slots[i])
+		}
+	}
+	return sum
+}
+
+// WorstSecond is the highest quantile q of any one second in the window.
+func (r *Record) WorstSecond(window Window, kind Kind, q float64) time.Duration {
+	var worst time.Duration
+	first := window.From.Truncate(SlotLength)
+	for from := first; from == first || from+time.Second < window.To+SlotLength; from += SlotLength {
+		worst = max(worst, r.Sum(Window{from, from + time.Second}, kind).Quantile(q))
+	}
+	return worst
+}
+
+func (r *Record) slot(kind Kind, index int) *Slot {
+	slots := r.Series[kind]
+	if index >= len(slots) {
+		slots = append(slots, make([]Slot, index+1-len(slots))...)
+		r.Series[kind] = slots
+	}
+	return &slots[index]
+}
+
+func (r *Record) countError(text string, count int) {
+	if _, known := r.Errors[text]; !known && len(r.Errors) >= keptExamples {
+		text = "other errors"
+	}
+	r.Errors[text] += count
+}

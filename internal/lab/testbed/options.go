@@ -1,0 +1,64 @@
+package testbed
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Options choose the servers to measure. The tags make them command-line flags.
+type Options struct {
+	Server       string `group:"Own cluster" placeholder:"COMMAND" help:"The command that runs one replica, such as 'etcd'. The default is this binary's 'serve'."`
+	Replicas     int    `group:"Own cluster" default:"5" help:"Voting replicas."`
+	ReadReplicas int    `group:"Own cluster" help:"Read replicas. Clients spread over voters and read replicas alike."`
+	Dir          string `group:"Own cluster" type:"path" help:"Where to make the run's directory. The default is the temporary directory."`
+	Keep         bool   `group:"Own cluster" help:"Keep the replicas' data and logs."`
+	ServerCPUs   CPUs   `group:"Own cluster" name:"server-cpus" placeholder:"0-19" help:"Processors for the replicas."`
+	TLS          bool   `group:"Own cluster" help:"Use TLS for clients and mutual TLS between replicas."`
+	Auth         bool   `group:"Own cluster" help:"Turn authentication on, with a role for the benchmark's keys."`
+
+	Endpoints []string `group:"Running cluster" placeholder:"URL" help:"Drive these client URLs instead of starting a cluster. Writes under /bench/ and compacts the store's history."`
+	Monitor   []string `group:"Running cluster" placeholder:"URL" help:"The replicas whose leader, installs, CPU and memory to follow. The default is the endpoints."`
+	CACert    string   `group:"Running cluster" name:"cacert" type:"existingfile" help:"The authority of the servers' certificates."`
+	User      string   `group:"Running cluster" env:"SWAPLINE_BENCH_USER" placeholder:"NAME:PASSWORD" help:"An administrator, if authentication is on."`
+}
+
+// Bytes is a size that reads and prints as "1.5 GB".
+type Bytes int64
+
+// UnmarshalText reads a size such as "100MB" or "8GiB".
+func (b *Bytes) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	*b = Bytes(size)
+	return err
+}
+
+// MarshalText is exact, unlike String.
+func (b Bytes) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(b), 10), nil }
+
+func (b Bytes) String() string { return humanize.Bytes(uint64(max(b, 0))) }
+
+// CPUs is a set of processors, written as taskset takes it: "0-3,8".
+type CPUs struct{ List []int }
+
+// UnmarshalText reads the set.
+func (c *CPUs) UnmarshalText(text []byte) error {
+	const highest = 1023 // of the kernel's default CPU set
+	for part := range strings.SplitSeq(string(text), ",") {
+		from, to, isRange := strings.Cut(part, "-")
+		if !isRange {
+			to = from
+		}
+		first, firstErr := strconv.Atoi(from)
+		last, lastErr := strconv.Atoi(to)
+		if firstErr != nil || lastErr != nil || first > last || last > highest {
+			return fmt.Errorf("%q is not a list of processors like 0-3,8", text)
+		}
+		for cpu := first; cpu <= last; cpu++ {
+			c.List = append(c.List, cpu)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,282 @@
+// Package testbed gives a benchmark its servers: a cluster that it starts from
+// any server command, or endpoints that are already running. Swapline and etcd
+// get the same flags, and are observed through the same calls.
+package testbed
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/dataset"
+)
+
+const (
+	// startTimeout allows for etcd indexing a file of many gigabytes.
+	startTimeout = 5 * time.Minute
+	// adminTimeout bounds the set-up calls to a cluster that should be up.
+	adminTimeout = 20 * time.Second
+)
+
+// Settings are what a benchmark needs of a cluster that it starts.
+type Settings struct {
+	Quota Bytes
+	// Retention, if not zero, makes the log keep between that many entries and
+	// twice as many.
+	Retention int
+	Proxy     bool // for partitions
+}
+
+// Testbed is the servers under test.
+type Testbed struct {
+	Cluster  *cluster.Cluster // nil if the servers were already running
+	Dir      string           // of the cluster
+	Target   client.Target    // for the load
+	Admin    *clientv3.Client // for everything else
+	Replicas []*Replica
+
+	options    Options
+	settings   Settings
+	adminToken string
+}
+
+// Open starts the voters or finds the servers, and waits until they answer.
+func Open(ctx context.Context, options Options, settings Settings) (*Testbed, error) {
+	t := &Testbed{options: options, settings: settings}
+	open := t.start
+	if len(options.Endpoints) > 0 {
+		open = t.find
+	}
+	if err := open(ctx); err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *Testbed) start(ctx context.Context) error {
+	command, err := ServerCommand(t.options.Server)
+	if err != nil {
+		return err
+	}
+	if t.Dir, err = os.MkdirTemp(t.options.Dir, "swapline-bench-"); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	t.Cluster, err = cluster.Start(ctx, cluster.Options{
+		Command: command, Dir: t.Dir, Size: t.options.Replicas, NodeFlags: t.flags,
+		Proxy: t.settings.Proxy, CPUs: t.options.ServerCPUs.List, TLS: t.options.TLS,
+	})
+	if err != nil {
+		return err
+	}
+	t.Target = client.Target{Endpoints: t.Cluster.Endpoints(), CAFile: t.Cluster.CAFile()}
+	return t.connect(t.Target.Endpoints)
+}
+
+// ServerCommand splits a command at its spaces. An empty one means this
+// binary's own server.
+func ServerCommand(command string) ([]string, error) {
+	if words := strings.Fields(command); len(words) > 0 {
+		return words, nil
+	}
+	self, err := os.Executable()
+	return []string{self, "serve"}, err
+}
+
+func (t *Testbed) flags(int) []string {
+	flags := []string{fmt.Sprintf("--quota-backend-bytes=%d", t.settings.Quota)}
+	if n := t.settings.Retention; n > 0 {
+		flags = append(flags, fmt.Sprintf("--snapshot-count=%d", n), fmt.Sprintf("--snapshot-catchup-entries=%d", n))
+	}
+	return flags
+}
+
+func (t *Testbed) find(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	t.Target = client.Target{Endpoints: t.options.Endpoints, CAFile: t.options.CACert}
+	if t.options.User != "" {
+		name, password, _ := strings.Cut(t.options.User, ":")
+		token, err := t.logIn(ctx, name, password)
+		if err != nil {
+			return err
+		}
+		t.Target.Token, t.adminToken = token, token
+	}
+	monitored := t.options.Monitor
+	if len(monitored) == 0 {
+		monitored = t.Target.Endpoints
+	}
+	if err := t.connect(monitored); err != nil {
+		return err
+	}
+	for _, r := range t.Replicas {
+		if _, err := r.Status(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// connect makes the administrator's clients anew.
+func (t *Testbed) connect(monitored []string) (err error) {
+	t.disconnect()
+	admin := t.Target
+	admin.Token = t.adminToken
+	if t.Admin, err = admin.Client(quickReconnect); err != nil {
+		return err
+	}
+	for i, endpoint := range monitored {
+		r, err := newReplica(admin.Only(endpoint))
+		if err != nil {
+			return err
+		}
+		if t.Cluster != nil {
+			r.Node = t.Cluster.Node(i)
+			r.Name = r.Node.Name
+		}
+		t.Replicas = append(t.Replicas, r)
+	}
+	return nil
+}
+
+func (t *Testbed) disconnect() {
+	if t.Admin != nil {
+		_ = t.Admin.Close()
+	}
+	for _, r := range t.Replicas {
+		r.close()
+	}
+	t.Admin, t.Replicas = nil, nil
+}
+
+// Restart stops every replica cleanly and starts it with another retention.
+// It returns the time from the start until all of them were healthy.
+func (t *Testbed) Restart(ctx context.Context, retention int) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	leader, err := t.Cluster.Leader(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, n := range append(t.Cluster.Others(leader), leader) {
+		if err := n.Terminate(ctx); err != nil {
+			return 0, fmt.Errorf("stop %s: %w", n.Name, err)
+		}
+	}
+	t.settings.Retention = retention
+	began := time.Now()
+	if err := t.Cluster.StartAll(); err != nil {
+		return 0, err
+	}
+	err = t.Cluster.WaitHealthy(ctx)
+	return time.Since(began), err
+}
+
+// Complete adds the read replicas and the authentication that the options ask
+// for. It comes after loading, which they would only slow down.
+func (t *Testbed) Complete(ctx context.Context) error {
+	if t.Cluster == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for range t.options.ReadReplicas {
+		if _, err := t.Cluster.AddReadReplica(); err != nil {
+			return err
+		}
+	}
+	if err := t.Cluster.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	t.Target.Endpoints = t.Cluster.Endpoints()
+	if t.options.Auth {
+		if err := t.enableAuth(ctx); err != nil {
+			return fmt.Errorf("turn authentication on: %w", err)
+		}
+	}
+	return t.connect(t.Target.Endpoints)
+}
+
+func (t *Testbed) enableAuth(ctx context.Context) error {
+	const root, machine = "root", "machine"
+	password := rand.Text()
+	for _, name := range []string{root, machine} {
+		_, userErr := t.Admin.UserAdd(ctx, name, password)
+		_, roleErr := t.Admin.RoleAdd(ctx, name)
+		_, grantErr := t.Admin.UserGrantRole(ctx, name, name)
+		if err := errors.Join(userErr, roleErr, grantErr); err != nil {
+			return err
+		}
+	}
+	_, permitErr := t.Admin.RoleGrantPermission(ctx, machine, dataset.Prefix, clientv3.GetPrefixRangeEnd(dataset.Prefix), clientv3.PermissionType(clientv3.PermReadWrite))
+	_, enableErr := t.Admin.AuthEnable(ctx)
+	var rootErr, machineErr error
+	t.adminToken, rootErr = t.logIn(ctx, root, password)
+	t.Target.Token, machineErr = t.logIn(ctx, machine, password)
+	return errors.Join(permitErr, enableErr, rootErr, machineErr)
+}
+
+// logIn gets one token for all connections: checking a password for each
+// would measure bcrypt.
+func (t *Testbed) logIn(ctx context.Context, name, password string) (string, error) {
+	anonymous, err := t.Target.Client()
+	if err != nil {
+		return "", err
+	}
+	defer anonymous.Close()
+	reply, err := anonymous.Authenticate(ctx, name, password)
+	if err != nil {
+		return "", fmt.Errorf("log in as %s: %w", name, err)
+	}
+	return reply.Token, nil
+}
+
+// Leader waits for the monitored replica that says it leads.
+func (t *Testbed) Leader(ctx context.Context) (*Replica, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	var leader *Replica
+	err := cluster.Poll(ctx, func() error {
+		for _, leader = range t.Replicas {
+			if status, err := leader.Status(ctx); err == nil && status.Leader == status.Header.GetMemberId() {
+				return nil
+			}
+		}
+		return errors.New("none of the monitored replicas leads")
+	})
+	return leader, err
+}
+
+// Crashed reports the replicas of its own cluster that died by themselves.
+func (t *Testbed) Crashed() error {
+	var crashes []error
+	for _, r := range t.Replicas {
+		if r.Node != nil {
+			crashes = append(crashes, r.Node.Crashed())
+		}
+	}
+	return errors.Join(crashes...)
+}
+
+// Close ends a cluster that Open started and, unless told to keep it, deletes
+// its directory.
+func (t *Testbed) Close() {
+	t.disconnect()
+	if t.Cluster != nil {
+		t.Cluster.Close()
+	}
+	if t.Dir != "" && !t.options.Keep {
+		_ = os.RemoveAll(t.Dir)
+	}
+}
