@@ -176,7 +176,7 @@ func (g *generation) numberForCopy() (uint64, bool) {
 	h := g.handle
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if g.life.Err() != nil || h.installs > 0 || h.err != nil {
+	if g.ended() || h.installs > 0 || h.err != nil {
 		return 0, false
 	}
 	h.lastNumber++
@@ -187,7 +187,7 @@ func (g *generation) publishCopy() bool {
 	h := g.handle
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if g.life.Err() != nil {
+	if g.ended() {
 		return false
 	}
 	v := h.view.Load()

@@ -61,11 +61,20 @@ func (h *Handle) findNewest() (uint64, error) {
 	if err == nil && number == 0 {
 		number, err = 1, h.createBlank(h.generationPath(1))
 	}
-	if err != nil {
-		return 0, err
+	return number, err
+}
+
+// settle makes what Open found durable, before anything relies on it: the last
+// process may have died between a commit or a rename and its sync. Only then
+// may the other files go.
+func (h *Handle) settle(newest *file) error {
+	if err := disk.Do(stepOpenSync, newest.db.Sync); err != nil {
+		return err
 	}
-	// The process may have died between a rename and its sync.
-	return number, disk.SyncDir(stepOpenSyncDir, h.opts.Dir)
+	if err := disk.SyncDir(stepOpenSyncDir, h.opts.Dir); err != nil {
+		return err
+	}
+	return h.removeAllBut(newest.path)
 }
 
 // createBlank builds the file under a temporary name, because bbolt's first

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"sync"
 	"time"
 	"unsafe"
@@ -163,23 +162,4 @@ func (f *file) report(err *error) {
 	if *err != nil && f.onDamage != nil && errors.Is(*err, disk.ErrDamaged) {
 		f.onDamage(*err)
 	}
-}
-
-// commit writes overlays, oldest first, and a mark to the file in one synced
-// transaction. from is the last commit; the new one is returned, pinned.
-func (f *file) commit(step disk.Step, from *base, mark Mark, changes ...*overlay) (*base, error) {
-	err := disk.Do(step, func() (err error) {
-		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-		defer func() {
-			// bbolt panics at a broken page, and so does the tree's reader.
-			if cause := recover(); cause != nil {
-				err = damaged("commit: %v", cause).error
-			}
-		}()
-		return f.db.Update(func(tx *bbolt.Tx) error { return store(tx, &from.tree, mark, changes) })
-	})
-	if err != nil {
-		return nil, fmt.Errorf("write %s: %w", f.path, err)
-	}
-	return f.newest()
 }

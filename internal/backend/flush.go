@@ -12,7 +12,7 @@ func (g *generation) flush() error {
 		return nil
 	}
 	removals, err := g.sweep(changes, mark)
-	if err != nil || g.life.Err() != nil {
+	if err != nil || g.ended() {
 		return err
 	}
 	if changes != noChanges || removals.bytes > 0 {
@@ -37,7 +37,7 @@ func (g *generation) freeze() (changes *overlay, mark Mark, live bool) {
 	h := g.handle
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if g.life.Err() != nil {
+	if g.ended() {
 		return nil, Mark{}, false
 	}
 	v := h.view.Load()
@@ -62,7 +62,7 @@ func (g *generation) rebase() {
 	h := g.handle
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if g.life.Err() != nil {
+	if g.ended() {
 		return
 	}
 	v := h.view.Load()
@@ -98,11 +98,9 @@ func (g *generation) sweep(changes *overlay, mark Mark) (*overlay, error) {
 	budget := g.handle.limits.sweepBytes + 2*changes.len()*entryOverhead
 	for began := time.Now(); ; {
 		var err error
-		if g.sweeping, err = g.handle.opts.Sweep(s); err != nil {
-			return nil, err
-		}
-		if !g.sweeping || s.upper.bytes >= budget || time.Since(began) > maxSweepTime || g.life.Err() != nil {
-			return s.upper, nil
+		g.sweeping, err = g.handle.opts.Sweep(s)
+		if err != nil || !g.sweeping || s.upper.bytes >= budget || time.Since(began) > maxSweepTime || g.ended() {
+			return s.upper, err
 		}
 	}
 }

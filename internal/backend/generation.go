@@ -44,7 +44,7 @@ func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *gene
 	}
 	g.life, g.end = context.WithCancel(h.life)
 	g.file.onDamage = func(err error) {
-		if g.life.Err() == nil { // damage to a retired file harms only its readers
+		if !g.ended() { // damage to a retired file harms only its readers
 			h.fail(err)
 		}
 	}
@@ -57,13 +57,17 @@ func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *gene
 	return g
 }
 
+// ended reports whether the generation has been replaced or closed. The answer
+// cannot change from false to true, other than by Close, while h.mu is held.
+func (g *generation) ended() bool { return g.life.Err() != nil }
+
 // run is the flusher. It ends by closing the file, or by retiring it.
 func (g *generation) run() {
 	h := g.handle
-	for g.life.Err() == nil && h.stopped() == nil {
+	for !g.ended() && h.stopped() == nil {
 		began := time.Now()
 		if err := g.flush(); err != nil {
-			if g.life.Err() == nil {
+			if !g.ended() {
 				h.fail(err)
 			}
 			break

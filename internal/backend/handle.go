@@ -93,6 +93,7 @@ type Handle struct {
 	err        error              // why the handle stopped
 
 	temporaries atomic.Uint64
+	closed      atomic.Bool
 	life        context.Context // ends at Close
 	end         context.CancelFunc
 	workers     sync.WaitGroup
@@ -118,7 +119,7 @@ func open(opts Options, l limits) (*Handle, error) {
 	h.life, h.end = context.WithCancel(context.Background())
 	f.number = h.lastNumber
 	h.track(f)
-	if err := h.removeAllBut(f.path); err != nil {
+	if err := h.settle(f); err != nil {
 		first.release()
 		h.end()
 		return nil, errors.Join(err, h.closeFile(f))
@@ -221,7 +222,7 @@ func (h *Handle) stopped() error {
 // Close flushes and closes the file. The applier must have stopped. Views that
 // are still pinned expire, and Close waits a few seconds for their release.
 func (h *Handle) Close() error {
-	if h.life.Err() != nil {
+	if h.closed.Swap(true) {
 		return nil
 	}
 	var flushErr error

@@ -13,7 +13,7 @@ func (g *generation) checkOnce(first *base) {
 	began := time.Now()
 	if err := first.verify(g.life, 1); err == nil {
 		g.handle.opts.Logger.Debug("checked the state file", "bytes", first.meta.size(), "duration", time.Since(began))
-	} else if g.life.Err() == nil {
+	} else if !g.ended() {
 		g.handle.fail(err)
 	}
 }

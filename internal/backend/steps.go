@@ -7,6 +7,7 @@ const (
 	stepOpenMkdir   disk.Step = "open.mkdir"
 	stepOpenCreate  disk.Step = "open.create"
 	stepOpenRename  disk.Step = "open.rename"
+	stepOpenSync    disk.Step = "open.sync"
 	stepOpenSyncDir disk.Step = "open.syncdir"
 	stepOpenRemove  disk.Step = "open.remove"
 

@@ -2,8 +2,12 @@ package backend
 
 import (
 	"bytes"
+	"fmt"
+	"runtime/debug"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/swapline/swapline/internal/disk"
 )
 
 // How full a page is left when it splits. Pages of a bucket that only grows at
@@ -12,6 +16,43 @@ const (
 	appendFill = 1.0
 	insertFill = 0.75
 )
+
+// commit writes overlays, oldest first, and a mark to the file in one synced
+// transaction. from is the last commit; the new one is returned, pinned.
+func (f *file) commit(step disk.Step, from *base, mark Mark, changes ...*overlay) (*base, error) {
+	if err := disk.Do(step, func() error { return f.transact(from, mark, changes) }); err != nil {
+		return nil, fmt.Errorf("write %s: %w", f.path, err)
+	}
+	return f.newest()
+}
+
+func (f *file) transact(from *base, mark Mark, changes []*overlay) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		// bbolt panics at a broken page, and so does the tree's reader.
+		if cause := recover(); cause != nil {
+			err = damaged("commit: %v", cause).error
+		}
+	}()
+	// If the newest meta page has broken, bbolt builds on the commit before and
+	// says nothing. It also believes the length in the freelist's header.
+	if m, err := readMeta(f.raw); err != nil {
+		return err
+	} else if m != from.meta {
+		return damaged("the last commit's meta page has changed").error
+	}
+	from.page(from.meta.Freelist)
+
+	tx, err := f.db.Begin(true)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }() // does nothing after Commit
+	if err := store(tx, &from.tree, mark, changes); err != nil {
+		return err
+	}
+	return tx.Commit()
+}
 
 // store puts overlays, oldest first, and a mark into a transaction on from.
 func store(tx *bbolt.Tx, from *tree, mark Mark, changes []*overlay) error {

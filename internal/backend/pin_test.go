@@ -1,0 +1,215 @@
+package backend
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// churn applies and compacts 200 entries, so the bytes in use stay the same.
+func (r *replica) churn() {
+	r.applyTo(r.mark().Index + 200)
+	r.compact(r.mark().Revision - 100)
+	check(r.t, r.AwaitSwept(patient(r.t), r.mark().Floor))
+}
+
+// stalledWriter takes nothing until it is closed.
+type stalledWriter chan struct{}
+
+func (w stalledWriter) Write(p []byte) (int, error) {
+	<-w
+	return len(p), nil
+}
+
+func TestBackupThatStopsReadingCannotGrowTheFileWithoutBound(t *testing.T) {
+	const allowed = 2 << 20
+	r := newReplica(t, func(l *limits) { l.pinGrowth, l.sweepBytes = allowed, 1<<20 })
+	r.churn()
+	c, err := r.Checkpoint(patient(t))
+	check(t, err)
+	defer c.Release()
+	client := make(stalledWriter)
+	backup := inBackground(func() error { _, err := c.WriteTo(client); return err })
+
+	for range 60 { // 12 MB of writes
+		r.churn()
+	}
+	size, _ := r.Size()
+	close(client)
+	expectError(t, "the backup", receive(t, "the backup", backup), ErrPinExpired)
+	if size > c.Size()+2*allowed {
+		t.Fatalf("the file grew from %d to %d bytes", c.Size(), size)
+	}
+}
+
+func TestScanThatHoldsARetiredFileExpires(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.pinTime = 10 * time.Millisecond })
+	r.applyTo(100)
+	r.flush()
+	scan := r.Pin()
+	r.install(r.stage(snapshotAt(t, 500, 0)))
+	receive(t, "the view's expiry", scan.Expired())
+	expectError(t, "the scan", stateError(scan), ErrPinExpired)
+	scan.Release()
+	r.awaitOneFile()
+	r.expect(500)
+}
+
+func TestApplierNeverExpires(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.pinTime = 0 })
+	r.applyTo(100)
+	b := r.Begin()
+	r.flush()
+	receive(t, "the expiry of the batch's view", b.parent.Expired())
+	applyEntries(b, 200)
+	check(t, stateError(b))
+	b.Publish()
+	r.expect(200)
+}
+
+// A remap would wait for the pinned view forever.
+func TestFileGrowsUnderAReaderWithoutARemap(t *testing.T) {
+	r := newReplica(t)
+	grow := func() {
+		v := r.Pin()
+		defer v.Release()
+		before, _ := r.Size()
+		r.applyTo(r.mark().Index + 3*uint64(before)/512)
+		r.flush()
+		if after, _ := r.Size(); after < 2*before || len(v.base.file.mapped) < 8*int(r.opts.Quota) {
+			t.Fatalf("the file grew from %d to %d bytes in a map of %d", before, after, len(v.base.file.mapped))
+		}
+		check(t, stateError(v))
+	}
+	grow()
+	r.install(r.stage(snapshotAt(t, 1000, 0)))
+	grow()
+	check(t, r.Defragment(patient(t)))
+	grow()
+}
+
+func TestDefragmentationReclaimsFreePagesAndTheirList(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.sweepBytes = 1 << 20 })
+	r.applyTo(20_000)
+	r.flush()
+	r.compact(19_000)
+	check(t, r.AwaitSwept(patient(t), 19_000))
+	before, inUse := r.Size()
+	if inUse > before/5 || r.Fragmented() {
+		t.Fatalf("%d of %d bytes are in use; within the reserve, yet Fragmented is %t", inUse, before, r.Fragmented())
+	}
+	check(t, r.Defragment(patient(t)))
+	if after, _ := r.Size(); after > 2*inUse {
+		t.Fatalf("the file went from %d to %d bytes, with %d in use", before, after, inUse)
+	}
+	r.restart()
+	r.expect(20_000)
+}
+
+func TestChangesAreFlushedWithoutBeingAsked(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.flushEvery = 5 * time.Millisecond })
+	for index := range uint64(5) {
+		r.applyTo(index + 1)
+		eventually(t, "the entry is flushed", func() bool { return r.Flushed().Index == index+1 })
+	}
+}
+
+// evict drops a file from memory, and reports whether the file system allows it.
+func evict(b *base) bool {
+	return unix.Madvise(b.data, unix.MADV_DONTNEED) == nil &&
+		unix.Fadvise(int(b.file.raw.Fd()), 0, 0, unix.FADV_DONTNEED) == nil && !resident(b.data[len(b.data)/2:])
+}
+
+func TestColdFileIsNoticedAndFetchedBeforeItIsTouched(t *testing.T) {
+	r := newReplica(t)
+	r.install(r.stage(snapshotAt(t, 40_000, 0)))
+	v := r.Pin()
+	defer v.Release()
+	if !evict(v.base) {
+		t.Skip("this file system keeps files in memory")
+	}
+	faults := func() int64 {
+		var usage unix.Rusage
+		check(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+		return usage.Majflt
+	}
+	for i := uint64(1); v.base.cache.coldUntil.Load() == 0; i += 37 {
+		evict(v.base)
+		_, err := v.Get(historyBucket, revisionKey(i%40_000))
+		check(t, err)
+	}
+	evict(v.base)
+	before := faults()
+	check(t, stateError(v))
+	if n := faults() - before; n > int64(v.base.meta.Pages)/20 {
+		t.Fatalf("%d page faults waited for the disk, in a file of %d pages", n, v.base.meta.Pages)
+	}
+}
+
+func TestOpenReadsLittleOfTheFile(t *testing.T) {
+	r := newReplica(t)
+	r.applyTo(40_000)
+	r.flush()
+	check(t, r.Close())
+	path, err := NewestFile(r.dir)
+	check(t, err)
+	image, err := OpenFile(path)
+	check(t, err)
+	evicted := evict(image.base)
+	check(t, image.Close())
+	if !evicted {
+		t.Skip("this file system keeps files in memory")
+	}
+
+	f, b, err := openFile(path, minMapSize, false)
+	check(t, err)
+	defer func() { b.release(); check(t, r.closeFile(f)) }()
+	read := 0
+	for id := range b.count() {
+		if resident(b.data[id*pageSize:][:pageSize]) {
+			read++
+		}
+	}
+	if read > int(b.count())/5 {
+		t.Fatalf("opening read %d of %d pages", read, b.count())
+	}
+}
+
+func TestPointReadsAllocateNothing(t *testing.T) {
+	r := newReplica(t)
+	r.applyTo(5000)
+	r.flush()
+	r.applyTo(5050)
+	keys := [][]byte{revisionKey(10), revisionKey(5010), revisionKey(9999)}
+	if n := testing.AllocsPerRun(1000, func() {
+		v := r.Pin()
+		defer v.Release()
+		for _, key := range keys {
+			_, err := v.Get(historyBucket, key)
+			check(t, err)
+		}
+	}); n != 0 {
+		t.Fatalf("%v allocations", n)
+	}
+}
+
+func BenchmarkPointRead(b *testing.B) {
+	const entries = 200_000
+	r := newReplica(b)
+	r.applyTo(entries)
+	r.flush()
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		key := revisionKey(0)
+		for i := uint64(time.Now().UnixNano()); pb.Next(); i += 7919 {
+			binary.BigEndian.PutUint64(key, 1+i%40_000)
+			v := r.Pin()
+			if value, err := v.Get(historyBucket, key); value == nil {
+				b.Error("no value: ", err)
+			}
+			v.Release()
+		}
+	})
+}
