@@ -88,30 +88,31 @@ func (f *fleet) benchWrites(b *testing.B, pick func() int) {
 	b.ReportMetric(float64(inUse>>20), "MiB-in-use")
 }
 
-// benchPinned reports how much the file grows while one view is held.
+// benchPinned reports how much room a file needs, beyond what is in use, to take
+// writes while one view is held.
 func (f *fleet) benchPinned(b *testing.B, pick func() int) {
 	for b.Loop() {
-		f.defragment() // leaves no free pages to hide the growth
-		before, _ := f.Size()
+		_, before := f.Size()
 		v := f.Pin()
 		f.write(retained, pick)
 		after, _ := f.Size()
 		v.Release()
-		b.ReportMetric(float64((after-before)>>20), "MiB-grown")
+		b.ReportMetric(float64((after-before)>>20), "MiB-extra")
 	}
 }
 
 // benchQueries times requests that are made beforehand.
-func (f *fleet) benchQueries(b *testing.B, c Credential, next func() *pb.RangeRequest) {
-	requests := make([]*pb.RangeRequest, 1<<16)
+func (f *fleet) benchQueries(b *testing.B, fill func(*pb.RangeRequest)) {
+	requests := make([]*pb.RangeRequest, 1<<18)
 	for i := range requests {
-		requests[i] = next()
+		requests[i] = &pb.RangeRequest{}
+		fill(requests[i])
 	}
 	v := f.Pin()
 	defer v.Release()
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		if _, err := Query(b.Context(), v, c, requests[i%len(requests)]); err != nil {
+		if _, err := Query(b.Context(), v, Credential{}, requests[i%len(requests)]); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -137,6 +138,7 @@ func BenchmarkLayout(b *testing.B) {
 	f := newFleet(b, *benchKeys)
 	f.write(retained, f.skewed)
 	b.Run("write/skewed", func(b *testing.B) { f.benchWrites(b, f.skewed) })
+	f.hash() // maps every page, so that no read is timed with a first fault
 	floor := f.mark().Floor
 	some := func(count int) (key, end []byte) {
 		from := f.random.IntN(*benchKeys - count)
@@ -154,15 +156,12 @@ func BenchmarkLayout(b *testing.B) {
 		{"past/hottest", func(r *pb.RangeRequest) { r.Key, r.Revision = fleetKey(0), floor+f.random.Int64N(retained/2) }},
 		{"past/40000", func(r *pb.RangeRequest) { r.Key, r.RangeEnd, r.Revision = fleetKey(0), fleetKey(hotKeys), floor }},
 	} {
-		b.Run(q.name, func(b *testing.B) {
-			f.benchQueries(b, Credential{}, func() *pb.RangeRequest { r := &pb.RangeRequest{}; q.fill(r); return r })
-		})
+		b.Run(q.name, func(b *testing.B) { f.benchQueries(b, q.fill) })
 	}
 	b.Run("replay/plain", func(b *testing.B) { f.benchReplay(b, false) })
 	b.Run("replay/previous", func(b *testing.B) { f.benchReplay(b, true) })
-	b.Run("write/uniform", func(b *testing.B) { f.benchWrites(b, f.uniform) })
 	b.Run("pinned/skewed", func(b *testing.B) { f.benchPinned(b, f.skewed) })
-	b.Run("pinned/uniform", func(b *testing.B) { f.benchPinned(b, f.uniform) })
+	b.Run("write/uniform", func(b *testing.B) { f.benchWrites(b, f.uniform) })
 }
 
 // BenchmarkPut times the applier's share of a write: no publishing, no flush.
@@ -202,6 +201,7 @@ func BenchmarkMayRead(b *testing.B) {
 		u, err := findUser(v, numbered(i))
 		n.check(err)
 		credentials[i], own[i] = Credential{Token: signToken(a.secret, u, "1900000000")}, fleetKey(i)
+		n.check(MayRead(v, credentials[i], own[i], nil))
 	}
 	b.Run("cached", func(b *testing.B) {
 		b.ReportAllocs()
