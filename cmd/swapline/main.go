@@ -21,6 +21,7 @@ type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
+	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
 	Dev      devCommand      `cmd:"" help:"Run five replicas on this machine until Ctrl-C."`
 	Bench    benchCommand    `cmd:"" help:"Measure Swapline or etcd under a fleet's load."`

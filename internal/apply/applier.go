@@ -6,6 +6,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -27,9 +28,11 @@ type Entry struct {
 type Observer interface {
 	Applied(view *backend.View, effects state.Effects)
 	Swapped()
+	// Audited is given the view at exactly the index of an audit marker.
+	Audited(view *backend.View)
 }
 
-// task is a run of consecutive entries, published as one view.
+// task is a run of consecutive entries.
 type task struct {
 	entries []Entry
 	// done gets the new membership, or nil if the entries left it alone.
@@ -124,14 +127,19 @@ func (a *Applier) applyNext(observer Observer) error {
 	if !ok {
 		return nil
 	}
-	entries := a.skipInstalled(t.entries)
-	if len(entries) == 0 {
-		t.done(nil)
-		return nil
-	}
-	members, err := a.apply(entries, observer)
-	if err != nil {
-		return err
+	var members []state.Member
+	for entries := a.skipInstalled(t.entries); len(entries) > 0; {
+		end := slices.IndexFunc(entries, func(e Entry) bool { return e.Command.IsAudit() }) + 1
+		if end == 0 {
+			end = len(entries)
+		}
+		changed, err := a.apply(entries[:end], observer)
+		if err != nil {
+			return err
+		}
+		if entries = entries[end:]; changed != nil {
+			members = changed
+		}
 	}
 	t.done(members)
 	return nil
@@ -148,6 +156,7 @@ func (a *Applier) skipInstalled(entries []Entry) []Entry {
 	return entries
 }
 
+// apply publishes entries as one view, and returns the membership if they changed it.
 func (a *Applier) apply(entries []Entry, observer Observer) ([]state.Member, error) {
 	if entries[0].Index != a.Applied()+1 {
 		panic(fmt.Sprintf("entry %d does not follow applied index %d", entries[0].Index, a.Applied()))
@@ -171,6 +180,9 @@ func (a *Applier) apply(entries []Entry, observer Observer) ([]state.Member, err
 	view := a.backend.Pin()
 	defer view.Release()
 	observer.Applied(view, effects)
+	if entries[len(entries)-1].Command.IsAudit() {
+		observer.Audited(view)
+	}
 	a.advance(view.Mark().Index)
 	for _, e := range entries {
 		if e.Done != nil {

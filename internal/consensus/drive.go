@@ -164,7 +164,7 @@ func (n *Node) trim() {
 	if n.transfer.swapping {
 		return
 	}
-	hold := n.peers.hold()
+	hold := min(n.peers.hold(), n.Hold())
 	for _, o := range n.offers {
 		hold = min(hold, o.index)
 	}

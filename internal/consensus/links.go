@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"os"
 	"slices"
@@ -266,20 +265,4 @@ func travels(t raftpb.MessageType) bool {
 		return true
 	}
 	return false
-}
-
-func writeJSON[T any](conn *peer.Conn, value T) error {
-	frame, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return conn.WriteFrames(frame)
-}
-
-func readJSON[T any](conn *peer.Conn) (value T, err error) {
-	frame, err := conn.ReadFrame()
-	if err != nil {
-		return value, err
-	}
-	return value, json.Unmarshal(frame, &value)
 }

@@ -44,6 +44,9 @@ type Options struct {
 
 	HeartbeatInterval, ElectionTimeout time.Duration
 
+	// Hold returns the index past which read replicas need the log.
+	Hold func() uint64
+
 	Store   *store.Store
 	Network *peer.Network
 	Routes  *route.Table

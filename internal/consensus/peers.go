@@ -39,11 +39,10 @@ type report struct {
 	NeedsLogAfter uint64
 	// Current is set by a member that follows a leader closely.
 	Current bool
+	// HasTurn is set by a member that is defragmenting.
+	HasTurn bool
 	Audit   Audit
 }
-
-// Audit is the hash of a member's state at one index.
-type Audit struct{ Index, Hash uint64 }
 
 func (r report) frame() []byte {
 	frame, _ := binary.Append([]byte{frameReport}, binary.BigEndian, r) // fixed-size fields cannot fail
@@ -71,6 +70,7 @@ type peers struct {
 	membership        atomic.Pointer[roster]
 	helpers           atomic.Pointer[[]peer.Address]
 	audit             atomic.Pointer[Audit]
+	hasTurn, current  atomic.Bool
 
 	// sent is this node's last report. It is used inside drive.
 	sent   report
@@ -187,6 +187,7 @@ func (n *Node) report() report {
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: applied, NeedsLogAfter: needs,
 		Current: needs == 0 && n.InTouch() && applied+helperLag >= n.peers.newestApplied(),
+		HasTurn: n.peers.hasTurn.Load(),
 		Audit:   *n.peers.audit.Load(),
 	}
 }
@@ -200,6 +201,7 @@ func (n *Node) announce() {
 	}
 	if r := n.report(); r != p.sent || age > reportAtLeastEvery-n.HeartbeatInterval {
 		p.sent, p.sentAt = r, time.Now()
+		p.current.Store(r.Current)
 		n.links.broadcast(r.frame())
 	}
 }

@@ -77,8 +77,8 @@ func (n *Node) greet(ctx context.Context, to peer.Address) (*peer.Conn, error) {
 	_ = conn.SetDeadline(deadline)
 	hello := greeting{Boot: n.peers.boot, Counter: n.peers.bootCounter, Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs}
 	var answer verdict
-	if err = writeJSON(conn, hello); err == nil {
-		answer, err = readJSON[verdict](conn)
+	if err = peer.WriteJSON(conn, hello); err == nil {
+		answer, err = peer.ReadJSON[verdict](conn)
 	}
 	if err == nil {
 		if err = answer.err(to.Member); err != nil {
@@ -102,7 +102,7 @@ func (n *Node) hearGreeting(conn *peer.Conn) (greeting, bool) {
 		return greeting{}, false
 	}
 	_ = conn.SetDeadline(time.Now().Add(linkTimeout))
-	hello, err := readJSON[greeting](conn)
+	hello, err := peer.ReadJSON[greeting](conn)
 	if err != nil || conn.Remote.Cluster == 0 {
 		return greeting{}, false
 	}
@@ -110,7 +110,7 @@ func (n *Node) hearGreeting(conn *peer.Conn) (greeting, bool) {
 	if answer == verdictWelcome && n.peers.rolledBack(conn.Remote.Member, hello) {
 		answer = verdictRolledBack
 	}
-	err = writeJSON(conn, answer)
+	err = peer.WriteJSON(conn, answer)
 	_ = conn.SetDeadline(time.Time{})
 	return hello, err == nil && answer == verdictWelcome
 }

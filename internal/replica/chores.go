@@ -10,11 +10,11 @@ const (
 	catchUpPause  = 10 * time.Millisecond
 )
 
-// chore is background work that is tried once a second on a member that has caught up.
+// chore is background work that is tried once a second on a replica that has caught up.
 type chore func(context.Context) error
 
 func (r *Replica) keepHouse(ctx context.Context) {
-	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory()}
+	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits(), r.compareAudits}
 	for pause := catchUpPause; sleep(ctx, pause); {
 		if !r.ready.Load() {
 			continue

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	readRounds, refusedReads, forwardedReads, forwardedWrites prometheus.Counter
+	audits, disputedAudits                                    prometheus.Counter
 }
 
 func newMetrics(r *Replica) metrics {
@@ -29,6 +30,8 @@ func newMetrics(r *Replica) metrics {
 	return metrics{
 		readRounds:      with.NewCounter(prometheus.CounterOpts{Name: "swapline_read_rounds_total", Help: "Read indexes asked for."}),
 		refusedReads:    with.NewCounter(prometheus.CounterOpts{Name: "swapline_refused_reads_total", Help: "Linearizable reads refused for want of a leader or of a replica that is up to date."}),
+		audits:          with.NewCounter(prometheus.CounterOpts{Name: "swapline_audits_total", Help: "Hashes of the whole state on which a majority has agreed."}),
+		disputedAudits:  with.NewCounter(prometheus.CounterOpts{Name: "swapline_audit_mismatches_total", Help: "Members seen with a hash that differs from the majority's."}),
 		forwardedReads:  forwarded.WithLabelValues("read"),
 		forwardedWrites: forwarded.WithLabelValues("write"),
 	}

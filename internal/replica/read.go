@@ -75,6 +75,9 @@ func (r *Replica) Pin(_ context.Context, consistency Consistency) (*backend.View
 }
 
 func (r *Replica) query(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	if r.auditor.diverged.Load() {
+		return nil, ErrBehind
+	}
 	view := r.PinLocal()
 	defer view.Release()
 	reply, err := state.Query(ctx, view, c, req)

@@ -22,6 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/follow"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
@@ -41,6 +42,8 @@ type source interface {
 	Run(context.Context) error
 	// Helpers returns other replicas that can answer reads while this one is behind.
 	Helpers() []peer.Address
+	// AgreedAudit returns the hash that a majority of the voters has.
+	AgreedAudit(own consensus.Audit) (agreed consensus.Audit, disputed int)
 }
 
 // Replica is one running replica.
@@ -56,6 +59,8 @@ type Replica struct {
 	timers  *lease.Timers
 	renewer *lease.Renewer
 	watches *watch.Hub
+	feeds   *follow.Server
+	auditor *auditor
 	metrics metrics
 
 	// life ends when the replica stops, and its cause says why.
@@ -77,7 +82,7 @@ type Replica struct {
 // Open opens the data directory and the peer port. It does not wait for peers.
 // The caller must then call Run.
 func Open(config Config) (_ *Replica, err error) {
-	r := &Replica{config: config, routes: route.NewTable()}
+	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor()}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	dir, err := datadir.Open(config.DataDir)
 	if err != nil {
@@ -114,7 +119,9 @@ func (r *Replica) wire() error {
 		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.servePeers()
-	if err := r.wireMember(); err != nil {
+	if len(c.Follow) > 0 {
+		r.wireReadReplica()
+	} else if err := r.wireMember(); err != nil {
 		return err
 	}
 	for _, url := range c.ListenPeerURLs {
@@ -127,11 +134,30 @@ func (r *Replica) wire() error {
 	return r.guardAuth()
 }
 
+func (r *Replica) wireFeeds(position func() follow.Position) {
+	r.feeds = follow.NewServer(follow.ServerOptions{
+		Store: r.store, Network: r.network, Routes: r.routes, Position: position, Metrics: r.config.Metrics,
+	})
+}
+
+func (r *Replica) wireReadReplica() {
+	c := r.config
+	follower := follow.New(follow.Options{
+		Seeds: c.Follow, URL: c.PeerURLs[0], Hold: func() uint64 { return r.feeds.Hold() },
+		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.source = follower
+	r.wireFeeds(follower.Position)
+}
+
 func (r *Replica) wireMember() (err error) {
 	c := r.config
+	r.wireFeeds(func() follow.Position {
+		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.node.Current(), Audit: *r.auditor.agreed.Load()}
+	})
 	r.node, err = consensus.New(consensus.Options{
 		Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs,
-		Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token,
+		Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token, Hold: r.feeds.Hold,
 		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout,
 		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
 	})
@@ -161,10 +187,12 @@ func (r *Replica) Run(ctx context.Context) error {
 	}
 	start(r.renewer.Run)
 	start(r.watches.Run)
+	start(r.auditor.run)
 	start(r.catchUp)
+	start(r.keepHouse)
+	start(r.tidy)
 	if r.node != nil {
 		start(r.timers.Run)
-		start(r.keepHouse)
 	}
 
 	select {
@@ -175,6 +203,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	}
 	r.ready.Store(false)
 	tasks.Wait()
+	r.auditor.drain()
 	r.reads.Wait()
 	r.writes.Wait()
 	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {

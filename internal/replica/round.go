@@ -65,7 +65,7 @@ func (r *Replica) runReadRound(readers []reader, opened time.Time) {
 	if len(local) == 0 {
 		return
 	}
-	if round.Here = round.Err == nil && r.reach(round.Index); round.Here && r.life.Err() == nil {
+	if round.Here = round.Err == nil && r.reach(round.Index) && r.sound(); round.Here {
 		r.ready.Store(true)
 	}
 	for _, reader := range local {

@@ -50,7 +50,7 @@ func (r *Replica) servePeers() {
 func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, r.config.ElectionTimeout)
 	defer cancel()
-	if r.store.Applier.Await(ctx, minIndex) != nil || r.life.Err() != nil {
+	if r.store.Applier.Await(ctx, minIndex) != nil || !r.sound() {
 		return errors.New("this replica is behind too")
 	}
 	return nil
@@ -97,7 +97,7 @@ func (r *Replica) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 		}
 	}
 	reply, err := r.query(ctx, c, req)
-	if interrupted(err) || r.life.Err() != nil {
+	if interrupted(err) || !r.sound() {
 		return nil, ErrBehind
 	}
 	return state.Result{Reply: reply, Err: err}.AppendBinary(nil)

@@ -162,6 +162,12 @@ func (c Command) Decode() (Credential, proto.Message, error) {
 // Grows reports whether the command is refused when space has run out.
 func (c Command) Grows() bool { return len(c) >= commandPrefix && c[2]&flagGrows != 0 }
 
+// Audit encodes a marker at which every replica hashes its state. It changes nothing.
+func Audit() Command { return envelope{kind: kindAudit, credential: Server}.seal(0) }
+
+// IsAudit reports whether the command was made by [Audit].
+func (c Command) IsAudit() bool { return len(c) >= commandPrefix && kind(c[1]) == kindAudit }
+
 // KeepsLeases reports whether the command was made by [Renew] or [Expire].
 func (c Command) KeepsLeases() bool {
 	return len(c) >= commandPrefix && (kind(c[1]) == kindRenew || kind(c[1]) == kindExpire)

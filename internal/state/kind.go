@@ -22,6 +22,7 @@ const (
 	kindCompact     kind = 8
 	kindLeaseGrant  kind = 9
 	kindLeaseRevoke kind = 10
+	kindAudit       kind = 14
 	kindAuthEnable  kind = 16
 )
 
@@ -36,7 +37,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	11:              {&pb.LeaseTimeToLiveRequest{}, &pb.LeaseTimeToLiveResponse{}},
 	12:              {&pb.LeaseLeasesRequest{}, &pb.LeaseLeasesResponse{}},
 	13:              {&pb.AlarmRequest{}, &pb.AlarmResponse{}},
-	14:              {&pb.HashRequest{}, &pb.HashResponse{}},
+	kindAudit:       {&pb.HashRequest{}, &pb.HashResponse{}},
 	15:              {&pb.HashKVRequest{}, &pb.HashKVResponse{}},
 	kindAuthEnable:  {&pb.AuthEnableRequest{}, &pb.AuthEnableResponse{}},
 	17:              {&pb.AuthDisableRequest{}, &pb.AuthDisableResponse{}},

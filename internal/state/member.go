@@ -133,6 +133,12 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	if members, err = roster(members).changed(change); err != nil {
 		return nil, err
 	}
+	if change.Kind == MemberReplace || change.Kind == MemberRemove {
+		// The disk that was wrong has left the cluster.
+		if _, err := u.alarm(&pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: change.ID, Alarm: pb.AlarmType_CORRUPT}); err != nil {
+			return nil, err
+		}
+	}
 	storeMembers(u.batch, members)
 	u.effects.MembersChanged = true
 	return members, nil

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/swapline/swapline/internal/consensus"
+)
+
+type acceptCommand struct {
+	DataDir string `required:"" placeholder:"DIR" help:"The stopped member's data directory."`
+}
+
+func (c acceptCommand) Help() string {
+	return `Use this only when a majority of the members' disks are lost or in doubt. Stop every member, run it on each
+one's directory, and start them with the same --initial-cluster. They found a new cluster from the most advanced
+disk. Writes that were only on the lost disks are gone.`
+}
+
+func (c acceptCommand) Run(ctx context.Context) error {
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	mark, err := consensus.Accept(ctx, c.DataDir, logger)
+	if err != nil {
+		return err
+	}
+	if mark.Index == 0 {
+		fmt.Printf("Accepted %s as empty: it will take the other members' data.\n", c.DataDir)
+	} else {
+		fmt.Printf("Accepted %s at revision %d (term %d, index %d).\n", c.DataDir, mark.Revision, mark.Term, mark.Index)
+	}
+	return nil
+}

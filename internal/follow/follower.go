@@ -1,0 +1,191 @@
+package follow
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/route"
+	"github.com/swapline/swapline/internal/store"
+)
+
+const (
+	// A failed search is repeated after a random pause that grows between these.
+	minSearchPause = 20 * time.Millisecond
+	maxSearchPause = 400 * time.Millisecond
+	// desperateAfter is how long a replica does without before it asks the leader.
+	desperateAfter = 2 * time.Second
+	// logInterval is how often the log is synced and trimmed. A read replica
+	// promises nothing, so this only bounds the memory that the log holds.
+	logInterval = 500 * time.Millisecond
+)
+
+// Options configures a Follower.
+type Options struct {
+	// Seeds are peer URLs of the cluster, and URL is this replica's own.
+	Seeds []string
+	URL   string
+	// Hold returns the index past which the log should not be trimmed.
+	Hold func() uint64
+
+	Store   *store.Store
+	Network *peer.Network
+	Routes  *route.Table
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Follower keeps a read replica attached to the tree and fed.
+type Follower struct {
+	Options
+	position atomic.Pointer[Position]
+	// received is the last index handed to the applier.
+	received atomic.Uint64
+	// applying has a token for each frame that the applier has yet to finish.
+	applying chan struct{}
+	// logMu keeps a swap apart from syncing and trimming.
+	logMu sync.Mutex
+	// searches counts the searches so far, which run one at a time.
+	searches int
+}
+
+// maxApplying bounds the frames that wait for the applier. The rest wait in the socket.
+const maxApplying = 16
+
+// New returns a Follower that continues from the store's applied index.
+func New(o Options) *Follower {
+	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying)}
+	f.position.Store(new(Position))
+	f.received.Store(o.Store.Applier.Applied())
+	promauto.With(o.Metrics).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "swapline_tree_depth", Help: "Hops from this read replica up to a voter; 0 while it has no upstream."},
+		func() float64 { return float64(max(0, len(f.Position().Path)-1)) })
+	return f
+}
+
+// Position returns this replica's place in the tree.
+func (f *Follower) Position() Position { return *f.position.Load() }
+
+// Helpers returns nobody: a read replica that is behind turns to its upstream.
+func (f *Follower) Helpers() []peer.Address { return nil }
+
+// AgreedAudit returns the voters' hash, as passed down the tree.
+func (f *Follower) AgreedAudit(consensus.Audit) (agreed consensus.Audit, disputed int) {
+	return f.Position().Audit, 0
+}
+
+// Run follows one upstream after another until ctx ends or the disk fails.
+func (f *Follower) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return f.keepLog(ctx) })
+	tasks.Go(func() (err error) {
+		defer f.Routes.Set(route.Route{})
+		var next *feed
+		for err == nil && ctx.Err() == nil {
+			if next == nil {
+				next, err = f.attach(ctx)
+			} else {
+				next, err = f.follow(ctx, next)
+			}
+		}
+		return err
+	})
+	return tasks.Wait()
+}
+
+// attach searches until it finds an upstream. It asks for a file only once a
+// search has shown that the log will not do.
+func (f *Follower) attach(ctx context.Context) (*feed, error) {
+	f.position.Store(new(Position))
+	way, _ := f.Routes.Get()
+	f.Routes.Set(route.Route{Leader: way.Leader, Term: way.Term})
+
+	began, takesFile, warned := time.Now(), f.received.Load() == 0, false
+	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
+		s := f.newSearch()
+		s.request.TakesFile = takesFile
+		s.request.Desperate = time.Since(began) > desperateAfter
+		if found := s.run(ctx, f.entryPoints()); found != nil {
+			return found, nil
+		}
+		if s.otherCluster {
+			return nil, &store.Doubt{Reason: "the cluster was founded again, and this file is from before"}
+		}
+		takesFile = takesFile || s.tooOld
+		if time.Since(began) > upstreamSilence {
+			f.Routes.Set(route.Route{Term: way.Term})
+		}
+		if s.request.Desperate && !warned {
+			warned = true
+			f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked))
+		}
+		sleep(ctx, pause)
+	}
+	return nil, nil
+}
+
+func (f *Follower) newSearch() *search {
+	return &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load()}, asked: []string{f.URL}}
+}
+
+// entryPoints returns where a search starts: the seeds if this replica has just
+// started, and after that also the voters, since seeds can be gone for good.
+func (f *Follower) entryPoints() []string {
+	urls := slices.Clone(f.Seeds)
+	if f.searches++; f.searches > 1 {
+		members, _, _ := f.Store.Members() // only a hint
+		for _, m := range members {
+			urls = append(urls, m.PeerURLs...)
+		}
+	}
+	return urls
+}
+
+// adopt notes the cluster of a blank replica's first upstream.
+func (f *Follower) adopt(cluster uint64) error {
+	if f.Store.Identity().Cluster != 0 {
+		return nil
+	}
+	return f.Store.UpdateIdentity(func(id *datadir.Identity) { id.Cluster = cluster })
+}
+
+func (f *Follower) keepLog(ctx context.Context) error {
+	ticker := time.NewTicker(logInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		f.logMu.Lock()
+		err := f.Store.SyncLog(ctx)
+		f.Store.Trim(f.Store.Applier.Applied(), f.Hold())
+		f.logMu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// sleep waits for about d, at random so that replicas do not move in step. It
+// reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d/2 + rand.N(d)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,127 @@
+// Package follow builds the tree of read replicas. Each one follows the
+// committed log of an upstream, a voter or another read replica, and is an
+// upstream in turn. None is known to raft, so none costs the leader anything.
+//
+// Invariants:
+//  1. A feed carries only entries that its sender has applied. They are
+//     committed, so any two feeds of one cluster agree, and a replica can
+//     change its upstream at any index.
+//  2. The tree's shape only affects speed. A read is linearizable because of
+//     its read index, which comes from the leader by whatever path.
+//  3. A replica has at most fanOut others below it, and sends one of them a
+//     file at a time.
+package follow
+
+import (
+	"encoding/json"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/peer"
+)
+
+const (
+	// A voter has other work, so it feeds fewer. Two levels hold 144 replicas
+	// under four followers, and three hold 1,168.
+	voterFanOut = 4
+	fanOut      = 8
+	// maxDepth ends a cycle even if its members' IDs were somehow missed.
+	maxDepth = 32
+
+	// An upstream sends a beat this often, and is left after upstreamSilence.
+	beatInterval    = 200 * time.Millisecond
+	upstreamSilence = 700 * time.Millisecond
+	// A downstream answers each beatsPerAck beats, and is dropped after downstreamSilence.
+	beatsPerAck       = 5
+	downstreamSilence = 3 * time.Second
+
+	handshakeTimeout = 500 * time.Millisecond
+	maxFrameBytes    = 1 << 20
+)
+
+// request opens a feed.
+type request struct {
+	URL string
+	// After is the last index that the replica has.
+	After uint64
+	// TakesFile accepts an upstream whose log starts later than that.
+	TakesFile bool
+	// Desperate also accepts the leader, which is otherwise spared.
+	Desperate bool
+}
+
+// answer accepts a request, or says where else to ask.
+type answer struct {
+	Accepted bool
+	// NeedsFile, if not zero, is the index of the oldest file that would do. The
+	// entries then start once an ack has said which file was swapped in.
+	NeedsFile uint64
+	Beat      beat
+	// TooOld declines because the log does not reach back far enough.
+	TooOld bool
+	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
+	Beside, Below []string
+}
+
+// beat is an upstream's account of itself.
+type beat struct {
+	Position
+	Leader, Term, Applied uint64
+}
+
+// Position is a replica's place in the tree.
+type Position struct {
+	// Path holds the IDs from a voter down to the replica.
+	Path []uint64
+	// Current is set if all of them follow the leader closely.
+	Current bool
+	// Audit is the latest hash on which a majority of the voters agreed.
+	Audit consensus.Audit
+}
+
+// ack tells an upstream that its downstream lives, and how far it is.
+type ack struct {
+	// Resume, if not zero, is the index of the file that was swapped in.
+	Resume uint64
+}
+
+// After its answer an upstream sends frames that start with one of these bytes.
+const (
+	frameEntries byte = iota + 1
+	frameBeat
+)
+
+var errBadFrame = errors.New("malformed frame in a feed")
+
+func entriesFrame(entries []*raftpb.Entry) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend([]byte{frameEntries}, &raftpb.Message{Entries: entries})
+}
+
+func (b beat) frame() ([]byte, error) {
+	body, err := json.Marshal(b)
+	return append([]byte{frameBeat}, body...), err
+}
+
+// decodeFrame returns the beat in a frame, or else its entries.
+func decodeFrame(frame []byte) (*beat, []*raftpb.Entry, error) {
+	if len(frame) > 0 && frame[0] == frameBeat {
+		b := new(beat)
+		return b, nil, json.Unmarshal(frame[1:], b)
+	}
+	var m raftpb.Message
+	if len(frame) == 0 || frame[0] != frameEntries || proto.Unmarshal(frame[1:], &m) != nil || len(m.Entries) == 0 {
+		return nil, nil, errBadFrame
+	}
+	return nil, m.Entries, nil
+}
+
+// feed is an open connection to an upstream.
+type feed struct {
+	conn    *peer.Conn
+	address peer.Address
+	answer  answer
+}

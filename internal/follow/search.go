@@ -1,0 +1,76 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/peer"
+)
+
+// levelSample is how many replicas of one level of the tree a search asks
+// before it goes down a level. It covers all the voters.
+const levelSample = 7
+
+// search is one walk down the tree, from the top, for a replica with room.
+type search struct {
+	network *peer.Network
+	request request
+	// maxPath, if not zero, is the longest path that an upstream may have.
+	maxPath int
+
+	asked []string
+	// tooOld and otherCluster record why replicas were of no use.
+	tooOld, otherCluster bool
+}
+
+// run returns a feed from the highest replica that accepts, or nil.
+func (s *search) run(ctx context.Context, level []string) *feed {
+	for depth := 1; len(level) > 0 && (s.maxPath == 0 || depth <= s.maxPath); depth++ {
+		var below []string
+		for answers := 0; len(level) > 0 && answers < levelSample && ctx.Err() == nil; {
+			pick := rand.IntN(len(level))
+			url := level[pick]
+			if level = slices.Delete(level, pick, pick+1); slices.Contains(s.asked, url) {
+				continue
+			}
+			s.asked = append(s.asked, url)
+			f, err := s.ask(ctx, url)
+			if err != nil {
+				s.otherCluster = s.otherCluster || depth == 1 && errors.Is(err, peer.ErrOtherCluster)
+				continue
+			}
+			if f.answer.Accepted && (s.maxPath == 0 || len(f.answer.Beat.Path) <= s.maxPath) {
+				return f
+			}
+			_ = f.conn.Close()
+			answers++
+			s.tooOld = s.tooOld || f.answer.TooOld
+			level, below = append(level, f.answer.Beside...), append(below, f.answer.Below...)
+		}
+		level = below
+	}
+	return nil
+}
+
+func (s *search) ask(ctx context.Context, url string) (*feed, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := s.network.Dial(ctx, peer.Address{URL: url}, peer.Feed)
+	if err != nil {
+		return nil, err
+	}
+	f := &feed{conn: conn, address: peer.Address{URL: url, Member: conn.Remote.Member}}
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err = peer.WriteJSON(conn, s.request); err == nil {
+		f.answer, err = peer.ReadJSON[answer](conn)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	_ = conn.SetDeadline(time.Time{})
+	return f, nil
+}

@@ -1,0 +1,212 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/route"
+	"github.com/swapline/swapline/internal/store"
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Store    *store.Store
+	Network  *peer.Network
+	Routes   *route.Table
+	Position func() Position
+	Metrics  prometheus.Registerer
+}
+
+// Server feeds the read replicas directly below this replica.
+type Server struct {
+	ServerOptions
+
+	mu    sync.Mutex
+	below []*downstream
+}
+
+// downstream is one replica being fed. Its fields are guarded by Server.mu.
+type downstream struct {
+	id  uint64
+	url string
+	// hold is the index after which it still needs the log.
+	hold uint64
+	// fetching is set until it has its file.
+	fetching bool
+}
+
+// NewServer registers the feed service with the network.
+func NewServer(o ServerOptions) *Server {
+	s := &Server{ServerOptions: o}
+	o.Network.Handle(peer.Feed, s.serve)
+	promauto.With(o.Metrics).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "swapline_downstream_replicas", Help: "Read replicas that this replica feeds."},
+		func() float64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return float64(len(s.below))
+		})
+	return s
+}
+
+// Hold returns the index past which trimming would cost a downstream another file.
+func (s *Server) Hold() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hold := uint64(store.NoHold)
+	for _, d := range s.below {
+		hold = min(hold, d.hold)
+	}
+	return hold
+}
+
+func (s *Server) beat() beat {
+	way, _ := s.Routes.Get()
+	return beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied()}
+}
+
+func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+
+	_ = conn.SetDeadline(time.Now().Add(downstreamSilence))
+	req, err := peer.ReadJSON[request](conn)
+	if err != nil {
+		return
+	}
+	d, reply := s.consider(conn.Remote.Member, req)
+	if d != nil {
+		defer s.drop(d)
+	}
+	if peer.WriteJSON(conn, reply) != nil || d == nil {
+		return
+	}
+	_ = conn.SetDeadline(time.Time{})
+
+	resume := make(chan uint64, 1)
+	if reply.NeedsFile == 0 {
+		resume <- req.After
+	}
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		defer cancel()
+		_ = s.send(ctx, conn, d, resume) // whatever went wrong, the downstream looks for an upstream again
+	})
+	s.hearAcks(conn, d, resume)
+	cancel()
+	sending.Wait()
+}
+
+// consider answers a request, and returns the new downstream if it is accepted.
+func (s *Server) consider(id uint64, req request) (*downstream, answer) {
+	reply := answer{Beat: s.beat()}
+	way, _ := s.Routes.Get()
+	room, spared := fanOut, false
+	if !s.Store.Identity().ReadReplica {
+		members, _, _ := s.Store.Members() // only a hint
+		for _, m := range members {
+			reply.Beside = append(reply.Beside, m.PeerURLs...)
+		}
+		room, spared = voterFanOut, way.Leading && len(members) > 1 && !req.Desperate
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sendingFile := false
+	for _, d := range s.below {
+		sendingFile = sendingFile || d.fetching
+		if !d.fetching && d.id != id {
+			reply.Below = append(reply.Below, d.url)
+		}
+	}
+	oldest := s.Store.FirstIndex() - 1
+	reply.TooOld = req.After < oldest
+	path := reply.Beat.Path
+	if spared || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
+		reply.TooOld && (sendingFile || !req.TakesFile) {
+		return nil, reply
+	}
+	d := &downstream{id: id, url: req.URL, hold: max(req.After, oldest), fetching: reply.TooOld}
+	if reply.Accepted = true; reply.TooOld {
+		reply.NeedsFile = oldest
+	}
+	s.below = append(s.below, d)
+	return d, reply
+}
+
+func (s *Server) drop(d *downstream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.below = slices.DeleteFunc(s.below, func(other *downstream) bool { return other == d })
+}
+
+// hearAcks returns when the downstream has gone.
+func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) {
+	for {
+		_ = conn.SetReadDeadline(time.Now().Add(downstreamSilence))
+		a, err := peer.ReadJSON[ack](conn)
+		if err != nil {
+			return
+		}
+		s.mu.Lock()
+		if d.fetching && a.Resume != 0 {
+			d.fetching = false
+			resume <- a.Resume
+		}
+		s.mu.Unlock()
+	}
+}
+
+// send streams beats, and the applied entries after the index that resume gives.
+func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resume <-chan uint64) error {
+	var sent uint64
+	for ctx.Err() == nil {
+		frame, err := s.beat().frame()
+		if err == nil {
+			err = conn.WriteFrames(frame)
+		}
+		if err != nil {
+			return err
+		}
+		untilBeat, cancel := context.WithTimeout(ctx, beatInterval)
+		if sent == 0 {
+			select {
+			case sent = <-resume:
+			case <-untilBeat.Done():
+			}
+		}
+		for err == nil && untilBeat.Err() == nil && s.Store.Applier.Await(untilBeat, sent+1) == nil {
+			sent, err = s.sendEntries(conn, d, sent)
+		}
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendEntries sends one frame of the entries after sent, and returns the last index in it.
+func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint64, error) {
+	applied := s.Store.Applier.Applied()
+	entries, err := s.Store.Log.Entries(sent+1, applied+1, maxFrameBytes)
+	if err != nil {
+		return 0, err
+	}
+	frame, err := entriesFrame(entries)
+	if err != nil {
+		return 0, err
+	}
+	sent += uint64(len(entries))
+	s.mu.Lock()
+	d.hold = sent
+	s.mu.Unlock()
+	return sent, conn.WriteFrames(frame)
+}

@@ -1,0 +1,208 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/apply"
+	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/route"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// closeBehind is how many entries a replica may trail its upstream and still be current.
+	closeBehind = 5000
+	// A replica looks for a better upstream this often: for any, if its own is
+	// behind, and for a higher one, if it is more than shallow hops from a voter.
+	reviewInterval = 300 * time.Millisecond
+	climbInterval  = 5 * time.Second
+	shallow        = 2
+	// failedFetchPause keeps a replica that cannot take a file from asking without end.
+	failedFetchPause = time.Second
+)
+
+var (
+	errCycle  = errors.New("the upstream is below this replica")
+	errBetter = errors.New("found a better upstream")
+)
+
+// session is the following of one upstream.
+type session struct {
+	*Follower
+	*feed
+	end context.CancelCauseFunc
+
+	mu sync.Mutex // orders writes to the connection, and guards the rest
+	// last is the upstream's latest beat.
+	last     beat
+	fetching bool
+}
+
+// follow takes entries from an upstream until it fails or a better one is
+// found, which it then returns. An error means that the disk has failed.
+func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err error) {
+	defer from.conn.Close()
+	if err := f.adopt(from.conn.Remote.Cluster); err != nil {
+		return nil, err
+	}
+	attached, end := context.WithCancelCause(ctx)
+	defer context.AfterFunc(attached, func() { _ = from.conn.Close() })()
+	s := &session{Follower: f, feed: from, end: end, fetching: from.answer.NeedsFile != 0}
+	f.Logger.Info("following an upstream", "url", from.address.URL, "depth", len(from.answer.Beat.Path), "needsFile", s.fetching)
+
+	var side sync.WaitGroup
+	side.Go(func() {
+		if from.answer.NeedsFile != 0 {
+			err = s.swapInFile(ctx, attached)
+		}
+		if err != nil {
+			end(err)
+		}
+		better = s.review(attached)
+	})
+	end(s.receive(attached))
+	side.Wait()
+	if ctx.Err() == nil {
+		f.Logger.Info("left an upstream", "url", from.address.URL, "reason", context.Cause(attached))
+	}
+	return better, err
+}
+
+// receive reads the feed until it breaks.
+func (s *session) receive(ctx context.Context) error {
+	if err := s.hear(s.answer.Beat); err != nil {
+		return err
+	}
+	for beats := 0; ; {
+		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence))
+		frame, err := s.conn.ReadFrame()
+		if err != nil {
+			return err
+		}
+		b, entries, err := decodeFrame(frame)
+		switch {
+		case err != nil:
+		case b == nil:
+			err = s.take(ctx, entries)
+		default:
+			if err = s.hear(*b); err == nil && beats%beatsPerAck == 0 {
+				err = s.ack(ack{})
+			}
+			beats++
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) hear(b beat) error {
+	self := s.Store.Identity().Member
+	if slices.Contains(b.Path, self) || len(b.Path) >= maxDepth {
+		return errCycle
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last = b
+	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address})
+	s.position.Store(&Position{
+		Path:    append(slices.Clone(b.Path), self),
+		Current: b.Current && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied,
+		Audit:   b.Audit,
+	})
+	return nil
+}
+
+func (s *session) ack(a ack) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.conn.SetWriteDeadline(time.Now().Add(upstreamSilence))
+	return peer.WriteJSON(s.conn, a)
+}
+
+// take logs entries, for the replicas below, and applies them.
+func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
+	// A feed that was opened while another still ran starts with entries seen before.
+	received := s.received.Load()
+	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= received })
+	unpacked := make([]apply.Entry, len(entries))
+	for i, e := range entries {
+		if unpacked[i] = consensus.Unpack(e); e.GetIndex() != received+1+uint64(i) {
+			return fmt.Errorf("%w: entry %d is out of order", errBadFrame, e.GetIndex())
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	select {
+	case s.applying <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	s.Store.Log.Append(entries, nil)
+	s.received.Add(uint64(len(entries)))
+	s.Store.Applier.Enqueue(unpacked, func([]state.Member) { <-s.applying })
+	return nil
+}
+
+// swapInFile fetches the upstream's file while attached, and swaps it in. No
+// entries arrive until it has told the upstream where to resume.
+func (s *session) swapInFile(ctx, attached context.Context) error {
+	file, err := s.Store.Fetch(attached, s.Network, s.address, max(s.answer.NeedsFile, s.received.Load()+1))
+	if err != nil {
+		s.end(fmt.Errorf("fetch a file: %w", err))
+		sleep(ctx, failedFetchPause)
+		return nil
+	}
+	s.logMu.Lock()
+	defer s.logMu.Unlock()
+	if err := s.Store.Swap(ctx, file.Staged); err != nil {
+		return err
+	}
+	s.received.Store(file.Mark().Index)
+	s.mu.Lock()
+	s.fetching = false
+	s.mu.Unlock()
+	if err := s.ack(ack{Resume: file.Mark().Index}); err != nil {
+		s.end(err)
+	}
+	return nil
+}
+
+// review looks out for a better upstream, and ends the session if it finds one.
+func (s *session) review(ctx context.Context) *feed {
+	// The top of a stale branch moves first, and takes the rest along.
+	for stale, climbed := 0, time.Now(); sleep(ctx, reviewInterval); {
+		s.mu.Lock()
+		upstream := s.last
+		s.mu.Unlock()
+		if stale++; upstream.Current {
+			stale = 0
+		}
+		look := s.newSearch()
+		switch depth := len(upstream.Path); {
+		case stale > 0 && stale >= depth:
+			stale, look.request.Desperate = 0, true
+		case depth > shallow && time.Since(climbed) > climbInterval:
+			climbed, look.maxPath = time.Now(), depth-1
+		default:
+			continue
+		}
+		if better := look.run(ctx, s.entryPoints()); better != nil {
+			s.end(errBetter)
+			return better
+		}
+		if look.tooOld && !upstream.Current {
+			s.end(errors.New("the upstream is behind, and only a file would help"))
+		}
+	}
+	return nil
+}
