@@ -96,7 +96,10 @@ func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLead
 	return &pb.MoveLeaderResponse{Header: s.header(0)}, nil
 }
 
-func (maintenanceService) Downgrade(context.Context, *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
+func (s maintenanceService) Downgrade(ctx context.Context, _ *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
+	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+		return nil, err
+	}
 	return nil, status.Error(codes.Unimplemented, "swapline: there is no older etcd format to downgrade to")
 }
 

@@ -1,0 +1,203 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/swapline/swapline/internal/certs/certstest"
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+const password = "correct horse"
+
+// enableAuth makes the users root and machine. The second may use only keys under "mine/".
+func (h harness) enableAuth(client *clientv3.Client) {
+	for _, name := range []string{"root", "machine"} {
+		must(client.UserAdd(h.ctx, name, password))
+		must(client.RoleAdd(h.ctx, name))
+		must(client.UserGrantRole(h.ctx, name, name))
+	}
+	must(client.RoleGrantPermission(h.ctx, "machine", "mine/", "mine0", clientv3.PermissionType(clientv3.PermReadWrite)))
+	must(client.AuthEnable(h.ctx))
+}
+
+func (h harness) login(user string, nodes ...*cluster.Node) *clientv3.Client {
+	return h.clientWith(clientv3.Config{Username: user, Password: password}, nodes...)
+}
+
+// awaitAuth returns once the node's own file has authentication on.
+func (h harness) awaitAuth(n *cluster.Node) {
+	h.t.Helper()
+	h.expect("wait for auth", cluster.Poll(h.ctx, func() error {
+		if _, err := n.Status(h.ctx); status.Code(err) != codes.InvalidArgument {
+			return status.Errorf(codes.Unknown, "status as nobody: %v", err)
+		}
+		return nil
+	}), nil)
+}
+
+// expectConfined tries each way for the user machine to reach past its own keys on one node.
+func (h harness) expectConfined(n *cluster.Node, root *clientv3.Client) {
+	h.t.Helper()
+	ctx, machine := h.ctx, h.login("machine", n)
+	theirs, mine := must(root.Grant(ctx, 600)).ID, must(machine.Grant(ctx, 600)).ID
+	must(root.Put(ctx, "theirs", "secret", clientv3.WithLease(theirs)))
+	must(machine.Put(ctx, "mine/a", "v", clientv3.WithLease(mine)))
+	must(machine.KeepAliveOnce(ctx, mine))
+	h.expectValues(h.watch(machine, "mine/a", clientv3.WithRev(1)), "v") // so the node has applied all that
+
+	txn := func(op clientv3.Op) error { return second(machine.Txn(ctx).Then(op).Commit()) }
+	conn := machine.ActiveConnection()
+	refusedWatch := <-machine.Watch(ctx, "theirs", clientv3.WithRev(1))
+	if err := refusedWatch.Err(); err == nil || err.Error() != rpctypes.ErrGRPCPermissionDenied.Error() {
+		h.t.Errorf("watch: got %v, %v", refusedWatch.Events, err)
+	}
+	for what, err := range map[string]error{
+		"get":               second(machine.Get(ctx, "theirs")),
+		"serializable get":  second(machine.Get(ctx, "theirs", clientv3.WithSerializable())),
+		"count":             second(machine.Get(ctx, "mine/", clientv3.WithFromKey(), clientv3.WithCountOnly())),
+		"range stream":      second(must(pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: []byte("theirs")})).Recv()),
+		"put":               second(machine.Put(ctx, "theirs", "")),
+		"delete":            second(machine.Delete(ctx, "mine/", clientv3.WithFromKey())),
+		"compare":           second(machine.Txn(ctx).If(clientv3.Compare(clientv3.Value("theirs"), "=", "guess")).Commit()),
+		"read in a txn":     txn(clientv3.OpGet("theirs")),
+		"nested, not taken": txn(clientv3.OpTxn(nil, nil, []clientv3.Op{clientv3.OpPut("theirs", "")})),
+		"attach to a lease": second(machine.Put(ctx, "mine/b", "", clientv3.WithLease(theirs))),
+		"attach in a txn":   txn(clientv3.OpPut("mine/b", "", clientv3.WithLease(theirs))),
+		"revoke":            second(machine.Revoke(ctx, theirs)),
+		"renew":             second(machine.KeepAliveOnce(ctx, theirs)),
+		"a lease's keys":    second(machine.TimeToLive(ctx, theirs, clientv3.WithAttachedKeys())),
+		"compact":           second(machine.Compact(ctx, 1)),
+		"snapshot":          second(must(pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})).Recv()),
+		"defragment":        second(machine.Defragment(ctx, n.ClientURL)),
+		"hash":              second(machine.HashKV(ctx, n.ClientURL, 0)),
+		"move the leader":   second(machine.MoveLeader(ctx, 42)),
+		"disarm":            second(machine.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: 42, Alarm: pb.AlarmType_NOSPACE})),
+		"add a member":      second(machine.MemberAddAsLearner(ctx, []string{n.PeerURL})),
+		"remove a member":   second(machine.MemberRemove(ctx, 42)),
+		"grant itself root": second(machine.UserGrantRole(ctx, "machine", "root")),
+		"root's password":   second(machine.UserChangePassword(ctx, "root", "mine")),
+		"disable auth":      second(machine.AuthDisable(ctx)),
+	} {
+		if rpctypes.ErrorDesc(err) != rpctypes.ErrPermissionDenied.Error() {
+			h.t.Errorf("%s on %s: got %v, want permission denied", what, n.Name, err)
+		}
+	}
+}
+
+func TestMachineIsConfinedOnEveryReplica(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3})
+	follower, leader := h.follower(), must(h.Leader(h.ctx))
+	h.enableAuth(h.client(leader))
+	root := h.login("root", leader)
+	h.expectConfined(leader, root)
+	h.expectConfined(follower, root)
+	h.expect("health with auth on", h.WaitHealthy(h.ctx), nil)
+	for _, n := range h.Nodes() {
+		if strings.Contains(n.Log(), password) || strings.Contains(n.Log(), "secret") {
+			t.Errorf("the log of %s has a password or a value", n.Name)
+		}
+	}
+}
+
+// Walking the descriptions covers any method that a later API adds.
+func TestEveryCallIsRefusedToNobody(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3})
+	n := h.follower()
+	h.enableAuth(h.client(n))
+	h.awaitAuth(n)
+	for _, service := range []grpc.ServiceDesc{pb.KV_ServiceDesc, pb.Lease_ServiceDesc, pb.Cluster_ServiceDesc, pb.Maintenance_ServiceDesc, pb.Auth_ServiceDesc} {
+		for _, method := range service.Methods {
+			request, ok := validRequests[method.MethodName]
+			if !ok {
+				request = &emptypb.Empty{}
+			}
+			err := n.Conn().Invoke(h.ctx, "/"+service.ServiceName+"/"+method.MethodName, request, &emptypb.Empty{})
+			want := rpctypes.ErrUserEmpty
+			switch method.MethodName {
+			case "Authenticate":
+				want = rpctypes.ErrAuthFailed
+			case "AuthStatus": // tells anyone that they must log in, as etcd does
+				want = nil
+			}
+			if !errors.Is(rpctypes.Error(err), want) {
+				t.Errorf("%s: got %v, want %v", method.MethodName, err, want)
+			}
+		}
+	}
+}
+
+// validRequests are for the methods that refuse an empty request before they look at its credential.
+var validRequests = map[string]proto.Message{
+	"Range":        &pb.RangeRequest{Key: []byte("k")},
+	"Put":          &pb.PutRequest{Key: []byte("k")},
+	"DeleteRange":  &pb.DeleteRangeRequest{Key: []byte("k")},
+	"Txn":          &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("k")}}},
+	"UserGet":      &pb.AuthUserGetRequest{Name: "root"},
+	"MemberAdd":    &pb.MemberAddRequest{PeerURLs: []string{"http://127.0.0.1:1"}},
+	"MemberUpdate": &pb.MemberUpdateRequest{PeerURLs: []string{"http://127.0.0.1:1"}},
+}
+
+func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	lagging, leader := h.follower(), must(h.Leader(h.ctx))
+	anonymous := h.watch(h.client(lagging), "theirs")
+	root := h.login("root", leader)
+	h.throughSwap(lagging, root, func() {
+		h.enableAuth(h.client(leader))
+		must(root.Put(h.ctx, "theirs", "secret"))
+	})
+	h.expectSilentEnd(anonymous)
+	h.expectConfined(lagging, root)
+
+	machine := h.login("machine", lagging)
+	responses := h.watch(machine, "mine/b")
+	must(root.UserChangePassword(h.ctx, "machine", password)) // voids the stream's token; the client gets another
+	must(root.Put(h.ctx, "mine/b", "allowed"))
+	h.expectValues(responses, "allowed")
+	must(root.UserRevokeRole(h.ctx, "machine", "machine"))
+	must(root.Put(h.ctx, "mine/b", "forbidden"))
+	h.expectSilentEnd(responses)
+}
+
+func (h harness) expectSilentEnd(responses clientv3.WatchChan) {
+	h.t.Helper()
+	for response := range responses {
+		if len(response.Events) > 0 {
+			h.t.Errorf("a watch without permission got %v", response.Events)
+		}
+	}
+	h.expect("wait for the watch to end", h.ctx.Err(), nil)
+}
+
+func TestCertificateNamesAUser(t *testing.T) {
+	t.Parallel()
+	authority := certstest.Authority(t, "clients")
+	c := clustertest.New(t, cluster.Options{Size: 1, TLS: true, Flags: []string{"--client-cert-auth", "--trusted-ca-file=" + authority.CertFile}})
+	h := harnessOf(t, c)
+	h.expect("start", c.StartAll(), nil)
+	as := func(name string) *clientv3.Client {
+		config := h.ClientTLS().Clone()
+		config.Certificates = []tls.Certificate{authority.Issue(t, name).Certificate}
+		return h.clientWith(clientv3.Config{TLS: config}, h.Node(0))
+	}
+	root, machine := as("root"), as("machine")
+	h.expect("first read", cluster.Poll(h.ctx, func() error { return second(root.Get(h.ctx, "key")) }), nil)
+	h.enableAuth(root)
+	must(root.Put(h.ctx, "theirs", "secret"))
+	must(machine.Put(h.ctx, "mine/a", "v"))
+	h.expect("another's key", second(machine.Get(h.ctx, "theirs")), rpctypes.ErrPermissionDenied)
+	h.expect("an unknown name", second(as("stranger").Get(h.ctx, "mine/a")), rpctypes.ErrPermissionDenied)
+}

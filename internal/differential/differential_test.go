@@ -1,0 +1,177 @@
+//go:build external
+
+package differential
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/testing/protocmp"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 2, "how many seeds to run")
+	steps     = flag.Int("steps", 3000, "requests for each seed")
+)
+
+// maxDifferences ends a run: by then the stores have probably parted.
+const maxDifferences = 8
+
+func TestDataAgainstEtcd(t *testing.T) {
+	forEachSeed(t, func(r *run) {
+		for range *steps {
+			r.dataStep("")
+		}
+		r.compareWatches()
+	})
+}
+
+func TestAuthAgainstEtcd(t *testing.T) {
+	forEachSeed(t, func(r *run) {
+		r.compare("", &pb.AuthenticateRequest{Name: "root", Password: "secret"})
+		r.compare("", &pb.AuthEnableRequest{})
+		r.compare("", &pb.AuthUserAddRequest{Name: "root", Password: "secret"})
+		r.compare("", &pb.AuthEnableRequest{})
+		r.compare("", &pb.AuthRoleAddRequest{Name: "root"})
+		r.compare("", &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"})
+		for range 2 {
+			r.compare("", &pb.AuthEnableRequest{})
+			r.compare("", &pb.AuthenticateRequest{Name: "root", Password: "secret"})
+			for range *steps / 2 {
+				r.authStep()
+			}
+			r.compare("root", &pb.AuthDisableRequest{})
+		}
+	})
+}
+
+// A run keeps etcd and Swapline in step. Swapline is reached through a
+// follower, so its writes and credentials are forwarded.
+type run struct {
+	*testing.T
+	generator
+	etcd, swapline *side
+	watches        []watchPair
+	differences    int
+	tally          map[string]int // outcomes, to show what the run reached
+}
+
+type watchPair struct {
+	request        *pb.WatchCreateRequest
+	etcd, swapline *watch
+}
+
+func forEachSeed(t *testing.T, body func(*run)) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			etcd := clustertest.Start(t, cluster.Options{
+				Command: []string{"etcd"}, Size: 1, Flags: []string{"--bcrypt-cost=4", "--unsafe-no-fsync", "--log-level=error"},
+			})
+			followers, err := clustertest.Start(t, cluster.Options{Size: 3}).Followers(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := &run{
+				T: t, generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1}, tally: map[string]int{},
+				etcd:     &side{conn: etcd.Node(0).Conn(), tokens: map[string]string{"forger": "abc.1"}},
+				swapline: &side{conn: followers[0].Conn(), tokens: map[string]string{"forger": "abc.1"}},
+			}
+			body(r)
+			t.Logf("final revision %d, outcomes %v", r.revision, r.tally)
+		})
+	}
+}
+
+func (r *run) dataStep(user string) {
+	if r.oneIn(40) {
+		r.openWatch(user)
+		return
+	}
+	request := r.dataRequest()
+	if _, ok := request.(*pb.CompactionRequest); ok {
+		r.compareWatches() // or each would race with the compaction
+	}
+	r.compare(user, request)
+}
+
+func (r *run) authStep() {
+	user := pick(&r.generator, "root", "root", "alice", "alice", "bob", "bob", "", "forger")
+	if !r.oneIn(4) {
+		r.dataStep(user)
+		return
+	}
+	// etcd leaves a watch open whatever happens to its permission.
+	r.compareWatches()
+	r.closeWatches(0)
+	r.compare(pick(&r.generator, user, "root", "root"), r.authRequest())
+}
+
+func (r *run) compare(user string, request proto.Message) {
+	r.Helper()
+	streamed := r.oneIn(4)
+	want := r.etcd.call(r.Context(), user, request, streamed)
+	got := r.swapline.call(r.Context(), user, request, streamed)
+	r.check(fmt.Sprintf("%s as %q", methodFor(request, streamed).Name(), user), request, want, got)
+	if reply, ok := want.Reply.(interface{ GetHeader() *pb.ResponseHeader }); ok {
+		r.revision = max(r.revision, reply.GetHeader().GetRevision())
+	}
+}
+
+func (r *run) check(what string, request proto.Message, want, got outcome) {
+	r.Helper()
+	r.tally[want.Error]++
+	if diff := cmp.Diff(want, got, protocmp.Transform()); diff != "" && !intended(request, want, got) {
+		r.Errorf("%s at revision %d: {%.2000v}\n(-etcd +swapline):\n%s", what, r.revision, request, diff)
+		if r.differences++; r.differences == maxDifferences {
+			r.FailNow()
+		}
+	}
+}
+
+// intended recognises the differences that docs/api.md lists.
+func intended(request proto.Message, etcd, swapline outcome) bool {
+	return false
+}
+
+func (r *run) openWatch(user string) {
+	pair := watchPair{request: r.watch()}
+	var want, got outcome
+	pair.etcd, want = r.etcd.watch(r.Context(), user, pair.request)
+	pair.swapline, got = r.swapline.watch(r.Context(), user, pair.request)
+	r.check(fmt.Sprintf("Watch as %q", user), pair.request, want, got)
+	if created, ok := want.Reply.(*pb.WatchResponse); ok && !created.Canceled {
+		r.watches = append(r.watches, pair)
+	}
+}
+
+func (r *run) compareWatches() {
+	r.watches = slices.DeleteFunc(r.watches, func(pair watchPair) bool {
+		if pair.request.StartRevision > r.revision {
+			return false
+		}
+		want, got := pair.etcd.readThrough(r.revision), pair.swapline.readThrough(r.revision)
+		r.check("events", pair.request, want, got)
+		reply, ok := want.Reply.(*pb.WatchResponse)
+		r.tally["events"] += len(reply.GetEvents())
+		return !ok || reply.Canceled
+	})
+	r.closeWatches(8)
+}
+
+func (r *run) closeWatches(keep int) {
+	for ; len(r.watches) > keep; r.watches = r.watches[1:] {
+		r.watches[0].etcd.close()
+		r.watches[0].swapline.close()
+	}
+}
