@@ -54,9 +54,9 @@ func (h harness) expectConfined(n *cluster.Node, root *clientv3.Client) {
 	ctx, machine := h.ctx, h.login("machine", n)
 	theirs, mine := must(root.Grant(ctx, 600)).ID, must(machine.Grant(ctx, 600)).ID
 	must(root.Put(ctx, "theirs", "secret", clientv3.WithLease(theirs)))
-	must(machine.Put(ctx, "mine/a", "v", clientv3.WithLease(mine)))
+	written := must(machine.Put(ctx, "mine/a", "v", clientv3.WithLease(mine))).Header.Revision
 	must(machine.KeepAliveOnce(ctx, mine))
-	h.expectValues(h.watch(machine, "mine/a", clientv3.WithRev(1)), "v") // so the node has applied all that
+	h.expectValues(h.watch(machine, "mine/a", clientv3.WithRev(written)), "v") // so the node has applied all that
 
 	txn := func(op clientv3.Op) error { return second(machine.Txn(ctx).Then(op).Commit()) }
 	conn := machine.ActiveConnection()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -141,6 +142,16 @@ func (r *run) check(what string, request proto.Message, want, got outcome) {
 
 // intended recognises the differences that docs/api.md lists.
 func intended(request proto.Message, etcd, swapline outcome) bool {
+	switch request := request.(type) {
+	case *pb.PutRequest: // the size is checked before the token
+		return strings.HasSuffix(swapline.Error, "request is too large") && strings.HasSuffix(etcd.Error, "invalid auth token")
+	case *pb.HashKVRequest: // at the floor, etcd answers with a hash that it kept from before the compaction
+		reply, _ := swapline.Reply.(*pb.HashKVResponse)
+		return etcd.Error == "" && reply.GetCompactRevision() == request.Revision
+	case *pb.RangeRequest: // etcd sorts each chunk of such a stream by itself, and miscounts
+		impliedSort := request.SortTarget != pb.RangeRequest_KEY && request.SortOrder == pb.RangeRequest_NONE
+		return impliedSort && strings.HasSuffix(swapline.Error, "custom sort orders")
+	}
 	return false
 }
 
