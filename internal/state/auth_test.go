@@ -214,6 +214,10 @@ func TestPasswordsStayOutOfTheLog(t *testing.T) {
 			t.Errorf("%T put its password in the log", req)
 		}
 		n.check(n.applyCommand(cmd, true).Err)
+		if _, changing := req.(*pb.AuthUserChangePasswordRequest); !changing {
+			_, err := n.tryLogin("alice", "first "+password) // and so it is remembered
+			n.check(err)
+		}
 	}
 	n.login("alice")
 	for name, want := range map[string]error{"alice": rpctypes.ErrGRPCAuthFailed, "nobody": rpctypes.ErrGRPCAuthFailed, "robot": errNoPasswordUser} {

@@ -11,11 +11,12 @@ import (
 
 	"github.com/prometheus/procfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
 )
 
-var benchKeys = flag.Int("keys", 200_000, "keys of about 1 KB in the file that BenchmarkLayout builds")
+var benchKeys = flag.Int("keys", 200_000, "keys in the files that the benchmarks build")
 
 const (
 	hotKeys = 40_000
@@ -181,6 +182,24 @@ func BenchmarkPut(b *testing.B) {
 		if _, err := Apply(batch, uint64(i), 1, commands[i%len(commands)], false, &fx); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+// BenchmarkLargeDeletion times one command that deletes half of the keys.
+func BenchmarkLargeDeletion(b *testing.B) {
+	n := newNode(b)
+	n.do(&pb.LeaseGrantRequest{ID: 1})
+	n.fill(*benchKeys, func(i int) *pb.PutRequest { return &pb.PutRequest{Key: fleetKey(i), Lease: int64(2 * i / *benchKeys)} })
+	n.flush()
+	for name, req := range map[string]proto.Message{"range": del("/", string(fleetKey(*benchKeys/2))), "lease": &pb.LeaseRevokeRequest{ID: 1}} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				_, err := Apply(n.Begin(), math.MaxInt32, 1, n.command(Server, req), true, &Effects{})
+				n.check(err)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N**benchKeys/2), "ns/key")
+		})
 	}
 }
 

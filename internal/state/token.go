@@ -10,7 +10,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -91,7 +90,7 @@ func (a auth) bearer(token string) (*user, error) {
 }
 
 // Login makes the request with which [Query] checks a password and answers with
-// an AuthenticateResponse. That takes tens of milliseconds of CPU and writes
+// an AuthenticateResponse. That can take tens of milliseconds of CPU and writes
 // nothing. The view must be linearizable, or an old password could still work.
 func Login(req *pb.AuthenticateRequest, expiry time.Time) proto.Message {
 	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
@@ -111,36 +110,8 @@ func (k keyspace) authenticate(req *pb.InternalAuthenticateRequest) (*pb.Authent
 		return nil, err
 	case u != nil && u.Options.GetNoPassword():
 		return nil, errNoPasswordUser
-	case u == nil || bcrypt.CompareHashAndPassword(u.Password, []byte(req.Password)) != nil:
+	case u == nil || !verified.matches(u.Password, req.Password):
 		return nil, rpctypes.ErrGRPCAuthFailed
 	}
 	return &pb.AuthenticateResponse{Header: k.header(), Token: signToken(a.secret, u, req.SimpleToken)}, nil
-}
-
-// hashPassword returns req, or a copy that has the hash of its password instead.
-func hashPassword(req proto.Message) (proto.Message, error) {
-	var err error
-	switch req := req.(type) {
-	case *pb.AuthUserAddRequest:
-		hashed := &pb.AuthUserAddRequest{Name: req.Name, Options: req.Options, HashedPassword: req.HashedPassword}
-		if !req.Options.GetNoPassword() && (req.Password != "" || req.HashedPassword == "") {
-			hashed.HashedPassword, err = encodeHash(req.Password)
-		}
-		return hashed, err
-	case *pb.AuthUserChangePasswordRequest:
-		hashed := &pb.AuthUserChangePasswordRequest{Name: req.Name, HashedPassword: req.HashedPassword}
-		if req.Password != "" {
-			hashed.HashedPassword, err = encodeHash(req.Password)
-		}
-		return hashed, err
-	}
-	return req, nil
-}
-
-func encodeHash(password string) (string, error) {
-	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
-	if err != nil {
-		return "", status.Error(codes.Unknown, err.Error()) // too long; etcd's code
-	}
-	return base64.StdEncoding.EncodeToString(hash), nil
 }

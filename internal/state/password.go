@@ -1,0 +1,75 @@
+package state
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// hashPassword returns req, or a copy that has the hash of its password instead.
+func hashPassword(req proto.Message) (proto.Message, error) {
+	var err error
+	switch req := req.(type) {
+	case *pb.AuthUserAddRequest:
+		hashed := &pb.AuthUserAddRequest{Name: req.Name, Options: req.Options, HashedPassword: req.HashedPassword}
+		if !req.Options.GetNoPassword() && (req.Password != "" || req.HashedPassword == "") {
+			hashed.HashedPassword, err = encodeHash(req.Password)
+		}
+		return hashed, err
+	case *pb.AuthUserChangePasswordRequest:
+		hashed := &pb.AuthUserChangePasswordRequest{Name: req.Name, HashedPassword: req.HashedPassword}
+		if req.Password != "" {
+			hashed.HashedPassword, err = encodeHash(req.Password)
+		}
+		return hashed, err
+	}
+	return req, nil
+}
+
+func encodeHash(password string) (string, error) {
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+	if err != nil {
+		return "", status.Error(codes.Unknown, err.Error()) // too long; etcd's code
+	}
+	return base64.StdEncoding.EncodeToString(hash), nil
+}
+
+// verified remembers which passwords have matched which hashes. etcd's client
+// logs in again for every stream that it opens, so without this a fleet that
+// reconnects would spend minutes in bcrypt. A wrong guess always pays in full.
+var verified = passwordCache{key: []byte(rand.Text())}
+
+type passwordCache struct {
+	key []byte // of this process alone
+
+	mu    sync.Mutex
+	pairs map[[sha256.Size]byte]bool // keyed digests of a hash and its password
+}
+
+func (c *passwordCache) matches(hash []byte, password string) bool {
+	mac := hmac.New(sha256.New, c.key)
+	mac.Write(appendBytes(appendBytes(nil, hash), password))
+	pair := [sha256.Size]byte(mac.Sum(nil))
+
+	c.mu.Lock()
+	known := c.pairs[pair]
+	c.mu.Unlock()
+	if known || bcrypt.CompareHashAndPassword(hash, []byte(password)) != nil {
+		return known
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pairs == nil || len(c.pairs) == principalShards*principalsInShard {
+		c.pairs = map[[sha256.Size]byte]bool{}
+	}
+	c.pairs[pair] = true
+	return true
+}
