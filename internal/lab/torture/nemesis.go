@@ -25,6 +25,7 @@ type nemesis struct {
 	*Workload
 	cluster  *cluster.Cluster
 	faults   []fault
+	hardware Disks
 	installs *installCounter
 
 	calm  sync.RWMutex // a fault that needs a healthy cluster holds it alone
@@ -34,8 +35,8 @@ type nemesis struct {
 	busy map[*cluster.Node]bool
 }
 
-func newNemesis(c *cluster.Cluster, w *Workload, faults []fault) *nemesis {
-	return &nemesis{Workload: w, cluster: c, faults: faults, installs: newInstallCounter(w), busy: map[*cluster.Node]bool{}}
+func newNemesis(c *cluster.Cluster, w *Workload, faults []fault, hardware Disks) *nemesis {
+	return &nemesis{Workload: w, cluster: c, faults: faults, hardware: hardware, installs: newInstallCounter(w), busy: map[*cluster.Node]bool{}}
 }
 
 // strike makes faults for a time, and returns with all of them healed.
@@ -219,6 +220,11 @@ func (e *episode) restart(nodes []*cluster.Node, meanwhile func() error) error {
 			kills.Go(node.Kill)
 		}
 		kills.Wait()
+		for _, node := range nodes {
+			if err := e.hardware.PowerCut(node.Index); err != nil {
+				return err
+			}
+		}
 		if err := meanwhile(); err != nil {
 			return err
 		}
@@ -230,7 +236,7 @@ func (e *episode) restart(nodes []*cluster.Node, meanwhile func() error) error {
 func (e *episode) start(nodes []*cluster.Node, flags []string) error {
 	for _, node := range nodes {
 		e.installs.restarted(node.Index)
-		if err := node.StartWith(flags, nil); err != nil {
+		if err := errors.Join(e.hardware.Settle(node.Index), node.StartWith(flags, nil)); err != nil {
 			return err
 		}
 	}

@@ -28,7 +28,25 @@ type Options struct {
 	Secure       bool     // TLS everywhere, and authentication
 	Faults       []string // from FaultNames; empty means all
 	Duration     time.Duration
+	Disks        Disks // nil for plain directories
 }
+
+// Disks simulates the hardware under each node, for a server that is built for it.
+type Disks interface {
+	// Env is asked at each start of a node.
+	Env(node int) []string
+	// PowerCut discards what a killed node had not synced.
+	PowerCut(node int) error
+	// Settle makes what is in a stopped node's directory durable.
+	Settle(node int) error
+}
+
+// plainDisks keep everything, as the kernel does when only a process dies.
+type plainDisks struct{}
+
+func (plainDisks) Env(int) []string   { return nil }
+func (plainDisks) PowerCut(int) error { return nil }
+func (plainDisks) Settle(int) error   { return nil }
 
 // ShortLog makes a replica that misses a fraction of a second of the load need a snapshot.
 func ShortLog(load Load) []string {
@@ -43,6 +61,9 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.Disks == nil {
+		options.Disks = plainDisks{}
+	}
 	c, err := startCluster(ctx, &options)
 	if err != nil {
 		return nil, err
@@ -53,7 +74,7 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := newNemesis(c, w, faults)
+	n := newNemesis(c, w, faults, options.Disks)
 	err = n.strike(ctx, options.Duration)
 	w.wind(ctx)
 	n.takeStock(ctx)
@@ -79,7 +100,7 @@ func startCluster(ctx context.Context, options *Options) (*cluster.Cluster, erro
 	defer cancel()
 	c, err := cluster.Start(ctx, cluster.Options{
 		Command: options.Command, Dir: options.Dir, Size: options.Voters,
-		Flags: ShortLog(options.Load), Proxy: true, TLS: options.Secure,
+		Flags: ShortLog(options.Load), NodeEnv: options.Disks.Env, Proxy: true, TLS: options.Secure,
 	})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,152 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/torture"
+)
+
+func rolledBack(_ *node, disk *torture.Disk) error { return disk.RollBack() }
+
+func TestForgetfulVoterCannotOutvoteASavedWrite(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]forgetting{"empty": empty, "copied": copied, "rolled back": rolledBack} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, others restart %v", name, restart), func(t *testing.T) { forgetfulVoter(t, forget, restart) })
+		}
+	}
+}
+
+func without(part string) forgetting {
+	return func(n *node, _ *torture.Disk) error { return os.RemoveAll(filepath.Join(n.DataDir, "replica", part)) }
+}
+
+// edited changes every file in a part of the disk, in place.
+func edited(part string, edit func([]byte) []byte) forgetting {
+	return func(n *node, _ *torture.Disk) error {
+		paths, err := filepath.Glob(filepath.Join(n.DataDir, "replica", part))
+		for _, path := range paths {
+			content, readErr := os.ReadFile(path)
+			err = errors.Join(err, readErr, os.WriteFile(path, edit(content), 0o600))
+		}
+		return err
+	}
+}
+
+func halved(content []byte) []byte { return content[:len(content)/2] }
+
+func zeroed(content []byte) []byte { return make([]byte, len(content)) }
+
+// speckled flips a bit every kilobyte, sparing the headers of the file.
+func speckled(content []byte) []byte {
+	for at := 32 << 10; at < len(content); at += 1 << 10 {
+		content[at+rand.IntN(min(1<<10, len(content)-at))] ^= 4
+	}
+	return content
+}
+
+var badDisks = map[string]forgetting{
+	"empty": empty, "copied": copied, "rolled back": rolledBack,
+	"no log": without("log"), "no file": without("state"), "no identity": without("identity.json"),
+	"file speckled": edited("state/*", speckled), "file halved": edited("state/*", halved), "file zeroed": edited("state/*", zeroed),
+	"log speckled": edited("log/*", speckled), "log zeroed": edited("log/*", zeroed),
+	"identity halved": edited("identity.json", halved),
+}
+
+func TestEachBadDiskHealsByItself(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range badDisks {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 3, "--snapshot-count=300", "--snapshot-catchup-entries=300")
+			s.underLoad(torture.Load{Rate: 200, Ballast: 2 << 20}, func() {
+				for _, victimLeads := range []bool{false, true} {
+					victim := s.Node(2)
+					disk := s.picture(victim)
+					s.lead(map[bool]*node{false: s.Node(0), true: victim}[victimLeads])
+					s.fill(s.Node(0), "since/", 1000, 1000)
+					victim.Kill()
+					s.must(spoil(victim, disk))
+					s.must(os.RemoveAll(victim.DataDir + ".saved"))
+					s.run(victim)
+					s.awaitMetric(victim, installs, 1)
+					s.whole(victim)
+				}
+			})
+			s.eventually("the doubted disk is dropped", func() error { return absent(filepath.Join(s.Node(2).DataDir, "doubted")) })
+		})
+	}
+}
+
+func absent(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return errors.New(path + " exists")
+	}
+	return nil
+}
+
+func TestEmptyDiskOf100MBHealsUnderLoad(t *testing.T) {
+	s := start(t, 5)
+	s.underLoad(torture.Load{Rate: 2000, Ballast: 100 << 20}, func() {
+		victim := s.Node(0)
+		before := s.whole(victim)
+		s.must(victim.Wipe())
+		began := time.Now()
+		s.run(victim)
+		if s.whole(victim) == before {
+			t.Error("an empty disk votes under its old ID")
+		}
+		t.Logf("a full voter again after %v; the goal is 10 s", time.Since(began))
+	})
+}
+
+// acceptCommand is what an operator runs on each stopped replica.
+const acceptCommand = "accept"
+
+func TestMajorityInDoubtWaitsForAnOperator(t *testing.T) {
+	s := start(t, 3)
+	s.put(s.Node(0), "saved", "before the move")
+	s.converged(s.Nodes()...)
+	clusterID := s.status(s.Node(0)).Header.ClusterId
+	s.KillAll()
+	for _, n := range s.Nodes() {
+		disk, err := torture.SaveDisk(n.DataDir)
+		s.must(errors.Join(err, disk.RestoreCopy(), n.Start()))
+	}
+	s.serveNothing(s.Nodes()...)
+	s.awaitLog(s.Node(0), acceptCommand)
+
+	s.KillAll()
+	for _, n := range s.Nodes() {
+		output, err := exec.Command(clustertest.Binary(t), acceptCommand, "--data-dir", n.DataDir).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, strings.TrimSpace(string(output)))
+		}
+	}
+	s.must(s.StartAll())
+	s.expect("saved", "before the move", s.Nodes()...)
+	s.whole(s.Nodes()...)
+	if s.status(s.Node(0)).Header.ClusterId == clusterID {
+		t.Error("the accepted disks kept their cluster ID")
+	}
+}
+
+func TestTwoOfFiveDisksHealTogether(t *testing.T) {
+	s := start(t, 5)
+	s.underLoad(torture.Load{Rate: 200}, func() {
+		leader, followers := s.roles()
+		s.must(errors.Join(leader.Wipe(), followers[0].Wipe()))
+		s.run(leader, followers[0])
+		s.whole(s.Nodes()...)
+	})
+}
