@@ -39,6 +39,7 @@ func (r *Replica) Status() Status {
 	s.FileBytes, s.InUseBytes = r.store.Backend.Size()
 	if r.node != nil {
 		member := r.node.Status()
+		s.Term = max(s.Term, r.store.Log.HardState().GetTerm()) // there is no route until raft runs
 		s.Committed, s.Learner = max(s.Committed, member.Committed), member.Learner
 	}
 	return s

@@ -127,7 +127,7 @@ func TestSecondProcessOnADirectoryIsRefused(t *testing.T) {
 	spare, err := s.AddMember()
 	s.must(err)
 	output, err := exec.CommandContext(s.within(patience), clustertest.Binary(t), "serve", "--data-dir", first.DataDir,
-		"--listen-client-urls", spare.ClientURL, "--listen-peer-urls", "http://127.0.0.1:0").CombinedOutput()
+		"--listen-client-urls", spare.ClientURL, "--listen-peer-urls", spare.PeerURL).CombinedOutput()
 	if err == nil || !strings.Contains(string(output), first.DataDir) {
 		t.Errorf("the second process ended with %v: %s", err, output)
 	}

@@ -159,30 +159,29 @@ func TestTricklingTransferIsAbandoned(t *testing.T) {
 	behind := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)
 	s.beginTransfer(behind)
-	fetches := s.metric(behind, "swapline_snapshot_fetches_total")
 	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 20 << 10})
-	s.awaitMetric(behind, "swapline_snapshot_fetches_total", fetches+1)
+	s.awaitMetric(behind, "swapline_snapshot_fetches_total", 1)
+	if got := s.metric(behind, installs); got != 0 {
+t.Fatal("the transfer ended before it could trickle")
+}
 	s.Heal()
 	s.converged(s.Nodes()...)
 	s.noStagedFiles()
 }
 
 // After a kill, a replica's file can be ahead of the commit index in its log.
-func TestReplicaLeadsAndDonatesRightAfterACrash(t *testing.T) {
+func TestReplicasLeadAndDonateRightAfterACrash(t *testing.T) {
 	s := start(t, 3, shortLog...)
 	for round := range 3 {
 		crashed, behind, third := s.Node(round), s.Node((round+1)%3), s.Node((round+2)%3)
-		s.lag(behind)
-		s.put(crashed, "saved", fmt.Sprint(round))
 		s.fill(crashed, "k/", 2*keptEntries, 10)
+		s.put(crashed, "saved", fmt.Sprint(round))
 		s.KillAll()
-		s.Heal()
-		s.run(crashed, behind)
-		s.expect("saved", fmt.Sprint(round), crashed, behind)
-		s.converged(crashed, behind)
-		s.installedOnce(behind)
-		s.run(third)
+		s.must(errors.Join(behind.Wipe(), s.StartAll()))
+		s.expect("saved", fmt.Sprint(round), crashed, third, behind)
 		s.whole(s.Nodes()...)
+		s.converged(s.Nodes()...)
+		s.installedOnce(behind)
 	}
 }
 
