@@ -88,13 +88,13 @@ func TestPermissions(t *testing.T) {
 		}
 	}
 	allowed := []proto.Message{
-		keys("a", "c"), keys("r", ""), put("a", ""), put("zzz", ""), del("x", "\x00"), putLeased("a3", own),
+		keys("a", "c"), keys("r", ""), keys("b", "aa"), put("zzz", ""), del("x", "\x00"), putLeased("a3", own),
 		txn(put("a", ""), txn(keys("r", ""))), &pb.LeaseGrantRequest{TTL: 9}, &pb.AlarmRequest{},
 		&pb.LeaseTimeToLiveRequest{ID: mixed}, &pb.LeaseTimeToLiveRequest{ID: readable, Keys: true},
 		&pb.AuthUserGetRequest{Name: "alice"}, &pb.AuthRoleGetRequest{Role: "alice"}, &pb.LeaseRevokeRequest{ID: own},
 	}
 	denied := []proto.Message{
-		keys("a", "c\x00"), keys("a", "\x00"), keys("r", "s"), keys("w", ""), keys("\x00", "b"), put("r", ""), del("b", "d"),
+		keys("a", "c\x00"), keys("r", "b"), keys("a", "\x00"), keys("r", "s"), keys("w", ""), keys("\x00", "b"), put("r", ""), del("b", "d"),
 		&pb.PutRequest{Key: []byte("w"), PrevKv: true}, &pb.DeleteRangeRequest{Key: []byte("w"), PrevKv: true},
 		putLeased("a", mixed), txn(putLeased("a", mixed)), txn(txn(keys("m", ""))),
 		&pb.TxnRequest{Failure: []*pb.RequestOp{op(put("m", ""))}}, &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("w")}}},
@@ -296,7 +296,10 @@ func TestSpanSet(t *testing.T) {
 			}
 		}
 		key, end := someKey.Draw(t, "key"), someEnd.Draw(t, "end")
-		want := held[string(key)]
+		if spanOf(key, end).empty() {
+			t.Skip("a backward range")
+		}
+		want := true
 		for _, kv := range all.within(key, end) {
 			want = want && held[string(kv.Key)]
 		}

@@ -236,7 +236,7 @@ func validateStream(req *pb.RangeRequest) error {
 	switch err := validateRange(req); {
 	case err != nil:
 		return err
-	case !inKeyOrder(req):
+	case req.SortTarget != pb.RangeRequest_KEY || req.SortOrder == pb.RangeRequest_DESCEND:
 		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	case hasFilters(req):
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")

@@ -64,8 +64,13 @@ func (set spanSet) find(key []byte) (span, bool) {
 	return set[i], true
 }
 
-// covers reports whether the set holds all of a range in etcd's notation.
+// covers reports whether the set holds all of a range in etcd's notation. As
+// in etcd, both ends of a backward range must lie in one span.
 func (set spanSet) covers(key, end []byte) bool {
 	s, ok := set.find(key)
-	return ok && (len(end) == 0 || s.reaches(spanOf(key, end).to))
+	if !ok || len(end) == 0 {
+		return ok
+	}
+	wanted := spanOf(key, end)
+	return s.reaches(wanted.to) && wanted.endsAfter(s.from)
 }

@@ -148,6 +148,12 @@ func TestLongRanges(t *testing.T) {
 			same(t, "equal", proto.Equal(merged, n.get(req)), true)
 		}
 	})
+	t.Run("a stream refuses what it cannot do", func(t *testing.T) {
+		for _, req := range []*pb.RangeRequest{{SortTarget: pb.RangeRequest_MOD}, {SortOrder: pb.RangeRequest_DESCEND}, {MinModRevision: 1}} {
+			req.Key = []byte("k")
+			same(t, "code", status.Code(RangeStream(t.Context(), v, Server, req, nil)), codes.Unimplemented)
+		}
+	})
 	t.Run("a limit keeps the best of all keys", func(t *testing.T) {
 		reply := n.get(&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 2, SortTarget: pb.RangeRequest_MOD, SortOrder: pb.RangeRequest_DESCEND})
 		same(t, "revisions and count", []int64{reply.Kvs[0].ModRevision, reply.Kvs[1].ModRevision, reply.Count}, []int64{count + 1, count, count})
