@@ -67,8 +67,9 @@ var defaultLimits = limits{
 	scrubEvery:   4 * time.Second,
 }
 
-// closeWait is how long Close waits for readers to release their views.
-const closeWait = 5 * time.Second
+// closeWait is how long Close waits for the disk, and then for readers to
+// release their views.
+const closeWait = 10 * time.Second
 
 // A Handle is the one way to a replica's state.
 type Handle struct {
@@ -227,7 +228,9 @@ func (h *Handle) Close() error {
 	}
 	var flushErr error
 	if h.stopped() == nil {
-		flushErr = h.Flush(context.Background())
+		ctx, cancel := context.WithTimeout(context.Background(), closeWait)
+		flushErr = h.Flush(ctx) // if it fails, the log has the rest
+		cancel()
 	}
 	h.stop(ErrClosed)
 	h.dropBatch()

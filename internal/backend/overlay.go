@@ -3,7 +3,9 @@ package backend
 import (
 	"bytes"
 	"fmt"
+	"hash/maphash"
 	"iter"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 )
@@ -28,13 +30,26 @@ type overlay struct {
 	trees   [bucketCount]*changeTree
 	private uint16 // a bit for each tree that is no longer shared with the parent
 	bytes   int
+	filter  *filter // nil while there are no changes
+}
+
+// A filter has a bit set for each key in an overlay, so that most reads of other
+// keys skip the tree. An overlay shares it with its forks, whose extra bits only
+// cost the older one a lookup.
+type filter [4096]atomic.Uint64
+
+var filterSeed = maphash.MakeSeed()
+
+func (f *filter) bits(key []byte) (word *atomic.Uint64, mask uint64) {
+	hash := maphash.Bytes(filterSeed, key)
+	return &f[hash%uint64(len(f))], 1<<(hash>>58) | 1<<(hash>>52%64)
 }
 
 // noChanges is the empty overlay.
 var noChanges = &overlay{}
 
 // fork returns an overlay to write to, which shares o's nodes until it does.
-func (o *overlay) fork() *overlay { return &overlay{trees: o.trees, bytes: o.bytes} }
+func (o *overlay) fork() *overlay { return &overlay{trees: o.trees, bytes: o.bytes, filter: o.filter} }
 
 func (o *overlay) set(b Bucket, c change) {
 	if len(c.key) == 0 || len(c.key) > MaxKeySize {
@@ -48,6 +63,11 @@ func (o *overlay) set(b Bucket, c change) {
 			o.trees[b] = o.trees[b].Copy()
 		}
 	}
+	if o.filter == nil {
+		o.filter = new(filter)
+	}
+	word, mask := o.filter.bits(c.key)
+	word.Or(mask)
 	if old, replaced := o.trees[b].Set(c); replaced {
 		o.bytes += len(c.value) - len(old.value)
 	} else {
@@ -57,6 +77,9 @@ func (o *overlay) set(b Bucket, c change) {
 
 func (o *overlay) get(b Bucket, key []byte) (change, bool) {
 	if o.trees[b] == nil {
+		return change{}, false
+	}
+	if word, mask := o.filter.bits(key); word.Load()&mask != mask {
 		return change{}, false
 	}
 	return o.trees[b].Get(change{key: key})

@@ -1,9 +1,9 @@
 package backend
 
 import (
-	"bytes"
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"go.etcd.io/bbolt"
 
@@ -55,73 +55,28 @@ func (f *file) transact(from *base, mark Mark, changes []*overlay) (err error) {
 }
 
 // store puts overlays, oldest first, and a mark into a transaction on from.
+// bbolt takes writes from one goroutine, so others prepare them meanwhile.
 func store(tx *bbolt.Tx, from *tree, mark Mark, changes []*overlay) error {
-	w := writer{from: from, digest: from.header.Digest}
+	var plans [bucketCount]*plan
 	for b := range Bucket(bucketCount) {
-		w.bucket, w.into = b, nil
-		for age, o := range changes {
-			if o.trees[b] == nil {
-				continue
-			}
-			if w.into == nil {
-				w.into = tx.Bucket(b.name())
-				w.into.FillPercent = appendFill
-			}
-			if err := w.writeAll(o.trees[b], changes[age+1:]); err != nil {
-				return err
-			}
+		if slices.ContainsFunc(changes, func(o *overlay) bool { return o.trees[b] != nil }) {
+			plans[b] = startPlan(from, b, changes)
+			defer plans[b].drain()
 		}
 	}
-	return storeHeader(tx, header{Version: formatVersion, Mark: mark, Digest: w.digest})
+	stored := header{Version: formatVersion, Mark: mark, Digest: from.header.Digest}
+	for b, p := range plans {
+		if p != nil {
+			if err := p.writeTo(tx.Bucket(Bucket(b).name())); err != nil {
+				return err
+			}
+			stored.Digest += p.digest
+		}
+	}
+	return storeHeader(tx, stored)
 }
 
 func storeHeader(tx *bbolt.Tx, h header) error {
 	raw := h.encode()
 	return tx.Bucket(headerBucket.name()).Put(headerKey, order.AppendUint32(raw, checksum(headerBucket, headerKey, raw)))
-}
-
-// A writer writes changes to the buckets of one transaction, each key once.
-type writer struct {
-	from   *tree
-	digest uint64
-	bucket Bucket
-	into   *bbolt.Bucket
-}
-
-// writeAll writes the changes that no newer overlay hides.
-func (w *writer) writeAll(changes *changeTree, newer []*overlay) (err error) {
-	changes.Scan(func(c change) bool {
-		for _, o := range newer {
-			if _, hidden := o.get(w.bucket, c.key); hidden {
-				return true
-			}
-		}
-		err = w.write(c)
-		return err == nil
-	})
-	return err
-}
-
-func (w *writer) write(c change) error {
-	// Besides finding the old checksum, this checks the pages that bbolt is
-	// about to follow, and brings them into memory.
-	old := cursor{tree: w.from, bucket: w.bucket}
-	old.seek(c.key)
-	exists := bytes.Equal(old.key, c.key)
-	if exists {
-		w.digest -= uint64(old.sum)
-	}
-	if c.value == nil {
-		if !exists {
-			return nil
-		}
-		return w.into.Delete(c.key)
-	}
-	if !exists && old.key != nil {
-		w.into.FillPercent = insertFill
-	}
-	sum := checksum(w.bucket, c.key, c.value)
-	w.digest += uint64(sum)
-	stored := append(make([]byte, 0, len(c.value)+checksumSize), c.value...)
-	return w.into.Put(c.key, order.AppendUint32(stored, sum))
 }

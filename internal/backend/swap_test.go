@@ -117,7 +117,8 @@ func TestDefragmentationThatRenamesAfterASnapshotLosesToIt(t *testing.T) {
 	}
 	check(t, r.AwaitSwept(patient(t), 1150))
 	r.afterCrash().expect(2000)
-	r.finishOldWork()
+	r.awaitOldFlusher()
+	r.awaitOneFile()
 	r.expect(2000)
 }
 

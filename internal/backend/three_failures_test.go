@@ -62,14 +62,13 @@ func (r *busyReplica) askForWork(i int, floor int64) {
 	})
 }
 
-// finishOldWork lets the old flusher go on, and waits until its file is gone.
-func (r *busyReplica) finishOldWork() {
+// awaitOldFlusher lets the old flusher go on, and waits until it has stopped.
+func (r *busyReplica) awaitOldFlusher() {
 	r.t.Helper()
 	r.resume()
 	for _, done := range r.defragmentations {
 		expectError(r.t, "a defragmentation of the old file", receive(r.t, "a defragmentation", done), ErrSuperseded)
 	}
-	r.awaitOneFile()
 }
 
 // Failure 1: for a while two files are open, and a batch lands on the old one.
@@ -98,8 +97,9 @@ func TestSwapLosesNoBatchToTheOldFile(t *testing.T) {
 
 	// The old file's commit now succeeds, late. It must change nothing.
 	finishCommit()
-	r.finishOldWork()
+	r.awaitOldFlusher()
 	r.expect(2100)
+	r.awaitOneFile()
 	if flushed := r.Flushed().Index; flushed < 2000 {
 		t.Fatalf("the old file's flush set the durable index back to %d", flushed)
 	}
@@ -119,7 +119,8 @@ func TestSwapNeitherWaitsForCompactionNorInheritsIt(t *testing.T) {
 	r.expect(2000) // and the old flusher is still stopped
 	check(t, r.AwaitSwept(patient(t), 500))
 
-	r.finishOldWork()
+	r.awaitOldFlusher()
+	r.awaitOneFile()
 	r.applyTo(2100)
 	r.flush()
 	r.expect(2100)

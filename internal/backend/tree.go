@@ -80,7 +80,9 @@ type cursor struct {
 // binary search to a place next to itself, so checking the entries on both
 // sides proves that a key which was not found is absent.
 func (c *cursor) seek(key []byte) {
-	c.leaf, c.nextLeaf = c.tree.leafFor(c.tree.roots[c.bucket], key)
+	if !c.covers(key) {
+		c.leaf, c.nextLeaf = c.tree.leafFor(c.tree.roots[c.bucket], key)
+	}
 	c.index = c.leaf.after(key) - 1
 	if c.index >= 0 {
 		c.key, c.value, c.sum = c.leaf.entry(c.bucket, c.index)
@@ -89,6 +91,13 @@ func (c *cursor) seek(key []byte) {
 		}
 	}
 	c.next()
+}
+
+// covers reports whether key belongs in the cursor's leaf, as is usual when
+// keys are sought in order.
+func (c *cursor) covers(key []byte) bool {
+	return c.leaf != nil && c.leaf.count() > 0 && bytes.Compare(c.leaf.key(0), key) <= 0 &&
+		(c.nextLeaf == nil || bytes.Compare(key, c.nextLeaf) < 0)
 }
 
 func (c *cursor) next() {

@@ -42,7 +42,7 @@ type Donor struct {
 	opts     DonorOptions
 	patience patience
 	slots    chan struct{}
-	compress bool
+	compress packing
 
 	sentBytes prometheus.Counter
 	sends     *prometheus.CounterVec
@@ -106,6 +106,7 @@ type sender struct {
 	*Donor
 	conn   net.Conn
 	packed []byte
+	idle   time.Duration
 
 	mu     sync.Mutex
 	broken error
@@ -160,13 +161,27 @@ func (s *sender) sendFile(ctx context.Context, minIndex uint64) error {
 }
 
 func (s *sender) sendPiece(offset int64, piece []byte) error {
-	if s.compress {
+	f, began := frame{kind: rawFrame, offset: offset, body: piece}, time.Now()
+	if s.compress == always || (s.compress == whenIdle && s.idle > 0) {
 		if s.packed = s2.Encode(s.packed[:cap(s.packed)], piece); len(s.packed) < len(piece) {
-			return s.write(frame{kind: packedFrame, offset: offset, body: s.packed})
+			f.kind, f.body = packedFrame, s.packed
 		}
 	}
-	return s.write(frame{kind: rawFrame, offset: offset, body: piece})
+	packed := time.Now()
+	err := s.write(f)
+	s.idle = min(s.idle+time.Since(packed)-packed.Sub(began), maxIdle)
+	return err
 }
+
+type packing int
+
+const (
+	whenIdle packing = iota
+	never
+	always
+
+	maxIdle = 100 * time.Millisecond
+)
 
 // reassure tells the receiver that the donor is alive whenever it has nothing
 // else to say. It returns when ctx ends or the receiver is gone.

@@ -1,0 +1,178 @@
+package snapshot
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+var benchEntries = flag.Int("entries", 800_000, "entries of 1 KB in the file that BenchmarkTransfer sends")
+
+func randomValue(rng *rand.ChaCha8) []byte {
+	value := make([]byte, 1000)
+	_, _ = rng.Read(value)
+	return value
+}
+
+func jsonValue(rng *rand.ChaCha8) (value []byte) {
+	for len(value) < 950 {
+		n := rng.Uint64()
+		value = fmt.Appendf(value, `{"service":"worker-%d","image":"registry/app:%x","replicas":%d,"healthy":%t},`,
+			n%500, n>>32, n>>10%40, n>>20%9 > 0)
+	}
+	return value
+}
+
+// newLargeDonor returns a donor whose file is a fifth free, as under load.
+func newLargeDonor(b *testing.B, value func(*rand.ChaCha8) []byte) *replica {
+	r, rng, total := newReplica(b), rand.NewChaCha8([32]byte{}), *benchEntries*5/4
+	for _, deleting := range []bool{false, true} {
+		for i := 0; i < total; i += 100 {
+			<-r.Room()
+			batch := r.Begin()
+			for j := i; j < i+100; j++ {
+				if !deleting {
+					batch.Put(0, keyAt(j), value(rng))
+				} else if i%500 == 0 {
+					batch.Delete(0, keyAt(j))
+				}
+			}
+			batch.Publish()
+		}
+		check(b, r.Flush(b.Context()))
+	}
+	return r
+}
+
+// slowLink delivers no faster than its limiter allows.
+type slowLink struct {
+	net.Conn
+	limiter *rate.Limiter
+	bytes   int
+}
+
+func (l *slowLink) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	l.bytes += n
+	time.Sleep(l.limiter.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
+var lastSync atomic.Int64
+
+// syncLoop plays a raft log on the same disk, until stop returns its latencies.
+func syncLoop(b *testing.B) (stop func() []time.Duration) {
+	log, err := os.Create(filepath.Join(b.TempDir(), "log"))
+	check(b, err)
+	ctx, cancel := context.WithCancel(b.Context())
+	var latencies []time.Duration
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for record := make([]byte, 12<<10); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			began := time.Now()
+			if _, err := log.Write(record); err != nil || syscall.Fdatasync(int(log.Fd())) != nil {
+				b.Error("the log failed")
+			}
+			latencies = append(latencies, time.Since(began))
+			lastSync.Store(int64(time.Since(began)))
+		}
+	})
+	return func() []time.Duration {
+		cancel()
+		loop.Wait()
+		check(b, log.Close())
+		slices.Sort(latencies)
+		return latencies
+	}
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func benchFetch(b *testing.B, donor *replica, bytesPerSecond rate.Limit) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(b, err)
+	defer listener.Close()
+	r := newReplica(b)
+	for b.Loop() {
+		near, err := net.Dial("tcp", listener.Addr().String())
+		check(b, err)
+		far, err := listener.Accept()
+		check(b, err)
+		link := &slowLink{Conn: near, limiter: rate.NewLimiter(bytesPerSecond, 4<<20)}
+		stop, cpuBefore := syncLoop(b), cpuTime(b)
+		served := make(chan error)
+		go func() { served <- donor.donor.Serve(b.Context(), far) }()
+		file, err := r.receiver.Fetch(b.Context(), link, 0)
+		check(b, err)
+		check(b, <-served)
+
+		b.StopTimer()
+		syncs := stop()
+		b.ReportMetric((cpuTime(b) - cpuBefore).Seconds(), "cpu-s")
+		b.ReportMetric(float64(file.Size()>>20), "file-MiB")
+		b.ReportMetric(float64(link.bytes>>20), "wire-MiB")
+		b.ReportMetric(syncs[len(syncs)*99/100].Seconds()*1000, "sync-p99-ms")
+		b.ReportMetric(syncs[len(syncs)-1].Seconds()*1000, "sync-max-ms")
+		check(b, file.Commit())
+		r.Install(file.Staged)
+		b.ReportMetric(slices.Concat(r.History())[len(r.History())-1].Verify.Seconds(), "verify-s")
+		b.StartTimer()
+	}
+}
+
+// BenchmarkTransfer times a Fetch over loopback TCP, with both files in $TMPDIR.
+// CPU time is that of both ends.
+func BenchmarkTransfer(b *testing.B) {
+	for _, values := range []struct {
+		name string
+		make func(*rand.ChaCha8) []byte
+	}{{"random", randomValue}, {"json", jsonValue}} {
+		b.Run(values.name, func(b *testing.B) {
+			donor := newLargeDonor(b, values.make)
+			for _, link := range []struct {
+				name  string
+				speed rate.Limit
+			}{{"loopback", rate.Inf}, {"200MiB", 200 << 20}} {
+				for _, trial := range []struct {
+					name string
+					set  func()
+				}{
+					{"raw", func() {}},
+					{"raw+free", func() { backend.Trial.SendFree = true }},
+					{"s2", func() { donor.donor.compress = always }},
+					{"s2-idle", func() { donor.donor.compress = whenIdle }},
+					{"unpaced", func() { backend.Trial.WriteBackStep = 1 << 60 }},
+					{"step8M", func() { backend.Trial.WriteBackStep = 8 << 20 }},
+					{"step512K", func() { backend.Trial.WriteBackStep = 512 << 10 }},
+					{"adaptive", func() {
+						backend.Trial.Foreground = func() time.Duration { return time.Duration(lastSync.Load()) }
+					}},
+				} {
+					usual := backend.Trial
+					donor.donor.compress = never
+					trial.set()
+					b.Run(link.name+"/"+trial.name, func(b *testing.B) { benchFetch(b, donor, link.speed) })
+					backend.Trial = usual
+				}
+			}
+		})
+	}
+}
