@@ -169,7 +169,7 @@ func (r *run) hook(ctx context.Context, command string) error {
 // moment before. If it never does, the run goes on and fails its gate.
 func (r *run) awaitCatchUp(ctx context.Context) error {
 	r.enter(CatchingUp)
-	for deadline := r.now() + r.CatchUp; r.now() < deadline && r.bed.Crashed() == nil; {
+	for deadline := r.now() + r.CatchUp; r.now() < deadline; {
 		ahead, aheadErr := r.leader.Status(ctx)
 		sampled := r.now()
 		if err := r.sleepUntil(ctx, sampled+closeBehind); err != nil {

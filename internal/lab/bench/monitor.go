@@ -16,7 +16,7 @@ const (
 	// scrapeInterval is slower than reading /proc, since a scrape costs the server.
 	scrapeInterval = time.Second
 	// censusTimeout gives an overloaded replica time to recover and be counted.
-	censusTimeout = 30 * time.Second
+	censusTimeout = 15 * time.Second
 )
 
 // sample follows one replica's CPU and memory.
@@ -28,6 +28,15 @@ func (r *run) sample(ctx context.Context, replica *testbed.Replica, trace *Trace
 	for at := time.Duration(0); r.sleepUntil(ctx, at) == nil; at = r.now().Truncate(interval) + interval {
 		if usage, err := replica.Usage(ctx); err == nil { // a replica that is away leaves a gap
 			trace.Samples = append(trace.Samples, Sample{r.now(), usage})
+		}
+	}
+}
+
+// stopOnCrash ends the script once a replica has died by itself.
+func (r *run) stopOnCrash(ctx context.Context, stop context.CancelCauseFunc) {
+	for r.sleepUntil(ctx, r.now()+record.SlotLength) == nil {
+		if err := r.bed.Crashed(); err != nil {
+			stop(err)
 		}
 	}
 }
@@ -112,9 +121,6 @@ func (r *run) compare(before, after []tally) {
 		firstTerm, lastTerm = max(firstTerm, before[i].term), max(lastTerm, after[i].term)
 	}
 	r.result.Elections = int(max(lastTerm, firstTerm) - firstTerm)
-	if err := r.bed.Crashed(); err != nil {
-		r.result.Crashes = err.Error()
-	}
 	if r.Keep {
 		r.result.KeptIn = r.bed.Dir
 	}

@@ -19,7 +19,7 @@ func (r *Result) Report() string {
 	out := &strings.Builder{}
 	r.writeSetting(out)
 	writeStretch(out, "Steady", r.Summary.Steady)
-	if r.Fault != NoFault {
+	if r.Summary.During.Window.Length() > 0 {
 		title := "From the fault on"
 		if r.Fault.Swaps() {
 			title = "From the replica's return on"
@@ -73,7 +73,7 @@ func writeStretch(out io.Writer, title string, s Stretch) {
 		}
 	}
 	_ = table.Flush() // into a strings.Builder
-	fmt.Fprintf(out, "  %s requests/s answered", whole(float64(s.Requests)/length.Seconds()))
+	fmt.Fprintf(out, "  %s requests/s answered", whole(float64(s.Requests)/max(length, record.SlotLength).Seconds()))
 	if s.Cores > 0 {
 		fmt.Fprintf(out, "; the replicas keep %.1f cores busy", s.Cores)
 	}
@@ -97,8 +97,8 @@ func (r *Result) writeTrouble(out io.Writer) {
 	for _, text := range r.Record.WrongExamples {
 		fmt.Fprintf(out, "  WRONG: %s\n", text)
 	}
-	if r.Crashes != "" {
-		fmt.Fprintln(out, r.Crashes)
+	if r.Broken != "" {
+		fmt.Fprintln(out, "The run broke off:", r.Broken)
 	}
 	if r.KeptIn != "" {
 		fmt.Fprintln(out, "Data and logs are kept in", r.KeptIn)
@@ -123,6 +123,9 @@ func (r *Result) writeVerdict(out io.Writer) {
 	fmt.Fprintln(out)
 	if s.Serving > 0 {
 		fmt.Fprintf(out, "Serving %s after its restart\n", Short(s.Serving))
+	}
+	if r.Broken != "" {
+		return
 	}
 	label := "Late-read seconds"
 	if r.Fault.Swaps() {

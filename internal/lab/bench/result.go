@@ -32,7 +32,7 @@ type Result struct {
 	Timeline    Timeline `json:"timeline"`
 	Compactions int      `json:"compactions"`
 	Elections   int      `json:"elections"` // terms that passed
-	Crashes     string   `json:"crashes,omitempty"`
+	Broken      string   `json:"broken,omitempty"` // why the run could not be finished
 	KeptIn      string   `json:"kept_in,omitempty"`
 
 	Replicas []Trace        `json:"replicas"`
@@ -60,6 +60,12 @@ type Timeline struct {
 	Serving  time.Duration `json:"serving_ns"`
 	CaughtUp time.Duration `json:"caught_up_ns"`
 	End      time.Duration `json:"end_ns"`
+}
+
+// end closes the timeline, cutting the steady stretch short if need be.
+func (t *Timeline) end(at time.Duration) {
+	t.End = at
+	t.Steady = record.Window{From: min(t.Steady.From, at), To: min(t.Steady.To, at)}
 }
 
 // Trace is one replica over a run.

@@ -172,23 +172,30 @@ func (r *run) measure(ctx context.Context) (err error) {
 	if err := r.startTraffic(ctx); err != nil {
 		return err
 	}
-	background, stop := context.WithCancel(ctx)
+	script, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	if r.Copy == 0 {
-		workers.Go(func() { r.compactRegularly(background) })
+		workers.Go(func() { r.compactRegularly(script) })
+		workers.Go(func() { r.stopOnCrash(script, stop) })
 		for i, replica := range r.bed.Replicas {
-			workers.Go(func() { r.sample(background, replica, &r.result.Replicas[i]) })
+			workers.Go(func() { r.sample(script, replica, &r.result.Replicas[i]) })
 		}
 	}
-	err = r.follow(ctx)
-	stop()
+	broken := r.follow(script)
+	r.result.Timeline.end(r.now())
+	stop(nil)
 	workers.Wait()
-	if err != nil {
-		return err
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 
 	r.enter(Checking)
-	if r.result.Record, err = r.fleet.Stop(ctx); err != nil {
+	collect := r.fleet.Stop
+	if broken != nil {
+		// The closing checks would only wait for answers that are not coming.
+		r.result.Broken, collect = broken.Error(), r.fleet.Peek
+	}
+	if r.result.Record, err = collect(ctx); err != nil {
 		return err
 	}
 	r.compare(before, r.census(ctx))
@@ -216,22 +223,18 @@ func (r *run) startTraffic(ctx context.Context) error {
 // follow plays the script, and writes down when each thing happened.
 func (r *run) follow(ctx context.Context) error {
 	r.enter(Steady)
-	timeline := &r.result.Timeline
-	timeline.Steady = record.Window{From: r.Warmup, To: r.Warmup + r.Steady}
-	if err := r.sleepUntil(ctx, timeline.Steady.To); err != nil {
+	r.result.Timeline.Steady = record.Window{From: r.Warmup, To: r.Warmup + r.Steady}
+	if err := r.sleepUntil(ctx, r.Warmup+r.Steady); err != nil {
 		return err
 	}
-	if r.Fault != NoFault {
-		if err := r.inject(ctx); err != nil {
-			return err
-		}
-		r.enter(Settling)
-		if err := r.sleepUntil(ctx, r.now()+r.Settle); err != nil {
-			return err
-		}
+	if r.Fault == NoFault {
+		return nil
 	}
-	timeline.End = r.now()
-	return nil
+	if err := r.inject(ctx); err != nil {
+		return err
+	}
+	r.enter(Settling)
+	return r.sleepUntil(ctx, r.now()+r.Settle)
 }
 
 // now is the time since the traffic started.

@@ -83,16 +83,16 @@ func summarize(r *Result) Summary {
 	t := r.Timeline
 	s := Summary{Steady: stretch(r, t.Steady)}
 	window := t.Steady
-	if r.Fault != NoFault {
+	if t.Away > 0 {
 		window = record.Window{From: t.Away, To: t.End}
 		if r.Fault.Swaps() {
-			window.From = t.Returned
+			window.From = max(t.Away, t.Returned)
 		}
 		s.During = stretch(r, window)
 	}
 	s.LateReads = r.Record.Sum(window, record.Read).Late
 	rate := r.Load.pace().Reads * (1 - r.Load.Serializable) / float64(r.Copies)
-	if r.Load.Readers > 0 { // they have no set rate
+	if r.Load.Readers > 0 && t.Steady.Length() > 0 { // they have no set rate
 		rate = float64(s.Steady.Latency[record.Read].Count) / t.Steady.Length().Seconds()
 	}
 	if rate > 0 {
@@ -151,7 +151,7 @@ func coresBusy(samples []Sample) float64 {
 
 func gates(r *Result, s Summary) []Gate {
 	window := r.Timeline.Steady
-	if r.Fault != NoFault {
+	if r.Timeline.Away > 0 {
 		window = record.Window{From: r.Timeline.Away, To: r.Timeline.End}
 	}
 	checked := r.Record.Sum(record.Window{To: r.Timeline.End}, record.Read, record.Serializable, record.Write, record.Scan, record.KeepAlive, record.Event, record.Broadcast)
@@ -160,6 +160,9 @@ func gates(r *Result, s Summary) []Gate {
 		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %d checked", r.Record.Wrong, checked.Count-checked.Failed)},
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
 		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
+	}
+	if r.Broken != "" {
+		return append(list, Gate{"the run reaches its end", false, "it broke off after " + Short(r.Timeline.End)})
 	}
 	if steady, during := s.Steady.Latency[record.Scan], s.During.Latency[record.Scan]; r.Fault.Swaps() && steady.Count > 0 {
 		list = append(list, Gate{

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,6 +17,8 @@ import (
 
 // tailLines is how much of a node's log goes into an error about it.
 const tailLines = 20
+
+var errCleanExit = errors.New("exit status 0")
 
 // Node is one replica: a fixed name, URLs and directory, and at most one
 // process at a time.
@@ -170,10 +174,18 @@ func (n *Node) Crashed() error {
 	if p == nil || p.alive() || p.stopped.Load() {
 		return nil
 	}
-	if p.err == nil {
-		return fmt.Errorf("%s exited by itself; its log ends:\n%s", n.Name, n.LogTail(tailLines))
+	return fmt.Errorf("%s exited by itself (%w); from its log:\n%s", n.Name, cmp.Or(p.err, errCleanExit), n.lastWords())
+}
+
+// lastWords is the end of the log or, after a panic, the start of its report.
+func (n *Node) lastWords() string {
+	log := n.Log()
+	start := max(strings.LastIndex(log, "\npanic: "), strings.LastIndex(log, "\nfatal error: "))
+	if start < 0 {
+		return n.LogTail(tailLines)
 	}
-	return fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", n.Name, p.err, n.LogTail(tailLines))
+	lines := strings.SplitN(log[start+1:], "\n", tailLines+1)
+	return strings.Join(lines[:min(len(lines), tailLines)], "\n")
 }
 
 // Log returns all that the node has printed, over all its runs.
