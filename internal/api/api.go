@@ -50,6 +50,8 @@ type Options struct {
 	// Listeners each carry gRPC and HTTP. One that yields TLS connections must
 	// offer "http/1.1" ahead of "h2", so that only gRPC clients get HTTP/2.
 	Listeners []net.Listener
+	// HTTPListeners carry HTTP alone, and so give no access to the store.
+	HTTPListeners []net.Listener
 	// ClientCertAuth takes the common name of a verified certificate as a user name.
 	ClientCertAuth bool
 	// TokenTTL is how long a token from Authenticate lasts; zero means DefaultTokenTTL.
@@ -78,6 +80,9 @@ func Serve(ctx context.Context, opts Options) error {
 		group.Go(func() error { return port.run(ctx) })
 		group.Go(func() error { return unlessStopping(ctx, rpcServer.Serve(port.rpc)) })
 		group.Go(func() error { return unlessStopping(ctx, httpServer.Serve(port.http)) })
+	}
+	for _, listener := range opts.HTTPListeners {
+		group.Go(func() error { return unlessStopping(ctx, httpServer.Serve(listener)) })
 	}
 	s.streams.endWhenLeaderless(ctx)
 

@@ -98,7 +98,7 @@ peer-transport-security:
 		--watch-progress-notify-interval 5s --corrupt-check-time 1h --auto-compaction-retention 2 --snapshot-catchup-entries 0
 		--cert-file c.pem --key-file c.key --trusted-ca-file ca.pem --client-cert-auth=true
 		--peer-cert-file c.pem --peer-key-file p.key --peer-trusted-ca-file ca.pem --peer-cert-allowed-cn a,b`, "")
-	fromFile.ConfigFile, fromFile.InitialCluster, fromFlags.InitialCluster = "", nil, nil
+	fromFile.ConfigFile, fromFile.InitialCluster, fromFlags.InitialCluster = "", "", ""
 	if diff := cmp.Diff(fromFlags, fromFile); diff != "" {
 		t.Error(diff)
 	}

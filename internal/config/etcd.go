@@ -29,7 +29,7 @@ var etcdOnly = []struct{ names, reason string }{
 	{"auto-tls peer-auto-tls self-signed-cert-validity", "a certificate that nobody verifies protects nothing, so supply your own"},
 	{"client-cert-file client-key-file", "a replica never dials a client URL"},
 	{"peer-skip-client-san-verification", "a peer's source address is not checked; see --peer-cert-allowed-cn"},
-	{"auth-token auth-token-ttl bcrypt-cost", "tokens work on every replica, and their lifetime and hashing are fixed"},
+	{"auth-token bcrypt-cost", "there is one kind of token, which works on every replica, and one cost"},
 	{"metrics", "every metric is always exported"},
 	{"logger log-outputs enable-log-rotation log-rotation-config-json warning-unary-request-duration warning-apply-duration",
 		"logs go to standard error; see --log-level and --log-format"},

@@ -8,11 +8,11 @@ import (
 // Founder holds the flags of `swapline snapshot restore` that say which member a
 // restored directory is for. They are etcdutl's.
 type Founder struct {
-	Name                     string   `default:"default" help:"This replica's name."`
-	DataDir                  string   `placeholder:"DIR" help:"The directory to create (default: NAME.swapline)."`
-	InitialCluster           []string `placeholder:"NAME=URL" help:"Every voter's name and peer URL (default: what swapline serve is given)."`
-	InitialAdvertisePeerURLs URLs     `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"This replica's entry in --initial-cluster."`
-	InitialClusterToken      string   `help:"Has no effect here: a restored cluster always draws a new ID."`
+	Name                     string `default:"default" help:"This replica's name."`
+	DataDir                  string `placeholder:"DIR" help:"The directory to create (default: NAME.swapline)."`
+	InitialCluster           string `placeholder:"NAME=URL,..." help:"Every voter's name and peer URL (default: what swapline serve is given)."`
+	InitialAdvertisePeerURLs URLs   `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"This replica's entry in --initial-cluster."`
+	InitialClusterToken      string `help:"Has no effect here: a restored cluster always draws a new ID."`
 }
 
 // Resolve checks the flags as `swapline serve` would, and returns the data

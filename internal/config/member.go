@@ -24,12 +24,12 @@ type Member struct {
 
 // Membership says which cluster this replica belongs to.
 type Membership struct {
-	InitialCluster      []string `placeholder:"NAME=URL" help:"Every voter's name and peer URL (default: this replica alone)."`
-	InitialClusterState string   `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
-	InitialClusterToken string   `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
-	Follow              URLs     `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
-	HeartbeatInterval   uint32   `default:"100" help:"Milliseconds between a leader's heartbeats."`
-	ElectionTimeout     uint32   `default:"1000" help:"Milliseconds of silence before a follower stands for election."`
+	InitialCluster      string `placeholder:"NAME=URL,..." help:"Every voter's name and peer URL (default: this replica alone)."`
+	InitialClusterState string `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
+	InitialClusterToken string `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
+	Follow              URLs   `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
+	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
+	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election."`
 
 	Voters map[string][]string `kong:"-"` // InitialCluster, by name
 }
@@ -56,7 +56,7 @@ func (c *Membership) complete(m *Member) error {
 		return fmt.Errorf("--election-timeout is %d and --heartbeat-interval is %d: make the first at least %d times the second, and neither zero",
 			c.ElectionTimeout, c.HeartbeatInterval, minHeartbeats)
 	}
-	if len(c.Follow) > 0 && len(c.InitialCluster) > 0 {
+	if len(c.Follow) > 0 && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
 	}
 	voters, err := parseVoters(c.InitialCluster)
@@ -87,9 +87,9 @@ func (c *Membership) complete(m *Member) error {
 }
 
 // parseVoters reads NAME=URL entries. A name appears once for each of its URLs.
-func parseVoters(entries []string) (map[string]URLs, error) {
+func parseVoters(entries string) (map[string]URLs, error) {
 	voters, seen := map[string]URLs{}, map[URL]bool{}
-	for _, entry := range entries {
+	for _, entry := range splitList(entries) {
 		name, text, found := strings.Cut(entry, "=")
 		if name = strings.TrimSpace(name); !found || name == "" {
 			return nil, fmt.Errorf("%q has no name: write NAME=URL", entry)

@@ -10,7 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/certs"
 )
 
-// Security holds the TLS settings. A URL's scheme decides whether it uses them.
+// Security holds the settings for TLS and authentication. A URL's scheme decides whether it uses TLS.
 type Security struct {
 	CertFile                  string   `placeholder:"FILE" help:"Certificate to show clients."`
 	KeyFile                   string   `placeholder:"FILE" help:"Its key."`
@@ -18,6 +18,7 @@ type Security struct {
 	ClientCertAuth            bool     `help:"Also take the common name in a client's certificate as its user name."`
 	ClientCRLFile             string   `name:"client-crl-file" placeholder:"FILE" help:"Client certificates that have been revoked."`
 	ClientCertAllowedHostname []string `placeholder:"HOST" help:"Admit only clients whose certificate is valid for one of these hosts."`
+	AuthTokenTTL              uint32   `name:"auth-token-ttl" default:"3600" help:"Seconds for which a token lasts."`
 
 	PeerCertFile            string   `placeholder:"FILE" help:"Certificate to show other replicas."`
 	PeerKeyFile             string   `placeholder:"FILE" help:"Its key."`

@@ -55,7 +55,7 @@ type Storage struct {
 type Insight struct {
 	LogLevel    string `default:"info" enum:"debug,info,warn,error" help:"One of debug, info, warn and error."`
 	LogFormat   string `default:"console" enum:"console,json" help:"Either console or json. Logs go to standard error."`
-	EnablePprof bool   `help:"Serve Go's profiles at /debug/pprof/, to anyone who can reach a client URL."`
+	EnablePprof bool   `help:"Serve Go's profiles at /debug/pprof/, to anyone who can reach a client or metrics URL."`
 }
 
 // Validate completes the settings and reports every mistake in them.

@@ -31,9 +31,15 @@ func parseURL(text string) (URL, error) {
 	return URL{}, fmt.Errorf("%q is not a usable URL: write http://HOST:PORT or https://HOST:PORT", text)
 }
 
-// UnmarshalText parses a flag's value.
+// splitList leaves out empty items, such as the one after a trailing comma.
+func splitList(text string) []string {
+	return slices.DeleteFunc(strings.Split(text, ","), func(item string) bool { return strings.TrimSpace(item) == "" })
+}
+
+// UnmarshalText parses a flag's value. As in etcd, the last of a repeated flag wins.
 func (l *URLs) UnmarshalText(text []byte) error {
-	for part := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return r == ',' }) {
+	*l = nil
+	for _, part := range splitList(string(text)) {
 		u, err := parseURL(part)
 		if err != nil {
 			return err

@@ -64,6 +64,11 @@ func (s Server) runOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	monitors, err := s.listen("listen-metrics-urls", s.Settings.ListenMetricsURLs)
+	defer closeAll(monitors)
+	if err != nil {
+		return err
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r, err := replica.Open(s.replicaConfig(registry))
@@ -71,6 +76,19 @@ func (s Server) runOnce(ctx context.Context) error {
 		return err
 	}
 
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		s.Logger.Warn("cannot tell systemd that the replica has started", "error", err)
+	}
+	return s.serve(ctx, api.Options{
+		Replica: r, Listeners: clients, HTTPListeners: monitors, HTTP: s.pages(r, registry),
+		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
+		Logger: s.Logger, Metrics: registry,
+	})
+}
+
+// serve runs the replica and its API, and stops them in order.
+func (s Server) serve(ctx context.Context, options api.Options) error {
+	r := options.Replica
 	running, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	serving, stopServing := context.WithCancel(running)
 	var group errgroup.Group
@@ -90,14 +108,8 @@ func (s Server) runOnce(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		defer stopReplica()
-		return api.Serve(serving, api.Options{
-			Replica: r, Listeners: clients, ClientCertAuth: s.Settings.ClientCertAuth,
-			HTTP: s.pages(r, registry), Logger: s.Logger, Metrics: registry,
-		})
+		return api.Serve(serving, options)
 	})
-	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
-		s.Logger.Warn("cannot tell systemd that the replica has started", "error", err)
-	}
 	return group.Wait()
 }
 

@@ -1,0 +1,58 @@
+# Prometheus alerts for Swapline. They expect one job for each cluster's voters,
+# with "swapline" in its name. docs/operations.md says what to do about each.
+groups:
+  - name: swapline
+    rules:
+      - alert: SwaplineReplicaDown
+        expr: up{job=~".*swapline.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot be scraped."}
+      - alert: SwaplineMajorityDown
+        expr: avg by (job) (up{job=~".*swapline.*"}) <= 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No majority of {{ $labels.job }} can be scraped."}
+      - alert: SwaplineNoLeader
+        expr: etcd_server_has_leader{job=~".*swapline.*"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} knows of no leader."}
+      - alert: SwaplineLeaderKeepsChanging
+        expr: increase(etcd_server_leader_changes_seen_total{job=~".*swapline.*"}[15m]) > 6
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has seen more leaders than a rolling restart explains."}
+      - alert: SwaplineRefusingReads
+        expr: rate(swapline_refused_reads_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot prove that its reads are current."}
+      - alert: SwaplineTransferStuck
+        expr: min_over_time(swapline_snapshot_transfer_size_bytes[30m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has been fetching a snapshot for half an hour."}
+      - alert: SwaplineSwappingOften
+        expr: increase(swapline_snapshot_installs_total[1h]) > 3
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps falling behind the log."}
+      - alert: SwaplineOldFileHeld
+        expr: swapline_backend_open_generations > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not freed a replaced file."}
+      - alert: SwaplineNearQuota
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes{job=~".*swapline.*"} / etcd_server_quota_backend_bytes > 0.85
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} will refuse writes when its quota is used up."}
+      - alert: SwaplineSlowDisk
+        expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job=~".*swapline.*"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} takes over 100 ms for one log sync in a hundred."}
+      - alert: SwaplineFewDescriptors
+        expr: process_open_fds{job=~".*swapline.*"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} will refuse new clients when its file descriptors run out."}

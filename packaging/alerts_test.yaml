@@ -1,0 +1,35 @@
+# promtool test rules packaging/alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: one swap and one replica down for a restart raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="swapline",instance="a"}', values: 1 0 0 1+0x60}
+      - {series: 'up{job="swapline",instance="b"}', values: 1+0x63}
+      - {series: 'up{job="swapline",instance="c"}', values: 1+0x63}
+      - {series: 'swapline_snapshot_transfer_size_bytes{instance="a"}', values: 0 0 0 9 9 0+0x58}
+      - {series: 'swapline_snapshot_installs_total{instance="a"}', values: 0+0x4 1+0x58}
+      - {series: 'swapline_backend_open_generations{instance="a"}', values: 1+0x4 2 1+0x57}
+    promql_expr_test:
+      - {expr: 'count(max_over_time(ALERTS{alertstate="firing"}[1h]))', eval_time: 1h, exp_samples: []}
+  - name: each alert fires on its fault
+    interval: 1m
+    input_series:
+      - {series: 'up{job="swapline",instance="a"}', values: 1+0x60}
+      - {series: 'up{job="swapline",instance="b"}', values: 0+0x60}
+      - {series: 'etcd_server_has_leader{job="swapline"}', values: 0+0x60}
+      - {series: 'etcd_server_leader_changes_seen_total{job="swapline"}', values: 0+1x60}
+      - {series: swapline_refused_reads_total, values: 0+600x60}
+      - {series: swapline_snapshot_transfer_size_bytes, values: 9+0x60}
+      - {series: swapline_snapshot_installs_total, values: 0+1x60}
+      - {series: swapline_backend_open_generations, values: 2+0x60}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="swapline"}', values: 90+0x60}
+      - {series: 'etcd_server_quota_backend_bytes{job="swapline"}', values: 100+0x60}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="swapline",le="0.5"}', values: 0+10x60}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="swapline",le="+Inf"}', values: 0+20x60}
+      - {series: 'process_open_fds{job="swapline"}', values: 90+0x60}
+      - {series: 'process_max_fds{job="swapline"}', values: 100+0x60}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 1h
+        exp_samples: [{labels: "{}", value: 11}]
