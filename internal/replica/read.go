@@ -80,7 +80,7 @@ func (r *Replica) query(ctx context.Context, c state.Credential, req proto.Messa
 	}
 	view := r.PinLocal()
 	defer view.Release()
-	reply, err := state.Query(ctx, view, c, req)
+	reply, err := r.budget.Query(ctx, view, c, req)
 	if err != nil {
 		return nil, asStatus(err)
 	}

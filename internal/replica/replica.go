@@ -26,6 +26,7 @@ import (
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/store"
 	"github.com/swapline/swapline/internal/watch"
 )
@@ -61,6 +62,7 @@ type Replica struct {
 	watches *watch.Hub
 	feeds   *follow.Server
 	auditor *auditor
+	budget  *state.Budget
 	metrics metrics
 
 	// life ends when the replica stops, and its cause says why.
@@ -82,7 +84,7 @@ type Replica struct {
 // Open opens the data directory and the peer port. It does not wait for peers.
 // The caller must then call Run.
 func Open(config Config) (_ *Replica, err error) {
-	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor()}
+	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor(), budget: state.NewBudget()}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	dir, err := datadir.Open(config.DataDir)
 	if err != nil {

@@ -33,6 +33,8 @@ type query struct {
 	ctx        context.Context
 	steps      int
 	replyBytes int
+	budget     *Budget // nil if the request need not share
+	hasTurn    bool
 }
 
 // Query answers a read from r alone, after authorising it against r.
@@ -41,6 +43,10 @@ type query struct {
 // MemberList, HashKV, the reads of the Auth API, and the request made by [Login]. The TTL of
 // a LeaseTimeToLive reply is the granted one, or -1 if the lease is unknown.
 func Query(ctx context.Context, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
+	return runQuery(ctx, r, c, req, nil)
+}
+
+func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Message, budget *Budget) (proto.Message, error) {
 	if err := validateShape(req); err != nil {
 		return nil, err
 	}
@@ -58,8 +64,12 @@ func Query(ctx context.Context, r backend.Reader, c Credential, req proto.Messag
 	if one, ok := req.(*pb.RangeRequest); ok && len(one.RangeEnd) == 0 {
 		return orNil(k.rangeOne(one))
 	}
-	q := query{keyspace: k, ctx: ctx}
-	return orNil(q.answer(req))
+	q := query{keyspace: k, ctx: ctx, budget: budget}
+	reply, err := orNil(q.answer(req))
+	if q.hasTurn {
+		budget.handOver(ctx, int64(q.replyBytes))
+	}
+	return reply, err
 }
 
 // orNil keeps a failed request's nil pointer out of a non-nil interface.
@@ -105,8 +115,9 @@ func (q *query) step() error {
 
 // spend charges the reply for one item of the given size.
 func (q *query) spend(size int) error {
-	if q.replyBytes += size + keyValueOverhead; q.replyBytes > maxReplyBytes {
-		return errReplyTooLarge
+	q.replyBytes += size + keyValueOverhead
+	if err := q.hold(q.replyBytes); err != nil {
+		return err
 	}
 	return q.step()
 }

@@ -143,14 +143,10 @@ func (q *query) consider(s *selection, v *version) error {
 		}
 	}
 	s.keep(v)
-	held := int64(len(s.versions))
-	if s.req.Limit > 0 && (held-sortSlack)/2 > s.req.Limit {
+	if s.req.Limit > 0 && int64(len(s.versions)-sortSlack)/2 > s.req.Limit {
 		s.settle()
 	}
-	if held*keyValueOverhead > maxReplyBytes {
-		return errReplyTooLarge
-	}
-	return nil
+	return q.hold(len(s.versions) * keyValueOverhead)
 }
 
 func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
