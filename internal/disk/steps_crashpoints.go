@@ -36,7 +36,7 @@ func syncDir(step Step, dir string, op func() error) error {
 }
 
 func room(free int64) int64 {
-	if fault.Self().Full() {
+	if fault.Self().NoRoom() {
 		return 0
 	}
 	return free

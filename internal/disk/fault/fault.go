@@ -59,6 +59,9 @@ type Rule struct {
 type Plan struct {
 	Rules []Rule
 	Full  bool // no room is free, and every step that may need some fails
+
+	// Crowded reports no free room, but lets every step succeed.
+	Crowded bool
 }
 
 // orders is the content of the plan file.
@@ -138,6 +141,16 @@ func (d *Disk) PowerCut() error { return d.shadow().revert(nil) }
 // any growth of a file, had reached the disk.
 func (d *Disk) TornPowerCut(seed uint64) error {
 	return d.shadow().revert(rand.New(rand.NewPCG(seed, 0)))
+}
+
+// Unlink drops the shadow's hard links to a file, so that removing the file frees
+// it. No power cut can bring it back after that.
+func (d *Disk) Unlink(name string) error {
+	links, err := filepath.Glob(filepath.Join(d.shadow().namesPath("*"), name))
+	for _, link := range links {
+		err = errors.Join(err, os.Remove(link))
+	}
+	return err
 }
 
 func (d *Disk) shadow() shadow {

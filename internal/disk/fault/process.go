@@ -41,8 +41,8 @@ func Self() *Process {
 	return p.(*Process)
 }
 
-// Full reports whether the plan is a full disk.
-func (p *Process) Full() bool { return p != nil && p.current().Full }
+// NoRoom reports whether the plan leaves no room free.
+func (p *Process) NoRoom() bool { return p != nil && (p.current().Full || p.current().Crowded) }
 
 // Pass runs op as the named step, under the plan.
 func (p *Process) Pass(step string, needsRoom bool, op func() error) error {
