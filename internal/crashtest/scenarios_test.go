@@ -60,7 +60,7 @@ var (
 )
 
 func scenarios() []scenario {
-	return slices.Concat(startScenarios(), servingScenarios(), swapScenarios())
+	return slices.Concat(startScenarios(), servingScenarios(), swapScenarios(), restoreScenarios())
 }
 
 // A sole voter has no peer to make up for what it loses, so it is the stricter
@@ -76,10 +76,11 @@ func startScenarios() []scenario {
 			passes(3, "identity.write.rename", "identity.write.syncdir"), passes(2, "log.sync"), at("flush.commit"),
 		)},
 		{name: "recovery of an unsynced batch", voters: 1, prepare: afterDeath("log.write", false), points: at(
-			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.syncdir",
+			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.sync", "open.syncdir",
 			"log.open.remove", "log.open.syncdir", "log.open.rewrite", "log.open.sync",
 		)},
 		{name: "recovery of a torn batch", voters: 1, prepare: afterDeath("log.write", true), points: at("log.cut", "log.cut.sync")},
+		{name: "recovery of a trim", voters: 1, prepare: dieInTrim, points: at("log.trim.mark", "log.trim.sync", "log.open.remove")},
 		{name: "rejoin from a copy", voters: 3, prepare: restoreCopy, newMember: true, points: slices.Concat(
 			at("rejoin.rename", "rejoin.syncdir", "rejoin.drop", "install.rename"), passes(2, "identity.write.rename", "log.sync"),
 		)},
@@ -137,6 +138,12 @@ func afterDeath(step string, torn bool) func(*rig) func() {
 		}
 		return r.start
 	}
+}
+
+// dieInTrim leaves segments that only an unsynced mark disowns.
+func dieInTrim(r *rig) func() {
+	r.dieAfter("log.trim.mark", r.start)
+	return r.start
 }
 
 func restoreCopy(r *rig) func() {

@@ -145,10 +145,7 @@ func (k *keeper) free(ctx context.Context) error {
 	if segments[0].number >= oldest {
 		return nil
 	}
-	if err := k.marks.set(stepTrimMark, markOldest, oldest); err != nil {
-		return err
-	}
-	if err := k.marks.file.Sync(stepTrimSync); err != nil {
+	if err := k.marks.keepFrom(oldest); err != nil {
 		return err
 	}
 	for _, s := range segments[:oldest-segments[0].number] {
@@ -221,7 +218,7 @@ func (s *segment) fill(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.writeHeader(stepSegmentHeader); err != nil {
+	if err := s.writeHeader(); err != nil {
 		return err
 	}
 	return s.file.Sync(stepSegmentSync)

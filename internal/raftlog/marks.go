@@ -73,6 +73,14 @@ func (m *marks) set(step disk.Step, which mark, value uint64) error {
 	return m.file.WriteAt(step, encodeMark(value), int64(which))
 }
 
+// keepFrom durably disowns the segments before the one with this number.
+func (m *marks) keepFrom(oldest uint64) error {
+	if err := m.set(stepTrimMark, markOldest, oldest); err != nil {
+		return err
+	}
+	return m.file.Sync(stepTrimSync)
+}
+
 func (m *marks) close() error {
 	return errors.Join(m.file.Sync(stepMarksClose), m.file.Close())
 }

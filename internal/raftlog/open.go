@@ -17,8 +17,8 @@ import (
 type Options struct {
 	Dir string
 
-	// AllowCopy opens a log that would fail with [ErrCopied]. It is for offline
-	// tools: a replica must not vote with such a log.
+	// AllowCopy opens a log that would fail with [ErrCopied]. A replica must
+	// not vote with such a log.
 	AllowCopy bool
 
 	Logger  *slog.Logger
@@ -49,20 +49,6 @@ func Open(opts Options) (*Log, error) {
 	l.metrics = newMetrics(opts.Metrics)
 	l.keeper.start()
 	return l, nil
-}
-
-// Adopt records the present identity of every segment, so that a copy opened
-// with AllowCopy counts as the original from now on.
-func (l *Log) Adopt() error {
-	for _, s := range l.keeper.all() {
-		if err := s.writeHeader(stepAdoptWrite); err != nil {
-			return err
-		}
-		if err := s.file.Sync(stepAdoptSync); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (l *Log) load(dir string, allowCopy bool) error {
@@ -146,9 +132,14 @@ func (l *Log) openSegments(dir string, allowCopy bool, synced uint64) (freed []s
 	return freed, nil
 }
 
-// removeLeftovers removes the given files and the segments that hold no batch.
+// removeLeftovers removes the freed segments at paths, and the segments that hold no batch.
 func (l *Log) removeLeftovers(dir string, paths []string) error {
 	k := l.keeper
+	if len(paths) > 0 { // the run that freed them may have died before it synced the mark
+		if err := l.marks.keepFrom(k.segments[0].number); err != nil {
+			return err
+		}
+	}
 	paths = append(paths, filepath.Join(dir, spareName))
 	for last := len(k.segments) - 1; k.segments[last] != l.writer.segment; last-- {
 		unused := k.segments[last]

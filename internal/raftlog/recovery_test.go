@@ -227,7 +227,7 @@ func TestNewerFormatIsNotDamage(t *testing.T) {
 	wantOpenError(t, dir, disk.ErrVersion)
 }
 
-func TestCopyIsRefusedUntilAdopted(t *testing.T) {
+func TestCopyIsRefusedUnlessAllowed(t *testing.T) {
 	root := t.TempDir()
 	made, moved, copied := root+"/made", root+"/moved", root+"/copied"
 	l := open(t, made)
@@ -240,8 +240,6 @@ func TestCopyIsRefusedUntilAdopted(t *testing.T) {
 	opts.AllowCopy = true
 	l, err := Open(opts)
 	must(t, err)
-	must(t, errors.Join(l.Adopt(), l.Close()))
-	l = open(t, copied)
 	defer l.Close()
 	wantEntries(t, l, want)
 }

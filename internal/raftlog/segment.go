@@ -50,8 +50,8 @@ func segmentPath(dir string, number uint64) string {
 	return filepath.Join(dir, fmt.Sprintf("%012d%s", number, segmentSuffix))
 }
 
-// writeHeader records the file's present identity. It does not sync.
-func (s *segment) writeHeader(step disk.Step) error {
+// writeHeader records the file's identity. It does not sync.
+func (s *segment) writeHeader() error {
 	identity, err := s.file.Identity()
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func (s *segment) writeHeader(step disk.Step) error {
 		return err
 	}
 	le.PutUint32(sector[firstFrame-4:], checksum(sector[:firstFrame-4]))
-	return s.file.WriteAt(step, sector, 0)
+	return s.file.WriteAt(stepSegmentHeader, sector, 0)
 }
 
 // openSegment opens a segment and checks its header.

@@ -38,6 +38,4 @@ const (
 	stepOpenSync    disk.Step = "log.open.sync"
 	stepOpenSyncDir disk.Step = "log.open.syncdir"
 	stepMarksClose  disk.Step = "log.close"
-	stepAdoptWrite  disk.Step = "log.adopt.write"
-	stepAdoptSync   disk.Step = "log.adopt.sync"
 )

@@ -78,7 +78,7 @@ func Open(o Options) (_ *Store, err error) {
 			_ = s.Close()
 		}
 	}()
-	for _, dir := range []string{live.Log(), live.State()} {
+	for _, dir := range []string{string(live), live.Log(), live.State()} {
 		if err := disk.Mkdir("datadir.layout", dir); err != nil {
 			return nil, err
 		}

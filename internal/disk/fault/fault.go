@@ -22,7 +22,7 @@ import (
 )
 
 // Env is the environment variable that names the control directory.
-const Env = "SWAPLINE_FAULTS"
+const Env = "CRASHPOINTS_DIR"
 
 // The files of a control directory.
 const (
