@@ -14,6 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/disk/fault"
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
@@ -22,7 +23,7 @@ func restoreScenarios() []scenario {
 	return []scenario{
 		{
 			name: "restore", voters: 1, newMember: true,
-			points: at("restore.clear", "install.rename", "identity.write.rename", "restore.rename", "restore.syncdir"),
+			points: at("restore.clear", "open.mkdir", "install.rename", "identity.write.rename", "restore.rename", "restore.syncdir"),
 			prepare: func(r *rig) func() {
 				r.serve()
 				r.saveBackup("new")
@@ -37,9 +38,36 @@ func restoreScenarios() []scenario {
 		},
 		{
 			name: "founding from an older backup", voters: 3, newMember: true, prepare: restoreUnequalBackups,
-			points: slices.Concat(at("rejoin.rename", "rejoin.syncdir", "identity.write.rename"), at(mkdir("rejoin.create")...)),
+			points: slices.Concat(passes(2, "rejoin.rename", "rejoin.syncdir", "identity.write.rename"), at(mkdir("rejoin.create")...)),
+		},
+		{
+			name: "accepting a doubted disk", voters: 1, newMember: true, prepare: doubtSoleVoter,
+			points: slices.Concat(passes(2, "rejoin.drop"), at("rejoin.rename", "flush.commit", "identity.write.rename")),
+			resume: accept,
+		},
+		{
+			name: "accepting twice", voters: 1, newMember: true, points: at("log.open.mkdir", "rejoin.drop"), resume: accept,
+			prepare: func(r *rig) func() {
+				trigger := doubtSoleVoter(r)
+				accept(r)
+				return trigger
+			},
 		},
 	}
+}
+
+func accept(r *rig) { r.must(r.command(r.victim, "accept")) }
+
+// doubtSoleVoter leaves the only disk set aside, with a write that is in its log alone.
+func doubtSoleVoter(r *rig) func() {
+	r.serve()
+	r.set(always("flush.commit", fault.Stall))
+	r.write(r.victim, 1, valueBytes)
+	r.victim.Kill()
+	r.copyDisk()
+	r.dieAfter("identity.write.syncdir", r.start)
+	r.set(fault.Plan{})
+	return func() { _ = r.command(r.victim, "accept") }
 }
 
 // restoreUnequalBackups gives the victim less than its fellow founders, so that

@@ -174,6 +174,7 @@ func (r *rig) defragment() error {
 
 // set gives the victim's disk a plan.
 func (r *rig) set(plan fault.Plan) {
+	r.checkStepsAreKnown()
 	r.must(r.disk().Forget())
 	r.must(r.disk().Set(plan))
 }

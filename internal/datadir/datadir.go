@@ -5,6 +5,7 @@
 //	replica/log/            the raft log
 //	replica/state/          the storage file
 //	doubted/                an earlier replica/ that could not be trusted
+//	next/                   for a moment, the disk that will replace replica/
 //
 // Everything that one raft ID has promised is under replica/, so one rename
 // disowns all of it.
@@ -54,7 +55,11 @@ func Open(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Dir{path: path, lock: lock}, nil
+	d := &Dir{path: path, lock: lock}
+	if err := d.settleNext(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
 }
 
 // Close releases the lock.
@@ -83,6 +88,34 @@ func (d *Dir) SetAside() error {
 		}
 	}
 	return d.move(d.Live(), to)
+}
+
+// Replace is SetAside, and the next disk starts with this identity. After a
+// crash, Open finds that both have happened or neither.
+func (d *Dir) Replace(successor Identity) error {
+	if err := disk.Mkdir("rejoin.create", string(d.next())); err != nil {
+		return err
+	}
+	if err := d.next().SaveIdentity(successor); err != nil {
+		return err
+	}
+	if err := d.SetAside(); err != nil {
+		return err
+	}
+	return d.settleNext()
+}
+
+func (d *Dir) next() Disk { return Disk(filepath.Join(d.path, "next")) }
+
+// settleNext completes a Replace that has set the live disk aside, and undoes one that has not.
+func (d *Dir) settleNext() error {
+	switch {
+	case !d.next().Exists():
+		return nil
+	case d.Live().Exists():
+		return disk.RemoveAll("rejoin.drop", string(d.next()))
+	}
+	return d.move(d.next(), d.Live())
 }
 
 // Reinstate makes the doubted disk the live one again, in place of whatever is.

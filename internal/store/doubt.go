@@ -25,15 +25,8 @@ func Doubted(err error) bool {
 
 // SetAside disowns the live disk, which must be closed, because of cause.
 func SetAside(dir *datadir.Dir, cause error) error {
-	if err := dir.SetAside(); err != nil {
-		return err
+	if doubt, ok := errors.AsType[*Doubt](cause); ok && doubt.Successor != nil {
+		return dir.Replace(*doubt.Successor)
 	}
-	doubt, ok := errors.AsType[*Doubt](cause)
-	if !ok || doubt.Successor == nil {
-		return nil
-	}
-	if err := disk.Mkdir("rejoin.create", string(dir.Live())); err != nil {
-		return err
-	}
-	return dir.Live().SaveIdentity(*doubt.Successor)
+	return dir.SetAside()
 }
