@@ -10,27 +10,52 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/bench"
 	"github.com/swapline/swapline/internal/lab/fleet"
+	"github.com/swapline/swapline/internal/lab/plot"
 )
 
 type benchCommand struct {
 	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run the Tidewater load through a snapshot swap, checking every answer."`
 	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
 	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
+	Plot   benchPlotCommand   `cmd:"" help:"Plot results side by side."`
 	Worker benchWorkerCommand `cmd:"" hidden:""`
 }
 
 var errGateFailed = errors.New("a gate failed")
 
-// benchOutputs are the files that a result can be written to.
+// benchPlots are the pictures that results can be written as.
+type benchPlots struct {
+	HTML string `group:"Output" name:"html" type:"path" placeholder:"FILE" help:"Write a self-contained page with plots and the report."`
+	SVG  string `group:"Output" name:"svg" type:"path" placeholder:"FILE" help:"Write a plot of read latency and memory."`
+}
+
+func (p benchPlots) write(results ...*bench.Result) error {
+	if p.SVG != "" {
+		if err := os.WriteFile(p.SVG, plot.SVG(results), 0o644); err != nil {
+			return err
+		}
+	}
+	if p.HTML == "" {
+		return nil
+	}
+	page, err := plot.Page(results)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(p.HTML, page, 0o644)
+}
+
+// benchOutputs are the files that one result can be written to.
 type benchOutputs struct {
-	JSON string `group:"Output" name:"json" type:"path" placeholder:"FILE" help:"Write the whole result as JSON."`
+	JSON  string     `group:"Output" name:"json" type:"path" placeholder:"FILE" help:"Write the whole result as JSON."`
+	Plots benchPlots `embed:""`
 }
 
 func (o benchOutputs) publish(result *bench.Result) error {
 	fmt.Print(result.Report())
-	var err error
+	err := o.Plots.write(result)
 	if o.JSON != "" {
-		err = result.Save(o.JSON)
+		err = errors.Join(err, result.Save(o.JSON))
 	}
 	if err == nil && !result.Summary.Passed {
 		return errGateFailed
@@ -105,6 +130,22 @@ func (c *benchMergeCommand) Run() error {
 		return err
 	}
 	return c.Outputs.publish(whole)
+}
+
+type benchPlotCommand struct {
+	Files []string   `arg:"" type:"existingfile" help:"JSON results, one for each column."`
+	Plots benchPlots `embed:""`
+}
+
+func (c *benchPlotCommand) Run() error {
+	if c.Plots == (benchPlots{}) {
+		return errors.New("say where to write, with --svg or --html")
+	}
+	results, err := openResults(c.Files)
+	if err != nil {
+		return err
+	}
+	return c.Plots.write(results...)
 }
 
 func openResults(paths []string) ([]*bench.Result, error) {

@@ -23,6 +23,7 @@ type commandLine struct {
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
+	Demo     demoCommand     `cmd:"" help:"Watch a replica swap in a snapshot under load, with every answer checked."`
 	Dev      devCommand      `cmd:"" help:"Run five replicas on this machine until Ctrl-C."`
 	Bench    benchCommand    `cmd:"" help:"Measure Swapline or etcd under a fleet's load."`
 	Version  versionCommand  `cmd:"" help:"Print the version of this build."`

@@ -97,8 +97,10 @@ func (r *run) ownOutage(ctx context.Context) error {
 		r.victim.Node.Pause()
 		defer r.victim.Node.Resume()
 	} else {
-		r.bed.Cluster.Partition(cluster.Reset, r.victim.Node)
-		defer r.bed.Cluster.Heal()
+		c, victim := r.bed.Cluster, []*cluster.Node{r.victim.Node}
+		c.Partition(cluster.Reset, victim...)
+		defer c.SetLinks(victim, c.Nodes(), cluster.Link{})
+		defer c.SetLinks(c.Nodes(), victim, cluster.Link{BytesPerSecond: int(r.LinkRate)})
 	}
 	missed := uint64(2*r.retention() + r.retention()/2)
 	if r.Fault == Pause {

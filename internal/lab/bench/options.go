@@ -58,6 +58,7 @@ type Script struct {
 	Settle     time.Duration `group:"Course" default:"5s" help:"Measured traffic after the replica has caught up."`
 	CatchUp    time.Duration `group:"Course" default:"3m" help:"How long to wait for a replica to return, and then to catch up."`
 	Victim     string        `group:"Course" placeholder:"NAME|URL" help:"The replica to take away. The default is the last voter that does not lead."`
+	LinkRate   testbed.Bytes `group:"Course" placeholder:"125MB" help:"For --fault partition: the bytes each second that a peer can send the replica once it is back."`
 	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that takes the replica at $VICTIM away."`
 	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that brings it back."`
 	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks."`
@@ -124,6 +125,8 @@ func (o Options) check() error {
 		return errors.New("a fault needs at least three replicas; use --fault none")
 	case o.Fault != NoFault && o.Writes == 0:
 		return errors.New("a fault needs writes; use --fault none")
+	case o.LinkRate != 0 && o.Fault != Partition:
+		return errors.New("--link-rate needs --fault partition")
 	case (o.AwayHook == "") != (o.ReturnHook == "") || (o.AwayHook != "" && o.Fault != Outside):
 		return errors.New("--away-hook and --return-hook go together, with --fault outside")
 	}

@@ -34,7 +34,7 @@ func (r *Result) Report() string {
 // Describe says in one line what the load was.
 func (l Load) Describe() string {
 	pace := l.pace()
-	return fmt.Sprintf("%s connections, %s reads/s, %s writes/s", whole(float64(l.Machines)), whole(pace.Reads), whole(pace.Writes))
+	return fmt.Sprintf("%s connections, %s reads/s, %s writes/s", Count(l.Machines), Count(pace.Reads), Count(pace.Writes))
 }
 
 // File is the size of the largest replica's file.
@@ -47,11 +47,11 @@ func (r *Result) File() (size testbed.Bytes) {
 
 func (r *Result) writeSetting(out io.Writer) {
 	l, s := r.Load, r.Setup
-	fmt.Fprintf(out, "%s: %s, %s keep-alives/s (%s client, seed %d)\n", r.Name, l.Describe(), whole(l.KeepAlives*l.Scale), l.Client, l.Seed)
+	fmt.Fprintf(out, "%s: %s, %s keep-alives/s (%s client, seed %d)\n", r.Name, l.Describe(), Count(l.KeepAlives*l.Scale), l.Client, l.Seed)
 	if r.Copies > 1 {
 		fmt.Fprintf(out, "This is copy %d of %d; 'swapline bench merge' gives the figures of the whole load.\n", r.Copy, r.Copies)
 	}
-	fmt.Fprintf(out, "%d replicas, %s keys, a %v file; fault: %s; TLS: %t; auth: %t; %d cores here", len(r.Replicas), whole(float64(l.dataset().Keys())), r.File(), r.Fault, s.TLS, s.Auth, s.Cores)
+	fmt.Fprintf(out, "%d replicas, %s keys, a %v file; fault: %s; TLS: %t; auth: %t; %d cores here", len(r.Replicas), Count(l.dataset().Keys()), r.File(), r.Fault, s.TLS, s.Auth, s.Cores)
 	if s.ServerCores > 0 {
 		fmt.Fprintf(out, ", %d for the replicas", s.ServerCores)
 	}
@@ -69,11 +69,11 @@ func writeStretch(out io.Writer, title string, s Stretch) {
 	fmt.Fprint(table, "\tcount\tp50\tp99\tp99.9\tmax\tfailed\t\n")
 	for _, kind := range record.Kinds {
 		if l, ok := s.Latency[kind]; ok {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t\n", kind, whole(float64(l.Count)), Short(l.P50), Short(l.P99), Short(l.P999), Short(l.Max), l.Failed)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t\n", kind, Count(l.Count), Short(l.P50), Short(l.P99), Short(l.P999), Short(l.Max), l.Failed)
 		}
 	}
 	_ = table.Flush() // into a strings.Builder
-	fmt.Fprintf(out, "  %s requests/s answered", whole(float64(s.Requests)/max(length, record.SlotLength).Seconds()))
+	fmt.Fprintf(out, "  %s requests/s answered", Count(float64(s.Requests)/max(length, record.SlotLength).Seconds()))
 	if s.Cores > 0 {
 		fmt.Fprintf(out, "; the replicas keep %.1f cores busy", s.Cores)
 	}
@@ -131,7 +131,10 @@ func (r *Result) writeVerdict(out io.Writer) {
 	if r.Fault.Swaps() {
 		label += " per swap"
 	}
-	fmt.Fprintf(out, "%s: %.4f (%s reads); worst one-second p99: %s\n", label, s.LateReadSeconds, whole(float64(s.LateReads)), Short(s.WorstSecondP99))
+	fmt.Fprintf(out, "%s: %.4f (%s reads); worst one-second p99: %s\n", label, s.LateReadSeconds, Count(s.LateReads), Short(s.WorstSecondP99))
 }
 
-func whole(number float64) string { return humanize.Comma(int64(number + 0.5)) }
+// Count writes a number whole, with commas.
+func Count[N int | uint64 | float64](number N) string {
+	return humanize.Comma(int64(float64(number) + 0.5))
+}

@@ -31,7 +31,7 @@ type Result struct {
 
 	Timeline    Timeline `json:"timeline"`
 	Compactions int      `json:"compactions"`
-	Elections   int      `json:"elections"` // terms that passed
+	Elections   int      `json:"elections"`        // terms that passed
 	Broken      string   `json:"broken,omitempty"` // why the run could not be finished
 	KeptIn      string   `json:"kept_in,omitempty"`
 

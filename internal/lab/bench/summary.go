@@ -154,10 +154,9 @@ func gates(r *Result, s Summary) []Gate {
 	if r.Timeline.Away > 0 {
 		window = record.Window{From: r.Timeline.Away, To: r.Timeline.End}
 	}
-	checked := r.Record.Sum(record.Window{To: r.Timeline.End}, record.Read, record.Serializable, record.Write, record.Scan, record.KeepAlive, record.Event, record.Broadcast)
 	wait := r.Record.Sum(window, record.Wait).Max
 	list := []Gate{
-		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %d checked", r.Record.Wrong, checked.Count-checked.Failed)},
+		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %s checked", r.Record.Wrong, Count(r.Record.Checked()))},
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
 		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
 	}

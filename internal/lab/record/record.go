@@ -160,6 +160,16 @@ func (r *Record) Sum(window Window, kinds ...Kind) Slot {
 	return sum
 }
 
+// Checked is how many replies and events arrived, and so were checked.
+func (r *Record) Checked() (count int) {
+	for _, kind := range append([]Kind{Event, Broadcast}, Requests...) {
+		for _, slot := range r.Series[kind] {
+			count += slot.Count - slot.Failed
+		}
+	}
+	return count
+}
+
 // WorstSecond is the highest quantile q of any one second in the window.
 func (r *Record) WorstSecond(window Window, kind Kind, q float64) time.Duration {
 	var worst time.Duration

@@ -162,8 +162,8 @@ func TestTricklingTransferIsAbandoned(t *testing.T) {
 	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 20 << 10})
 	s.awaitMetric(behind, "swapline_snapshot_fetches_total", 1)
 	if got := s.metric(behind, installs); got != 0 {
-t.Fatal("the transfer ended before it could trickle")
-}
+		t.Fatal("the transfer ended before it could trickle")
+	}
 	s.Heal()
 	s.converged(s.Nodes()...)
 	s.noStagedFiles()
