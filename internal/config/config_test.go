@@ -27,13 +27,15 @@ func parse(t *testing.T, flags, yaml string) (*Settings, []*kong.Flag, error) {
 		arguments = append(arguments, "--config-file", path)
 	}
 	var commands struct {
-		Serve Settings `cmd:""`
+		Serve struct {
+			Settings `embed:""`
+		} `cmd:""`
 	}
 	command, err := kong.Must(&commands).Parse(arguments)
 	if err != nil {
 		return nil, nil, err
 	}
-	return &commands.Serve, command.Selected().Flags, nil
+	return &commands.Serve.Settings, command.Selected().Flags, nil
 }
 
 func mustParse(t *testing.T, flags, yaml string) *Settings {
@@ -50,8 +52,8 @@ func TestDefaultsAreOneReplicaOnLoopback(t *testing.T) {
 	if diff := cmp.Diff(map[string][]string{"default": {"http://localhost:2380"}}, s.Voters); diff != "" {
 		t.Error(diff)
 	}
-	if s.DataDir != "default.swapline" || s.ListenClientURLs.String() != "http://localhost:2379" ||
-		s.EnablePprof || s.SnapshotCount != 0 || s.PeerExposure(Certificates{}) != nil {
+	if every, _ := s.LogTrim(); s.DataDir != "default.swapline" || s.ListenClientURLs.String() != "http://localhost:2379" ||
+		s.EnablePprof || every != 0 || s.PeerExposure(Certificates{}) != nil {
 		t.Errorf("got %+v", s)
 	}
 }
@@ -102,8 +104,9 @@ peer-transport-security:
 	if diff := cmp.Diff(fromFlags, fromFile); diff != "" {
 		t.Error(diff)
 	}
+	every, keep := fromFile.LogTrim()
 	if s := fromFile; s.CompactPeriod != 2*time.Hour || s.InitialAdvertisePeerURLs.String() != "https://10.0.0.2:2380" ||
-		s.SnapshotCount == 0 || *s.SnapshotCatchupEntries != 0 {
+		every == 0 || keep != 0 {
 		t.Errorf("got %+v", s)
 	}
 }
@@ -138,6 +141,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{yaml: "wal-dir: /wal", want: "s.yaml:1: etcd's --wal-dir has no meaning here"},
 		{yaml: "peer-transport-security:\n  auto-tls: true", want: "s.yaml:2: etcd's --peer-auto-tls"},
 		{yaml: "name:\n  data-dir: x", want: "check the indentation"},
+		{yaml: "# nothing", want: "holds no settings"},
 		{yaml: "name=a", want: "s.yaml:1: expected lines of the form"},
 		{yaml: "name: [", want: "s.yaml: yaml: line 1"},
 	} {

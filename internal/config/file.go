@@ -44,7 +44,7 @@ func readFile(path string) ([]entry, error) {
 	for decoder := yaml.NewDecoder(input); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return file.entries, nil
+			break
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -52,6 +52,11 @@ func readFile(path string) ([]entry, error) {
 			return nil, err
 		}
 	}
+	if len(file.entries) == 0 {
+		// With the defaults, a voter would start over as an empty store of its own.
+		return nil, fmt.Errorf("%s holds no settings: restore the file, or leave out --config-file", path)
+	}
+	return file.entries, nil
 }
 
 func (f *settingsFile) addMapping(mapping *yaml.Node, flagFor func(key string) string) error {

@@ -7,6 +7,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -58,7 +59,7 @@ type Insight struct {
 	EnablePprof bool   `help:"Serve Go's profiles at /debug/pprof/, to anyone who can reach a client or metrics URL."`
 }
 
-// Validate completes the settings and reports every mistake in them.
+// Validate completes the settings and reports every mistake in them. Kong may call it twice.
 func (s *Settings) Validate() error {
 	if err := s.Member.complete(); err != nil {
 		return err
@@ -73,12 +74,16 @@ func (s *Storage) complete() error {
 	if s.QuotaBackendBytes == 0 {
 		s.QuotaBackendBytes = defaultQuota
 	}
-	if s.SnapshotCatchupEntries == nil {
-		s.SnapshotCatchupEntries = new(uint64(defaultCatchupEntries))
-	} else if s.SnapshotCount == 0 {
-		s.SnapshotCount = defaultSnapshotCount
-	}
 	return errors.Join(checkInterval("corrupt-check-time", s.CorruptCheckTime), s.parseRetention())
+}
+
+// LogTrim says after how many entries the log is trimmed, and how many stay.
+// Zero for the first means that the log is kept by size.
+func (s *Storage) LogTrim() (every, keep uint64) {
+	if s.SnapshotCatchupEntries == nil {
+		return s.SnapshotCount, defaultCatchupEntries
+	}
+	return cmp.Or(s.SnapshotCount, defaultSnapshotCount), *s.SnapshotCatchupEntries
 }
 
 func (s *Storage) parseRetention() error {
