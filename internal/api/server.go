@@ -21,9 +21,23 @@ const (
 	pingTimeout     = 20 * time.Second
 )
 
+const (
+	// A long-lived stream keeps its worker, so workers must outnumber the streams.
+	streamWorkers = 17000
+	// Fixed windows stop the server from probing each connection's bandwidth.
+	window          = 1 << 20
+	readBufferBytes = 4 << 10
+	headerTableSize = 1024
+)
+
 func newRPCServer() *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(finishedTLS{}),
+		grpc.NumStreamWorkers(streamWorkers),
+		grpc.StaticStreamWindowSize(window),
+		grpc.StaticConnWindowSize(window),
+		grpc.ReadBufferSize(readBufferBytes),
+		grpc.HeaderTableSize(headerTableSize),
 		grpc.ConnectionTimeout(greetingTimeout),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxSendMsgSize(math.MaxInt32),
