@@ -8,23 +8,20 @@
 //  1. Errors are gRPC statuses with etcd's exact messages, which clients match on.
 //  2. A request that reads or changes replicated state is authorised with that
 //     state. Only what concerns this replica alone is authorised here.
-//  3. An idle stream costs one goroutine, its handler's.
+//  3. An idle Watch or LeaseKeepAlive stream costs no goroutine.
 package api
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -32,6 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -40,18 +38,14 @@ const (
 	maxWriteBytes = 1536 << 10
 	// drainTimeout bounds the wait for calls in flight when the server stops.
 	drainTimeout = 5 * time.Second
-	// httpIdleTimeout closes an HTTP connection that no scraper or probe is using.
-	httpIdleTimeout = 2 * time.Minute
+	// maxMessageBytes is etcd's limit on any one message from a client.
+	maxMessageBytes = maxWriteBytes + 512<<10
 )
 
 // Options describes the client side of one replica.
 type Options struct {
-	Replica *replica.Replica
-	// Listeners each carry gRPC and HTTP. One that yields TLS connections must
-	// offer "http/1.1" ahead of "h2", so that only gRPC clients get HTTP/2.
-	Listeners []net.Listener
-	// HTTPListeners carry HTTP alone, and so give no access to the store.
-	HTTPListeners []net.Listener
+	Replica   *replica.Replica
+	Listeners []rpc.Listener
 	// ClientCertAuth takes the common name of a verified certificate as a user name.
 	ClientCertAuth bool
 	// TokenTTL is how long a token from Authenticate lasts; zero means DefaultTokenTTL.
@@ -66,43 +60,38 @@ type Options struct {
 // listeners, sends streams elsewhere and lets calls in flight finish.
 func Serve(ctx context.Context, opts Options) error {
 	s := newServer(opts)
-	rpcServer := newRPCServer()
-	s.register(newInstrumented(rpcServer, s.replica.HasLeader, opts.Metrics), opts)
-	httpServer := &http.Server{
-		Handler:           s.httpHandler(opts.HTTP),
-		ReadHeaderTimeout: greetingTimeout,
-		IdleTimeout:       httpIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(opts.Logger.Handler(), slog.LevelDebug),
+	front, err := rpc.NewServer(rpc.Options{
+		HTTP: s.httpHandler(opts.HTTP), Check: s.checkLeader, MaxRequest: maxMessageBytes,
+		Logger: opts.Logger, Metrics: opts.Metrics,
+	})
+	if err != nil {
+		return err
 	}
+	s.register(front, opts)
+	reportTraffic(front, opts.Metrics)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range opts.Listeners {
-		port := newPort(listener, opts.Logger)
-		group.Go(func() error { return port.run(ctx) })
-		group.Go(func() error { return unlessStopping(ctx, rpcServer.Serve(port.rpc)) })
-		group.Go(func() error { return unlessStopping(ctx, httpServer.Serve(port.http)) })
-	}
-	for _, listener := range opts.HTTPListeners {
-		group.Go(func() error { return unlessStopping(ctx, httpServer.Serve(listener)) })
+		group.Go(func() error { return front.Serve(listener) })
 	}
 	s.streams.endWhenLeaderless(ctx)
 
 	s.health.Shutdown()
+	front.Drain() // first, so that clients reopen their streams elsewhere
+	s.streams.close(rpctypes.ErrGRPCStopped)
 	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	context.AfterFunc(deadline, rpcServer.Stop)
-	var draining sync.WaitGroup
-	draining.Go(rpcServer.GracefulStop)
-	s.streams.close(rpctypes.ErrGRPCStopped)
-	_ = httpServer.Shutdown(deadline) // Close deals with whatever outlasts the deadline
-	draining.Wait()
-	return errors.Join(httpServer.Close(), group.Wait())
+	front.Shutdown(deadline)
+	return group.Wait()
 }
 
-func unlessStopping(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
+func reportTraffic(front *rpc.Server, registry prometheus.Registerer) {
+	factory := promauto.With(registry)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "etcd_network_client_grpc_received_bytes_total", Help: "Bytes of messages received from clients.",
+	}, func() float64 { return float64(front.Received()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "etcd_network_client_grpc_sent_bytes_total", Help: "Bytes of messages sent to clients.",
+	}, func() float64 { return float64(front.Sent()) })
 }
 
 // server is what the services share.
@@ -124,7 +113,7 @@ func newServer(opts Options) *server {
 	}
 }
 
-func (s *server) register(registrar grpc.ServiceRegistrar, opts Options) {
+func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})

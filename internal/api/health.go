@@ -35,7 +35,7 @@ type healthService struct {
 }
 
 func (h healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
-	return h.streams.serve(stream.Context(), func(*openStream) error { return h.Server.Watch(request, stream) })
+	return h.streams.serve(stream.Context(), func() error { return h.Server.Watch(request, stream) })
 }
 
 // A check is one line of /livez or /readyz.

@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -41,27 +42,27 @@ func (s leaseService) LeaseLeases(ctx context.Context, request *pb.LeaseLeasesRe
 // LeaseKeepAlive answers in order. Requests that arrive while some are being
 // renewed go together, so one stream can carry thousands of leases.
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	credential := s.credential(stream.Context())
-	return s.streams.serve(stream.Context(), func(open *openStream) error {
-		var requested pump.Queue[int64]
-		requested.Init(func(ids []int64) {
-			if err := s.renew(stream, credential, ids); err != nil {
-				open.End(err)
-			}
-		})
-		defer requested.Wait()
-		for {
-			request, err := stream.Recv()
-			if errors.Is(err, io.EOF) {
-				return nil
-			}
-			if err != nil {
-				return err
-			}
+	call := rpc.StreamOf(stream.Context())
+	credential := s.credentialOf(call)
+	var requested pump.Queue[int64]
+	requested.Init(func(ids []int64) {
+		if err := s.renew(stream, credential, ids); err != nil {
+			call.End(asStatus(err))
+		}
+	})
+	return s.streams.park(call, func() error {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			requested.Wait()
+			call.End(nil)
+			return nil
+		}
+		if err == nil {
 			requested.WaitBelow(maxUnanswered)
 			requested.Push(request.ID)
 		}
-	})
+		return err
+	}, requested.Wait)
 }
 
 // renew answers for the leases up to the first that the client may not renew.

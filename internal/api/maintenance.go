@@ -114,7 +114,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return err
 	}
 	defer checkpoint.Release()
-	return s.streams.serve(ctx, func(*openStream) error {
+	return s.streams.serve(ctx, func() error {
 		return backup.Write(&blobWriter{stream: stream, remaining: backup.Size(checkpoint)}, checkpoint)
 	})
 }

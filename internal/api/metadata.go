@@ -1,50 +1,47 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
 
-// credential returns what the client presented.
+// credential returns what the client presented with the call that ctx belongs to.
 func (s *server) credential(ctx context.Context) state.Credential {
-	token := firstValue(ctx, rpctypes.TokenFieldNameGRPC)
-	if token == "" {
-		token = firstValue(ctx, rpctypes.TokenFieldNameSwagger)
-	}
+	return s.credentialOf(rpc.StreamOf(ctx))
+}
+
+func (s *server) credentialOf(call *rpc.Stream) state.Credential {
+	token := cmp.Or(call.Metadata(rpctypes.TokenFieldNameGRPC), call.Metadata(rpctypes.TokenFieldNameSwagger))
 	var name string
 	if s.clientCertAuth {
-		name = commonName(ctx)
+		name = commonName(call)
 	}
 	return state.Present(token, name, time.Now())
 }
 
-func commonName(ctx context.Context) string {
-	client, ok := peer.FromContext(ctx)
+func commonName(call *rpc.Stream) string {
+	secure, _ := call.TLS()
 	// A JSON gateway in front of us presents its own certificate for all its callers.
-	if !ok || firstValue(ctx, "grpcgateway-accept") != "" {
+	if len(secure.VerifiedChains) == 0 || call.Metadata("grpcgateway-accept") != "" {
 		return ""
 	}
-	info, ok := client.AuthInfo.(credentials.TLSInfo)
-	if !ok || len(info.State.VerifiedChains) == 0 {
-		return ""
-	}
-	return info.State.VerifiedChains[0][0].Subject.CommonName
+	return secure.VerifiedChains[0][0].Subject.CommonName
 }
 
-func requiresLeader(ctx context.Context) bool {
-	return firstValue(ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+func requiresLeader(call *rpc.Stream) bool {
+	return call.Metadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
-func firstValue(ctx context.Context, key string) string {
-	if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
-		return values[0]
+// checkLeader refuses a call that asked for a leader while there is none.
+func (s *server) checkLeader(call *rpc.Stream) error {
+	if requiresLeader(call) && !s.replica.HasLeader() {
+		return rpctypes.ErrGRPCNoLeader
 	}
-	return ""
+	return nil
 }

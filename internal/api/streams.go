@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/rpc"
 )
 
 // A stream that asked for a leader ends after leaderlessChecks in a row have found none, as in etcd.
@@ -22,68 +22,57 @@ const (
 
 var errSlowReader = status.Error(codes.Unavailable, "swapline: the stream was not read in time, and its view of the file has expired")
 
-// A statusWriter ends a stream whose handler is blocked in Recv. With it a
-// stream needs no second goroutine just to wait for a reason to end.
-type statusWriter interface{ WriteStatus(*status.Status) error }
-
-// An openStream is a long-lived stream that any goroutine may end.
-type openStream struct {
-	transport   statusWriter
-	needsLeader bool
-	reason      atomic.Pointer[status.Status]
-}
-
-// End sends the client err, and fails the handler's Recv and Send. It does not block.
-func (o *openStream) End(err error) {
-	if reason := status.Convert(asStatus(err)); o.reason.CompareAndSwap(nil, reason) {
-		_ = o.transport.WriteStatus(reason) // fails only if the stream has ended already
-	}
-}
-
-// streams knows every openStream.
+// streams knows every long-lived stream.
 type streams struct {
 	hasLeader func() bool
 
 	mu     sync.Mutex
-	open   map[*openStream]struct{}
+	open   map[*rpc.Stream]struct{}
 	closed error // why no more may open
 }
 
 func newStreams(hasLeader func() bool) *streams {
-	return &streams{hasLeader: hasLeader, open: map[*openStream]struct{}{}}
+	return &streams{hasLeader: hasLeader, open: map[*rpc.Stream]struct{}{}}
 }
 
-// serve runs a stream's handler and returns the status that its client got.
-func (s *streams) serve(ctx context.Context, handler func(*openStream) error) error {
-	o := &openStream{
-		transport:   grpc.ServerTransportStreamFromContext(ctx).(statusWriter),
-		needsLeader: requiresLeader(ctx),
-	}
-	if err := s.add(o); err != nil {
+// serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
+func (s *streams) serve(ctx context.Context, handler func() error) error {
+	call := rpc.StreamOf(ctx)
+	if err := s.add(call); err != nil {
 		return err
 	}
-	defer s.remove(o)
-	err := handler(o)
-	o.reason.CompareAndSwap(nil, status.Convert(asStatus(err)))
-	return o.reason.Load().Err()
+	defer s.remove(call)
+	return asStatus(handler())
 }
 
-func (s *streams) add(o *openStream) error {
+// park is serve for a stream that is mostly idle: see [rpc.Stream.Park].
+func (s *streams) park(call *rpc.Stream, step func() error, done func()) error {
+	if err := s.add(call); err != nil {
+		done()
+		return err
+	}
+	return call.Park(step, func() {
+		done()
+		s.remove(call)
+	})
+}
+
+func (s *streams) add(call *rpc.Stream) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed == nil {
-		s.open[o] = struct{}{}
+		s.open[call] = struct{}{}
 	}
 	return s.closed
 }
 
-func (s *streams) remove(o *openStream) {
+func (s *streams) remove(call *rpc.Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.open, o)
+	delete(s.open, call)
 }
 
-func (s *streams) all() []*openStream {
+func (s *streams) all() []*rpc.Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.open))
@@ -94,8 +83,8 @@ func (s *streams) close(err error) {
 	s.mu.Lock()
 	s.closed = err
 	s.mu.Unlock()
-	for _, o := range s.all() {
-		o.End(err)
+	for _, call := range s.all() {
+		call.End(err)
 	}
 }
 
@@ -115,9 +104,9 @@ func (s *streams) endWhenLeaderless(ctx context.Context) {
 		if missed < leaderlessChecks {
 			continue
 		}
-		for _, o := range s.all() {
-			if o.needsLeader {
-				o.End(rpctypes.ErrGRPCNoLeader)
+		for _, call := range s.all() {
+			if requiresLeader(call) {
+				call.End(rpctypes.ErrGRPCNoLeader)
 			}
 		}
 	}
@@ -126,13 +115,13 @@ func (s *streams) endWhenLeaderless(ctx context.Context) {
 // servePinned is serve for a handler that holds a view or a checkpoint. A client
 // that stops reading must not keep it past the time at which it expires.
 func (s *streams) servePinned(ctx context.Context, expired <-chan struct{}, handler func() error) error {
-	return s.serve(ctx, func(o *openStream) error {
+	return s.serve(ctx, func() error {
 		finished := make(chan struct{})
 		defer close(finished)
 		go func() {
 			select {
 			case <-expired:
-				o.End(errSlowReader)
+				rpc.StreamOf(ctx).End(errSlowReader)
 			case <-finished:
 			}
 		}()

@@ -5,9 +5,8 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/rpc"
 )
 
 type watchService struct {
@@ -16,34 +15,28 @@ type watchService struct {
 }
 
 func (s watchService) Watch(stream pb.Watch_WatchServer) error {
-	ctx := stream.Context()
-	return s.streams.serve(ctx, func(open *openStream) error {
-		watches := s.replica.Watches().Open(s.credential(ctx), watchSink{open, s.server, stream})
-		defer watches.Close()
-		for {
-			request, err := stream.Recv()
-			switch {
-			case err == nil:
-				watches.Handle(request)
-			case errors.Is(err, io.EOF): // the client has no more requests, but is still listening
-				<-ctx.Done()
-				return rpctypes.ErrGRPCWatchCanceled
-			case status.Code(err) == codes.Canceled:
-				return rpctypes.ErrGRPCWatchCanceled
-			default:
-				return err
-			}
+	call := rpc.StreamOf(stream.Context())
+	watches := s.replica.Watches().Open(s.credentialOf(call), watchSink{call, s.server})
+	return s.streams.park(call, func() error {
+		request, err := stream.Recv()
+		if err == nil {
+			watches.Handle(request)
 		}
-	})
+		if errors.Is(err, io.EOF) {
+			return nil // the client has no more requests, but is still listening
+		}
+		return err
+	}, watches.Close)
 }
 
 type watchSink struct {
-	*openStream
+	call   *rpc.Stream
 	server *server
-	stream pb.Watch_WatchServer
 }
 
 func (s watchSink) Send(response *pb.WatchResponse) error {
 	s.server.sign(response.Header)
-	return s.stream.Send(response)
+	return s.call.SendMsg(response)
 }
+
+func (s watchSink) End(err error) { s.call.End(asStatus(err)) }

@@ -20,23 +20,29 @@ const acceptPause = 20 * time.Millisecond
 // an HTTP/1 request.
 const sniffSize = len("PRI ")
 
-// Serve accepts connections from a TCP or Unix listener, with TLS if config is
-// not nil. It returns nil after Drain, which closes the listener, and an
-// error if something else closed it. No other failure ends it.
-func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
+// A Listener is a TCP or Unix listener, and what to serve on it.
+type Listener struct {
+	net.Listener
+	TLS      *tls.Config // nil for plaintext
+	HTTPOnly bool        // HTTP/1 alone, and so no gRPC
+}
+
+// Serve accepts connections. It returns nil after Drain, which closes the
+// listener, and an error if something else closed it. No other failure ends it.
+func (s *Server) Serve(listener Listener) error {
 	defer listener.Close()
 	if !s.startAccepting() {
 		return nil
 	}
 	defer s.accepting.Done()
 	defer context.AfterFunc(s.draining, func() { listener.Close() })()
-	config = withProtocols(config)
+	listener.TLS = listener.withProtocols(listener.TLS)
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil && s.conns.acquire():
-			s.accepting.Go(func() { s.greet(&countedConn{Conn: accepted, count: &s.conns}, config) })
+			s.accepting.Go(func() { s.greet(&countedConn{Conn: accepted, count: &s.conns}, listener) })
 		case err == nil:
 			accepted.Close()
 			s.metrics.refusedConns.Inc()
@@ -65,33 +71,39 @@ func (s *Server) startAccepting() bool {
 }
 
 // withProtocols returns config, and any that it hands out per client, set up
-// to offer both HTTP versions.
-func withProtocols(config *tls.Config) *tls.Config {
+// to offer the listener's HTTP versions.
+func (l Listener) withProtocols(config *tls.Config) *tls.Config {
 	if config == nil {
 		return nil
 	}
 	config = config.Clone()
 	config.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
+	if l.HTTPOnly {
+		config.NextProtos = []string{"http/1.1"}
+	}
 	config.DynamicRecordSizingDisabled = true // each record costs a system call
 	if perClient := config.GetConfigForClient; perClient != nil {
 		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			chosen, err := perClient(hello)
-			return withProtocols(chosen), err
+			return l.withProtocols(chosen), err
 		}
 	}
 	return config
 }
 
 // greet finds out which protocol a new connection speaks, and passes it on.
-func (s *Server) greet(accepted *countedConn, config *tls.Config) {
+func (s *Server) greet(accepted *countedConn, from Listener) {
 	raw := accepted.Conn
 	_ = raw.SetDeadline(time.Now().Add(greetingTimeout)) // on failure, so does the read
 	defer context.AfterFunc(s.draining, func() { _ = raw.SetDeadline(time.Unix(1, 0)) })()
 	var err error
-	if config == nil {
+	switch {
+	case from.TLS != nil:
+		err = s.greetTLS(accepted, from.TLS)
+	case from.HTTPOnly:
+		err = s.http1.take(accepted)
+	default:
 		err = s.greetPlain(accepted)
-	} else {
-		err = s.greetTLS(accepted, config)
 	}
 	if err != nil {
 		s.opts.Logger.Debug("dropped a new connection", "client", raw.RemoteAddr(), "error", err)

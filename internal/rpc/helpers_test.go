@@ -67,9 +67,10 @@ func (s service) FullDuplexCall(stream duplexStream) error {
 type setup struct {
 	Options
 	service
-	tls    *tls.Config
-	inline InlineHandler
-	listen func(net.Listener) net.Listener
+	tls      *tls.Config
+	httpOnly bool
+	inline   InlineHandler
+	listen   func(net.Listener) net.Listener
 }
 
 type fixture struct {
@@ -128,7 +129,7 @@ func start(t testing.TB, with setup) *fixture {
 		listener = with.listen(listener)
 	}
 	go func() {
-		if err := f.Serve(listener, with.tls); err != nil {
+		if err := f.Serve(Listener{listener, with.tls, with.httpOnly}); err != nil {
 			t.Errorf("Serve: %v", err)
 		}
 	}()

@@ -110,8 +110,11 @@ func (o *Options) setDefaults() error {
 	return nil
 }
 
-// Traffic returns the bytes of gRPC messages received and sent so far.
-func (s *Server) Traffic() (received, sent uint64) { return s.received.Load(), s.sent.Load() }
+// Received returns the bytes of gRPC messages received so far.
+func (s *Server) Received() uint64 { return s.received.Load() }
+
+// Sent returns the bytes of gRPC messages sent so far.
+func (s *Server) Sent() uint64 { return s.sent.Load() }
 
 // Drain closes the listeners and asks clients to make their next calls elsewhere.
 func (s *Server) Drain() {

@@ -178,6 +178,13 @@ func TestHTTPSharesThePort(t *testing.T) {
 	})
 }
 
+func TestHTTPOnlyListenerServesNoGRPC(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
+		_, err := start(t, setup{tls: config, httpOnly: true}).client().UnaryCall(t.Context(), asking(0))
+		wantCode(t, err, codes.Unavailable)
+	})
+}
+
 // parkedEcho answers each request with an empty reply, and ends with the input.
 func parkedEcho(done func()) func(duplexStream) error {
 	return func(stream duplexStream) error {
@@ -333,7 +340,7 @@ grpc_server_handled_total{grpc_code="OK",` + labels + `} 1
 	if err := testutil.GatherAndCompare(f.registry, strings.NewReader(want), "grpc_server_handled_total"); err != nil {
 		t.Error(err)
 	}
-	if received, sent := f.Traffic(); received != 6 || sent != 104 {
+	if received, sent := f.Received(), f.Sent(); received != 6 || sent != 104 {
 		t.Errorf("traffic: %d in, %d out", received, sent)
 	}
 }

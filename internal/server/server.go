@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -23,6 +24,7 @@ import (
 	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
 )
 
 // heapShare is the part of a container's memory at which Go starts to collect
@@ -69,6 +71,9 @@ func (s Server) runOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for i := range monitors {
+		monitors[i].HTTPOnly = true // and so no access to the store
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r, err := replica.Open(s.replicaConfig(registry))
@@ -80,7 +85,7 @@ func (s Server) runOnce(ctx context.Context) error {
 		s.Logger.Warn("cannot tell systemd that the replica has started", "error", err)
 	}
 	return s.serve(ctx, api.Options{
-		Replica: r, Listeners: clients, HTTPListeners: monitors, HTTP: s.pages(r, registry),
+		Replica: r, Listeners: slices.Concat(clients, monitors), HTTP: s.pages(r, registry),
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
 		Logger: s.Logger, Metrics: registry,
 	})
@@ -146,21 +151,22 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 }
 
 // listen returns the listeners that it opened, even with an error.
-func (s Server) listen(flag string, urls config.URLs) (listeners []net.Listener, err error) {
+func (s Server) listen(flag string, urls config.URLs) (listeners []rpc.Listener, err error) {
 	for _, u := range urls {
 		listener, err := net.Listen("tcp", u.Address)
 		if err != nil {
 			return listeners, fmt.Errorf("--%s: %w", flag, err)
 		}
+		var secure *tls.Config
 		if u.TLS {
-			listener = tls.NewListener(listener, s.Certificates.Client.Server())
+			secure = s.Certificates.Client.Server()
 		}
-		listeners = append(listeners, listener)
+		listeners = append(listeners, rpc.Listener{Listener: listener, TLS: secure})
 	}
 	return listeners, nil
 }
 
-func closeAll(listeners []net.Listener) {
+func closeAll(listeners []rpc.Listener) {
 	for _, listener := range listeners {
 		listener.Close()
 	}
