@@ -115,6 +115,7 @@ func newServer(opts Options) *server {
 
 func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
+	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
 	pb.RegisterClusterServer(registrar, clusterService{server: s})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/peer"
@@ -20,6 +21,10 @@ const (
 	// forwardLimit is when it gives up on other replicas. The rest is slack.
 	forwardLimit = 400 * time.Millisecond
 )
+
+// readersInTurn is how many of a round's readers share a goroutine. Each may
+// look a key up, perhaps on disk, and write to a socket.
+const readersInTurn = 32
 
 // Round is what one read round found out. Every write acknowledged before any
 // of its reads arrived is at or below Index.
@@ -68,7 +73,17 @@ func (r *Replica) runReadRound(readers []reader, opened time.Time) {
 	if round.Here = round.Err == nil && r.reach(round.Index) && r.sound(); round.Here {
 		r.ready.Store(true)
 	}
-	for _, reader := range local {
+	var helpers sync.WaitGroup
+	for ; len(local) > readersInTurn; local = local[readersInTurn:] {
+		share := local[:readersInTurn]
+		helpers.Go(func() { round.tell(share) })
+	}
+	round.tell(local)
+	helpers.Wait()
+}
+
+func (round Round) tell(readers []reader) {
+	for _, reader := range readers {
 		reader.done(round)
 	}
 }
