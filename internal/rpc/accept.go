@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -41,13 +43,13 @@ func (s *Server) Serve(listener Listener) error {
 	for {
 		accepted, err := listener.Accept()
 		switch {
-		case err == nil && s.conns.acquire():
+		case err == nil && s.conns.acquireWithin(s.connLimit()):
 			s.accepting.Go(func() { s.greet(&countedConn{Conn: accepted, count: &s.conns}, listener) })
 		case err == nil:
 			accepted.Close()
 			s.metrics.refusedConns.Inc()
 			warnings.Do(func() {
-				s.opts.Logger.Warn("refusing clients: too many connections; raise the open file limit", "limit", s.conns.limit)
+				s.opts.Logger.Warn("refusing clients: too many connections; raise the open file limit", "limit", s.connLimit())
 			})
 		case s.draining.Err() != nil:
 			return nil
@@ -58,6 +60,18 @@ func (s *Server) Serve(listener Listener) error {
 			time.Sleep(acceptPause)
 		}
 	}
+}
+
+// connLimit follows the limit on open files, which an operator can raise
+// without a restart.
+func (s *Server) connLimit() int64 {
+	if s.opts.MaxConns > 0 {
+		return int64(s.opts.MaxConns)
+	}
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // cannot fail for this process
+	limit := int64(min(files.Cur, math.MaxInt32))
+	return max(limit-spareDescriptors, limit/2)
 }
 
 func (s *Server) startAccepting() bool {

@@ -88,7 +88,7 @@ func FuzzConn(f *testing.F) {
 	p.init()
 	f.Fuzz(func(t *testing.T, input []byte, perRead, perSend uint8) {
 		fd := &memoryFD{input: input, perRead: int(perRead) + 1, perSend: int(perSend)*16 + 1}
-		server.conns.acquire()
+		server.conns.used.Add(1)
 		c := newConn(server.Server, &p, fd, &net.TCPAddr{}, &net.TCPAddr{})
 		for range len(input)/fd.perRead + 10 {
 			c.takeTurn()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 )
 
 // Options configures a Server. A zero limit takes its default.
@@ -65,13 +64,10 @@ type Server struct {
 
 // NewServer starts a server with no listeners. End it with Shutdown.
 func NewServer(opts Options) (*Server, error) {
-	if err := opts.setDefaults(); err != nil {
-		return nil, err
-	}
+	opts.setDefaults()
 	s := &Server{opts: opts, methods: map[string]*method{}}
 	s.calls.limit = int64(opts.MaxCalls)
 	s.plainCalls.limit = maxPlainCalls
-	s.conns.limit = int64(opts.MaxConns)
 	// Fewer pollers find more work per wake-up; one feeds about four cores.
 	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
 		p, err := newPoller()
@@ -94,20 +90,13 @@ func NewServer(opts Options) (*Server, error) {
 	return s, nil
 }
 
-func (o *Options) setDefaults() error {
-	var files unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
-		return fmt.Errorf("read the descriptor limit: %w", err)
-	}
-	limit := int(min(files.Cur, 1<<30))
-	o.MaxConns = cmp.Or(o.MaxConns, max(limit-spareDescriptors, limit/2))
+func (o *Options) setDefaults() {
 	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.Budget = cmp.Or(o.Budget, 256<<20)
 	if o.HTTP == nil {
 		o.HTTP = http.NotFoundHandler()
 	}
-	return nil
 }
 
 // Received returns the bytes of gRPC messages received so far.
@@ -220,8 +209,10 @@ type gauge struct {
 	limit int64
 }
 
-func (g *gauge) acquire() bool {
-	if g.used.Add(1) > g.limit {
+func (g *gauge) acquire() bool { return g.acquireWithin(g.limit) }
+
+func (g *gauge) acquireWithin(limit int64) bool {
+	if g.used.Add(1) > limit {
 		g.release()
 		return false
 	}
