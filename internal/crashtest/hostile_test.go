@@ -182,9 +182,7 @@ func TestSecondProcessIsRefused(t *testing.T) {
 	r := newRig(t, 1)
 	r.serve()
 	member := r.memberOnDisk()
-	twin, err := r.AddMember() // for its unused ports
-	r.must(err)
-	r.Remove(twin)
+	twin := newRig(t, 1).victim // for its unused ports
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, binary(t), "serve", "--data-dir", r.victim.DataDir,

@@ -5,17 +5,22 @@ package crashtest
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/backend"
@@ -23,6 +28,7 @@ import (
 	"github.com/swapline/swapline/internal/disk/fault"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/raftlog"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -63,9 +69,7 @@ func newRig(t *testing.T, size int) *rig {
 		NodeEnv: func(i int) []string { return []string{r.disks[i].Env()} },
 	})
 	for _, n := range r.Nodes() {
-		d, err := fault.NewDisk(n.DataDir+".faults", n.DataDir)
-		r.must(err)
-		r.disks = append(r.disks, d)
+		r.addDisk(n.DataDir)
 	}
 	r.victim = r.Node(0)
 	t.Cleanup(func() {
@@ -74,6 +78,20 @@ func newRig(t *testing.T, size int) *rig {
 		r.checkStepsAreKnown()
 	})
 	return r
+}
+
+func (r *rig) addDisk(dataDir string) {
+	d, err := fault.NewDisk(dataDir+".faults", dataDir)
+	r.must(err)
+	r.disks = append(r.disks, d)
+}
+
+// The tests mostly wait, so by default more of them run at once than there are cores.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(4*runtime.GOMAXPROCS(0), 32))); err != nil {
+		panic(err)
+	}
+	m.Run()
 }
 
 func binary(t *testing.T) string { return clustertest.Binary(t, "-tags=crashpoints") }
@@ -200,14 +218,14 @@ func (r *rig) awaitExit() {
 	}
 }
 
-// converge stops the load, and waits until all nodes are voters with one state,
-// which must hold every acknowledged write.
+// converge stops the load, and waits until no member is a learner and all nodes
+// have one state, which must hold every acknowledged write.
 func (r *rig) converge() {
 	r.t.Helper()
 	r.write(r.victim, 3, valueBytes)
 	r.stopLoad()
 	r.await("equal replicas", r.compareReplicas)
-	for _, n := range r.Voters() {
+	for _, n := range r.Nodes() {
 		r.checkKeys(n, r.ledger.acknowledged())
 	}
 }
@@ -231,9 +249,9 @@ func (r *rig) checkKeys(n *cluster.Node, acknowledged map[string]int64) {
 
 func (r *rig) compareReplicas(ctx context.Context) error {
 	var states []string
-	for _, n := range r.Voters() {
+	for _, n := range r.Nodes() {
 		status, err := n.Status(ctx)
-		if err != nil || status.IsLearner {
+		if err != nil || status.IsLearner && !n.ReadReplica {
 			return errors.Join(fmt.Errorf("%s is not a running voter", n.Name), err)
 		}
 		hash, err := pb.NewMaintenanceClient(n.Conn()).Hash(ctx, &pb.HashRequest{})
@@ -264,6 +282,15 @@ func (r *rig) checkFile() {
 	keys, err := state.Query(r.t.Context(), image, state.Credential{}, everyKey)
 	r.must(err)
 	r.must(checkState(keys.(*pb.RangeResponse), r.ledger.acknowledged()))
+}
+
+// logEnd returns the last index in the stopped victim's log.
+func (r *rig) logEnd() uint64 {
+	log, err := raftlog.Open(raftlog.Options{Dir: r.live().Log(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+	r.must(err)
+	last, err := log.LastIndex()
+	r.must(errors.Join(err, log.Close(), r.disk().Settle()))
+	return last
 }
 
 func (r *rig) live() datadir.Disk { return datadir.Disk(filepath.Join(r.victim.DataDir, "replica")) }

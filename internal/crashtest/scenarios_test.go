@@ -3,8 +3,10 @@
 package crashtest
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/disk/fault"
@@ -111,6 +113,12 @@ func swapScenarios() []scenario {
 			at("stage.create", "stage.write", "stage.writeback", "stage.extend", "stage.sync"),
 			at("install.rename", "install.syncdir", "retire.remove", "log.trim.remove"), passes(2, batchSteps...),
 		)},
+		{name: "install over a divergent log", voters: 3, prepare: diverge, points: slices.Concat(
+			at("install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
+		)},
+		{name: "install on a read replica", voters: 1, prepare: followAndFallBehind, points: slices.Concat(
+			at("stage.sync", "install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
+		)},
 		{name: "recovery of an install", voters: 3, prepare: dieInInstall, points: at("open.syncdir", "open.remove", "log.write", "log.sync")},
 		{name: "defragmentation", voters: 1, prepare: defragment(0), points: slices.Concat(
 			passes(2, "defrag.create"), at("defrag.write", "defrag.rename", "defrag.syncdir", "retire.remove"),
@@ -156,6 +164,48 @@ func restoreCopy(r *rig) func() {
 func fallBehind(r *rig) func() {
 	r.serve()
 	r.lag()
+	return r.start
+}
+
+func followAndFallBehind(r *rig) func() {
+	r.serve()
+	r.addDisk(filepath.Join(filepath.Dir(r.victim.DataDir), "replica-2"))
+	follower, err := r.AddReadReplica()
+	r.must(err)
+	r.victim = follower
+	r.converge()
+	return fallBehind(r)
+}
+
+// diverge leaves a former leader with entries that were never committed, and
+// that reach past the file which it will be sent.
+func diverge(r *rig) func() {
+	const lost = 1000
+	r.serve()
+	r.stopLoad()
+	r.victim = r.leader()
+	for _, n := range r.Nodes() {
+		if n != r.victim {
+			r.must(r.disks[n.Index].Set(always("log.write", fault.Stall)))
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.t.Context(), writeTimeout)
+	defer cancel()
+	var writers sync.WaitGroup
+	for range lost {
+		writers.Go(func() { _, _ = r.ledger.write(ctx, r.victim, 0) })
+	}
+	writers.Wait()
+	r.KillAll()
+	r.setAll(fault.Plan{})
+	r.must(r.other(r.victim).Start())
+	r.must(r.other(r.other(r.victim)).Start())
+	r.lag()
+	status, err := r.other(r.victim).Status(r.t.Context())
+	r.must(err)
+	if end := r.logEnd(); end <= status.RaftAppliedIndex {
+		r.t.Fatalf("the old log ends at %d, and so does not reach past %d", end, status.RaftAppliedIndex)
+	}
 	return r.start
 }
 

@@ -43,7 +43,7 @@ func Mkdir(step Step, dir string) error {
 	parent := filepath.Dir(filepath.Clean(dir))
 	if _, err := os.Stat(dir); err == nil {
 		// It may have been made just before a crash, unless that was not ours to do.
-		if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+		if ours := unix.Access(parent, unix.R_OK|unix.W_OK) == nil; !ours {
 			return nil
 		}
 		return SyncDir(step+".syncdir", parent)
