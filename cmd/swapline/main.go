@@ -19,6 +19,7 @@ import (
 // commandLine lists the subcommands.
 type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
+	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`

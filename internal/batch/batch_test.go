@@ -1,0 +1,63 @@
+package batch
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// recorder notes each batch, and takes trip to run it.
+type recorder struct {
+	trip    time.Duration
+	mu      sync.Mutex
+	batches [][]int
+	starts  []time.Time
+}
+
+func (r *recorder) run(items []int, _ time.Time) {
+	r.mu.Lock()
+	r.batches, r.starts = append(r.batches, items), append(r.starts, time.Now())
+	r.mu.Unlock()
+	time.Sleep(r.trip)
+}
+
+func TestALoneCallerNeverWaitsForTheSpacing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &recorder{trip: time.Millisecond}
+		b, began := New(time.Second, r.run), time.Now()
+		for i := range 3 {
+			b.Add(i)
+			b.Wait()
+		}
+		if took := time.Since(began); took != 3*r.trip {
+			t.Errorf("three calls in turn took %v, want %v", took, 3*r.trip)
+		}
+	})
+}
+
+func TestBatchesOverlapAndNoItemJoinsOneThatHasStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spacing = 10 * time.Millisecond
+		r := &recorder{trip: time.Second}
+		b := New(spacing, r.run)
+		var added []time.Time
+		for i := range 100 {
+			added = append(added, time.Now())
+			b.Add(i)
+			time.Sleep(time.Millisecond)
+		}
+		b.Wait()
+		if all := slices.Concat(r.batches...); len(all) != 100 || !slices.IsSorted(all) || len(r.batches) != 11 {
+			t.Fatalf("got batches %v, want all 100 items in order, in 11", r.batches)
+		}
+		for i, items := range r.batches {
+			for _, item := range items {
+				if wait := r.starts[i].Sub(added[item]); wait < 0 || wait > spacing {
+					t.Errorf("item %d waited %v, want from 0 to %v", item, wait, spacing)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,166 @@
+package follow_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+// tree is a cluster with read replicas, and the last value written to its one key.
+type tree struct {
+	*testing.T
+	*cluster.Cluster
+	ctx   context.Context
+	value int
+}
+
+func grow(t *testing.T, options cluster.Options, readReplicas int) (*tree, []*cluster.Node) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	tr := &tree{T: t, Cluster: clustertest.Start(t, options), ctx: ctx}
+	tr.write(tr.Node(0))
+	var added []*cluster.Node
+	for range readReplicas {
+		n, err := tr.AddReadReplica()
+		tr.must(err)
+		added = append(added, n)
+	}
+	tr.must(tr.WaitHealthy(ctx))
+	return tr, added
+}
+
+func (tr *tree) must(err error) {
+	tr.Helper()
+	if err != nil {
+		tr.Fatal(err)
+	}
+}
+
+func (tr *tree) write(via *cluster.Node) {
+	tr.Helper()
+	tr.value++
+	tr.must(cluster.Poll(tr.ctx, func() error {
+		_, err := pb.NewKVClient(via.Conn()).Put(tr.ctx, &pb.PutRequest{Key: []byte("key"), Value: fmt.Append(nil, tr.value)})
+		return err
+	}))
+}
+
+// expectLatest waits out refusals, but the first answer must be the latest value.
+func (tr *tree) expectLatest(nodes ...*cluster.Node) {
+	tr.Helper()
+	for _, n := range nodes {
+		var reply *pb.RangeResponse
+		tr.must(cluster.Poll(tr.ctx, func() (err error) {
+			reply, err = pb.NewKVClient(n.Conn()).Range(tr.ctx, &pb.RangeRequest{Key: []byte("key")})
+			return err
+		}))
+		if len(reply.Kvs) != 1 || string(reply.Kvs[0].Value) != fmt.Sprint(tr.value) {
+			tr.Fatalf("%s answered %v, want %d", n.Name, reply.Kvs, tr.value)
+		}
+	}
+}
+
+func (tr *tree) metric(n *cluster.Node, name string) float64 {
+	tr.Helper()
+	value, err := n.Metric(tr.ctx, name)
+	tr.must(err)
+	return value
+}
+
+func TestTheTreeIsBoundedAndMendsAroundADeadInnerReplica(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 1}, 10)
+	if fed := tr.metric(tr.Node(0), "swapline_downstream_replicas"); fed > 4 {
+		t.Errorf("the voter feeds %v replicas, want at most 4", fed)
+	}
+	for _, via := range replicas {
+		tr.write(via)
+		tr.expectLatest(replicas...)
+	}
+
+	var inner *cluster.Node
+	for _, n := range replicas {
+		if tr.metric(n, "swapline_downstream_replicas") > 0 {
+			inner = n
+		}
+	}
+	if inner == nil {
+		t.Fatal("no read replica feeds another")
+	}
+	inner.Kill()
+	tr.write(tr.Node(0))
+	tr.expectLatest(tr.Others(inner)...)
+	tr.must(inner.Start())
+	tr.expectLatest(inner)
+}
+
+func TestLeasesAndWatchesWorkThroughAReadReplica(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 3}, 1)
+	conn := replicas[0].Conn()
+	watch, err := pb.NewWatchClient(conn).Watch(tr.ctx, grpc.WaitForReady(true))
+	tr.must(err)
+	tr.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+	_, err = watch.Recv()
+	tr.must(err)
+	tr.write(tr.Node(0))
+	if seen, err := watch.Recv(); err != nil || len(seen.Events) != 1 || string(seen.Events[0].Kv.Value) != "2" {
+		t.Errorf("the watch got %v, %v; want the second write", seen, err)
+	}
+
+	leases := pb.NewLeaseClient(conn)
+	lease, err := leases.LeaseGrant(tr.ctx, &pb.LeaseGrantRequest{TTL: 600})
+	tr.must(err)
+	renewals, err := leases.LeaseKeepAlive(tr.ctx)
+	tr.must(err)
+	tr.must(renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}))
+	if renewed, err := renewals.Recv(); err != nil || renewed.TTL != 600 {
+		t.Errorf("the keep-alive got %v, %v; want a TTL of 600", renewed, err)
+	}
+	if left, err := leases.LeaseTimeToLive(tr.ctx, &pb.LeaseTimeToLiveRequest{ID: lease.ID}); err != nil || left.TTL < 500 || left.TTL > 600 {
+		t.Errorf("time to live is %v, %v; want nearly 600", left, err)
+	}
+}
+
+func TestACutOffReadReplicaRefusesAndThenSwapsOnce(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 3, Proxy: true, Flags: []string{"--snapshot-count=20", "--snapshot-catchup-entries=5"}}, 1)
+	cut := replicas[0]
+	tr.Partition(cluster.Reset, cut)
+	for range 60 {
+		tr.write(tr.Node(0))
+	}
+	if _, err := pb.NewKVClient(cut.Conn()).Range(tr.ctx, &pb.RangeRequest{Key: []byte("key")}); status.Code(err) != codes.Unavailable {
+		t.Errorf("a linearizable read on the cut-off replica gave %v, want Unavailable", err)
+	}
+	for _, voter := range tr.Voters() {
+		tr.must(voter.WaitMetric(tr.ctx, "swapline_log_first_index", 30))
+	}
+
+	before := tr.metric(cut, "swapline_snapshot_installs_total")
+	tr.Heal()
+	tr.expectLatest(cut)
+	tr.must(cut.WaitMetric(tr.ctx, "etcd_server_proposals_applied_total", 60))
+	if installs := tr.metric(cut, "swapline_snapshot_installs_total") - before; installs != 1 {
+		t.Errorf("%v installs, want 1", installs)
+	}
+}
+
+func TestAReadReplicaDropsItsFileWhenTheClusterIsFoundedAgain(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 1}, 1)
+	for range 10 {
+		tr.write(tr.Node(0))
+	}
+	tr.Node(0).Kill()
+	tr.must(errors.Join(tr.Node(0).Wipe(), tr.Node(0).Start()))
+	tr.write(tr.Node(0))
+	// The old file has a higher index than the new cluster, and an older value.
+	tr.expectLatest(replicas...)
+}

@@ -1,0 +1,183 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// rig is a cluster of real processes, and shorthand for using it.
+type rig struct {
+	*testing.T
+	*cluster.Cluster
+	ctx context.Context
+}
+
+func start(t *testing.T, size int, flags ...string) rig {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return rig{t, clustertest.Start(t, cluster.Options{Size: size, Flags: flags}), ctx}
+}
+
+func (r rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r rig) eventually(try func() error) {
+	r.Helper()
+	r.must(cluster.Poll(r.ctx, try))
+}
+
+func (r rig) put(n *cluster.Node, key, value string) error {
+	_, err := pb.NewKVClient(n.Conn()).Put(r.ctx, &pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+	return err
+}
+
+// get returns the first answer that a node gives.
+func (r rig) get(n *cluster.Node, key string) (value string) {
+	r.Helper()
+	r.eventually(func() error {
+		reply, err := pb.NewKVClient(n.Conn()).Range(r.ctx, &pb.RangeRequest{Key: []byte(key)})
+		if len(reply.GetKvs()) > 0 {
+			value = string(reply.Kvs[0].Value)
+		}
+		return err
+	})
+	return value
+}
+
+func (r rig) status(n *cluster.Node) (status *pb.StatusResponse) {
+	r.Helper()
+	r.eventually(func() (err error) {
+		status, err = n.Status(r.ctx)
+		return err
+	})
+	return status
+}
+
+// tamper changes a stopped replica's state as a bug might: with good checksums, and at the same index.
+func (r rig) tamper(n *cluster.Node, key, value string) {
+	file, err := backend.Open(backend.Options{
+		Dir: filepath.Join(n.DataDir, "replica", "state"), Quota: 1 << 30, Sweep: state.Sweep, Fail: func(err error) { r.Error(err) },
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	r.must(err)
+	command, err := state.Internal(&pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+	r.must(err)
+	batch := file.Begin()
+	_, err = state.Apply(batch, batch.Mark().Index, batch.Mark().Term, command, false, new(state.Effects))
+	batch.Publish()
+	r.must(errors.Join(err, file.Close()))
+}
+
+func TestAReplicaThatDiffersFromTheMajorityIsReplaced(t *testing.T) {
+	r := start(t, 3, "--corrupt-check-time=1s")
+	wrong, witness := r.Node(2), r.Node(0)
+	r.must(r.put(wrong, "key", "right"))
+	r.must(witness.WaitMetric(r.ctx, "swapline_audits_total", 1))
+	oldID := r.status(wrong).Header.MemberId
+	r.must(wrong.Terminate(r.ctx))
+	r.tamper(wrong, "key", "wrong")
+	r.must(wrong.Start())
+
+	r.eventually(func() error {
+		if s := r.status(wrong); s.Header.MemberId == oldID || s.IsLearner {
+			return errors.New("the wrong replica has not rejoined as a new voter")
+		}
+		return nil
+	})
+	if got := r.get(wrong, "key"); got != "right" {
+		t.Errorf("it now answers %q", got)
+	}
+	if !strings.Contains(wrong.Log(), "the majority's") {
+		t.Error("its log does not give the hash as the reason")
+	}
+	r.eventually(func() error { return r.put(witness, "after", "the alarm is cleared") })
+}
+
+func TestAcceptedDisksFoundAClusterFromTheMostAdvanced(t *testing.T) {
+	r := start(t, 3)
+	stale, copied, wiped := r.Node(0), r.Node(1), r.Node(2)
+	r.must(r.put(stale, "key", "old"))
+	oldCluster := r.status(stale).Header.ClusterId
+	r.must(stale.Terminate(r.ctx))
+	r.eventually(func() error { return r.put(copied, "key", "saved") })
+	r.KillAll()
+
+	// The only disk with the write is a copy, which sets itself aside when started.
+	r.must(errors.Join(wiped.Wipe(), os.Rename(copied.DataDir, copied.DataDir+".original")))
+	r.must(os.CopyFS(copied.DataDir, os.DirFS(copied.DataDir+".original")))
+	r.must(r.StartAll())
+	r.eventually(func() error {
+		if !strings.Contains(copied.Log(), "swapline accept") {
+			return errors.New("the waiting replica has not named the command")
+		}
+		return nil
+	})
+	r.KillAll()
+	for _, n := range r.Nodes() {
+		if output, err := exec.Command(clustertest.Binary(t), "accept", "--data-dir", n.DataDir).CombinedOutput(); err != nil {
+			t.Fatalf("accept on %s: %v\n%s", n.Name, err, output)
+		}
+	}
+	r.must(r.StartAll())
+	for _, n := range r.Nodes() {
+		if got := r.get(n, "key"); got != "saved" || r.status(n).Header.ClusterId == oldCluster {
+			t.Errorf("%s answers %q, want the saved write under a new cluster ID", n.Name, got)
+		}
+	}
+}
+
+func TestTheSpaceAlarmComesAndGoesByItself(t *testing.T) {
+	r := start(t, 1, "--quota-backend-bytes=16777216")
+	n, value := r.Node(0), strings.Repeat("v", 256<<10)
+	r.eventually(func() error {
+		for range 16 {
+			if errors.Is(r.put(n, "key", value), rpctypes.ErrGRPCNoSpace) {
+				return nil
+			}
+		}
+		return errors.New("writes are still taken")
+	})
+	_, err := pb.NewKVClient(n.Conn()).Compact(r.ctx, &pb.CompactionRequest{Revision: r.status(n).Header.Revision, Physical: true})
+	r.must(err)
+	r.eventually(func() error { return r.put(n, "key", "there is room") })
+}
+
+func TestAutoCompactionKeepsWhatWasAskedFor(t *testing.T) {
+	r := start(t, 1, "--auto-compaction-mode=revision", "--auto-compaction-retention=10")
+	for i := range 30 {
+		r.must(r.put(r.Node(0), "key", fmt.Sprint(i)))
+	}
+	readAt := func(revision int64) error {
+		_, err := pb.NewKVClient(r.Node(0).Conn()).Range(r.ctx, &pb.RangeRequest{Key: []byte("key"), Revision: revision})
+		return err
+	}
+	r.eventually(func() error {
+		if err := readAt(20); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return fmt.Errorf("revision 20 of 31 is not compacted: %w", err)
+		}
+		return nil
+	})
+	r.must(readAt(21))
+}
