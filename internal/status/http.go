@@ -34,6 +34,7 @@ func Mount(mux *http.ServeMux, survey func(context.Context) Cluster) {
 			http.ServeFileFS(w, r, page, "page/"+file)
 		})
 	}
+	mux.HandleFunc("GET /favicon.ico", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 
 	var mu sync.Mutex
 	var latest Cluster

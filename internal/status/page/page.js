@@ -1,7 +1,7 @@
 // Polls /status and draws it. Whatever the server sends goes in as text, never as markup.
 
 const POLL_MS = 1000;
-const WINDOW_MS = 120_000; // what the plots show
+const WINDOWS_MS = [30_000, 60_000, 120_000, 300_000]; // the plots widen as samples gather
 const MAX_SWAPS = 12;
 const PLOT = { left: 48, right: 552, top: 10, bottom: 178 }; // within the viewBox
 
@@ -57,7 +57,7 @@ function record(cluster, now) {
   }
   const summary = (rates) => ({ rate: rates.at(-1), p99: p99(bounds, rates) });
   if (bounds) samples.push({ time: now, reads: summary(sums.reads), writes: summary(sums.writes) });
-  while (samples[0]?.time < now - WINDOW_MS) samples.shift();
+  while (samples[0]?.time < now - WINDOWS_MS.at(-1)) samples.shift();
 }
 
 // ceiling is the least of 1, 2, 4, 10, 20, 40... that is at least n.
@@ -67,17 +67,18 @@ function ceiling(n) {
 }
 
 function drawPlot(id, measure, swaps, now) {
+  const shown = WINDOWS_MS.find((ms) => ms >= now - (samples[0]?.time ?? now));
   const top = ceiling(Math.max(1, ...samples.flatMap((s) => [s.reads[measure], s.writes[measure]])));
-  const x = (time) => PLOT.right - (PLOT.right - PLOT.left) * Math.min(1, Math.max(0, (now - time) / WINDOW_MS));
+  const x = (time) => PLOT.right - (PLOT.right - PLOT.left) * Math.min(1, Math.max(0, (now - time) / shown));
   const y = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / top;
 
-  const bands = swaps.filter((swap) => swap.published > now - WINDOW_MS).map((swap) =>
+  const bands = swaps.filter((swap) => swap.published > now - shown).map((swap) =>
     svg("rect", { class: "swap", x: x(swap.started), width: x(swap.published) - x(swap.started) + 2, y: PLOT.top, height: PLOT.bottom - PLOT.top }));
   const levels = [0, 0.25, 0.5, 0.75, 1].flatMap((part) => [
     svg("line", { x1: PLOT.left, x2: PLOT.right, y1: y(part * top), y2: y(part * top) }),
     svg("text", { x: PLOT.left - 6, y: y(part * top) + 4, "text-anchor": "end" }, compact(part * top)),
   ]);
-  const times = [[WINDOW_MS, "start"], [WINDOW_MS / 2, "middle"], [0, "end"]].map(([ago, anchor]) =>
+  const times = [[shown, "start"], [shown / 2, "middle"], [0, "end"]].map(([ago, anchor]) =>
     svg("text", { x: x(now - ago), y: PLOT.bottom + 16, "text-anchor": anchor }, ago ? `${ago / 1000} s ago` : "now"));
   const lines = ["reads", "writes"].map((kind) => {
     const points = samples.filter((s) => s[kind][measure] !== null);
