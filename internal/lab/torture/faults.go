@@ -37,6 +37,7 @@ var allFaults = []fault{
 	{name: "defragment", weight: 4, run: (*episode).defragment},
 	{name: "move-leader", weight: 2, run: (*episode).moveLeader, votersOnly: true},
 	{name: "wipe", weight: 2, run: (*episode).wipe, badDisk: true},
+	{name: "broken-rejoin", weight: 2, run: (*episode).brokenRejoin, badDisk: true},
 	{name: "copy", weight: 2, run: (*episode).restoreCopy, badDisk: true},
 	{name: "rollback", weight: 1, run: (*episode).rollBack, badDisk: true, alone: true},
 	{name: "damage", weight: 1, run: (*episode).damage, badDisk: true, alone: true},
@@ -194,6 +195,26 @@ func (e *episode) spoilDisk(change func() error) error {
 }
 
 func (e *episode) wipe() error { return e.spoilDisk(e.victim.Wipe) }
+
+// brokenRejoin hits the victim again and again while it is on its way back from a bad disk.
+func (e *episode) brokenRejoin() error {
+	copyDisk := func() error {
+		disk, err := SaveDisk(e.victim.DataDir)
+		if err != nil {
+			return err
+		}
+		return disk.RestoreCopy()
+	}
+	changes := []func() error{e.victim.Wipe, copyDisk}
+	for range 2 + e.random.IntN(3) {
+		if err := e.restart(e.alone(), pick(e.random, changes)); err != nil {
+			return err
+		}
+		changes = append(changes, func() error { return nil })
+		sleep(e.ctx, between(e.random, 0, pick(e.random, []time.Duration{50 * time.Millisecond, time.Second})))
+	}
+	return e.awaitWhole(e.victim)
+}
 
 func (e *episode) restoreCopy() error { return e.goBack((*Disk).RestoreCopy) }
 

@@ -44,8 +44,8 @@ func (n *nemesis) strike(ctx context.Context, duration time.Duration) error {
 	var lanes errgroup.Group
 	striking, stop := context.WithTimeout(ctx, duration)
 	defer stop()
-	// Two lanes can take the quorum from three voters, and three from five.
-	for range len(n.cluster.Nodes())/2 + 1 {
+	// Enough lanes to take the quorum now and then.
+	for range len(n.cluster.Voters())/2 + 1 + len(n.cluster.Nodes())/8 {
 		random := n.newRandom()
 		lanes.Go(func() error {
 			defer stop()
