@@ -189,6 +189,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	}
 	start(r.renewer.Run)
 	start(r.watches.Run)
+	start(r.tendWatchers)
 	start(r.auditor.run)
 	start(r.catchUp)
 	start(r.keepHouse)

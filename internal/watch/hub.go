@@ -67,6 +67,7 @@ type Hub struct {
 	streams  map[*Stream]struct{}
 	watchers index
 	runnable map[*watcher]struct{} // behind, and not known to lack room
+	parked   map[*Stream]struct{}  // have a watcher that waits for the file
 	sweep    int64                 // where the next pass over history looks for cursors
 }
 
@@ -76,6 +77,7 @@ func NewHub(opts Options) *Hub {
 		opts:     opts,
 		inbox:    newInbox(),
 		streams:  map[*Stream]struct{}{},
+		parked:   map[*Stream]struct{}{},
 		runnable: map[*watcher]struct{}{},
 	}
 	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
@@ -122,6 +124,9 @@ func (h *Hub) do(w work) {
 	for _, b := range w.batches {
 		h.advance(b)
 		b.view.Release()
+	}
+	if w.jumped || len(w.batches) > 0 {
+		h.unpark()
 	}
 	for _, task := range w.tasks {
 		task()

@@ -33,6 +33,7 @@ type Stream struct {
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
 	nextID   int64
+	guard    func(backend.Reader) error // replaces the credential on a feed
 }
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
@@ -182,6 +183,9 @@ func (w *watcher) current() bool {
 }
 
 func (w *watcher) permitted(r backend.Reader) error {
+	if w.stream.guard != nil {
+		return w.stream.guard(r)
+	}
 	rangeEnd := w.end
 	if w.oneKey {
 		rangeEnd = nil
