@@ -75,6 +75,8 @@ type Replica struct {
 	writeBytes atomic.Int64
 	// ready is set once the replica has caught up.
 	ready atomic.Bool
+	// trailing is set while watchers are better off on another replica.
+	trailing atomic.Bool
 	// missed is the last index that the applier did not reach in time.
 	missed atomic.Uint64
 	// turn spreads forwarded reads over the helpers.
@@ -111,7 +113,7 @@ func (r *Replica) wire() error {
 	r.writes = batch.New(writeSpacing, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
 	r.watches = watch.NewHub(watch.Options{
-		Pin: r.PinLocal, Ready: r.ready.Load, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
+		Pin: r.PinLocal, Ready: r.servesWatches, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity {

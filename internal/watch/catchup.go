@@ -52,12 +52,11 @@ func (h *Hub) catchUp() {
 	view := h.opts.Pin()
 	defer view.Release()
 	h.cancelCompacted(view.Mark().Floor)
-	h.parkBeyond(view.Mark().Revision)
 	from, ok := h.nextWindow()
 	if !ok {
 		return
 	}
-	end := min(from+passRevisions, h.head+1, view.Mark().Revision+1)
+	end := min(from+passRevisions, h.head+1)
 	var readers []*watcher
 	d := delivery{hub: h, reader: view, to: &index{}, historic: true}
 	for w := range h.runnable {

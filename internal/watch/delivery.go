@@ -99,9 +99,6 @@ func (d *delivery) give(w *watcher, event state.Event, encoded []byte) {
 }
 
 func (d *delivery) previous(event state.Event) *mvccpb.KeyValue {
-	if d.reader == nil {
-		return event.PrevKv
-	}
 	previous, err := state.Previous(d.reader, event)
 	d.fail(err)
 	return previous

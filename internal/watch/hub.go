@@ -38,7 +38,7 @@ const DefaultProgressInterval = 10 * time.Minute
 
 // On these errors a client opens a new stream, usually to another replica, and resumes its watches there.
 var (
-	errNotReady     = status.Error(codes.Unavailable, "swapline: this replica is catching up and cannot serve watches")
+	errNotReady     = status.Error(codes.Unavailable, "swapline: this replica is behind or cut off; resume the watch on another")
 	errUnreadable   = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
 	errAuthenticate = status.Error(codes.Unavailable, "swapline: the stream's credential is no longer valid")
 )
@@ -67,7 +67,6 @@ type Hub struct {
 	streams  map[*Stream]struct{}
 	watchers index
 	runnable map[*watcher]struct{} // behind, and not known to lack room
-	parked   map[*Stream]struct{}  // have a watcher that waits for the file
 	sweep    int64                 // where the next pass over history looks for cursors
 }
 
@@ -77,7 +76,6 @@ func NewHub(opts Options) *Hub {
 		opts:     opts,
 		inbox:    newInbox(),
 		streams:  map[*Stream]struct{}{},
-		parked:   map[*Stream]struct{}{},
 		runnable: map[*watcher]struct{}{},
 	}
 	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
@@ -96,6 +94,19 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 
 // Swapped tells the hub that the applier has installed another file.
 func (h *Hub) Swapped() { h.inbox.put((*work).jump) }
+
+// Listening reports whether there are any streams.
+func (h *Hub) Listening() bool { return h.listening.Load() }
+
+// EndStreams sends every client to resume its watches, most likely on another replica.
+func (h *Hub) EndStreams() {
+	h.inbox.post(func() {
+		h.metrics.moved.Add(float64(len(h.streams)))
+		for s := range h.streams {
+			h.evict(s, errNotReady)
+		}
+	})
+}
 
 // Run serves watchers until ctx ends, then ends every stream.
 func (h *Hub) Run(ctx context.Context) {
@@ -124,9 +135,6 @@ func (h *Hub) do(w work) {
 	for _, b := range w.batches {
 		h.advance(b)
 		b.view.Release()
-	}
-	if w.jumped || len(w.batches) > 0 {
-		h.unpark()
 	}
 	for _, task := range w.tasks {
 		task()

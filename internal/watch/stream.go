@@ -33,7 +33,6 @@ type Stream struct {
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
 	nextID   int64
-	guard    func(backend.Reader) error // replaces the credential on a feed
 }
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
@@ -183,9 +182,6 @@ func (w *watcher) current() bool {
 }
 
 func (w *watcher) permitted(r backend.Reader) error {
-	if w.stream.guard != nil {
-		return w.stream.guard(r)
-	}
 	rangeEnd := w.end
 	if w.oneKey {
 		rangeEnd = nil
