@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -121,6 +122,52 @@ func TestWatchOnALaggingReplicaMissesNothing(t *testing.T) {
 	h.throughSwap(lagging, others, write)
 	write()
 	h.expectValues(responses, values...)
+}
+
+// The replica's link is too slow to bring it a file while the test lasts.
+func TestReplicaThatIsBehindRelaysWatchesWithTheirCredentials(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	lagging, leader := h.follower(), must(h.Leader(h.ctx))
+	h.enableAuth(h.client(leader))
+	root, machine := h.login("root", leader), h.login("machine", lagging)
+	responses := h.watch(machine, "mine/a")
+
+	h.Partition(cluster.Reset, lagging)
+	must(root.Put(h.ctx, "mine/a", "while away"))
+	for i := range shortLogWrites {
+		must(root.Put(h.ctx, fmt.Sprint("filler", i), string(must(io.ReadAll(io.LimitReader(rand.Reader, 512<<10))))))
+	}
+	h.SetLinks(h.Others(lagging), []*cluster.Node{lagging}, cluster.Link{BytesPerSecond: 256 << 10})
+	h.SetLinks([]*cluster.Node{lagging}, h.Others(lagging), cluster.Link{})
+	h.expectValues(responses, "while away")
+	revision := must(root.Put(h.ctx, "mine/a", "during the transfer")).Header.Revision
+	h.expectValues(responses, "during the transfer")
+	h.expect("ask for progress", machine.RequestProgress(h.ctx), nil)
+	if progress := <-responses; progress.Header.Revision != revision {
+		t.Errorf("progress is at %d, want %d", progress.Header.Revision, revision)
+	}
+	if refused := <-machine.Watch(h.ctx, "filler0", clientv3.WithRev(1)); !refused.Canceled {
+		t.Errorf("a watch without permission got %d events", len(refused.Events))
+	}
+	if installs := must(lagging.Metric(h.ctx, "swapline_snapshot_installs_total")); installs != 0 {
+		t.Fatal("the replica caught up, so nothing shows that it relayed")
+	}
+
+	h.Heal()
+	h.expect("serve the watch locally again", lagging.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	must(root.Put(h.ctx, "mine/a", "after"))
+	h.expectValues(responses, "after")
+}
+
+func TestWatcherLeavesACutOffReplica(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true})
+	alone := h.follower()
+	client, others := h.client(alone), h.client(h.Others(alone)...)
+	responses := h.watch(client, "key")
+	client.SetEndpoints(h.Endpoints()...)
+	h.Partition(cluster.BlackHole, alone)
+	must(others.Put(h.ctx, "key", "meanwhile"))
+	h.expectValues(responses, "meanwhile")
 }
 
 func TestWatchStartsAfterAWriteOnTheSameReplica(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
@@ -76,7 +78,8 @@ type Replica struct {
 	// ready is set once the replica has caught up.
 	ready atomic.Bool
 	// trailing is set while watchers are better off on another replica.
-	trailing atomic.Bool
+	trailing    atomic.Bool
+	watchRelays relays
 	// missed is the last index that the applier did not reach in time.
 	missed atomic.Uint64
 	// turn spreads forwarded reads over the helpers.
@@ -122,6 +125,7 @@ func (r *Replica) wire() error {
 		},
 		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Logger: c.Logger, Metrics: c.Metrics,
 	})
+	r.watchRelays.slots = semaphore.NewWeighted(maxRelays)
 	r.servePeers()
 	if len(c.Follow) > 0 {
 		r.wireReadReplica()
@@ -256,9 +260,6 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 
 // Renewer takes this replica's keep-alives.
 func (r *Replica) Renewer() *lease.Renewer { return r.renewer }
-
-// Watches holds this replica's watchers.
-func (r *Replica) Watches() *watch.Hub { return r.watches }
 
 // PinLocal pins whatever state is here, however old.
 func (r *Replica) PinLocal() *backend.View { return r.store.Backend.Pin() }

@@ -29,28 +29,37 @@ const (
 // tendWatchers sends watchers elsewhere while they would hear nothing here.
 // Their clients resume where they were, before compaction can overtake them.
 //
-// A trailing replica knows of a better one, and turns every stream away. One
-// that is alone cannot tell whether any is better, so it only ends its streams
-// now and then, ever more rarely, and serves those that come back.
+// A trailing replica knows of a better one: it ends its streams, and relays
+// those that come back. One that is alone cannot tell whether any is better, so
+// it ends its streams ever more rarely, and serves those that come back.
 func (r *Replica) tendWatchers(ctx context.Context) {
-	inTouch, nudge := time.Now(), firstNudge
+	since, nudge := time.Now(), firstNudge
 	for sleep(ctx, watchLag) {
 		now := level
 		if r.watches.Listening() || r.trailing.Load() {
 			now = r.standing(ctx)
 		}
-		if was := r.trailing.Swap(now == trailing); now == trailing && !was {
-			r.config.Logger.Info("behind a peer: sending watchers elsewhere")
-			r.watches.EndStreams()
+		switch now {
+		case level:
+			if r.trailing.Store(false); r.ready.Load() {
+				r.watchRelays.endAll()
+			}
+		case trailing:
+			if !r.trailing.Swap(true) {
+				r.config.Logger.Info("behind a peer: sending watchers elsewhere")
+				r.watches.EndStreams()
+			}
+		case alone:
+			if time.Since(since) >= nudge {
+				r.watches.EndStreams()
+				r.watchRelays.endAll()
+				since, nudge = time.Now(), min(2*nudge, lastNudge)
+			}
+			continue
 		}
-		switch {
-		case now != alone:
-			inTouch, nudge = time.Now(), firstNudge
-		case time.Since(inTouch) >= nudge:
-			r.watches.EndStreams()
-			inTouch, nudge = time.Now(), min(2*nudge, lastNudge)
-		}
+		since, nudge = time.Now(), firstNudge
 	}
+	_ = r.watchRelays.slots.Acquire(context.WithoutCancel(ctx), maxRelays) // joins them; they ended with ctx
 }
 
 func (r *Replica) standing(ctx context.Context) standing {
@@ -62,6 +71,9 @@ func (r *Replica) standing(ctx context.Context) standing {
 	defer cancel()
 	if r.store.Applier.Await(wait, round.Index) == nil {
 		return level
+	}
+	if r.trailing.Load() {
+		return trailing
 	}
 	// Every replica may be this slow, as after a huge delete. Ask one.
 	round.opened = time.Now()

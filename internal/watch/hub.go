@@ -38,7 +38,7 @@ const DefaultProgressInterval = 10 * time.Minute
 
 // On these errors a client opens a new stream, usually to another replica, and resumes its watches there.
 var (
-	errNotReady     = status.Error(codes.Unavailable, "swapline: this replica is behind or cut off; resume the watch on another")
+	ErrResume       = status.Error(codes.Unavailable, "swapline: this replica is behind, cut off or has just caught up; resume the watch")
 	errUnreadable   = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
 	errAuthenticate = status.Error(codes.Unavailable, "swapline: the stream's credential is no longer valid")
 )
@@ -103,7 +103,7 @@ func (h *Hub) EndStreams() {
 	h.inbox.post(func() {
 		h.metrics.moved.Add(float64(len(h.streams)))
 		for s := range h.streams {
-			h.evict(s, errNotReady)
+			h.evict(s, ErrResume)
 		}
 	})
 }
@@ -225,7 +225,7 @@ func (h *Hub) all(yield func(*watcher) bool) {
 
 func (h *Hub) admit(s *Stream) {
 	if !h.opts.Ready() {
-		s.out.end(errNotReady)
+		s.out.end(ErrResume)
 		return
 	}
 	if !h.listening.Swap(true) {

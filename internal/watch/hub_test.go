@@ -184,7 +184,7 @@ func TestStreamsAreRefusedUntilTheReplicaIsReady(t *testing.T) {
 	f.notReady.Store(true)
 	c := f.connect(nobody)
 	c.request(key("a"))
-	if err := c.awaitEnd(); !errors.Is(err, errNotReady) {
+	if err := c.awaitEnd(); !errors.Is(err, ErrResume) {
 		t.Errorf("the stream ended with %v", err)
 	}
 }
