@@ -18,21 +18,24 @@ import (
 // puts a marker into the log, every replica hashes the view at the marker, and
 // the voters tell each other the hashes.
 
-// alarmLimit bounds the attempt to raise an alarm before a wrong replica stops.
-const alarmLimit = 500 * time.Millisecond
+const (
+	// alarmLimit bounds the attempt to raise an alarm before a wrong replica stops.
+	alarmLimit = 500 * time.Millisecond
+	// comparePause is how often a replica looks for the majority's hash, until it has it.
+	comparePause = 250 * time.Millisecond
+)
 
 type auditor struct {
 	// views has room for the one view that waits to be hashed.
 	views chan *backend.View
-	// own is this replica's latest hash, and agreed the latest of a majority.
-	own, agreed atomic.Pointer[consensus.Audit]
-	// diverged is set once they are known to differ.
+	// agreed is the latest hash of a majority, for read replicas to compare with.
+	agreed atomic.Pointer[consensus.Audit]
+	// diverged is set once this replica is known to differ.
 	diverged atomic.Bool
 }
 
 func newAuditor() *auditor {
 	a := &auditor{views: make(chan *backend.View, 1)}
-	a.own.Store(new(consensus.Audit))
 	a.agreed.Store(new(consensus.Audit))
 	return a
 }
@@ -44,21 +47,6 @@ func (a *auditor) offer(view *backend.View) {
 	case a.views <- view:
 	default:
 		view.Release()
-	}
-}
-
-func (a *auditor) run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case view := <-a.views:
-			// Damage reaches the replica by itself. Any other failure skips this audit.
-			if hash, err := state.Hash(ctx, view); err == nil {
-				a.own.Store(&consensus.Audit{Index: view.Mark().Index, Hash: hash})
-			}
-			view.Release()
-		}
 	}
 }
 
@@ -84,20 +72,40 @@ func (r *Replica) callAudits() chore {
 	}
 }
 
-// compareAudits is the chore that stops this replica if the majority has another hash.
-func (r *Replica) compareAudits(ctx context.Context) error {
-	own := *r.auditor.own.Load()
-	agreed, disputed := r.source.AgreedAudit(own)
-	if agreed.Index == 0 {
-		return nil
+// audit hashes the view at each marker, and compares the hash with the majority's.
+func (r *Replica) audit(ctx context.Context) {
+	var (
+		own     consensus.Audit
+		compare <-chan time.Time
+	)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case view := <-r.auditor.views:
+			// Damage stops the replica by itself. Any other failure skips this audit.
+			if hash, err := state.Hash(ctx, view); err == nil {
+				own, compare = consensus.Audit{Index: view.Mark().Index, Hash: hash}, time.After(0)
+			}
+			view.Release()
+		case <-compare:
+			agreed, disputed := r.source.AgreedAudit(own)
+			if agreed.Index != own.Index {
+				compare = time.After(comparePause)
+				continue
+			}
+			r.auditor.agreed.Store(&agreed)
+			r.metrics.audits.Inc()
+			r.metrics.disputedAudits.Add(float64(disputed))
+			if own != agreed {
+				r.resign(ctx, own, agreed)
+			}
+		}
 	}
-	if before := r.auditor.agreed.Swap(&agreed); *before != agreed {
-		r.metrics.audits.Inc()
-		r.metrics.disputedAudits.Add(float64(disputed))
-	}
-	if own.Index != agreed.Index || own == agreed {
-		return nil
-	}
+}
+
+// resign stops a replica whose state is wrong, so that it rejoins with the majority's.
+func (r *Replica) resign(ctx context.Context, own, agreed consensus.Audit) {
 	r.auditor.diverged.Store(true)
 	r.ready.Store(false)
 	if r.node != nil {
@@ -107,5 +115,4 @@ func (r *Replica) compareAudits(ctx context.Context) error {
 		r.commit(ctx, alarmCommand(pb.AlarmRequest_ACTIVATE, &pb.AlarmMember{MemberID: r.store.Identity().Member, Alarm: pb.AlarmType_CORRUPT}))
 	}
 	r.stop(&store.Doubt{Reason: fmt.Sprintf("at index %d its state has hash %x, and the majority's %x", own.Index, own.Hash, agreed.Hash)})
-	return nil
 }

@@ -14,7 +14,7 @@ const (
 type chore func(context.Context) error
 
 func (r *Replica) keepHouse(ctx context.Context) {
-	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits(), r.compareAudits}
+	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits()}
 	for pause := catchUpPause; sleep(ctx, pause); {
 		if !r.ready.Load() {
 			continue

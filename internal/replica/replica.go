@@ -196,7 +196,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	start(r.renewer.Run)
 	start(r.watches.Run)
 	start(r.tendWatchers)
-	start(r.auditor.run)
+	start(r.audit)
 	start(r.catchUp)
 	start(r.keepHouse)
 	start(r.tidy)

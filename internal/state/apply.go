@@ -84,6 +84,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 		result.TTLs, err = u.renew(e.body)
 	case kindExpire:
 		err = u.expire(e.body)
+	case kindAudit:
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:
