@@ -20,6 +20,9 @@ const (
 	hopLimit = 150 * time.Millisecond
 	// maxHops is how many helpers a read is offered to.
 	maxHops = 3
+	// maxForwarding bounds the reads that are out with helpers: a tenth of a
+	// second's worth at 40,000 a second. Past it, clients do better to go there themselves.
+	maxForwarding = 4096
 )
 
 // Consistency says how new a read's answer must be.
@@ -90,6 +93,11 @@ func (r *Replica) query(ctx context.Context, c state.Credential, req proto.Messa
 // forwardRead has another replica answer at the round's index. It takes the
 // index along, so the helper needs no round of its own.
 func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
+	defer r.forwarding.Add(-1)
+	if r.forwarding.Add(1) > maxForwarding {
+		r.metrics.refusedReads.Inc()
+		return nil, ErrBehind
+	}
 	command, err := state.Request(c, req)
 	if err != nil {
 		return nil, err

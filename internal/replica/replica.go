@@ -84,6 +84,8 @@ type Replica struct {
 	missed atomic.Uint64
 	// turn spreads forwarded reads over the helpers.
 	turn atomic.Uint64
+	// forwarding counts the reads that are out with helpers.
+	forwarding atomic.Int64
 }
 
 // Open opens the data directory and the peer port. It does not wait for peers.
