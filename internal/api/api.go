@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
@@ -62,6 +63,7 @@ func Serve(ctx context.Context, opts Options) error {
 	s := newServer(opts)
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: s.httpHandler(opts.HTTP), Check: s.checkLeader, MaxRequest: maxMessageBytes,
+		Budget: int(memory.Budget(rpc.DefaultBudget)),
 		Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/swapline/swapline/internal/datadir"
 	"github.com/swapline/swapline/internal/follow"
 	"github.com/swapline/swapline/internal/lease"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/state"
@@ -74,7 +75,8 @@ type Replica struct {
 	reads  *batch.Batcher[reader]
 	writes *batch.Batcher[write]
 	// writeBytes is the weight of the writes that are not yet answered.
-	writeBytes atomic.Int64
+	writeBytes  atomic.Int64
+	writeBudget int64
 	// ready is set once the replica has caught up.
 	ready atomic.Bool
 	// trailing is set while watchers are better off on another replica.
@@ -115,6 +117,7 @@ func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
 	r.reads = batch.New(readSpacing, r.runReadRound)
+	r.writeBudget = memory.Budget(maxWriteBytes)
 	r.writes = batch.New(writeSpacing, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
 	r.watches = watch.NewHub(watch.Options{

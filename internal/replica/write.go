@@ -72,7 +72,7 @@ func (r *Replica) commit(ctx context.Context, command state.Command) state.Resul
 // and expiries are never refused for that: their own batching bounds them.
 func (r *Replica) submit(writes ...write) {
 	r.writes.Add(slices.DeleteFunc(writes, func(w write) bool {
-		if r.writeBytes.Add(w.weight()) <= maxWriteBytes || w.command.KeepsLeases() {
+		if r.writeBytes.Add(w.weight()) <= r.writeBudget || w.command.KeepsLeases() {
 			return false
 		}
 		r.finish(w, state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests})

@@ -43,6 +43,8 @@ const (
 
 // Memory.
 const (
+	// DefaultBudget is what Options.Budget is unless it is set.
+	DefaultBudget = 256 << 20
 	// allowance is what a connection may queue even when the budget is spent.
 	allowance = 16 << 10
 	// streamCost is charged for a stream that no handler has taken yet.

@@ -93,7 +93,7 @@ func NewServer(opts Options) (*Server, error) {
 func (o *Options) setDefaults() {
 	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
-	o.Budget = cmp.Or(o.Budget, 256<<20)
+	o.Budget = cmp.Or(o.Budget, DefaultBudget)
 	if o.HTTP == nil {
 		o.HTTP = http.NotFoundHandler()
 	}

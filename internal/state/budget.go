@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/memory"
 )
 
 const (
@@ -33,7 +34,9 @@ type Budget struct {
 }
 
 // NewBudget returns a budget that also leaves most cores to other requests.
-func NewBudget() *Budget { return newBudget(max(2, runtime.GOMAXPROCS(0)/4), unsentBytes) }
+func NewBudget() *Budget {
+	return newBudget(max(2, runtime.GOMAXPROCS(0)/4), memory.Budget(unsentBytes))
+}
 
 func newBudget(turns int, unsent int64) *Budget {
 	return &Budget{turns: semaphore.NewWeighted(int64(turns)), unsent: semaphore.NewWeighted(unsent)}
