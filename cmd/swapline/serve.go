@@ -17,8 +17,8 @@ type serveCommand struct {
 }
 
 func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
-	logger, flags := c.Logger(), command.Selected().Flags
-	for _, name := range config.IgnoredVariables(flags) {
+	logger := c.Logger()
+	for _, name := range config.IgnoredVariables(command) {
 		logger.Warn("ignoring a variable: settings come from SWAPLINE_ followed by a flag's name", "variable", name)
 	}
 	certificates, err := c.OpenCertificates(logger)
@@ -26,7 +26,7 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 		return err
 	}
 	if c.Check {
-		_, err := fmt.Print(config.Describe(flags))
+		_, err := fmt.Print(config.Describe(command.Selected().Flags))
 		return err
 	}
 	return server.Server{Settings: &c.Settings, Certificates: certificates, Logger: logger, Version: buildVersion()}.Run(ctx)

@@ -16,7 +16,7 @@ import (
 )
 
 // parse reads a command line, and a YAML file if there is one.
-func parse(t *testing.T, flags, yaml string) (*Settings, []*kong.Flag, error) {
+func parse(t *testing.T, flags, yaml string) (*Settings, *kong.Context, error) {
 	t.Helper()
 	arguments := strings.Fields("serve " + flags)
 	if yaml != "" {
@@ -35,7 +35,7 @@ func parse(t *testing.T, flags, yaml string) (*Settings, []*kong.Flag, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return &commands.Serve.Settings, command.Selected().Flags, nil
+	return &commands.Serve.Settings, command, nil
 }
 
 func mustParse(t *testing.T, flags, yaml string) *Settings {
@@ -154,8 +154,8 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 func TestNoVariableIsIgnoredInSilence(t *testing.T) {
 	t.Setenv("SWAPLINE_DATADIR", "x")
 	t.Setenv("SWAPLINE_NAME", "x")
-	_, flags, err := parse(t, "", "")
-	if got := IgnoredVariables(flags); err != nil || !slices.Equal(got, []string{"SWAPLINE_DATADIR"}) {
+	_, command, err := parse(t, "", "")
+	if got := IgnoredVariables(command); err != nil || !slices.Equal(got, []string{"SWAPLINE_DATADIR"}) {
 		t.Errorf("got %q, %v", got, err)
 	}
 	t.Setenv("SWAPLINE_UNSAFE_NO_FSYNC", "true")

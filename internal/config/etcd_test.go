@@ -22,7 +22,7 @@ func TestEveryFlagOfEtcdIsTakenOrRefusedByName(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, match := range theirs {
-		taken := slices.ContainsFunc(ours, func(flag *kong.Flag) bool { return flag.Name == match[1] })
+		taken := slices.ContainsFunc(ours.Selected().Flags, func(flag *kong.Flag) bool { return flag.Name == match[1] })
 		if refused := RefuseEtcdFlags([]string{"--" + match[1] + "=x"}) != nil; taken == refused {
 			t.Errorf("--%s: taken %v, refused %v", match[1], taken, refused)
 		}

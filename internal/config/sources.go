@@ -93,10 +93,18 @@ func variables(prefix string) (entries []entry) {
 	return entries
 }
 
-// IgnoredVariables lists the SWAPLINE_* variables that name no setting.
-func IgnoredVariables(flags []*kong.Flag) (names []string) {
+// IgnoredVariables lists the SWAPLINE_* variables that are neither a setting nor read by another command.
+func IgnoredVariables(command *kong.Context) (names []string) {
+	known := map[string]bool{}
+	for _, node := range command.Model.Leaves(false) {
+		for _, flag := range node.Flags {
+			for _, variable := range flag.Envs {
+				known[variable] = true
+			}
+		}
+	}
 	for _, e := range variables(variablePrefix) {
-		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == e.name }) {
+		if !known[e.origin] && !slices.ContainsFunc(command.Selected().Flags, func(flag *kong.Flag) bool { return flag.Name == e.name }) {
 			names = append(names, e.origin)
 		}
 	}

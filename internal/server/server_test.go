@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -219,6 +220,19 @@ func TestMetricsPortAndProfiles(t *testing.T) {
 	defer cancel()
 	if _, err := clustertest.Client(t, clientv3.Config{Endpoints: []string{monitor}}).Get(brief, "key"); err == nil {
 		t.Error("the metrics port serves the store")
+	}
+}
+
+func TestSystemdIsToldOfTheStart(t *testing.T) {
+	path := "@" + rand.Text()
+	socket, err := net.ListenPacket("unixgram", path)
+	check(t, err)
+	defer socket.Close()
+	clustertest.Start(t, cluster.Options{Size: 1, Env: []string{"NOTIFY_SOCKET=" + path}})
+	check(t, socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	message := make([]byte, 100)
+	if n, _, err := socket.ReadFrom(message); string(message[:max(n, 0)]) != "READY=1" {
+		t.Errorf("got %q, %v", message, err)
 	}
 }
 
