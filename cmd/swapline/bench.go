@@ -11,11 +11,14 @@ import (
 	"github.com/swapline/swapline/internal/lab/bench"
 	"github.com/swapline/swapline/internal/lab/fleet"
 	"github.com/swapline/swapline/internal/lab/plot"
+	"github.com/swapline/swapline/internal/lab/testbed"
+	"github.com/swapline/swapline/internal/lab/wide"
 )
 
 type benchCommand struct {
 	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run the Tidewater load through a snapshot swap, checking every answer."`
 	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
+	Wide   benchWideCommand   `cmd:"" help:"Time each feature by itself, beside another server."`
 	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
 	Plot   benchPlotCommand   `cmd:"" help:"Plot results side by side."`
 	Worker benchWorkerCommand `cmd:"" hidden:""`
@@ -113,6 +116,27 @@ func (c *benchStepCommand) Run(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+type benchWideCommand struct {
+	Workloads []string        `arg:"" optional:"" help:"Which to run. The default is all."`
+	Against   string          `placeholder:"COMMAND" help:"A second server to run each workload on, such as 'etcd'."`
+	Size      float64         `default:"1" help:"Multiplies the counts. At 1 there are 40,000 watchers, leases or clients."`
+	Timeout   time.Duration   `default:"3m" help:"For each workload on each server, with its set-up."`
+	LoadCPUs  testbed.CPUs    `name:"load-cpus" placeholder:"20-31" help:"Processors for the worker processes of the fleet workloads."`
+	Servers   testbed.Options `embed:""`
+}
+
+func (c *benchWideCommand) Run(ctx context.Context) error {
+	chosen, err := wide.Select(c.Workloads)
+	if err != nil {
+		return err
+	}
+	options := wide.Options{Servers: c.Servers, Size: c.Size, Timeout: c.Timeout, LoadCPUs: c.LoadCPUs}
+	if options.Worker, err = bench.WorkerCommand(); err != nil {
+		return err
+	}
+	return wide.Compare(ctx, os.Stdout, chosen, options, c.Against)
 }
 
 type benchMergeCommand struct {

@@ -31,7 +31,7 @@ const (
 
 // cast picks the replica that the fault will hit.
 func (r *run) cast(ctx context.Context) (err error) {
-	if r.Fault == NoFault {
+	if !r.Fault.hitsReplica() {
 		return nil
 	}
 	if r.leader, err = r.bed.Leader(ctx); err != nil {
@@ -59,6 +59,9 @@ func (r *run) inject(ctx context.Context) error {
 		return r.kill(ctx)
 	case Restart:
 		return r.restart(ctx)
+	case Reconnect:
+		r.result.Timeline.Away = r.now()
+		return r.fleet.Reconnect(ctx)
 	default:
 		return r.forceSwap(ctx)
 	}
@@ -102,20 +105,22 @@ func (r *run) ownOutage(ctx context.Context) error {
 		defer c.SetLinks(victim, c.Nodes(), cluster.Link{})
 		defer c.SetLinks(c.Nodes(), victim, cluster.Link{BytesPerSecond: int(r.LinkRate)})
 	}
-	missed := uint64(2*r.retention() + r.retention()/2)
+	// Counting revisions and not entries makes the outage equally long for
+	// every system, whatever else it puts in its log.
+	missed := int64(2*r.retention() + r.retention()/2)
 	if r.Fault == Pause {
 		missed += bufferedEntries
 	}
-	var first uint64
+	var first int64
 	return cluster.Poll(ctx, func() error {
 		status, err := r.leader.Status(ctx)
 		if err != nil {
 			return err
 		}
 		if first == 0 {
-			first = status.RaftAppliedIndex
+			first = status.Header.GetRevision()
 		}
-		if status.RaftAppliedIndex < first+missed {
+		if status.Header.GetRevision() < first+missed {
 			return errors.New("the log has not moved on far enough")
 		}
 		return nil

@@ -4,10 +4,9 @@ import (
 	"errors"
 	"math"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/lab/dataset"
@@ -24,12 +23,16 @@ const (
 	Partition  Fault = "partition" // cut it off from its peers instead
 	Outside    Fault = "outside"   // hooks or somebody else take it away and bring it back
 	KillLeader Fault = "kill-leader"
-	Restart    Fault = "restart" // kill a follower and start it again at once
+	Restart    Fault = "restart"   // kill a follower and start it again at once
+	Reconnect  Fault = "reconnect" // every client drops its connection at once
 	NoFault    Fault = "none"
 )
 
 // Swaps reports whether the fault is meant to force an install.
 func (f Fault) Swaps() bool { return f == Pause || f == Partition || f == Outside }
+
+// hitsReplica reports whether the fault has a victim.
+func (f Fault) hitsReplica() bool { return f != NoFault && f != Reconnect }
 
 // Load is the fleet and its traffic. The defaults are the Tidewater load.
 type Load struct {
@@ -51,7 +54,7 @@ type Load struct {
 
 // Script is the course of a run.
 type Script struct {
-	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,restart,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
+	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,restart,reconnect,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
 	Warmup     time.Duration `group:"Course" default:"3s" help:"Traffic before anything is measured."`
 	Steady     time.Duration `group:"Course" default:"20s" help:"Measured traffic before the fault."`
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that."`
@@ -91,6 +94,15 @@ type Options struct {
 	Notify func(Progress) `kong:"-"`
 }
 
+// Defaults are the options of a run with no flags: the Tidewater load.
+func Defaults() Options {
+	var options Options
+	if err := kong.ApplyDefaults(&options); err != nil {
+		panic(err) // a malformed tag above
+	}
+	return options
+}
+
 const (
 	// leastLeaseTTL is three of the Tidewater fleet's keep-alive intervals.
 	leastLeaseTTL = 30 * time.Second
@@ -119,11 +131,11 @@ func (o Options) check() error {
 		return nil
 	case o.Copies > 1 && o.StartAt == 0:
 		return errors.New("--copies needs --start-at, the same for every copy")
-	case running && o.Fault != Outside && o.Fault != NoFault:
-		return errors.New("with --endpoints, use --fault outside or --fault none")
-	case !running && o.Fault != NoFault && o.Replicas < 3:
+	case running && o.Fault != Outside && o.Fault.hitsReplica():
+		return errors.New("with --endpoints, use --fault outside, reconnect or none")
+	case !running && o.Fault.hitsReplica() && o.Replicas < 3:
 		return errors.New("a fault needs at least three replicas; use --fault none")
-	case o.Fault != NoFault && o.Writes == 0:
+	case o.Fault.hitsReplica() && o.Writes == 0:
 		return errors.New("a fault needs writes; use --fault none")
 	case o.LinkRate != 0 && o.Fault != Partition:
 		return errors.New("--link-rate needs --fault partition")
@@ -131,19 +143,6 @@ func (o Options) check() error {
 		return errors.New("--away-hook and --return-hook go together, with --fault outside")
 	}
 	return nil
-}
-
-func (o Options) name() string {
-	if words := strings.Fields(o.Server); o.Name == "" && len(words) > 0 {
-		return filepath.Base(words[0])
-	}
-	if o.Name == "" && len(o.Endpoints) > 0 {
-		return "running cluster"
-	}
-	if o.Name == "" {
-		return "Swapline"
-	}
-	return o.Name
 }
 
 func (l Load) dataset() dataset.Dataset { return dataset.OfSize(l.Machines, int64(l.Data)) }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ type Sample struct {
 
 func newResult(o Options) *Result {
 	return &Result{
-		Version: resultVersion, Name: o.name(), Load: o.Load, Fault: o.Fault, Copy: o.Copy, Copies: o.Copies,
+		Version: resultVersion, Name: cmp.Or(o.Name, o.System()), Load: o.Load, Fault: o.Fault, Copy: o.Copy, Copies: o.Copies,
 		Setup: Setup{
 			Cores: runtime.NumCPU(), ServerCores: len(o.ServerCPUs.List), Workers: o.placement().Shards,
 			TLS: o.TLS || o.CACert != "", Auth: o.Auth || o.User != "",

@@ -196,7 +196,7 @@ func replicaGates(r *Result, s Summary) []Gate {
 	if r.Fault.Swaps() {
 		list = append(list, Gate{"one install", onVictim == 1 && onOthers == 0, fmt.Sprintf("%d on the returning replica, %d on others", onVictim, onOthers)})
 	}
-	if r.Fault != NoFault {
+	if r.Fault.hitsReplica() {
 		detail := "never"
 		if s.CatchUp > 0 {
 			detail = "in " + Short(s.CatchUp)

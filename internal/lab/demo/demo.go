@@ -23,7 +23,7 @@ var run = bench.Options{
 		Scans: 1, ScanKeys: 1000, CompactEvery: 8 * time.Second, Seed: 1, Client: "lean",
 	},
 	Script: bench.Script{
-		Fault: bench.Partition, Steady: 3 * time.Second, Retain: 2 * time.Second, Settle: 2 * time.Second,
+		Fault: bench.Partition, Steady: 3 * time.Second, Retain: 1500 * time.Millisecond, Settle: 2 * time.Second,
 		CatchUp: time.Minute, LinkRate: 25_000_000,
 	},
 	Options:   testbed.Options{Replicas: 5},

@@ -71,7 +71,7 @@ func heading(c *canvas, r *bench.Result, left float64) {
 	s := r.Summary
 	c.text(left, 26, `font-size="18" font-weight="700"`, r.Name)
 	c.text(left, 44, `fill="#57606a"`, fmt.Sprintf("%s, %v file", r.Load.Describe(), r.File()))
-	figures := fmt.Sprintf("%.3f late-read seconds, worst one-second p99 %s", s.LateReadSeconds, bench.Short(s.WorstSecondP99))
+	figures := fmt.Sprintf("%.3f late-read seconds, longest wait %s", s.LateReadSeconds, bench.Short(cmp.Or(s.During.Latency[record.Wait].Max, s.Steady.Latency[record.Wait].Max)))
 	if s.CatchUp > 0 {
 		figures += ", caught up in " + bench.Short(s.CatchUp)
 	}
@@ -168,7 +168,7 @@ func usageChart(r *bench.Result, title string, pick func(testbed.Usage) testbed.
 			l = line{name: "the replica taken away", colour: blue}
 		case trace.Leader:
 			l = line{name: "the leader", colour: grey}
-		case i == 0 && r.Fault == bench.NoFault:
+		case i == 0 && (r.Fault == bench.NoFault || r.Fault == bench.Reconnect):
 			l = line{name: trace.Name, colour: blue}
 		default:
 			continue

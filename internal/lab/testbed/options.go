@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,17 @@ type Options struct {
 	Monitor   []string `group:"Running cluster" placeholder:"URL" help:"The replicas whose leader, installs, CPU and memory to follow. The default is the endpoints."`
 	CACert    string   `group:"Running cluster" name:"cacert" type:"existingfile" help:"The authority of the servers' certificates."`
 	User      string   `group:"Running cluster" env:"SWAPLINE_BENCH_USER" placeholder:"NAME:PASSWORD" help:"An administrator, if authentication is on."`
+}
+
+// System is what reports call the servers.
+func (o Options) System() string {
+	switch words := strings.Fields(o.Server); {
+	case len(o.Endpoints) > 0:
+		return "running cluster"
+	case len(words) > 0:
+		return filepath.Base(words[0])
+	}
+	return "Swapline"
 }
 
 // Bytes is a size that reads and prints as "1.5 GB".
