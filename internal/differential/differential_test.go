@@ -108,7 +108,7 @@ func (r *run) dataStep(user string) {
 
 func (r *run) authStep() {
 	user := pick(&r.generator, "root", "root", "alice", "alice", "bob", "bob", "", "forger")
-	if !r.oneIn(4) {
+	if r.forwardOnly = user != "root"; !r.oneIn(4) {
 		r.dataStep(user)
 		return
 	}

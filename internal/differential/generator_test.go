@@ -16,6 +16,9 @@ import (
 type generator struct {
 	*rand.Rand
 	revision int64 // the store's, as last heard
+	// forwardOnly avoids ranges that end before they start. Whether etcd permits
+	// a user such a range, which holds no key, is an accident of its interval tree.
+	forwardOnly bool
 }
 
 func pick[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
@@ -37,7 +40,13 @@ func (g *generator) key() []byte {
 	return []byte(pick(g, "a", "a\x00", "aa", "ab", "b", "b/1", "b/2", "c", "d", "\x00", "\xff", "\xff\xff"))
 }
 
-func (g *generator) rangeEnd() []byte { return pick(g, nil, nil, []byte{0}, g.key(), []byte("c")) }
+func (g *generator) span() (key, end []byte) {
+	key, end = g.key(), pick(g, nil, nil, nil, []byte{0}, g.key(), []byte("c"))
+	if g.forwardOnly && string(end) <= string(key) && string(end) != "\x00" {
+		end = nil
+	}
+	return key, end
+}
 
 func (g *generator) value() []byte { return []byte(pick(g, "", "x", "y", fmt.Sprint(g.IntN(1000)))) }
 
@@ -80,8 +89,9 @@ func (g *generator) put() *pb.PutRequest {
 }
 
 func (g *generator) rangeRequest() *pb.RangeRequest {
+	key, end := g.span()
 	return &pb.RangeRequest{
-		Key: g.key(), RangeEnd: g.rangeEnd(), Revision: sometimes(g, 4, g.nearRevision()), Limit: sometimes(g, 3, g.Int64N(5)-1),
+		Key: key, RangeEnd: end, Revision: sometimes(g, 4, g.nearRevision()), Limit: sometimes(g, 3, g.Int64N(5)-1),
 		SortOrder:  sometimes(g, 3, pb.RangeRequest_SortOrder(g.IntN(31)/10)),
 		SortTarget: sometimes(g, 3, pb.RangeRequest_SortTarget(g.IntN(51)/10)),
 		KeysOnly:   g.oneIn(5), CountOnly: g.oneIn(8),
@@ -91,7 +101,8 @@ func (g *generator) rangeRequest() *pb.RangeRequest {
 }
 
 func (g *generator) deleteRange() *pb.DeleteRangeRequest {
-	return &pb.DeleteRangeRequest{Key: g.key(), RangeEnd: sometimes(g, 2, g.rangeEnd()), PrevKv: g.oneIn(2)}
+	key, end := g.span()
+	return &pb.DeleteRangeRequest{Key: key, RangeEnd: sometimes(g, 2, end), PrevKv: g.oneIn(2)}
 }
 
 func (g *generator) txn(depth int) *pb.TxnRequest {
@@ -103,7 +114,8 @@ func (g *generator) txn(depth int) *pb.TxnRequest {
 }
 
 func (g *generator) compare() *pb.Compare {
-	c := &pb.Compare{Key: g.key(), RangeEnd: sometimes(g, 3, g.rangeEnd()), Result: pb.Compare_CompareResult(g.IntN(4))}
+	key, end := g.span()
+	c := &pb.Compare{Key: key, RangeEnd: sometimes(g, 3, end), Result: pb.Compare_CompareResult(g.IntN(4))}
 	switch c.Target = pb.Compare_CompareTarget(g.IntN(5)); c.Target {
 	case pb.Compare_VERSION:
 		c.TargetUnion = &pb.Compare_Version{Version: g.Int64N(3)}
@@ -143,8 +155,9 @@ func (g *generator) operations(depth int) (ops []*pb.RequestOp) {
 }
 
 func (g *generator) watch() *pb.WatchCreateRequest {
+	key, end := g.span()
 	return &pb.WatchCreateRequest{
-		Key: g.key(), RangeEnd: g.rangeEnd(), StartRevision: sometimes(g, 2, g.nearRevision()),
+		Key: key, RangeEnd: end, StartRevision: sometimes(g, 2, g.nearRevision()),
 		PrevKv: g.oneIn(2), WatchId: sometimes(g, 4, g.Int64N(9)), Fragment: g.oneIn(4),
 		Filters: sometimes(g, 4, []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_FilterType(g.IntN(3))}),
 	}
