@@ -32,6 +32,7 @@ import (
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/watch"
 )
 
 const (
@@ -79,7 +80,8 @@ func Serve(ctx context.Context, opts Options) error {
 
 	s.health.Shutdown()
 	front.Drain() // first, so that clients reopen their streams elsewhere
-	s.streams.close(rpctypes.ErrGRPCStopped)
+	s.replica.MoveWatchers()
+	defer time.AfterFunc(watch.MoveGrace, func() { s.streams.close(rpctypes.ErrGRPCStopped) }).Stop()
 	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	front.Shutdown(deadline)

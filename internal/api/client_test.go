@@ -153,8 +153,12 @@ func TestReplicaThatIsBehindRelaysWatchesWithTheirCredentials(t *testing.T) {
 		t.Fatal("the replica caught up, so nothing shows that it relayed")
 	}
 
+	quiet := h.watch(machine, "mine/quiet")
+	h.compactAll(root)
 	h.Heal()
-	h.expect("serve the watch locally again", lagging.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	h.expect("serve the watch locally again", lagging.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
+	must(root.Put(h.ctx, "mine/quiet", "at last"))
+	h.expectValues(quiet, "at last")
 	must(root.Put(h.ctx, "mine/a", "after"))
 	h.expectValues(responses, "after")
 }
@@ -164,6 +168,7 @@ func TestWatcherLeavesACutOffReplica(t *testing.T) {
 	alone := h.follower()
 	client, others := h.client(alone), h.client(h.Others(alone)...)
 	responses := h.watch(client, "key")
+	h.compactAll(client)
 	client.SetEndpoints(h.Endpoints()...)
 	h.Partition(cluster.BlackHole, alone)
 	must(others.Put(h.ctx, "key", "meanwhile"))
@@ -209,6 +214,7 @@ func TestStoppingReplicaHandsItsWatchersOver(t *testing.T) {
 	stopping := h.follower()
 	client, others := h.client(stopping), h.client(h.Others(stopping)...)
 	responses := h.watch(client, "key")
+	h.compactAll(client)
 	client.SetEndpoints(h.Endpoints()...)
 	must(others.Put(h.ctx, "key", "before"))
 	h.expect("stop", stopping.Terminate(h.ctx), nil)

@@ -80,6 +80,13 @@ func (h harness) throughSwap(lagging *cluster.Node, others *clientv3.Client, cha
 	h.expect("install a file", errors.Join(lagging.WaitMetric(h.ctx, installs, before+1), lagging.WaitHealthy(h.ctx)), nil)
 }
 
+// compactAll leaves no revision from which a quiet watch could resume, had it only its events to go by.
+func (h harness) compactAll(client *clientv3.Client) {
+	must(client.Put(h.ctx, "filler", "v"))
+	must(client.Compact(h.ctx, must(client.Put(h.ctx, "filler", "v")).Header.Revision))
+	must(client.Get(h.ctx, "filler"))
+}
+
 func (h harness) expect(what string, got, want error) {
 	h.t.Helper()
 	if !errors.Is(rpctypes.Error(got), want) {

@@ -106,7 +106,11 @@ func (r *Replica) serveRelay(_ context.Context, conn *peer.Conn) {
 	stream := r.watches.Open(c, relay{conn})
 	defer stream.Close()
 	for request := new(pb.WatchRequest); (relay{conn}).read(request); request = new(pb.WatchRequest) {
-		stream.Handle(request)
+		if request.RequestUnion == nil {
+			stream.Move()
+		} else {
+			stream.Handle(request)
+		}
 	}
 }
 
@@ -114,10 +118,16 @@ func (r *Replica) serveRelay(_ context.Context, conn *peer.Conn) {
 // replica and a watch.Sink at the peer. Any failure closes it, and the client resumes.
 type relay struct{ conn *peer.Conn }
 
-func (r relay) Handle(request *pb.WatchRequest)       { _ = r.write(request) }
 func (r relay) Send(response *pb.WatchResponse) error { return r.write(response) }
 func (r relay) End(error)                             { r.Close() }
 func (r relay) Close()                                { _ = r.conn.Close() }
+
+// Handle drops an empty request, which on a relay asks the peer to move the stream.
+func (r relay) Handle(request *pb.WatchRequest) {
+	if request.RequestUnion != nil {
+		_ = r.write(request)
+	}
+}
 
 func (r relay) write(message proto.Message) error {
 	frame, err := proto.Marshal(message)
@@ -145,7 +155,10 @@ func (r relay) read(message proto.Message) bool {
 func (r relay) copyTo(ctx context.Context, client watch.Sink) {
 	end := sync.OnceFunc(func() { r.Close(); client.End(watch.ErrResume) })
 	defer end()
-	defer context.AfterFunc(ctx, end)()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(watch.MoveGrace, end)
+		_ = r.write(&pb.WatchRequest{})
+	})()
 	for {
 		response := &pb.WatchResponse{}
 		if !r.read(response) || response.Header == nil || client.Send(response) != nil {

@@ -47,12 +47,11 @@ func (r *Replica) tendWatchers(ctx context.Context) {
 		case trailing:
 			if !r.trailing.Swap(true) {
 				r.config.Logger.Info("behind a peer: sending watchers elsewhere")
-				r.watches.EndStreams()
+				r.watches.MoveAll()
 			}
 		case alone:
 			if time.Since(since) >= nudge {
-				r.watches.EndStreams()
-				r.watchRelays.endAll()
+				r.MoveWatchers()
 				since, nudge = time.Now(), min(2*nudge, lastNudge)
 			}
 			continue
@@ -60,6 +59,12 @@ func (r *Replica) tendWatchers(ctx context.Context) {
 		since, nudge = time.Now(), firstNudge
 	}
 	_ = r.watchRelays.slots.Acquire(context.WithoutCancel(ctx), maxRelays) // joins them; they ended with ctx
+}
+
+// MoveWatchers ends every watch stream within [watch.MoveGrace], in such a way that its client can resume.
+func (r *Replica) MoveWatchers() {
+	r.watches.MoveAll()
+	r.watchRelays.endAll()
 }
 
 func (r *Replica) standing(ctx context.Context) standing {

@@ -36,9 +36,8 @@ import (
 // DefaultProgressInterval is etcd's.
 const DefaultProgressInterval = 10 * time.Minute
 
-// On these errors a client opens a new stream, usually to another replica, and resumes its watches there.
+// Clients take these as they do ErrResume.
 var (
-	ErrResume       = status.Error(codes.Unavailable, "swapline: this replica is behind, cut off or has just caught up; resume the watch")
 	errUnreadable   = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
 	errAuthenticate = status.Error(codes.Unavailable, "swapline: the stream's credential is no longer valid")
 )
@@ -94,19 +93,6 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 
 // Swapped tells the hub that the applier has installed another file.
 func (h *Hub) Swapped() { h.inbox.put((*work).jump) }
-
-// Listening reports whether there are any streams.
-func (h *Hub) Listening() bool { return h.listening.Load() }
-
-// EndStreams sends every client to resume its watches, most likely on another replica.
-func (h *Hub) EndStreams() {
-	h.inbox.post(func() {
-		h.metrics.moved.Add(float64(len(h.streams)))
-		for s := range h.streams {
-			h.evict(s, ErrResume)
-		}
-	})
-}
 
 // Run serves watchers until ctx ends, then ends every stream.
 func (h *Hub) Run(ctx context.Context) {

@@ -179,6 +179,21 @@ func TestPeriodicProgressWaitsForTheStartRevision(t *testing.T) {
 	}
 }
 
+func TestMovedStreamIsToldWhereToResume(t *testing.T) {
+	f := newFixture(t, 0)
+	reading, stuck := f.connect(nobody), f.connect(nobody)
+	reading.watch(key("quiet"))
+	stuck.request(key("quiet"))
+	f.Do(put("a", "1"), put("a", "2"), &pb.CompactionRequest{Revision: 3})
+	f.hub.MoveAll()
+	if got := reading.next(); got.Header.Revision != 3 || got.Canceled {
+		t.Errorf("got %v, want progress at 3", got)
+	}
+	if <-stuck.ended; !errors.Is(reading.awaitEnd(), ErrResume) || !errors.Is(stuck.reason, ErrResume) {
+		t.Errorf("the streams ended with %v and %v", reading.reason, stuck.reason)
+	}
+}
+
 func TestStreamsAreRefusedUntilTheReplicaIsReady(t *testing.T) {
 	f := newFixture(t, 0)
 	f.notReady.Store(true)

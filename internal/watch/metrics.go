@@ -29,7 +29,7 @@ func newMetrics(registry prometheus.Registerer, queuedBytes *atomic.Int64) metri
 		behind:    gauge("swapline_watchers_behind", "Watchers that are reading history from the file, or waiting for their client."),
 		events:    counter("swapline_watch_events_total", "Events queued for watchers."),
 		passes:    counter("swapline_watch_history_passes_total", "Passes over history for watchers that were behind."),
-		moved:     counter("swapline_watch_streams_moved_total", "Watch streams ended because this replica was behind or cut off."),
+		moved:     counter("swapline_watch_streams_moved_total", "Watch streams ended because this replica was behind, cut off or stopping."),
 		compacted: counter("swapline_watchers_compacted_total", "Watchers cancelled because their next revision was compacted."),
 	}
 }

@@ -34,6 +34,7 @@ type Sink interface {
 
 // A message is a response that is waiting to be sent.
 type message struct {
+	end     error             // or else:
 	control *pb.WatchResponse // or else:
 
 	watchID, revision int64
@@ -96,6 +97,9 @@ func (o *outbox) end(err error) {
 }
 
 func (o *outbox) send(m message) error {
+	if m.end != nil {
+		return m.end
+	}
 	if m.control != nil {
 		return o.sink.Send(m.control)
 	}

@@ -33,6 +33,7 @@ type Stream struct {
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
 	nextID   int64
+	leaving  bool // it is being moved, and takes no more requests
 }
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
@@ -75,7 +76,7 @@ func (s *Stream) Handle(request *pb.WatchRequest) {
 	s.out.queue.WaitBelow(maxUnsent)
 	s.hub.inbox.postWhenRoom(func() {
 		switch {
-		case s.out.closed.Load():
+		case s.leaving || s.out.closed.Load():
 		case request.GetCreateRequest() != nil:
 			s.create(request.GetCreateRequest())
 		case request.GetCancelRequest() != nil:

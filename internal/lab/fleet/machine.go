@@ -164,9 +164,9 @@ func (m *machine) create(w *watch, key, end []byte) {
 }
 
 func (m *machine) hear(reply *pb.WatchResponse) {
-	hearEvent, reread := m.hearConfig, m.rereadConfig
+	w, hearEvent, reread := &m.config, m.hearConfig, m.rereadConfig
 	if m.shard.Broadcast && reply.WatchId == m.broadcast.id {
-		hearEvent, reread = m.hearBroadcast, m.rereadBroadcast
+		w, hearEvent, reread = &m.broadcast, m.hearBroadcast, m.rereadBroadcast
 	}
 	switch {
 	case reply.CompactRevision != 0:
@@ -177,6 +177,8 @@ func (m *machine) hear(reply *pb.WatchResponse) {
 		m.lose(m.link, fmt.Errorf("a watch was cancelled: %s", reply.CancelReason))
 	case reply.Created && reply.WatchId == m.config.id:
 		m.watching()
+	case !reply.Created && len(reply.Events) == 0 && reply.WatchId == w.id:
+		w.revision = max(w.revision, reply.Header.GetRevision()) // progress, which clientv3 also resumes from
 	}
 	for _, event := range reply.Events {
 		m.shard.right(hearEvent(event))

@@ -1,0 +1,48 @@
+package watch
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// MoveGrace is how long a stream that is being moved has to send what it has queued.
+const MoveGrace = 200 * time.Millisecond
+
+// ErrResume has a client open a new stream, usually to another replica, and resume its watches there.
+var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot keep the watch up to date; resume it")
+
+// Listening reports whether there are any streams.
+func (h *Hub) Listening() bool { return h.listening.Load() }
+
+// MoveAll calls Move on every stream.
+func (h *Hub) MoveAll() {
+	h.inbox.post(func() {
+		for s := range h.streams {
+			s.move()
+		}
+	})
+}
+
+// Move ends the stream with ErrResume within MoveGrace, and returns at once.
+func (s *Stream) Move() { s.hub.inbox.post(s.move) }
+
+// A client resumes after the last revision that it was told of, which for a
+// quiet key was compacted long ago. So move first reports progress, unasked,
+// except in a store that has never been compacted.
+func (s *Stream) move() {
+	h := s.hub
+	view := h.opts.Pin()
+	defer view.Release()
+	for _, w := range s.watchers {
+		if w.current() && view.Mark().Floor > 0 {
+			s.reply(newResponse(w.id, h.head))
+		}
+	}
+	s.leaving = true
+	h.dismiss(s)
+	h.metrics.moved.Inc()
+	s.out.queue.Push(message{end: ErrResume})
+	time.AfterFunc(MoveGrace, func() { s.out.end(ErrResume) })
+}
