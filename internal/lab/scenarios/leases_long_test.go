@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swapline/swapline/internal/disk/fault"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -60,6 +63,28 @@ func TestOutageExpiresNoLiveLease(t *testing.T) {
 			s.throughout(2*ttl*time.Second, func() error { s.expect(leaseKey(id), "held", s.Nodes()...); return nil })
 		})
 	}
+}
+
+// A leader that cannot sync still hears renewals and still has timers running.
+func TestLeaderWithAStalledDiskEndsNoLiveLease(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}})
+	stalled := s.Node(0)
+	disk, err := fault.NewDisk(t.TempDir(), stalled.DataDir)
+	s.must(err)
+	s.must(errors.Join(stalled.StartWith(nil, []string{disk.Env()}), s.StartAll()))
+	s.lead(stalled)
+	const id, ttl = 1, 3
+	s.grant(stalled, id, ttl)
+	s.keepAlive(id, s.Nodes()...)
+	s.underLoad(torture.Load{Rate: 300}, func() {
+		held := func() error { s.expect(leaseKey(id), "held", s.Nodes()...); return nil }
+		s.must(disk.Set(fault.Plan{Rules: []fault.Rule{{Step: "*", Action: fault.Stall}}}))
+		s.throughout(3*ttl*time.Second, held)
+		s.must(disk.Set(fault.Plan{}))
+		s.lead(stalled)
+		s.throughout(ttl*time.Second, held)
+		s.revoke(stalled, id)
+	})
 }
 
 func TestMassExpirySparesLiveLeases(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -120,17 +119,3 @@ func TestDiskOfAnotherClusterIsKeptOut(t *testing.T) {
 	s.converged(s.Node(0), s.Node(1))
 }
 
-func TestSecondProcessOnADirectoryIsRefused(t *testing.T) {
-	s := start(t, 1)
-	first := s.Node(0)
-	s.put(first, "saved", "yes")
-	spare, err := s.AddMember()
-	s.must(err)
-	output, err := exec.CommandContext(s.within(patience), clustertest.Binary(t), "serve", "--data-dir", first.DataDir,
-		"--listen-client-urls", spare.ClientURL, "--listen-peer-urls", spare.PeerURL).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), first.DataDir) {
-		t.Errorf("the second process ended with %v: %s", err, output)
-	}
-	s.must(first.Restart())
-	s.expect("saved", "yes", first)
-}

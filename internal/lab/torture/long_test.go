@@ -3,6 +3,8 @@
 package torture_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -10,7 +12,9 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/disk/fault"
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/history"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -33,6 +37,33 @@ func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
 		Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}, Dir: dir, Disks: disks,
 		Voters: len(disks), Duration: time.Minute, Faults: []string{"kill", "kill-all", "broken-install", "defragment", "broken-rejoin", "member"},
 	})
+}
+
+// The recorder is told nothing of the faults, and must raise no false alarm.
+func TestRecordingToleratesFaultsThatItCannotSee(t *testing.T) {
+	load := torture.Load{Rate: 300, Ballast: 4 << 20, BallastRate: 100}
+	c := clustertest.Start(t, cluster.Options{Size: 3, Flags: torture.ShortLog(load)})
+	recording, stop := context.WithCancel(t.Context())
+	faults := func() {
+		defer stop()
+		for _, node := range c.Nodes() {
+			node.Pause()
+			time.Sleep(2 * time.Second)
+			if err := errors.Join(node.Restart(), node.WaitHealthy(t.Context())); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(3 * time.Second)
+		}
+	}
+	path := filepath.Join(t.ArtifactDir(), torture.HistoryFile)
+	must(t, torture.Record(recording, torture.Remote{
+		Load: load, Endpoints: c.Endpoints(), Path: path, Duration: time.Minute, Began: func() { go faults() },
+	}))
+	report, err := torture.Check(path)
+	must(t, err)
+	if !report.Passed() || report.Counts[history.SilentReads] == 0 || report.Counts[history.Installs] == 0 {
+		t.Errorf("want a pass, with installs and with reads that a pause held up:\n%v", report)
+	}
 }
 
 func TestPromisesHoldWithReadReplicasTLSAndAuth(t *testing.T) {
