@@ -29,6 +29,8 @@ type Summary struct {
 	LateReadSeconds float64       `json:"late_read_seconds"`
 	LateReads       int           `json:"late_reads"`
 	WorstSecondP99  time.Duration `json:"worst_second_p99_ns"`
+	Installs        int           `json:"installs"` // on the replica that was taken away
+	OtherInstalls   int           `json:"other_installs"`
 	CatchUp         time.Duration `json:"catch_up_ns,omitempty"`
 	WritesResumed   time.Duration `json:"writes_resumed_ns,omitempty"`
 	Serving         time.Duration `json:"serving_after_restart_ns,omitempty"`
@@ -104,6 +106,13 @@ func summarize(r *Result) Summary {
 		after := record.Window{From: (t.Away + record.SlotLength/2).Truncate(record.SlotLength), To: t.End}
 		s.WritesResumed = max(r.Record.Sum(after, record.Write).FirstDone-t.Away, 0)
 	}
+	for _, trace := range r.Replicas {
+		if trace.Victim {
+			s.Installs += trace.Installs
+		} else {
+			s.OtherInstalls += trace.Installs
+		}
+	}
 	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag
 	s.Gates = gates(r, s)
 	s.Passed = !slices.ContainsFunc(s.Gates, func(g Gate) bool { return !g.Passed })
@@ -176,14 +185,8 @@ func gates(r *Result, s Summary) []Gate {
 }
 
 func replicaGates(r *Result, s Summary) []Gate {
-	var onVictim, onOthers int
 	var lost []string
 	for _, trace := range r.Replicas {
-		if trace.Victim {
-			onVictim += trace.Installs
-		} else {
-			onOthers += trace.Installs
-		}
 		if trace.Lost {
 			lost = append(lost, trace.Name)
 		}
@@ -194,7 +197,7 @@ func replicaGates(r *Result, s Summary) []Gate {
 	}
 	list = append(list, Gate{"no election", r.Elections == 0, fmt.Sprintf("%d new terms", r.Elections)})
 	if r.Fault.Swaps() {
-		list = append(list, Gate{"one install", onVictim == 1 && onOthers == 0, fmt.Sprintf("%d on the returning replica, %d on others", onVictim, onOthers)})
+		list = append(list, Gate{"one install", s.Installs == 1 && s.OtherInstalls == 0, fmt.Sprintf("%d on the returning replica, %d on others", s.Installs, s.OtherInstalls)})
 	}
 	if r.Fault.hitsReplica() {
 		detail := "never"

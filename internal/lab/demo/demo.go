@@ -51,12 +51,6 @@ func Run(ctx context.Context, out io.Writer) error {
 // is shown, but depends on what else the machine is doing.
 func verdict(out io.Writer, result *bench.Result) error {
 	answers, summary := result.Record, result.Summary
-	installs := 0
-	for _, trace := range result.Replicas {
-		if trace.Victim {
-			installs = trace.Installs
-		}
-	}
 	reads := summary.During.Latency[record.Read]
 	fmt.Fprintf(out, `
   answers checked         %s, of which %d wrong
@@ -66,7 +60,7 @@ func verdict(out io.Writer, result *bench.Result) error {
   reads during the swap   %s, p99 %s, %d failed
   longest on the swapper  %s (the promise is 500 ms)
 
-`, bench.Count(answers.Checked()), answers.Wrong, answers.LeasesLost, result.Elections, installs, bench.Short(summary.CatchUp),
+`, bench.Count(answers.Checked()), answers.Wrong, answers.LeasesLost, result.Elections, summary.Installs, bench.Short(summary.CatchUp),
 		bench.Count(reads.Count), bench.Short(reads.P99), reads.Failed, bench.Short(summary.During.Latency[record.VictimWait].Max))
 	switch {
 	case answers.Wrong > 0:
@@ -75,7 +69,7 @@ func verdict(out io.Writer, result *bench.Result) error {
 		return fmt.Errorf("%d live machines lost their lease", answers.LeasesLost)
 	case result.Broken != "":
 		return errors.New(result.Broken)
-	case installs == 0 || summary.CatchUp == 0:
+	case summary.Installs == 0 || summary.CatchUp == 0:
 		return errors.New("the replica did not catch up through a snapshot")
 	}
 	fmt.Fprintln(out, "PASS: the replica swapped its file under load, and every answer was right.")

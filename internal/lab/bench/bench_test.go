@@ -1,0 +1,154 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/record"
+)
+
+func tiny(t *testing.T, fault Fault) Options {
+	o := Defaults()
+	binary := clustertest.Binary(t)
+	o.Server, o.Worker, o.Workers, o.Replicas, o.Dir = binary+" serve", []string{binary, "bench", "worker"}, 2, 3, t.TempDir()
+	o.Data, o.Machines, o.Reads, o.Writes, o.KeepAlives, o.ScanKeys = 1_000_000, 30, 200, 300, 20, 100
+	o.Fault, o.Warmup, o.Steady, o.Settle, o.Retain, o.CompactEvery = fault, 0, time.Second, time.Second, time.Second, time.Second
+	return o
+}
+
+// requireRight leaves the gates that depend on the machine's speed alone.
+func requireRight(t *testing.T, r *Result, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Record.Wrong > 0 || r.Record.LeasesLost > 0 || r.Broken != "" || r.Record.Checked() == 0 {
+		t.Fatal(r.Report())
+	}
+}
+
+func TestPauseForcesAnInstallWithTLSAuthAndAReadReplica(t *testing.T) {
+	o := tiny(t, Pause)
+	o.TLS, o.Auth, o.ReadReplicas = true, true, 1
+	r, err := Run(t.Context(), o)
+	requireRight(t, r, err)
+	if r.Summary.Installs == 0 || r.Summary.CatchUp == 0 || r.Summary.Steady.Memory.Anonymous == 0 || len(r.Replicas) != 4 {
+		t.Error(r.Report())
+	}
+	if left, _ := os.ReadDir(o.Dir); len(left) > 0 {
+		t.Errorf("the run left %v behind", left)
+	}
+}
+
+func TestKilledLeaderIsTimedUntilWritesResume(t *testing.T) {
+	o := tiny(t, KillLeader)
+	o.Settle = 4 * time.Second
+	r, err := Run(t.Context(), o)
+	requireRight(t, r, err)
+	if r.Summary.WritesResumed == 0 || r.Elections == 0 || r.Summary.During.Latency[record.Reconnect].Count == 0 {
+		t.Error(r.Report())
+	}
+}
+
+func TestCopiesShareOneLoadAndMerge(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Size: 3, Flags: []string{"--snapshot-count=200", "--snapshot-catchup-entries=200"}})
+	followers, err := c.Followers(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := tiny(t, Outside)
+	o.Endpoints, o.Copies, o.Workers, o.StartAt = c.Endpoints(), 2, 1, time.Now().Unix()+5
+	o.Victim, o.Outage = followers[0].ClientURL, 4*time.Second
+	o.AwayHook, o.ReturnHook = fmt.Sprint("kill -STOP ", followers[0].PID()), fmt.Sprint("kill -CONT ", followers[0].PID())
+	parts := make([]*Result, o.Copies)
+	var copies errgroup.Group
+	for i := range parts {
+		own, path := o, filepath.Join(t.TempDir(), "result.json")
+		own.Copy = i
+		copies.Go(func() error {
+			r, err := Run(t.Context(), own)
+			if err == nil {
+				err = r.Save(path)
+			}
+			if err == nil {
+				parts[i], err = Open(path)
+			}
+			return err
+		})
+	}
+	if err := copies.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	whole, err := Merge(parts)
+	requireRight(t, whole, err)
+	if whole.Summary.Installs == 0 || whole.Record.Checked() != parts[0].Record.Checked()+parts[1].Record.Checked() {
+		t.Error(whole.Report())
+	}
+	if _, err := Merge(parts[:1]); err == nil {
+		t.Error("half of a load merges")
+	}
+}
+
+type observer func(kind record.Kind, due, took time.Duration, err error)
+
+// swapWith is a made-up run at 100 linearizable reads each second, whose
+// replica returns at 10 s.
+func swapWith(change func(*Result, observer)) Summary {
+	r := &Result{
+		Load: Load{Reads: 200, Serializable: 0.5, Scale: 1}, Fault: Pause, Copies: 1, Record: record.New(),
+		Timeline: Timeline{Steady: record.Window{To: 5 * time.Second}, Away: 5 * time.Second, Returned: 10 * time.Second, CaughtUp: 12 * time.Second, End: 17 * time.Second},
+		Replicas: []Trace{{Leader: true}, {Victim: true, Installs: 1}},
+	}
+	r.Record.Start = time.Now()
+	observe := func(kind record.Kind, due, took time.Duration, err error) {
+		r.Record.Observe(kind, r.Record.Start.Add(due), r.Record.Start.Add(due+took), err)
+	}
+	observe(record.Scan, time.Second, time.Second, nil)
+	change(r, observe)
+	return summarize(r)
+}
+
+func TestLateReadSecondsCoverTheReturnUntilTheEnd(t *testing.T) {
+	s := swapWith(func(_ *Result, observe observer) {
+		observe(record.Read, 9*time.Second, time.Second, nil) // before the return
+		observe(record.Read, 10*time.Second, 51*time.Millisecond, nil)
+		observe(record.Read, 11*time.Second, 50*time.Millisecond, nil)
+		observe(record.Serializable, 11*time.Second, time.Second, nil)
+		observe(record.Read, 16*time.Second, time.Millisecond, errors.New("failed"))
+		observe(record.Read, 17*time.Second, time.Second, nil) // after the end
+	})
+	if s.LateReads != 2 || s.LateReadSeconds != 0.02 || s.CatchUp != 2*time.Second || !s.Passed {
+		t.Errorf("the summary is %+v", s)
+	}
+}
+
+func TestEachGateCanFail(t *testing.T) {
+	for gate, change := range map[string]func(*Result, observer){
+		"no wrong answer": func(r *Result, _ observer) { r.Record.WrongAnswer(errors.New("stale")) },
+		"no read waits":   func(_ *Result, observe observer) { observe(record.Wait, 11*time.Second, 501*time.Millisecond, nil) },
+		"no lease lost":   func(r *Result, _ observer) { r.Record.LeasesLost = 1 },
+		"to a scan":       func(_ *Result, observe observer) { observe(record.Scan, 11*time.Second, 1501*time.Millisecond, nil) },
+		"stays up":        func(r *Result, _ observer) { r.Replicas[0].Lost = true },
+		"no election":     func(r *Result, _ observer) { r.Elections = 1 },
+		"one install":     func(r *Result, _ observer) { r.Replicas[1].Installs = 0 },
+		"install":         func(r *Result, _ observer) { r.Replicas[1].Installs = 2 },
+		"catches up":      func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 },
+		"reaches its end": func(r *Result, _ observer) { r.Broken = "a replica died" },
+	} {
+		s := swapWith(change)
+		for _, g := range s.Gates {
+			if s.Passed || g.Passed == strings.Contains(g.Name, gate) {
+				t.Errorf("with %q broken, the run passed: %t, and %+v", gate, s.Passed, g)
+			}
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package fleet_test
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/dataset"
+	"github.com/swapline/swapline/internal/lab/fleet"
+	"github.com/swapline/swapline/internal/lab/record"
+)
+
+var (
+	data = dataset.Dataset{Machines: 8, KeysPerMachine: 2}
+	pace = fleet.Pace{Reads: 400, Serializable: 0.2, Writes: 200, Scans: 20, ScanKeys: 8, Broadcasts: 10}
+)
+
+// tamper changes a reply on its way to the fleet, or refuses the request.
+type tamper func(reply proto.Message) error
+
+// on tampers with one type of reply.
+func on[Reply proto.Message](change func(Reply)) tamper {
+	return func(reply proto.Message) error {
+		if typed, ok := reply.(Reply); ok {
+			change(typed)
+		}
+		return nil
+	}
+}
+
+// replayFirst answers later ranges of that many keys with the first answer.
+func replayFirst(keys int, keepRevision bool) tamper {
+	first := map[string]*pb.RangeResponse{}
+	return on(func(reply *pb.RangeResponse) {
+		if len(reply.Kvs) != keys {
+			return
+		}
+		old := first[string(reply.Kvs[0].Key)]
+		if old == nil {
+			first[string(reply.Kvs[0].Key)] = reply
+			return
+		}
+		if reply.Kvs = old.Kvs; !keepRevision {
+			reply.Header = old.Header
+		}
+	})
+}
+
+func TestEachLieIsCaught(t *testing.T) {
+	dropped := false
+	for name, lie := range map[string]struct {
+		tamper tamper
+		want   string
+	}{
+		"an old state, honestly labelled": {replayFirst(1, false), "could not be older than"},
+		"an old value at a new revision":  {replayFirst(1, true), "but was written at"},
+		"a scan that mixes two states":    {replayFirst(pace.ScanKeys, true), "but was written at"},
+		"a scan with a key missing": {on(func(r *pb.RangeResponse) {
+			if len(r.Kvs) == pace.ScanKeys {
+				r.Kvs = r.Kvs[1:]
+			}
+		}), "returned 7"},
+		"a flipped bit": {on(func(r *pb.RangeResponse) {
+			if len(r.Kvs) == 1 {
+				r.Kvs[0].Value[60] ^= 1
+			}
+		}), "nobody wrote"},
+		"another key's value": {on(func(r *pb.RangeResponse) {
+			if len(r.Kvs) == 1 {
+				r.Kvs[0].Value = dataset.Stamp{Key: 999}.Value()
+			}
+		}), "another key"},
+		"a write that took no revision": {on(func(r *pb.PutResponse) { r.Header.Revision = 2 }), "a write was answered"},
+		"a repeated event":              {on(func(r *pb.WatchResponse) { r.Events = append(r.Events, r.Events...) }), "after revision"},
+		"a skipped event": {on(func(r *pb.WatchResponse) {
+			if !dropped && len(r.Events) > 0 && r.Events[0].Kv.Version == 3 && strings.Contains(string(r.Events[0].Kv.Key), "config") {
+				r.Events, dropped = r.Events[1:], true
+			}
+		}), "got version 4 after version 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, fleet.Config{}, lie.tamper, func(r *record.Record) bool {
+				return slices.ContainsFunc(r.WrongExamples, func(text string) bool { return strings.Contains(text, lie.want) })
+			})
+		})
+	}
+	t.Run("a lost lease", func(t *testing.T) {
+		t.Parallel()
+		play(t, fleet.Config{}, on(func(r *pb.LeaseKeepAliveResponse) { r.TTL = 0 }), func(r *record.Record) bool { return r.LeasesLost > 0 })
+	})
+}
+
+func TestHonestStorePassesThroughRefusalsAndReconnects(t *testing.T) {
+	for name, stock := range map[string]bool{"lean": false, "clientv3": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reads := 0
+			refuseSome := func(reply proto.Message) error {
+				if r, ok := reply.(*pb.RangeResponse); ok && len(r.Kvs) == 1 {
+					if reads++; reads%10 == 0 {
+						return status.Error(codes.Unavailable, "not now")
+					}
+				}
+				return nil
+			}
+			enough := func(r *record.Record) bool { return r.Retries > 10 && len(r.Series[record.Broadcast]) > 2 }
+			f := play(t, fleet.Config{Stock: stock}, refuseSome, enough)
+			if err := f.Reconnect(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			r, err := f.Stop(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			all := record.Window{To: time.Hour}
+			if r.Wrong > 0 || r.LeasesLost > 0 || r.Sum(all, record.Read, record.Serializable).Failed > 0 {
+				t.Errorf("wrong: %q; leases lost: %d; errors: %v", r.WrongExamples, r.LeasesLost, r.Errors)
+			}
+			if back := r.Sum(all, record.Reconnect).Count; back != data.Machines {
+				t.Errorf("%d machines reconnected, want %d", back, data.Machines)
+			}
+		})
+	}
+}
+
+// play runs a fleet through a tampering proxy until its record shows something.
+func play(t *testing.T, config fleet.Config, tamper tamper, shows func(*record.Record) bool) *fleet.Fleet {
+	t.Helper()
+	store := clustertest.Start(t, cluster.Options{Size: 1})
+	loader, err := client.Target{Endpoints: store.Endpoints()}.Client()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer loader.Close()
+	if err := data.Load(t.Context(), loader, 0, 1, func(int) {}); err != nil {
+		t.Fatal(err)
+	}
+	config.Target.Endpoints = []string{startProxy(t, store.Node(0).Conn(), tamper)}
+	config.Data, config.KeepAlives, config.LeaseTTL, config.Broadcast = data, 20, time.Minute, true
+	f, err := fleet.Join(t.Context(), config, fleet.Placement{Copies: 1, Shards: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.Close)
+	if err := f.Start(t.Context(), fleet.Plan{Pace: pace, At: time.Now()}); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		r, err := f.Peek(t.Context())
+		if err == nil && shows(r) {
+			return f
+		}
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("the record never showed it: %v, %+v", err, r)
+		}
+	}
+}
+
+// startProxy relays every method, and passes each reply through tamper.
+func startProxy(t *testing.T, store *grpc.ClientConn, tamper tamper) string {
+	var oneAtATime sync.Mutex
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, near grpc.ServerStream) error {
+		method, _ := grpc.MethodFromServerStream(near)
+		newRequest, newReply := messagesOf(method)
+		far, err := store.NewStream(near.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+		if err != nil {
+			return err
+		}
+		go func() {
+			for request := newRequest(); near.RecvMsg(request) == nil && far.SendMsg(request) == nil; {
+				request = newRequest()
+			}
+			_ = far.CloseSend()
+		}()
+		for err == nil {
+			reply := newReply()
+			if err = far.RecvMsg(reply); err == nil {
+				oneAtATime.Lock()
+				if err = tamper(reply); err == nil {
+					err = near.SendMsg(reply)
+				}
+				oneAtATime.Unlock()
+			}
+		}
+		if _, isStatus := status.FromError(err); !isStatus { // the end of the replies
+			return nil
+		}
+		return err
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return "http://" + listener.Addr().String()
+}
+
+func messagesOf(path string) (request, reply func() proto.Message) {
+	name := protoreflect.FullName(strings.ReplaceAll(path[1:], "/", "."))
+	method, _ := protoregistry.GlobalFiles.FindDescriptorByName(name)
+	maker := func(message protoreflect.MessageDescriptor) func() proto.Message {
+		kind, _ := protoregistry.GlobalTypes.FindMessageByName(message.FullName())
+		return func() proto.Message { return kind.New().Interface() }
+	}
+	return maker(method.(protoreflect.MethodDescriptor).Input()), maker(method.(protoreflect.MethodDescriptor).Output())
+}
