@@ -41,6 +41,27 @@ func (w *Workload) holdLeases(number int, random *rand.Rand) {
 	}
 }
 
+// raceExpiries grants many leases at one moment, and renews each once, at moments
+// spread over the second in which they expire. So some renewal meets its expiry in the log.
+func (w *Workload) raceExpiries(random *rand.Rand) {
+	racers := min(w.load.Rate/8, 200)
+	for sleep(w.clients.ctx, 3*time.Second) {
+		for i := range racers {
+			h := &holder{Workload: w, id: w.firstID + w.serial.Add(1), ttl: shortestTTL}
+			r := pick(random, w.replicas)
+			w.clients.Go(func() {
+				if h.ask(r, history.Grant).Outcome != history.OK {
+					return
+				}
+				if sleep(w.clients.ctx, shortestTTL*time.Second+time.Second*time.Duration(i)/time.Duration(racers)) {
+					h.ask(r, history.Renew)
+					h.ask(r, history.Inspect)
+				}
+			})
+		}
+	}
+}
+
 func (h *holder) anywhere() *replica { return pick(h.random, h.replicas) }
 
 func (h *holder) attach(keys ...history.Span) {

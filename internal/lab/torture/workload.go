@@ -128,6 +128,7 @@ func (w *Workload) startCrews(ctx context.Context) {
 	for holder := range leaseHolders {
 		w.employ(&w.clients, func(random *rand.Rand) { w.holdLeases(holder, random) })
 	}
+	w.employ(&w.clients, w.raceExpiries)
 	w.employ(&w.clients, w.compact)
 	w.employ(&w.clients, w.churnBallast)
 	w.clients.Go(w.compareKeyHashes)
