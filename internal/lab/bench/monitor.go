@@ -113,7 +113,7 @@ func (r *run) compare(before, after []tally) {
 	for i := range after {
 		trace := &r.result.Replicas[i]
 		killed := trace.Victim && (r.Fault == KillLeader || r.Fault == Restart)
-		trace.Lost = !killed && !(before[i].known && after[i].known)
+		trace.Lost = !killed && (!before[i].known || !after[i].known)
 		trace.File = max(before[i].file, after[i].file)
 		if trace.Installs = after[i].installs; !killed {
 			trace.Installs = max(after[i].installs-before[i].installs, 0)

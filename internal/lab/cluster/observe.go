@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -72,18 +73,19 @@ func (n *Node) Get(ctx context.Context, path string) ([]byte, error) {
 // WaitHealthy waits until /health answers 200. It gives up at once if the
 // process dies.
 func (n *Node) WaitHealthy(ctx context.Context) error {
-	var crash error
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	err := Poll(ctx, func() error {
-		if crash = n.Crashed(); crash != nil {
-			return nil
+		if n.Crashed() != nil {
+			giveUp()
 		}
 		_, err := n.Get(ctx, "/health")
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("%s is not healthy: %w; its log ends:\n%s", n.Name, err, n.LogTail(tailLines))
+		return cmp.Or(n.Crashed(), fmt.Errorf("%s is not healthy: %w; its log ends:\n%s", n.Name, err, n.LogTail(tailLines)))
 	}
-	return crash
+	return nil
 }
 
 // Metrics maps each metric's name to its sum over all labels. A histogram or
