@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -149,7 +150,7 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 	if proto.Size(request) > maxWriteBytes {
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
-	reply, err := s.replica.Write(ctx, s.credential(ctx), request)
+	reply, err := s.replica.Write(batch.WithPace(ctx, paceOf(rpc.StreamOf(ctx))), s.credential(ctx), request)
 	return signed[R](s, reply, err)
 }
 

@@ -74,7 +74,7 @@ func (s leaseService) renew(stream pb.Lease_LeaseKeepAliveServer, credential sta
 	if len(ids) == 0 {
 		return refusal
 	}
-	ttls, revision, err := s.replica.Renewer().Await(ids)
+	ttls, revision, err := s.replica.Renewer().Await(paceOf(rpc.StreamOf(stream.Context())), ids)
 	for i := 0; err == nil && i < len(ids); i++ {
 		err = stream.Send(&pb.LeaseKeepAliveResponse{Header: s.header(revision), ID: ids[i], TTL: ttls[i]})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -44,4 +45,11 @@ func (s *server) checkLeader(call *rpc.Stream) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil
+}
+
+func paceOf(call *rpc.Stream) batch.Pace {
+	if call.Eager() {
+		return batch.Prompt
+	}
+	return batch.Relaxed
 }

@@ -20,7 +20,7 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 		request.Serializable || len(request.RangeEnd) > 0 || request.Revision > 0 {
 		return false
 	}
-	s.replica.AfterRound(func(round replica.Round) {
+	s.replica.AfterRound(paceOf(call), func(round replica.Round) {
 		if round.Here {
 			s.finishRead(context.Background(), call, round, request)
 		} else {

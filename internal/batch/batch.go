@@ -4,6 +4,10 @@
 // and overlap in flight, so a request waits at most one spacing however long
 // the round trip is. An item only ever joins a batch that has not started,
 // which is what makes a shared read index linearizable.
+//
+// Each batch costs every voter some wake-ups, however few items it has. So
+// batches whose items are all [Relaxed] keep a spacing of their own, even when
+// they are small.
 package batch
 
 import (
@@ -15,25 +19,33 @@ import (
 // there is too little to share, and the wait would only add latency.
 const crowd = 8
 
+// Spacing is the time from the start of one batch to the next, for each pace.
+type Spacing struct{ Prompt, Relaxed time.Duration }
+
+// Info describes a batch.
+type Info struct {
+	Opened time.Time // when its oldest item was added
+	Pace   Pace      // Relaxed if all of its items are
+}
+
 // Batcher runs one function over each batch of items.
 type Batcher[T any] struct {
-	spacing time.Duration
-	run     func(items []T, opened time.Time)
+	spacing Spacing
+	run     func([]T, Info)
 
 	mu        sync.Mutex
 	items     []T
-	opened    time.Time // when items got its first member
+	next      Info // of items
 	lastStart time.Time
 	lastSize  int
 	inFlight  int
 	timer     *time.Timer
-	armed     bool
+	armedFor  time.Time // zero if the timer is not running
 	idle      sync.Cond
 }
 
-// New returns a Batcher that calls run, on a goroutine of its own, with each
-// batch and the time at which its oldest item was added.
-func New[T any](spacing time.Duration, run func(items []T, opened time.Time)) *Batcher[T] {
+// New returns a Batcher that calls run with each batch, on a goroutine of its own.
+func New[T any](spacing Spacing, run func([]T, Info)) *Batcher[T] {
 	b := &Batcher[T]{spacing: spacing, run: run}
 	b.idle.L = &b.mu
 	b.timer = time.AfterFunc(time.Hour, b.due)
@@ -42,14 +54,18 @@ func New[T any](spacing time.Duration, run func(items []T, opened time.Time)) *B
 }
 
 // Add puts items into the next batch. It never blocks.
-func (b *Batcher[T]) Add(items ...T) {
+func (b *Batcher[T]) Add(pace Pace, items ...T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	first := len(b.items) == 0
 	b.items = append(b.items, items...)
-	if first {
-		b.opened = time.Now()
-		b.startIfDue(b.opened)
+	switch {
+	case first:
+		b.next = Info{time.Now(), pace}
+		b.startIfDue(b.next.Opened)
+	case pace == Prompt && b.next.Pace == Relaxed:
+		b.next.Pace = Prompt
+		b.startIfDue(time.Now())
 	}
 }
 
@@ -65,7 +81,7 @@ func (b *Batcher[T]) Wait() {
 func (b *Batcher[T]) due() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.armed = false
+	b.armedFor = time.Time{}
 	b.startIfDue(time.Now())
 }
 
@@ -73,22 +89,31 @@ func (b *Batcher[T]) startIfDue(now time.Time) {
 	if len(b.items) == 0 {
 		return
 	}
-	quiet := b.inFlight == 0 && b.lastSize < crowd
-	if wait := b.spacing - now.Sub(b.lastStart); wait > 0 && !quiet {
-		if !b.armed {
-			b.armed = true
-			b.timer.Reset(wait)
+	if due := b.nextStart(); due.After(now) {
+		if !due.Equal(b.armedFor) {
+			b.armedFor = due
+			b.timer.Reset(due.Sub(now))
 		}
 		return
 	}
-	items, opened := b.items, b.opened
+	items, info := b.items, b.next
 	b.items = make([]T, 0, len(items))
 	b.lastStart, b.lastSize = now, len(items)
 	b.inFlight++
 	go func() {
-		b.run(items, opened)
+		b.run(items, info)
 		b.finished()
 	}()
+}
+
+func (b *Batcher[T]) nextStart() time.Time {
+	switch {
+	case b.next.Pace == Relaxed:
+		return b.lastStart.Add(b.spacing.Relaxed)
+	case b.inFlight == 0 && b.lastSize < crowd:
+		return b.lastStart
+	}
+	return b.lastStart.Add(b.spacing.Prompt)
 }
 
 func (b *Batcher[T]) finished() {

@@ -16,7 +16,7 @@ type recorder struct {
 	starts  []time.Time
 }
 
-func (r *recorder) run(items []int, _ time.Time) {
+func (r *recorder) run(items []int, _ Info) {
 	r.mu.Lock()
 	r.batches, r.starts = append(r.batches, items), append(r.starts, time.Now())
 	r.mu.Unlock()
@@ -26,9 +26,9 @@ func (r *recorder) run(items []int, _ time.Time) {
 func TestALoneCallerNeverWaitsForTheSpacing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &recorder{trip: time.Millisecond}
-		b, began := New(time.Second, r.run), time.Now()
+		b, began := New(Spacing{Prompt: time.Second}, r.run), time.Now()
 		for i := range 3 {
-			b.Add(i)
+			b.Add(Prompt, i)
 			b.Wait()
 		}
 		if took := time.Since(began); took != 3*r.trip {
@@ -41,11 +41,11 @@ func TestBatchesOverlapAndNoItemJoinsOneThatHasStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const spacing = 10 * time.Millisecond
 		r := &recorder{trip: time.Second}
-		b := New(spacing, r.run)
+		b := New(Spacing{Prompt: spacing}, r.run)
 		var added []time.Time
 		for i := range 100 {
 			added = append(added, time.Now())
-			b.Add(i)
+			b.Add(Prompt, i)
 			time.Sleep(time.Millisecond)
 		}
 		b.Wait()
@@ -58,6 +58,24 @@ func TestBatchesOverlapAndNoItemJoinsOneThatHasStarted(t *testing.T) {
 					t.Errorf("item %d waited %v, want from 0 to %v", item, wait, spacing)
 				}
 			}
+		}
+	})
+}
+
+func TestRelaxedItemsWaitUntilTheirSpacingOrAPromptOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		r := &recorder{}
+		b, began := New(Spacing{Prompt: ms, Relaxed: 100 * ms}, r.run), time.Now()
+		for i, pace := range []Pace{Relaxed, Relaxed, Relaxed, Relaxed, Relaxed, Prompt} {
+			b.Add(pace, i)
+			time.Sleep(30 * ms)
+		}
+		b.Wait()
+		wantBatches := [][]int{{0}, {1, 2, 3}, {4, 5}}
+		wantStarts := []time.Time{began, began.Add(100 * ms), began.Add(150 * ms)}
+		if !slices.EqualFunc(r.batches, wantBatches, slices.Equal) || !slices.Equal(r.starts, wantStarts) {
+			t.Errorf("got %v at %v, want %v at %v", r.batches, r.starts, wantBatches, wantStarts)
 		}
 	})
 }

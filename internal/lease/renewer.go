@@ -19,6 +19,8 @@ const (
 	// batchSpacing holds a busy replica to 100 log entries a second for its renewals.
 	// A renewal that finds the Renewer idle does not wait.
 	batchSpacing = 10 * time.Millisecond
+	// relaxedSpacing is nothing beside a TTL of seconds.
+	relaxedSpacing = 20 * time.Millisecond
 	// maxUnanswered is three whole fleets' worth, and keeps an entry near 1 MB.
 	maxUnanswered = 1 << 17
 	// A failed batch is retried for retryWindow, which outlasts an election, so
@@ -72,25 +74,25 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 		}),
 	}
 	r.running, r.stop = context.WithCancel(context.Background())
-	r.batches = batch.New(batchSpacing, r.commit)
+	r.batches = batch.New(batch.Spacing{Prompt: batchSpacing, Relaxed: relaxedSpacing}, r.commit)
 	return r
 }
 
 // Renew adds ids to the next batch. It calls done exactly once, with each lease's
 // TTL in seconds (0 if the lease is gone) or with ErrCannotRenew. done must not block.
-func (r *Renewer) Renew(ids []int64, done func(ttls []int64, revision int64, err error)) {
+func (r *Renewer) Renew(pace batch.Pace, ids []int64, done func(ttls []int64, revision int64, err error)) {
 	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
 		r.fail(renewal{ids, done})
 		return
 	}
 	r.unanswered.Add(int64(len(ids)))
-	r.batches.Add(renewal{ids, done})
+	r.batches.Add(pace, renewal{ids, done})
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
-func (r *Renewer) Await(ids []int64) (ttls []int64, revision int64, err error) {
+func (r *Renewer) Await(pace batch.Pace, ids []int64) (ttls []int64, revision int64, err error) {
 	finished := make(chan struct{})
-	r.Renew(ids, func(gotTTLs []int64, gotRevision int64, gotErr error) {
+	r.Renew(pace, ids, func(gotTTLs []int64, gotRevision int64, gotErr error) {
 		ttls, revision, err = gotTTLs, gotRevision, gotErr
 		close(finished)
 	})
@@ -105,13 +107,13 @@ func (r *Renewer) Run(ctx context.Context) {
 	r.batches.Wait()
 }
 
-func (r *Renewer) commit(renewals []renewal, _ time.Time) {
+func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 	var ids []int64
 	for _, one := range renewals {
 		ids = append(ids, one.ids...)
 	}
 	defer r.unanswered.Add(-int64(len(ids)))
-	result, err := r.commitWithRetries(ids)
+	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), ids)
 	if err != nil {
 		if !r.failing.Swap(true) && r.running.Err() == nil {
 			r.opts.Logger.Warn("cannot renew leases; their clients will try another replica", "error", err)
@@ -128,8 +130,8 @@ func (r *Renewer) commit(renewals []renewal, _ time.Time) {
 }
 
 // commitWithRetries may commit twice, which only lengthens the leases.
-func (r *Renewer) commitWithRetries(ids []int64) (state.Result, error) {
-	ctx, cancel := context.WithTimeout(r.running, commitTimeout)
+func (r *Renewer) commitWithRetries(ctx context.Context, ids []int64) (state.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for began := time.Now(); ; time.Sleep(retryPause) {
 		result, err := r.opts.Commit(ctx, ids)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -40,7 +41,7 @@ func TestRenewalsShareEntriesAndGetTheirOwnAnswers(t *testing.T) {
 		for id := range int64(1000) {
 			clients.Go(func() {
 				ids := []int64{id, -id}
-				if ttls, revision, err := r.Await(ids); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
+				if ttls, revision, err := r.Await(batch.Prompt, ids); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
 					t.Errorf("renew %v = %v, %d, %v", ids, ttls, revision, err)
 				}
 			})
@@ -64,7 +65,7 @@ func TestRenewalRidesOutAnElectionButNotAnOutage(t *testing.T) {
 	withRenewer(t, gate, func(t *testing.T, r *Renewer) {
 		expect := func(when string, want error, wait time.Duration) {
 			began := time.Now()
-			if _, _, err := r.Await([]int64{1}); !errors.Is(err, want) || time.Since(began) > wait {
+			if _, _, err := r.Await(batch.Prompt, []int64{1}); !errors.Is(err, want) || time.Since(began) > wait {
 				t.Errorf("%s: got %v after %v, want %v within %v", when, err, time.Since(began), want, wait)
 			}
 		}
@@ -83,8 +84,8 @@ func TestStuckCommitsAreBoundedInTimeAndNumber(t *testing.T) {
 	stuck := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
 	withRenewer(t, stuck, func(t *testing.T, r *Renewer) {
 		began, answered := time.Now(), make(chan error)
-		r.Renew(make([]int64, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
-		if _, _, err := r.Await([]int64{1}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
+		r.Renew(batch.Prompt, make([]int64, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
+		if _, _, err := r.Await(batch.Prompt, []int64{1}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
 			t.Errorf("one renewal too many got %v after %v", err, time.Since(began))
 		}
 		if err := <-answered; !errors.Is(err, ErrCannotRenew) || time.Since(began) != commitTimeout {

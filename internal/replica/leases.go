@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
@@ -20,7 +21,7 @@ func (r *Replica) commitRenewals(ctx context.Context, ids []int64) (result state
 		result = r.commit(ctx, state.Renew(ids))
 		return result, result.Err
 	}
-	body, err := binary.Append(nil, binary.BigEndian, ids)
+	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
 	if err != nil {
 		return result, err
 	}
@@ -64,7 +65,7 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 			return nil
 		},
 		there: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = r.call(ctx, to, peer.CallTimeToLive, append(r.callHeader(), command...))
+			result, err = r.call(ctx, to, peer.CallTimeToLive, append(r.callHeader(batch.Prompt), command...))
 			return err
 		},
 	})

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/datadir"
 	"github.com/swapline/swapline/internal/peer"
@@ -52,7 +53,7 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 			return err
 		},
 		there: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = r.call(ctx, to, peer.CallChangeMembers, append(r.callHeader(), command...))
+			result, err = r.call(ctx, to, peer.CallChangeMembers, append(r.callHeader(batch.Prompt), command...))
 			return err
 		},
 	})

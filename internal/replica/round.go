@@ -7,13 +7,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/peer"
 )
 
 // A one-key read is answered or refused within 500 ms. Counted from when it arrived:
 const (
 	// readSpacing is how long it may wait for its round to start.
-	readSpacing = time.Millisecond
+	readSpacing        = time.Millisecond
+	relaxedReadSpacing = 1 * time.Millisecond
 	// indexLimit is when its round gives up on the leader.
 	indexLimit = 300 * time.Millisecond
 	// applyLimit is how much longer it waits for this replica to reach the index.
@@ -46,18 +48,22 @@ type reader struct {
 
 // AfterRound calls done with the outcome of a round that starts after this
 // call. The readers of a round are called in turn, so done must be quick.
-func (r *Replica) AfterRound(done func(Round)) { r.reads.Add(reader{done: done}) }
+func (r *Replica) AfterRound(pace batch.Pace, done func(Round)) {
+	r.reads.Add(pace, reader{done: done})
+}
 
 // awaitRound needs no context, since a round always ends in time.
-func (r *Replica) awaitRound(indexOnly bool) Round {
+func (r *Replica) awaitRound(indexOnly bool) Round { return r.awaitRoundAt(batch.Prompt, indexOnly) }
+
+func (r *Replica) awaitRoundAt(pace batch.Pace, indexOnly bool) Round {
 	outcome := make(chan Round, 1)
-	r.reads.Add(reader{func(round Round) { outcome <- round }, indexOnly})
+	r.reads.Add(pace, reader{func(round Round) { outcome <- round }, indexOnly})
 	return <-outcome
 }
 
-func (r *Replica) runReadRound(readers []reader, opened time.Time) {
-	round := Round{opened: opened}
-	round.Index, round.Err = r.readIndex(opened.Add(indexLimit))
+func (r *Replica) runReadRound(readers []reader, info batch.Info) {
+	round := Round{opened: info.Opened}
+	round.Index, round.Err = r.readIndex(info)
 	r.metrics.readRounds.Inc()
 	local := readers[:0]
 	for _, reader := range readers {
@@ -88,8 +94,8 @@ func (round Round) tell(readers []reader) {
 	}
 }
 
-func (r *Replica) readIndex(deadline time.Time) (index uint64, err error) {
-	ctx, cancel := context.WithDeadline(r.life, deadline)
+func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
+	ctx, cancel := context.WithDeadline(r.life, info.Opened.Add(indexLimit))
 	defer cancel()
 	err = r.run(ctx, errand{
 		repeatable: true,
@@ -98,7 +104,7 @@ func (r *Replica) readIndex(deadline time.Time) (index uint64, err error) {
 			return err
 		},
 		there: func(ctx context.Context, to peer.Address) error {
-			reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader())
+			reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader(info.Pace))
 			if err == nil {
 				_, err = binary.Decode(reply, binary.BigEndian, &index)
 			}

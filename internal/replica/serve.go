@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/snapshot"
@@ -24,7 +25,7 @@ func (r *Replica) servePeers() {
 		peer.CallRead:          r.serveRead,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
-		peer.CallRenew:         r.serveRenew,
+		peer.CallRenew:         r.forLeader(r.serveRenew),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.serveWrites),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
@@ -57,25 +58,38 @@ func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
 	return nil
 }
 
-// callHeader starts a call that is meant for the leader. It says whether the caller is a voter.
-func (r *Replica) callHeader() []byte {
+// The bits of a call header.
+const (
+	fromVoter byte = 1 << iota
+	relaxed
+)
+
+// callHeader starts a call that is meant for the leader.
+func (r *Replica) callHeader(pace batch.Pace) []byte {
+	var header byte
 	if r.node != nil {
-		return []byte{1}
+		header |= fromVoter
 	}
-	return []byte{0}
+	if pace == batch.Relaxed {
+		header |= relaxed
+	}
+	return []byte{header}
 }
 
 func (r *Replica) forLeader(handler callHandler) callHandler {
 	return func(ctx context.Context, body []byte) ([]byte, error) {
-		if len(body) == 0 || !r.relays(body[0] == 1) {
+		if len(body) == 0 || !r.relays(body[0]&fromVoter != 0) {
 			return nil, consensus.ErrNotLeader
+		}
+		if body[0]&relaxed != 0 {
+			ctx = batch.WithPace(ctx, batch.Relaxed)
 		}
 		return handler(ctx, body[1:])
 	}
 }
 
-func (r *Replica) serveReadIndex(context.Context, []byte) ([]byte, error) {
-	round := r.awaitRound(true)
+func (r *Replica) serveReadIndex(ctx context.Context, _ []byte) ([]byte, error) {
+	round := r.awaitRoundAt(batch.PaceOf(ctx), true)
 	return binary.BigEndian.AppendUint64(nil, round.Index), round.Err
 }
 
@@ -121,7 +135,7 @@ func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) 
 			pending.Done()
 		}}
 	}
-	r.submit(writes...)
+	r.submit(batch.PaceOf(ctx), writes...)
 	pending.Wait()
 	encoded := make([][]byte, len(results))
 	for i, result := range results {
@@ -138,7 +152,7 @@ func (r *Replica) serveRenew(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	outcome := make(chan state.Result, 1)
-	r.renewer.Renew(ids, func(ttls []int64, revision int64, err error) {
+	r.renewer.Renew(batch.PaceOf(ctx), ids, func(ttls []int64, revision int64, err error) {
 		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
 	})
 	select {

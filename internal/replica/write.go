@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
@@ -17,6 +18,8 @@ import (
 const (
 	// writeSpacing is how long a write may wait to share a message and a sync.
 	writeSpacing = time.Millisecond
+	// relaxedWriteSpacing is that wait for a client that writes now and then.
+	relaxedWriteSpacing = 3 * time.Millisecond
 	// writeLimit, plus two election timeouts, is when a write's outcome becomes unknown.
 	writeLimit = 5 * time.Second
 	// maxWriteBytes bounds the writes in progress: about a second of what a
@@ -59,7 +62,7 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 // commit puts one command through the log.
 func (r *Replica) commit(ctx context.Context, command state.Command) state.Result {
 	outcome := make(chan state.Result, 1)
-	r.submit(write{ctx: ctx, command: command, done: func(result state.Result) { outcome <- result }})
+	r.submit(batch.PaceOf(ctx), write{ctx: ctx, command: command, done: func(result state.Result) { outcome <- result }})
 	select {
 	case result := <-outcome:
 		return result
@@ -70,8 +73,8 @@ func (r *Replica) commit(ctx context.Context, command state.Command) state.Resul
 
 // submit queues writes, or refuses those that find the queue full. Keep-alives
 // and expiries are never refused for that: their own batching bounds them.
-func (r *Replica) submit(writes ...write) {
-	r.writes.Add(slices.DeleteFunc(writes, func(w write) bool {
+func (r *Replica) submit(pace batch.Pace, writes ...write) {
+	r.writes.Add(pace, slices.DeleteFunc(writes, func(w write) bool {
 		if r.writeBytes.Add(w.weight()) <= r.writeBudget || w.command.KeepsLeases() {
 			return false
 		}
@@ -88,12 +91,12 @@ func (r *Replica) finish(w write, result state.Result) {
 }
 
 // runWrites commits a batch, here or through the next hop.
-func (r *Replica) runWrites(writes []write, opened time.Time) {
+func (r *Replica) runWrites(writes []write, info batch.Info) {
 	if n := fitting(writes); n < len(writes) {
-		r.writes.Add(writes[n:]...)
+		r.writes.Add(batch.Prompt, writes[n:]...)
 		writes = writes[:n]
 	}
-	ctx, cancel := context.WithDeadline(r.life, opened.Add(writeLimit+2*r.config.ElectionTimeout))
+	ctx, cancel := context.WithDeadline(r.life, info.Opened.Add(writeLimit+2*r.config.ElectionTimeout))
 	defer cancel()
 	attempt := func(send func([]state.Command) ([]state.Result, error)) (err error) {
 		writes, err = r.attempt(writes, send)
@@ -105,7 +108,9 @@ func (r *Replica) runWrites(writes []write, opened time.Time) {
 			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.propose(ctx, commands) })
 		},
 		there: func(ctx context.Context, to peer.Address) error {
-			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.forwardWrites(ctx, to, commands) })
+			return attempt(func(commands []state.Command) ([]state.Result, error) {
+				return r.forwardWrites(ctx, to, info.Pace, commands)
+			})
 		},
 	})
 	for _, w := range writes {
@@ -163,9 +168,9 @@ func (r *Replica) attempt(writes []write, send func([]state.Command) ([]state.Re
 	return again, err
 }
 
-func (r *Replica) forwardWrites(ctx context.Context, to peer.Address, commands []state.Command) ([]state.Result, error) {
+func (r *Replica) forwardWrites(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]state.Result, error) {
 	r.metrics.forwardedWrites.Add(float64(len(commands)))
-	reply, err := r.network.Call(ctx, to, peer.CallWrite, appendList(r.callHeader(), commands))
+	reply, err := r.network.Call(ctx, to, peer.CallWrite, appendList(r.callHeader(pace), commands))
 	if err != nil {
 		return nil, err
 	}

@@ -185,7 +185,9 @@ func (c *conn) onData(f *http2.DataFrame) error {
 	if err != nil {
 		return err
 	}
-	c.noteData()
+	if len(f.Data()) > 0 && (s == nil || len(s.input) == 0) { // the start of a message
+		c.noteData(s)
+	}
 	if c.owed += int(f.Length); c.owed >= connWindow/4 {
 		c.writeWindowUpdate(0, c.owed)
 		c.owed = 0
@@ -207,18 +209,24 @@ func (c *conn) onData(f *http2.DataFrame) error {
 	return nil
 }
 
-// noteData tells the poller when this client is sending message after message.
-func (c *conn) noteData() {
+// noteData finds out whether the client is eager: whether, time after time, it
+// sends while a call is in progress or soon after one.
+func (c *conn) noteData(s *Stream) {
 	now := c.parser.now
-	switch gap := now.Sub(c.lastData); {
-	case gap > eagerGap:
+	switch {
+	case c.unary == 0 && now.Sub(c.lastWrite) > eagerGap && now.Sub(c.lastData) > eagerGap:
 		c.streak = 0
-	case c.streak == eagerStreak:
-		c.parser.lastEager = now
-	case gap > 0:
+	case c.streak < eagerStreak:
 		c.streak++
 	}
 	c.lastData = now
+	eager := c.streak == eagerStreak
+	if eager {
+		c.parser.lastEager = now
+	}
+	if s != nil {
+		s.eager.Store(eager)
+	}
 }
 
 func (c *conn) onWindowUpdate(f *http2.WindowUpdateFrame) error {

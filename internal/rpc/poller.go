@@ -22,9 +22,13 @@ import (
 // throughput to that delay, so it turns pacing off.
 const (
 	pacePeriod = time.Millisecond
-	// A connection is eager after eagerStreak messages, each within eagerGap of the last.
-	eagerGap    = 10 * time.Millisecond
-	eagerStreak = 4
+	// paceRest is how long pacing stays off after an eager client's request.
+	paceRest = 10 * time.Millisecond
+	// A client is eager after eagerStreak requests, each within eagerGap of other traffic.
+	// The gap allows for a client that takes several servers in turn, and the
+	// streak is too long to happen by chance.
+	eagerGap    = 30 * time.Millisecond
+	eagerStreak = 8
 )
 
 // poller reads from its share of the connections, on one goroutine.
@@ -93,7 +97,7 @@ func (p *poller) run(ctx context.Context) {
 		switch {
 		case n == len(p.events):
 			runtime.Gosched() // more is waiting, but let the handlers keep up
-		case busy && now.Sub(p.parser.lastEager) > eagerGap:
+		case busy && now.Sub(p.parser.lastEager) > paceRest:
 			p.mute(true)
 			time.Sleep(pacePeriod - time.Since(now))
 		default:

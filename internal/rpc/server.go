@@ -68,8 +68,8 @@ func NewServer(opts Options) (*Server, error) {
 	s := &Server{opts: opts, methods: map[string]*method{}}
 	s.calls.limit = int64(opts.MaxCalls)
 	s.plainCalls.limit = maxPlainCalls
-	// Fewer pollers find more work per wake-up; one feeds about four cores.
-	for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
+	// Fewer pollers find more work per wake-up; one feeds about a dozen cores.
+	for range min(max(runtime.GOMAXPROCS(0)/12, 1), 4) {
 		p, err := newPoller()
 		if err != nil {
 			s.closePollers()

@@ -127,6 +127,26 @@ func TestCheckRefusesBeforeTheHandler(t *testing.T) {
 	must(client.UnaryCall(metadata.AppendToOutgoingContext(t.Context(), "token", "t"), asking(0)))
 }
 
+func TestOnlyAClientThatKeepsAskingIsEager(t *testing.T) {
+	var eager atomic.Bool
+	client := start(t, setup{inline: func(call *Stream, _ []byte) bool {
+		eager.Store(call.Eager())
+		return false
+	}}).client()
+	ask := func() bool {
+		must(client.UnaryCall(t.Context(), asking(1)))
+		return eager.Load()
+	}
+	if ask() {
+		t.Error("eager from the first call")
+	}
+	eventually(t, "the client to count as eager", ask)
+	time.Sleep(2 * eagerGap)
+	if ask() {
+		t.Error("still eager after a rest")
+	}
+}
+
 func TestErrorKeepsItsDetails(t *testing.T) {
 	want := must(status.New(codes.NotFound, " 100% gone\n ").WithDetails(asking(7)))
 	refuse := func(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) { return nil, want.Err() }

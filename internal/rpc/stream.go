@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,6 +30,7 @@ type Stream struct {
 	parking     *parking // set by the handler
 	contextOnce sync.Once
 	ctx         context.Context
+	eager       atomic.Bool
 
 	// Guarded by conn.mu.
 	changed         sync.Cond // input arrived, output left, or the call ended
@@ -82,6 +84,10 @@ func (s *Stream) Context() context.Context {
 // Metadata returns the first value of a request header, or "". It costs less
 // than going through Context.
 func (s *Stream) Metadata(name string) string { return s.metadata.get(name) }
+
+// Eager reports whether the client is sending request after request, so that a
+// delay to one would hold up the rest.
+func (s *Stream) Eager() bool { return s.eager.Load() }
 
 // TLS returns the connection's TLS state, and whether it has any.
 func (s *Stream) TLS() (tls.ConnectionState, bool) {
