@@ -18,8 +18,13 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// changeTimeout bounds a membership change that the leader makes of its own accord.
-const changeTimeout = 5 * time.Second
+const (
+	// changeTimeout bounds a membership change that the leader makes of its own accord.
+	changeTimeout = 5 * time.Second
+	// maxMembers keeps what members remember of each other within the log's note.
+	// Read replicas are not members, and are the way to have more.
+	maxMembers = 32
+)
 
 var (
 	errSoleFounder = status.Error(codes.FailedPrecondition,
@@ -69,6 +74,9 @@ func (n *Node) vetChange(change state.MemberChange, status raft.BasicStatus) err
 	case state.MemberAdd:
 		if !n.Existing && len(n.Founders) == 1 {
 			return errSoleFounder
+		}
+		if len(n.members) >= maxMembers {
+			return rpctypes.ErrGRPCTooManyLearners
 		}
 	case state.MemberRemove:
 		rest := slices.DeleteFunc(confState(n.members).GetVoters(), func(id uint64) bool { return id == change.ID })

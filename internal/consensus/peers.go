@@ -126,6 +126,12 @@ func (p *peers) saveNote() bool {
 	if !p.unsaved {
 		return false
 	}
+	if known := p.membership.Load(); known != nil && len(p.witnessed) > maxMembers {
+		maps.DeleteFunc(p.witnessed, func(id uint64, _ witnessed) bool {
+			_, listed := findMember(known.members, id)
+			return !listed
+		})
+	}
 	note, _ := json.Marshal(p.witnessed) // numbers cannot fail
 	p.log.SetNote(note)
 	p.unsaved = false
