@@ -118,4 +118,3 @@ func TestDiskOfAnotherClusterIsKeptOut(t *testing.T) {
 	})
 	s.converged(s.Node(0), s.Node(1))
 }
-
