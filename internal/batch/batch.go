@@ -30,8 +30,6 @@ type Info struct {
 
 // Batcher runs one function over each batch of items.
 type Batcher[T any] struct {
-	// Serial keeps one batch in flight.
-	Serial  bool
 	spacing Spacing
 	run     func([]T, Info)
 
@@ -88,7 +86,7 @@ func (b *Batcher[T]) due() {
 }
 
 func (b *Batcher[T]) startIfDue(now time.Time) {
-	if len(b.items) == 0 || b.Serial && b.inFlight > 0 {
+	if len(b.items) == 0 {
 		return
 	}
 	if due := b.nextStart(); due.After(now) {

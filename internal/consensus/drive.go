@@ -9,8 +9,6 @@ import (
 
 	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/store"
-
-	"github.com/swapline/swapline/internal/trial"
 )
 
 // drive runs event with raft to itself, and then does what raft asks for. It
@@ -95,7 +93,7 @@ func (n *Node) append(m *raftpb.Message) {
 	n.writer.append(m.GetEntries(), hardState(m))
 	var promises []*raftpb.Message
 	for _, response := range m.GetResponses() {
-		if response.GetType() == raftpb.MsgStorageAppendResp && !trial.ApplyAfterSync {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
 			n.step(response)
 		} else {
 			promises = append(promises, response)

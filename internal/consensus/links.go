@@ -15,8 +15,6 @@ import (
 
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
-
-	"github.com/swapline/swapline/internal/trial"
 )
 
 // A link is a connection on which one member sends and another listens. It
@@ -265,8 +263,6 @@ func travels(t raftpb.MessageType) bool {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 		return true
-	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
-		return trial.RaftReads
 	}
 	return false
 }

@@ -11,8 +11,6 @@ import (
 
 	"github.com/swapline/swapline/internal/apply"
 	"github.com/swapline/swapline/internal/state"
-
-	"github.com/swapline/swapline/internal/trial"
 )
 
 var (
@@ -123,7 +121,7 @@ func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
 		leading   bool
 	)
 	n.drive(func() {
-		if leading = n.raft.BasicStatus().RaftState == raft.StateLeader || trial.RaftReads; leading {
+		if leading = n.raft.BasicStatus().RaftState == raft.StateLeader; leading {
 			n.lastRead++
 			n.reads[n.lastRead] = confirmed
 			n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, n.lastRead))
@@ -149,7 +147,7 @@ func (n *Node) confirmRead(read raft.ReadState) {
 		delete(n.reads, id)
 		// A sole voter answers even before it knows how much of its log is
 		// committed. Its first entry covers all of that.
-		confirmed <- max(read.Index, min(n.termStart, n.Store.LastIndex()))
+		confirmed <- max(read.Index, n.termStart)
 	}
 }
 

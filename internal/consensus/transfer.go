@@ -20,8 +20,6 @@ import (
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/snapshot"
 	"github.com/swapline/swapline/internal/state"
-
-	"github.com/swapline/swapline/internal/trial"
 )
 
 const (
@@ -156,7 +154,7 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 // leader, whose disk and link every write depends on.
 func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
 	followers := n.Helpers()
-	if !trial.LeaderDonor && attempt%(len(followers)+1) < len(followers) {
+	if attempt%(len(followers)+1) < len(followers) {
 		return followers[(start+attempt)%len(followers)], true
 	}
 	way, _ := n.Routes.Get()

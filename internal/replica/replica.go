@@ -32,8 +32,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/store"
 	"github.com/swapline/swapline/internal/watch"
-
-	"github.com/swapline/swapline/internal/trial"
 )
 
 // ErrRejoin means that the disk was set aside. Open the replica again, and it
@@ -119,7 +117,6 @@ func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
 	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: relaxedReadSpacing}, r.runReadRound)
-	r.reads.Serial = trial.SerialRounds
 	r.writeBudget = memory.Budget(maxWriteBytes)
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})

@@ -9,8 +9,6 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/peer"
-
-	"github.com/swapline/swapline/internal/trial"
 )
 
 // A one-key read is answered or refused within 500 ms. Counted from when it arrived:
@@ -106,11 +104,6 @@ func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
 			return err
 		},
 		there: func(ctx context.Context, to peer.Address) error {
-			if trial.RaftReads && r.node != nil {
-				var err error
-				index, err = r.node.ReadIndex(ctx)
-				return err
-			}
 			reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader(info.Pace))
 			if err == nil {
 				_, err = binary.Decode(reply, binary.BigEndian, &index)

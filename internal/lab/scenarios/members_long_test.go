@@ -118,3 +118,4 @@ func TestDiskOfAnotherClusterIsKeptOut(t *testing.T) {
 	})
 	s.converged(s.Node(0), s.Node(1))
 }
+
