@@ -73,18 +73,7 @@ func (h *hasher) addHistory(revision int64) error {
 	if err != nil {
 		return err
 	}
-	var from locator
-	if inlineValues {
-		from.revision = h.floor
-		err := h.eachLive(span{}, h.floor, func(v *version) (bool, error) {
-			h.addVersion(v, v.value)
-			return true, nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return h.records(from, func(v *version) (bool, error) {
+	return h.records(locator{}, func(v *version) (bool, error) {
 		if v.at.revision > revision {
 			return false, nil
 		}

@@ -22,9 +22,6 @@ func newEvent(v *version, previous locator) Event {
 	})
 	v.describe(&both.kv)
 	both.event.Kv = &both.kv
-	if inlineValues {
-		previous = v.at // its own record holds the previous version
-	}
 	if !v.live() {
 		both.event.Type = mvccpb.Event_DELETE
 	}
@@ -59,11 +56,7 @@ func Previous(r backend.Reader, e Event) (*mvccpb.KeyValue, error) {
 	}
 	var v version
 	var err error
-	if inlineValues {
-		if err = k.read(&v, e.previous.key()); err == nil {
-			err = k.rewind(&v, before)
-		}
-	} else if e.previous.revision != 0 && e.previous.revision <= before {
+	if e.previous.revision != 0 && e.previous.revision <= before {
 		err = k.read(&v, e.previous.key())
 	} else if v, err = k.get(e.Kv.Key, before); err == nil && v.live() {
 		err = k.load(&v)

@@ -72,12 +72,6 @@ func (k keyspace) rewind(v *version, revision int64) error {
 				*v = version{}
 				return nil
 			}
-			if inlineValues {
-				if err := k.stepBack(v); err != nil {
-					return err
-				}
-				continue
-			}
 			link = v.previous()
 		}
 		if err := k.read(v, link.key()); err != nil {
@@ -85,16 +79,6 @@ func (k keyspace) rewind(v *version, revision int64) error {
 		}
 	}
 	return nil
-}
-
-// stepBack takes v to the version that its own record replaced.
-func (k keyspace) stepBack(v *version) error {
-	if v.replaced == nil {
-		if err := k.read(v, v.recordKey); err != nil {
-			return err
-		}
-	}
-	return v.decodeIndexEntry(v.key, v.replaced)
 }
 
 func (k keyspace) read(v *version, recordKey []byte) error {
@@ -147,12 +131,7 @@ func (k keyspace) records(from locator, visit func(v *version) (more bool, err e
 // leases. Afterwards next's key and value are the batch's immutable copies.
 func store(b *backend.Batch, old, next *version, floor int64) {
 	var links [maxLinkBytes]byte
-	var indexEntry, record []byte
-	if encoded := old.appendSuccessorLinks(links[:0], next.at.revision, floor); inlineValues {
-		indexEntry, record = next.encodeInline(encoded, old)
-	} else {
-		indexEntry, record = next.encode(encoded)
-	}
+	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
 	b.Put(recordBucket, next.recordKey, record)
 	b.Put(indexBucket, next.key, indexEntry)
 	if old.lease == next.lease {

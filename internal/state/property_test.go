@@ -291,7 +291,7 @@ func (w *world) checkSweptFile(t *rapid.T) {
 		records++
 	}
 	for key, kv := range w.states[w.floor] {
-		if indexed[key] = true; kv.ModRevision < w.floor && !inlineValues {
+		if indexed[key] = true; kv.ModRevision < w.floor {
 			records++
 		}
 	}

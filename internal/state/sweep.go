@@ -94,11 +94,8 @@ func findGarbage(k keyspace, cursor *sweepCursor, maxRecords int) (g garbage, er
 }
 
 func (g *garbage) add(k keyspace, v *version) error {
-	if previous := v.previous(); !inlineValues && previous.revision != 0 && previous.revision < k.floor {
+	if previous := v.previous(); previous.revision != 0 && previous.revision < k.floor {
 		g.records = append(g.records, previous.key())
-	}
-	if inlineValues && v.live() && v.at.revision < k.floor {
-		g.records = append(g.records, v.at.key())
 	}
 	if v.live() || v.at.revision == k.floor {
 		return nil

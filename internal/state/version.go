@@ -60,8 +60,6 @@ type version struct {
 	value     []byte
 	loaded    bool
 	recordKey []byte
-	// With inlineValues: the index entry, and the one that a record replaced.
-	entry, replaced []byte
 }
 
 func (v *version) live() bool { return v.number != 0 }
@@ -136,24 +134,6 @@ func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
 }
 
-// encodeInline is encode for inlineValues. The index entry is locator, header and
-// value; the record is the new entry, the old entry and the key.
-func (v *version) encodeInline(links []byte, old *version) (indexEntry, record []byte) {
-	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
-	head := appendInt(v.at.append(scratch[:0]), v.number)
-	if v.live() {
-		head = appendInt(appendInt(head, v.at.revision-v.created), v.lease)
-	}
-	head = appendBytes(head, links)
-	size := len(head) + len(v.value)
-	b := appendInt(make([]byte, 0, 8+size+len(old.entry)+len(v.key)), int64(size))
-	b = append(append(b, head...), v.value...)
-	indexEntry = b[len(b)-size : len(b) : len(b)]
-	b = append(appendBytes(b, old.entry), v.key...)
-	v.recordKey, v.value, v.key = indexEntry[:locatorBytes:locatorBytes], indexEntry[len(head):], b[len(b)-len(v.key):len(b):len(b)]
-	return indexEntry, b
-}
-
 func (v *version) decodeHeader(d *decoder) {
 	if v.number = d.int(); v.live() {
 		v.created = v.at.revision - d.int()
@@ -171,22 +151,12 @@ func (v *version) decodeIndexEntry(key, entry []byte) error {
 	if v.decodeHeader(&d); d.bad {
 		return damaged("malformed index entry")
 	}
-	if inlineValues {
-		v.entry, v.value, v.loaded = entry, d.rest, true
-	}
 	return nil
 }
 
 func (v *version) decodeRecord(recordKey, record []byte) error {
 	if len(recordKey) != locatorBytes {
 		return damaged("malformed record key")
-	}
-	if inlineValues {
-		d := decoder{rest: record}
-		entry, replaced := d.bytes(), d.bytes()
-		err := v.decodeIndexEntry(d.rest, entry)
-		v.replaced = replaced
-		return err
 	}
 	*v = version{at: decodeLocator(recordKey), recordKey: recordKey, loaded: true}
 	d := decoder{rest: record}

@@ -1,6 +1,0 @@
-//go:build !inlinevalues
-
-package state
-
-// inlineValues selects the rival layout; see layout_inline.go.
-const inlineValues = false
