@@ -89,7 +89,7 @@ func (s *Stream) onInput(data []byte, last bool) {
 		s.startUnary(data) // the usual case: no need to copy
 		return
 	}
-	s.input = append(s.input, data...)
+	s.keepInput(data)
 	s.recharge()
 	if err := s.checkInput(); err != nil {
 		s.end(err)
@@ -104,6 +104,19 @@ func (s *Stream) onInput(data []byte, last bool) {
 	case last:
 		s.startUnary(s.input)
 	}
+}
+
+// keepInput appends data. It makes room for the rest of a large message, but
+// trusts the stated size only a few times as far as what has arrived.
+func (s *Stream) keepInput(data []byte) {
+	if need := len(s.input) + len(data); need > cap(s.input) && s.plain == nil {
+		start := s.input
+		if len(start) == 0 {
+			start = data
+		}
+		s.input = slices.Grow(s.input, max(need, min(messageSize(start), 4*need))-len(s.input))
+	}
+	s.input = append(s.input, data...)
 }
 
 func (s *Stream) checkInput() error {
