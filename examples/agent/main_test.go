@@ -64,5 +64,7 @@ func TestASuccessorTakesOverAndFencesTheFirstAgent(t *testing.T) {
 		t.Errorf("the first agent ended with %v", err)
 	}
 	cancel()
-	<-ended
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("the second agent ended with %v", err)
+	}
 }

@@ -132,7 +132,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{flags: "--peer-client-cert-auth", want: "needs --peer-trusted-ca-file"},
 		{flags: "--cipher-suites TLS_RSA_WITH_RC4_128_SHA", want: "unknown or insecure"},
 		{flags: "--config-file /no/such/file", want: "--config-file: open /no/such/file"},
-		{yaml: "name: a\nnmae: b", want: `s.yaml:2: there is no setting "nmae"`},
+		{yaml: "name: a\ndatadir: b", want: `s.yaml:2: there is no setting "datadir"`},
 		{yaml: "name: a\nname: b", want: "s.yaml:2: name is already set on line 1"},
 		{yaml: "name: a\n---\nname: b", want: "already set"},
 		{yaml: "quota-backend-bytes: 8GB", want: "s.yaml:1: --quota-backend-bytes"},

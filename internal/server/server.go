@@ -46,16 +46,14 @@ func (s Server) Run(ctx context.Context) error {
 	}
 	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
 		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
-	for {
+	for ctx.Err() == nil {
 		err := s.runOnce(ctx)
 		if !errors.Is(err, replica.ErrRejoin) {
 			return err
 		}
-		if ctx.Err() != nil {
-			return nil
-		}
 		s.Logger.Warn("opening the replica again", "reason", err)
 	}
+	return nil
 }
 
 // runOnce covers one life of the replica, which ends early if its disk is set aside.

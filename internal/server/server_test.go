@@ -83,8 +83,9 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 		})
 	}
 
-	// Each node in turn, and then whichever leads, three times.
-	for turn := range 6 {
+	// Each node in turn, and then whichever leads: three times under traffic,
+	// and six times as fast as the health check allows.
+	for turn := range 12 {
 		node, err := c.Leader(ctx)
 		check(t, err)
 		if turn < 3 {
@@ -93,8 +94,10 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 		check(t, node.Terminate(ctx))
 		check(t, node.Start())
 		check(t, node.WaitHealthy(ctx))
-		// gRPC waits about a second before it dials again. The next node must
-		// not stop before then, or its clients have nowhere to go.
+		if turn >= 5 {
+			continue
+		}
+		// gRPC waits about a second before it dials again.
 		check(t, cluster.Poll(ctx, func() error {
 			if received, err := node.Metric(ctx, "grpc_server_started_total"); !t.Failed() && received < 10 {
 				return fmt.Errorf("the client has not come back to %s: %w", node.Name, err)
