@@ -16,7 +16,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -37,9 +36,6 @@ import (
 // ErrRejoin means that the disk was set aside. Open the replica again, and it
 // rejoins its cluster as a new member.
 var ErrRejoin = errors.New("the disk was set aside")
-
-// handOverTimeout bounds what a leader adds to its own shutdown.
-const handOverTimeout = 2 * time.Second
 
 // source is where a replica's committed entries come from.
 type source interface {
@@ -77,6 +73,8 @@ type Replica struct {
 	// writeBytes is the weight of the writes that are not yet answered.
 	writeBytes  atomic.Int64
 	writeBudget int64
+	// unsettled is read-locked by each write that another replica waits for.
+	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.
 	ready atomic.Bool
 	// trailing is set while watchers are better off on another replica.
@@ -212,6 +210,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		r.HandOver()
+		r.settle()
 		r.stop(nil)
 	case <-r.life.Done():
 	}
@@ -224,18 +223,6 @@ func (r *Replica) Run(ctx context.Context) error {
 		return r.close(cause)
 	}
 	return r.close(nil)
-}
-
-// HandOver passes on the lead, if this replica has it.
-func (r *Replica) HandOver() {
-	if r.node == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(r.life, handOverTimeout)
-	defer cancel()
-	if err := r.node.HandOver(ctx); err != nil {
-		r.config.Logger.Warn("could not hand over the lead", "error", err)
-	}
 }
 
 // close frees everything, and returns what the caller should make of cause.

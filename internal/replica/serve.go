@@ -27,9 +27,9 @@ func (r *Replica) servePeers() {
 		peer.CallExposure:      r.serveExposure,
 		peer.CallRenew:         r.forLeader(r.serveRenew),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
-		peer.CallWrite:         r.forLeader(r.serveWrites),
+		peer.CallWrite:         r.forLeader(r.settling(r.serveWrites)),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
-		peer.CallChangeMembers: r.forLeader(r.serveChangeMembers),
+		peer.CallChangeMembers: r.forLeader(r.settling(r.serveChangeMembers)),
 	} {
 		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
 			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {

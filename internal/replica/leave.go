@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/consensus"
+)
+
+// handOverTimeout and settleTimeout bound what a replica adds to its own shutdown.
+const (
+	handOverTimeout = 2 * time.Second
+	settleTimeout   = 2 * time.Second
+)
+
+// HandOver passes on the lead, if this replica has it.
+func (r *Replica) HandOver() {
+	if r.node == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.life, handOverTimeout)
+	defer cancel()
+	if err := r.node.HandOver(ctx); err != nil {
+		r.config.Logger.Warn("could not hand over the lead", "error", err)
+	}
+}
+
+// settling marks a call that cannot be repeated, so that settle waits for it.
+func (r *Replica) settling(handler callHandler) callHandler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		if !r.unsettled.TryRLock() {
+			return nil, consensus.ErrNotLeader
+		}
+		defer r.unsettled.RUnlock()
+		return handler(ctx, body)
+	}
+}
+
+// settle refuses further writes from other replicas, and waits for those that
+// it has taken. What a leader proposed just before it handed over is committed
+// by its successor, and only this replica can tell the clients so.
+func (r *Replica) settle() {
+	giveUp := time.AfterFunc(settleTimeout, func() { r.stop(nil) })
+	defer giveUp.Stop()
+	r.unsettled.Lock() // for good
+}
