@@ -13,6 +13,8 @@ package batch
 import (
 	"sync"
 	"time"
+
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // crowd is the batch size from which waiting out the spacing pays: below it,
@@ -32,12 +34,14 @@ type Info struct {
 type Batcher[T any] struct {
 	spacing Spacing
 	run     func([]T, Info)
+	workers *workers.Pool
 
 	mu        sync.Mutex
 	items     []T
 	next      Info // of items
 	lastStart time.Time
 	lastSize  int
+	leaving   bool // a goroutine is on its way to take items
 	inFlight  int
 	timer     *time.Timer
 	armedFor  time.Time // zero if the timer is not running
@@ -46,7 +50,7 @@ type Batcher[T any] struct {
 
 // New returns a Batcher that calls run with each batch, on a goroutine of its own.
 func New[T any](spacing Spacing, run func([]T, Info)) *Batcher[T] {
-	b := &Batcher[T]{spacing: spacing, run: run}
+	b := &Batcher[T]{spacing: spacing, run: run, workers: workers.NewPool()}
 	b.idle.L = &b.mu
 	b.timer = time.AfterFunc(time.Hour, b.due)
 	b.timer.Stop()
@@ -69,13 +73,15 @@ func (b *Batcher[T]) Add(pace Pace, items ...T) {
 	}
 }
 
-// Wait returns once every item added so far has been run.
+// Wait returns once every item added so far has been run. It is for shutting
+// down: from then on no goroutine is kept for the next batch.
 func (b *Batcher[T]) Wait() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	for b.inFlight > 0 || len(b.items) > 0 {
 		b.idle.Wait()
 	}
+	b.mu.Unlock()
+	b.workers.Close()
 }
 
 func (b *Batcher[T]) due() {
@@ -86,7 +92,7 @@ func (b *Batcher[T]) due() {
 }
 
 func (b *Batcher[T]) startIfDue(now time.Time) {
-	if len(b.items) == 0 {
+	if len(b.items) == 0 || b.leaving {
 		return
 	}
 	if due := b.nextStart(); due.After(now) {
@@ -96,14 +102,23 @@ func (b *Batcher[T]) startIfDue(now time.Time) {
 		}
 		return
 	}
-	items, info := b.items, b.next
-	b.items = make([]T, 0, len(items))
-	b.lastStart, b.lastSize = now, len(items)
+	b.leaving, b.lastStart = true, now
 	b.inFlight++
-	go func() {
-		b.run(items, info)
-		b.finished()
-	}()
+	b.workers.Start((*departure[T])(b))
+}
+
+// departure is the task of running the next batch. It takes the items only when
+// it runs, so that the rest of a burst goes with the first of it.
+type departure[T any] Batcher[T]
+
+func (d *departure[T]) Run() {
+	b := (*Batcher[T])(d)
+	b.mu.Lock()
+	items, info := b.items, b.next
+	b.items, b.lastSize, b.leaving = make([]T, 0, len(items)), len(items), false
+	b.mu.Unlock()
+	b.run(items, info)
+	b.finished()
 }
 
 func (b *Batcher[T]) nextStart() time.Time {

@@ -89,7 +89,7 @@ func (s *Stream) startUnary(request []byte) {
 	if s.request = request; lent {
 		s.request = bytes.Clone(request)
 	}
-	c.server.workers.start((*handlerTask)(s))
+	c.server.workers.Start((*handlerTask)(s))
 }
 
 // admit counts the call against the limits until release, or ends it. A
@@ -139,7 +139,7 @@ func (s *Stream) gauge() *gauge {
 // handlerTask is the task of running a stream's generated handler.
 type handlerTask Stream
 
-func (t *handlerTask) run() {
+func (t *handlerTask) Run() {
 	s := (*Stream)(t)
 	if s.streaming() {
 		s.runStream()
@@ -222,10 +222,10 @@ func (s *Stream) notify() {
 	s.changed.Broadcast()
 	if s.parked && (s.ended || s.stepReady()) {
 		s.parked = false
-		s.conn.server.workers.start((*resumeTask)(s))
+		s.conn.server.workers.Start((*resumeTask)(s))
 	}
 }
 
 type resumeTask Stream
 
-func (t *resumeTask) run() { (*Stream)(t).resume(nil) }
+func (t *resumeTask) Run() { (*Stream)(t).resume(nil) }

@@ -102,11 +102,11 @@ func (p *plainCall) start() {
 	if length := s.metadata.get("content-length"); err != nil || length != "" && length != strconv.Itoa(len(p.body)) {
 		s.reset(http2.ErrCodeProtocol)
 	} else if s.admit(len(p.body)) {
-		s.conn.server.workers.start(p)
+		s.conn.server.workers.Start(p)
 	}
 }
 
-func (p *plainCall) run() {
+func (p *plainCall) Run() {
 	s := p.stream
 	defer func() {
 		// Like net/http: a handler may panic to abort its response.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 	"sync"
 	"time"
 
@@ -155,7 +156,19 @@ func (c *conn) flushNowOrSoon() {
 		return
 	}
 	c.flushDue = true
-	c.server.workers.start((*lateFlush)(c))
+	c.server.workers.Start((*lateFlush)(c))
+}
+
+// lateFlush is the task of flushing a connection once the goroutines that are
+// ready to run have added their replies.
+type lateFlush conn
+
+func (f *lateFlush) Run() {
+	runtime.Gosched()
+	c := (*conn)(f)
+	c.mu.Lock()
+	defer c.unlock()
+	c.flush()
 }
 
 // flush writes until the output, the socket's room or this turn runs out, and

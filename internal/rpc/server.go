@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // Options configures a Server. A zero limit takes its default.
@@ -44,7 +46,7 @@ type Server struct {
 	methods map[string]*method
 	metrics *metrics
 	pollers []*poller
-	workers workers
+	workers *workers.Pool
 	http1   *http1Server
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
@@ -65,7 +67,7 @@ type Server struct {
 // NewServer starts a server with no listeners. End it with Shutdown.
 func NewServer(opts Options) (*Server, error) {
 	opts.setDefaults()
-	s := &Server{opts: opts, methods: map[string]*method{}}
+	s := &Server{opts: opts, methods: map[string]*method{}, workers: workers.NewPool()}
 	s.calls.limit = int64(opts.MaxCalls)
 	s.plainCalls.limit = maxPlainCalls
 	// Fewer pollers find more work per wake-up; one feeds about a dozen cores.
@@ -135,7 +137,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	}
 	s.running.Wait()
 	s.closePollers()
-	s.workers.close()
+	s.workers.Close()
 }
 
 func (s *Server) closePollers() {
@@ -200,7 +202,7 @@ func (s *Server) sweep(now time.Time) {
 		s.opts.Logger.Warn("disconnected stalled clients to free memory",
 			"clients", dropped, "largest", stalled[0].remote.String(), "bytes", stalled[0].queued)
 	}
-	s.workers.trim()
+	s.workers.Trim()
 }
 
 // gauge counts things in use, up to a limit.
