@@ -21,7 +21,7 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 		return false
 	}
 	s.replica.AfterRound(paceOf(call), func(round replica.Round) {
-		if round.Here {
+		if round.Here && !round.Cold {
 			s.finishRead(context.Background(), call, round, request)
 		} else {
 			go s.finishRead(call.Context(), call, round, request) // may wait for a peer

@@ -18,6 +18,9 @@ const (
 	coldFor = 2 * time.Second
 	// maxDiskReads bounds the threads that wait for one file's pages.
 	maxDiskReads = 32
+	// A wait of slowRead for a page makes the file disk-bound for boundFor.
+	slowRead = 10 * time.Millisecond
+	boundFor = 250 * time.Millisecond
 )
 
 var osPageSize = os.Getpagesize()
@@ -29,10 +32,11 @@ var osPageSize = os.Getpagesize()
 // One in a system call gives its slot up. So while a file is cold, each page is
 // looked up with mincore and, if missing, fetched by a system call.
 type pageCache struct {
-	mapped    []byte
-	file      *os.File
-	coldUntil atomic.Int64 // on the sinceStart clock; zero when warm
-	diskReads chan struct{}
+	mapped     []byte
+	file       *os.File
+	coldUntil  atomic.Int64 // on the sinceStart clock; zero when warm
+	boundUntil atomic.Int64 // on the same clock
+	diskReads  chan struct{}
 }
 
 func newPageCache(file *os.File, mapped []byte) *pageCache {
@@ -57,10 +61,31 @@ func (c *pageCache) probe(part []byte, coldUntil int64) {
 		}
 		return
 	}
-	c.coldUntil.Store(sinceStart() + int64(coldFor))
+	began := sinceStart()
+	c.coldUntil.Store(began + int64(coldFor))
 	c.diskReads <- struct{}{}
 	c.fetch(part)
 	<-c.diskReads
+	if sinceStart()-began > int64(slowRead) {
+		c.noteDiskBound()
+	}
+}
+
+// load brings a part of the map into memory ahead of its readers.
+func (c *pageCache) load(part []byte) {
+	if !resident(part) {
+		c.noteDiskBound()
+		c.fetch(part)
+	}
+}
+
+func (c *pageCache) noteDiskBound() { c.boundUntil.Store(sinceStart() + int64(boundFor)) }
+
+// DiskBound reports whether reads of the live file are queueing for the disk,
+// as after a reboot. A read that another replica can answer is better sent there.
+func (h *Handle) DiskBound() bool {
+	cache := h.view.Load().generation.file.cache
+	return sinceStart() < cache.boundUntil.Load()
 }
 
 // fetch brings a part of the map into memory, and returns when its last byte

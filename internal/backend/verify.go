@@ -51,9 +51,7 @@ func (b *base) warm(ctx context.Context, free pageSet) {
 		if ctx.Err() != nil {
 			return
 		}
-		if part := b.data[run.Offset : run.Offset+run.Size]; !resident(part) {
-			b.cache.fetch(part)
-		}
+		b.cache.load(b.data[run.Offset : run.Offset+run.Size])
 	}
 }
 

@@ -50,13 +50,13 @@ func (r *Replica) Read(ctx context.Context, c state.Credential, req proto.Messag
 }
 
 // ReadAfter finishes a linearizable read whose round is over. It only waits for
-// other replicas if the round is neither Here nor failed.
+// other replicas if the round is Cold, or neither Here nor failed.
 func (r *Replica) ReadAfter(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
 	switch {
 	case round.Err != nil:
 		r.metrics.refusedReads.Inc()
 		return nil, round.Err
-	case round.Here:
+	case round.Here && !round.Cold:
 		return r.query(ctx, c, req)
 	}
 	return r.forwardRead(ctx, round, c, req)
@@ -115,7 +115,7 @@ func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credenti
 				return result.Reply, result.Err
 			}
 		}
-		if r.store.Applier.Applied() >= round.Index {
+		if !round.Cold && r.store.Applier.Applied() >= round.Index {
 			return r.query(ctx, c, req)
 		}
 	}

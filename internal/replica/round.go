@@ -34,6 +34,8 @@ type Round struct {
 	Index uint64
 	// Here is set if this replica has applied Index.
 	Here bool
+	// Cold is set if its file is not in memory, so that a peer would be quicker.
+	Cold bool
 	Err  error
 	// opened is when the round's first read arrived.
 	opened time.Time
@@ -78,6 +80,7 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	}
 	if round.Here = round.Err == nil && r.reach(round.Index) && r.sound(); round.Here {
 		r.ready.Store(true)
+		round.Cold = r.store.Backend.DiskBound()
 	}
 	var helpers sync.WaitGroup
 	for ; len(local) > readersInTurn; local = local[readersInTurn:] {
