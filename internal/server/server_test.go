@@ -58,6 +58,9 @@ func enableAuth(ctx context.Context, client *clientv3.Client) error {
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
 	c, ctx := clustertest.Start(t, cluster.Options{Size: 3}), testContext(t)
+	_, err := c.AddReadReplica()
+	check(t, err)
+	check(t, c.WaitHealthy(ctx))
 	client := clustertest.Client(t, clientv3.Config{Endpoints: c.Endpoints()})
 	events := client.Watch(ctx, "counter/", clientv3.WithPrefix(), clientv3.WithRev(1))
 
@@ -83,12 +86,12 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 		})
 	}
 
-	// Each node in turn, and then whichever leads: three times under traffic,
+	// Each node in turn, and then whichever leads: twice under traffic,
 	// and six times as fast as the health check allows.
 	for turn := range 12 {
 		node, err := c.Leader(ctx)
 		check(t, err)
-		if turn < 3 {
+		if turn < 4 {
 			node = c.Node(turn)
 		}
 		check(t, node.Terminate(ctx))
