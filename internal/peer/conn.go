@@ -77,10 +77,6 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 	return frame, err
 }
 
-// Buffered is how many bytes have arrived and not been read. While it is above
-// zero, a reader can keep gathering frames before it wakes anyone.
-func (c *Conn) Buffered() int { return c.reader.Buffered() }
-
 // WriteFrames sends the frames in one write, and waits for it.
 func (c *Conn) WriteFrames(frames ...[]byte) error {
 	size := 0

@@ -77,14 +77,6 @@ func (o *Outbox) Send(frames ...[]byte) bool {
 	return false
 }
 
-// SendWait is Send for a sender that would rather wait for room.
-func (o *Outbox) SendWait(ctx context.Context, frame []byte) error {
-	if len(frame) > MaxFrame {
-		return tooLarge(len(frame), MaxFrame)
-	}
-	return o.sendBelow(ctx, o.limit, nil, frame)
-}
-
 // Done is closed once the connection is: see Conn.Done.
 func (o *Outbox) Done() <-chan struct{} { return o.conn.done }
 

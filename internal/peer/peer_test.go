@@ -203,7 +203,7 @@ func TestOutboxKeepsEachSendersOrder(t *testing.T) {
 		for sender := range senders {
 			group.Go(func() {
 				for n := range each {
-					if err := outbox.SendWait(t.Context(), frame(sender, n)); err != nil {
+					if err := outbox.sendBelow(t.Context(), outbox.limit, nil, frame(sender, n)); err != nil {
 						t.Error(err)
 						return
 					}
