@@ -81,7 +81,7 @@ func Serve(ctx context.Context, opts Options) error {
 
 	s.health.Shutdown()
 	front.Drain() // first, so that clients reopen their streams elsewhere
-	s.replica.MoveWatchers()
+	s.replica.Watches().MoveAll()
 	defer time.AfterFunc(watch.MoveGrace, func() { s.streams.close(rpctypes.ErrGRPCStopped) }).Stop()
 	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()

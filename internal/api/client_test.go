@@ -125,19 +125,21 @@ func TestWatchOnALaggingReplicaMissesNothing(t *testing.T) {
 }
 
 // The replica's link is too slow to bring it a file while the test lasts.
-func TestReplicaThatIsBehindRelaysWatchesWithTheirCredentials(t *testing.T) {
+func TestReplicaThatIsBehindKeepsItsWatchersCurrent(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
 	h.enableAuth(h.client(leader))
 	root, machine := h.login("root", leader), h.login("machine", lagging)
+	for i := range 60 {
+		must(root.Put(h.ctx, fmt.Sprint("bulk", i), string(must(io.ReadAll(io.LimitReader(rand.Reader, 512<<10))))))
+	}
+	must(machine.Get(h.ctx, "mine/a"))
 	responses := h.watch(machine, "mine/a")
 
 	h.Partition(cluster.Reset, lagging)
 	must(root.Put(h.ctx, "mine/a", "while away"))
-	for i := range shortLogWrites {
-		must(root.Put(h.ctx, fmt.Sprint("filler", i), string(must(io.ReadAll(io.LimitReader(rand.Reader, 512<<10))))))
-	}
-	h.SetLinks(h.Others(lagging), []*cluster.Node{lagging}, cluster.Link{BytesPerSecond: 256 << 10})
+	h.outrunLog(root)
+	h.SetLinks(h.Others(lagging), []*cluster.Node{lagging}, cluster.Link{BytesPerSecond: 2 << 20})
 	h.SetLinks([]*cluster.Node{lagging}, h.Others(lagging), cluster.Link{})
 	h.expectValues(responses, "while away")
 	revision := must(root.Put(h.ctx, "mine/a", "during the transfer")).Header.Revision
@@ -146,19 +148,17 @@ func TestReplicaThatIsBehindRelaysWatchesWithTheirCredentials(t *testing.T) {
 	if progress := <-responses; progress.Header.Revision != revision {
 		t.Errorf("progress is at %d, want %d", progress.Header.Revision, revision)
 	}
-	if refused := <-machine.Watch(h.ctx, "filler0", clientv3.WithRev(1)); !refused.Canceled {
+	if refused := <-machine.Watch(h.ctx, "bulk0", clientv3.WithRev(1)); !refused.Canceled {
 		t.Errorf("a watch without permission got %d events", len(refused.Events))
 	}
+	h.expectValues(h.watch(machine, "mine/a", clientv3.WithRev(1)), "while away", "during the transfer")
 	if installs := must(lagging.Metric(h.ctx, "swapline_snapshot_installs_total")); installs != 0 {
-		t.Fatal("the replica caught up, so nothing shows that it relayed")
+		t.Fatal("the replica caught up, so nothing shows that it was fed")
 	}
 
-	quiet := h.watch(machine, "mine/quiet")
-	h.compactAll(root)
+	must(root.Compact(h.ctx, revision))
 	h.Heal()
-	h.expect("serve the watch locally again", lagging.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
-	must(root.Put(h.ctx, "mine/quiet", "at last"))
-	h.expectValues(quiet, "at last")
+	h.expect("install the file", lagging.WaitMetric(h.ctx, "swapline_snapshot_installs_total", 1), nil)
 	must(root.Put(h.ctx, "mine/a", "after"))
 	h.expectValues(responses, "after")
 }

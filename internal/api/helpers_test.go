@@ -71,13 +71,17 @@ func (h harness) throughSwap(lagging *cluster.Node, others *clientv3.Client, cha
 	// Resetting the links drops what was already on its way to the paused node.
 	h.Partition(cluster.Reset, lagging)
 	change()
-	for range shortLogWrites {
-		must(others.Put(h.ctx, "filler", "v"))
-	}
-	time.Sleep(time.Second) // for the log to be trimmed
+	h.outrunLog(others)
 	lagging.Resume()
 	h.Heal()
 	h.expect("install a file", errors.Join(lagging.WaitMetric(h.ctx, installs, before+1), lagging.WaitHealthy(h.ctx)), nil)
+}
+
+func (h harness) outrunLog(client *clientv3.Client) {
+	for range shortLogWrites {
+		must(client.Put(h.ctx, "filler", "v"))
+	}
+	time.Sleep(time.Second) // for the log to be trimmed
 }
 
 // compactAll leaves no revision from which a quiet watch could resume, had it only its events to go by.

@@ -16,7 +16,7 @@ type watchService struct {
 
 func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	call := rpc.StreamOf(stream.Context())
-	watches := s.replica.OpenWatch(s.credentialOf(call), watchSink{call, s.server})
+	watches := s.replica.Watches().Open(s.credentialOf(call), watchSink{call, s.server})
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {

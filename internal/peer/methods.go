@@ -10,6 +10,7 @@ const (
 	CallRenew         Method = 6
 	CallTimeToLive    Method = 7
 	CallChangeMembers Method = 8
+	CallEvents        Method = 15 // history, for the watchers of a replica that is behind
 	CallReport        Method = 20 // your row of the status table
 	CallExposure      Method = 21 // could a stranger use your peer port?
 )

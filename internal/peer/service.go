@@ -20,7 +20,6 @@ const (
 	Calls    Service = 2 // requests and replies; served by this package, see Network.Call
 	Snapshot Service = 3 // one snapshot transfer
 	Feed     Service = 4 // the committed log, for a read replica
-	Events   Service = 5 // a client's watch stream, relayed by a replica that is behind
 )
 
 // Identity names a replica. A zero field is one that it does not know yet.

@@ -17,8 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
@@ -77,9 +75,8 @@ type Replica struct {
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.
 	ready atomic.Bool
-	// trailing is set while watchers are better off on another replica.
-	trailing    atomic.Bool
-	watchRelays relays
+	// fed is set while a peer is supplying the watchers' events.
+	fed atomic.Bool
 	// missed is the last index that the applier did not reach in time.
 	missed atomic.Uint64
 	// turn spreads forwarded reads over the helpers.
@@ -128,7 +125,6 @@ func (r *Replica) wire() error {
 		},
 		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Logger: c.Logger, Metrics: c.Metrics,
 	})
-	r.watchRelays.slots = semaphore.NewWeighted(maxRelays)
 	r.servePeers()
 	if len(c.Follow) > 0 {
 		r.wireReadReplica()
@@ -252,6 +248,9 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 
 // Renewer takes this replica's keep-alives.
 func (r *Replica) Renewer() *lease.Renewer { return r.renewer }
+
+// Watches holds this replica's watchers.
+func (r *Replica) Watches() *watch.Hub { return r.watches }
 
 // PinLocal pins whatever state is here, however old.
 func (r *Replica) PinLocal() *backend.View { return r.store.Backend.Pin() }

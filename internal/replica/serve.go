@@ -25,6 +25,7 @@ func (r *Replica) servePeers() {
 		peer.CallRead:          r.serveRead,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
+		peer.CallEvents:        r.serveExcerpt,
 		peer.CallRenew:         r.forLeader(r.serveRenew),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.settling(r.serveWrites)),
@@ -42,7 +43,6 @@ func (r *Replica) servePeers() {
 		Backend: r.store.Backend, Ready: r.mayDonate, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		Term: func() uint64 { return r.store.Log.HardState().GetTerm() },
 	})
-	r.network.Handle(peer.Events, r.serveRelay)
 	r.network.Handle(peer.Snapshot, func(ctx context.Context, conn *peer.Conn) {
 		_ = donor.Serve(ctx, conn) // both ends have logged it
 	})

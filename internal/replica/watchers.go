@@ -2,91 +2,108 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/watch"
 )
 
 const (
-	// watchLag is how far a replica with watchers may trail a peer, and how often it checks.
-	watchLag = 250 * time.Millisecond
-	// firstNudge outlasts an election, so that a change of leader moves nobody.
-	firstNudge = time.Second
-	lastNudge  = 30 * time.Second
+	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
+	lagCheckInterval = 250 * time.Millisecond
+	watchLag         = 100 * time.Millisecond
+	// feedPause is the most that being fed adds to an event's delay, beyond the round trip.
+	feedPause = 10 * time.Millisecond
+	// feedLimit allows a whole excerpt to share a slow link with the file.
+	feedLimit = 2 * time.Second
+	// firstMove outlasts an election, so that a change of leader moves nobody.
+	firstMove = time.Second
+	lastMove  = 30 * time.Second
 )
 
-// standing is how fresh this replica's events are.
-type standing int
-
-const (
-	level    standing = iota // as far as it can tell, no peer is ahead
-	trailing                 // a peer has applied what this replica has not
-	alone                    // it cannot reach a leader
-)
-
-// tendWatchers sends watchers elsewhere while they would hear nothing here.
-// Their clients resume where they were, before compaction can overtake them.
-//
-// A trailing replica knows of a better one: it ends its streams, and relays
-// those that come back. One that is alone cannot tell whether any is better, so
-// it ends its streams ever more rarely, and serves those that come back.
+// tendWatchers keeps events flowing while this replica's file is behind, by
+// feeding the hub from a peer. When that is impossible too, it ends the streams,
+// so that clients try another replica. It cannot tell whether any is better
+// off, so it serves those that come back, and moves them ever more rarely.
 func (r *Replica) tendWatchers(ctx context.Context) {
-	since, nudge := time.Now(), firstNudge
-	for sleep(ctx, watchLag) {
-		now := level
-		if r.watches.Listening() || r.trailing.Load() {
-			now = r.standing(ctx)
-		}
-		switch now {
-		case level:
-			if r.trailing.Store(false); r.ready.Load() {
-				r.watchRelays.endAll()
-			}
-		case trailing:
-			if !r.trailing.Swap(true) {
-				r.config.Logger.Info("behind a peer: sending watchers elsewhere")
-				r.watches.MoveAll()
-			}
-		case alone:
-			if time.Since(since) >= nudge {
-				r.MoveWatchers()
-				since, nudge = time.Now(), min(2*nudge, lastNudge)
-			}
+	since, patience := time.Now(), firstMove
+	for sleep(ctx, lagCheckInterval) {
+		if r.ready.Load() && !r.watches.Listening() || r.keepWatchersCurrent(ctx, func() { since = time.Now() }) {
+			since, patience = time.Now(), firstMove
 			continue
 		}
-		since, nudge = time.Now(), firstNudge
+		if r.fed.Store(false); time.Since(since) >= patience {
+			r.watches.MoveAll()
+			since, patience = time.Now(), min(2*patience, lastMove)
+		}
 	}
-	_ = r.watchRelays.slots.Acquire(context.WithoutCancel(ctx), maxRelays) // joins them; they ended with ctx
 }
 
-// MoveWatchers ends every watch stream within [watch.MoveGrace], in such a way that its client can resume.
-func (r *Replica) MoveWatchers() {
-	r.watches.MoveAll()
-	r.watchRelays.endAll()
-}
-
-func (r *Replica) standing(ctx context.Context) standing {
+// keepWatchersCurrent returns true once the file is up to date, and false if watchers are missing events.
+func (r *Replica) keepWatchersCurrent(ctx context.Context, heard func()) bool {
 	round := r.awaitRound(true)
 	if round.Err != nil {
-		return alone
+		return false
 	}
 	wait, cancel := context.WithTimeout(ctx, watchLag)
 	defer cancel()
 	if r.store.Applier.Await(wait, round.Index) == nil {
-		return level
+		return true
 	}
-	if r.trailing.Load() {
-		return trailing
+	turn := r.turn.Add(1)
+	for {
+		head, err := r.watches.Feed(func(want watch.Want) (*pb.WatchResponse, error) { return r.fetchExcerpt(ctx, turn, want) })
+		if err != nil || !sleep(ctx, feedPause) {
+			r.config.Logger.Debug("cannot feed watchers from a peer", "error", err)
+			return false
+		}
+		r.fed.Store(true)
+		heard()
+		if mark := r.mark(); mark.Index >= round.Index && mark.Revision >= head {
+			return true
+		}
 	}
-	// Every replica may be this slow, as after a huge delete. Ask one.
-	round.opened = time.Now()
-	_, err := r.forwardRead(ctx, round, state.Server, &pb.AlarmRequest{})
-	if err == nil && r.store.Applier.Applied() < round.Index {
-		return trailing
-	}
-	return level
 }
 
-func (r *Replica) servesWatches() bool { return r.ready.Load() && !r.trailing.Load() }
+// servesWatches does not wait for the first catch-up if a peer vouches for the permissions and the head.
+func (r *Replica) servesWatches() bool { return r.ready.Load() || r.fed.Load() }
+
+func (r *Replica) fetchExcerpt(ctx context.Context, turn uint64, want watch.Want) (*pb.WatchResponse, error) {
+	helper, ok := r.pickHelper(turn, 0)
+	body, err := binary.Append(nil, binary.BigEndian, want)
+	if err != nil || !ok {
+		return nil, ErrBehind
+	}
+	ctx, cancel := context.WithTimeout(ctx, feedLimit)
+	defer cancel()
+	reply, err := r.network.Call(ctx, helper, peer.CallEvents, body)
+	excerpt := &pb.WatchResponse{}
+	if err == nil {
+		err = proto.Unmarshal(reply, excerpt)
+	}
+	if excerpt.CompactRevision != 0 && r.ready.Load() && !r.store.Receiver.Progress().Active {
+		excerpt.Reset() // the log may yet bring those events, so cancel nobody
+	}
+	return excerpt, err
+}
+
+func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
+	var want watch.Want
+	if _, err := binary.Decode(body, binary.BigEndian, &want); err != nil {
+		return nil, err
+	}
+	view := r.PinLocal()
+	defer view.Release()
+	excerpt, err := watch.Excerpt(view, want)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	if !r.ready.Load() || !r.sound() {
+		return nil, ErrBehind
+	}
+	return proto.Marshal(excerpt)
+}

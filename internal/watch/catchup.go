@@ -3,6 +3,7 @@ package watch
 import (
 	"math"
 
+	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -33,41 +34,63 @@ func (h *Hub) resume(s *Stream) {
 	for _, w := range s.watchers {
 		if w.behind {
 			h.runnable[w] = struct{}{}
+			delete(h.parked, w)
 		}
 	}
 }
 
 func (h *Hub) becomeCurrent(w *watcher) {
 	w.behind = false
+	delete(h.parked, w)
 	delete(h.runnable, w)
 	h.metrics.behind.Dec()
 }
 
-// catchUp makes one pass over a window of history, for all the watchers whose
-// cursors lie in it. They leave with one cursor, so they share every later pass.
+// catchUp makes one pass over a window of the file's history.
 func (h *Hub) catchUp() {
 	if len(h.runnable) == 0 {
 		return
 	}
 	view := h.opts.Pin()
 	defer view.Release()
-	h.cancelCompacted(view.Mark().Floor)
+	mark := view.Mark()
+	h.parkBeyond(mark.Revision)
+	h.cancelCompacted(0, mark.Floor)
 	from, ok := h.nextWindow()
 	if !ok {
 		return
 	}
-	end := min(from+passRevisions, h.head+1)
-	var readers []*watcher
-	d := delivery{hub: h, reader: view, to: &index{}, historic: true}
+	end := min(from+passRevisions, h.head+1, mark.Revision+1)
+	h.pass(view, from, end, func(d *delivery) int64 {
+		var err error
+		end, err = readRevisions(view, from, end, d.wanted, d.full, d.offer)
+		d.fail(err)
+		return end
+	})
+	// Watchers further on have their turn before these have another.
+	if h.sweep = end + 1; end > min(h.head, mark.Revision) {
+		h.sweep = 0
+	}
+	h.metrics.passes.Inc()
+}
+
+// pass serves all the watchers whose cursors lie in [from, end). They leave with
+// one cursor, so they share every later pass. replay offers the events, and
+// returns the first revision that it left out.
+func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery) int64) {
+	d := delivery{hub: h, reader: reader, to: &index{}}
 	for w := range h.runnable {
 		if from <= w.next && w.next < end {
-			readers = append(readers, w)
+			d.behind = append(d.behind, w)
 			d.to.add(w)
 		}
 	}
-	end = d.replay(from, end, len(readers))
+	if len(d.behind) == 0 {
+		return
+	}
+	end = replay(&d)
 	d.finish()
-	for _, w := range readers {
+	for _, w := range d.behind {
 		if !d.serves(w) {
 			continue
 		}
@@ -75,11 +98,6 @@ func (h *Hub) catchUp() {
 			h.becomeCurrent(w)
 		}
 	}
-	// Watchers further on have their turn before these have another.
-	if h.sweep = end + 1; end > h.head {
-		h.sweep = 0
-	}
-	h.metrics.passes.Inc()
 }
 
 // nextWindow returns the lowest cursor from the sweep on, or else the lowest of
@@ -98,25 +116,27 @@ func (h *Hub) nextWindow() (from int64, ok bool) {
 	return lowest, len(h.runnable) > 0
 }
 
-// replay offers the revisions in [from, end) to so many watchers, and returns the first that it left out.
-func (d *delivery) replay(from, end int64, watchers int) int64 {
+// readRevisions visits the matching events of [from, end), stopping between two
+// revisions once enough says so. It returns the first revision that it left out.
+func readRevisions(r backend.Reader, from, end int64, match func(key []byte) bool, enough func() bool, visit func(state.Event)) (int64, error) {
 	last := from
-	d.fail(state.History(d.reader, from, end, d.wanted, func(event state.Event) bool {
+	err := state.History(r, from, end, match, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
-		if revision > last && (d.bytes >= passBytes || d.stalled == watchers) {
+		if revision > last && enough() {
 			end = revision
 			return false
 		}
 		last = revision
-		d.offer(event)
+		visit(event)
 		return true
-	}))
-	return end
+	})
+	return end, err
 }
 
-func (h *Hub) cancelCompacted(floor int64) {
+// cancelCompacted ends the runnable watchers whose cursors lie in [from, floor).
+func (h *Hub) cancelCompacted(from, floor int64) {
 	for w := range h.runnable {
-		if w.next < floor {
+		if from <= w.next && w.next < floor {
 			response := newResponse(w.id, h.head)
 			response.CompactRevision = floor
 			w.cancel(response)

@@ -13,14 +13,15 @@ import (
 const eventsField = 11
 
 // A delivery offers a run of events, in order, to an index of watchers, and ends
-// with one response for each watcher that took any. The applier's batches and
-// the file's history both arrive this way.
+// with one response for each watcher that took any. The applier's batches, the
+// file's history and a peer's excerpts all arrive this way.
 type delivery struct {
 	hub    *Hub
-	reader backend.Reader // holds the events' previous versions
+	reader backend.Reader // holds the events' previous versions; nil if the events do
 	to     *index
-	// historic says that the watchers are behind. Otherwise those that are behind are skipped.
-	historic bool
+	// behind lists the index's watchers in a pass over history. In any other
+	// delivery it is empty, and watchers that are behind are skipped.
+	behind []*watcher
 
 	matched [][]*watcher // by the last call of wanted
 	takers  []*watcher
@@ -33,6 +34,18 @@ type delivery struct {
 func (d *delivery) wanted(key []byte) bool {
 	d.matched = d.to.match(key, d.matched[:0])
 	return len(d.matched) > 0
+}
+
+// full reports whether a pass should stop.
+func (d *delivery) full() bool { return d.bytes >= passBytes || d.stalled == len(d.behind) }
+
+// offerAll offers the events from a revision on.
+func (d *delivery) offerAll(events []state.Event, from int64) {
+	for _, event := range events {
+		if event.Kv.ModRevision >= from && d.wanted(event.Kv.Key) {
+			d.offer(event)
+		}
+	}
 }
 
 func (d *delivery) offer(event state.Event) {
@@ -74,7 +87,7 @@ func (d *delivery) takes(w *watcher, event state.Event) bool {
 }
 
 func (d *delivery) serves(w *watcher) bool {
-	if !d.historic {
+	if len(d.behind) == 0 {
 		return !w.behind
 	}
 	_, runnable := d.hub.runnable[w]
@@ -99,6 +112,9 @@ func (d *delivery) give(w *watcher, event state.Event, encoded []byte) {
 }
 
 func (d *delivery) previous(event state.Event) *mvccpb.KeyValue {
+	if d.reader == nil {
+		return event.PrevKv
+	}
 	previous, err := state.Previous(d.reader, event)
 	d.fail(err)
 	return previous

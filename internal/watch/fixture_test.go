@@ -87,12 +87,18 @@ func (f *fixture) swap() {
 	}
 }
 
-// settle returns once the hub has done what it was given before the call.
-func (f *fixture) settle() {
-	done := make(chan struct{})
-	f.hub.inbox.post(func() { close(done) })
-	<-done
+// feed gives the hub what a peer with the whole store would.
+func (f *fixture) feed() error {
+	_, err := f.hub.Feed(func(want Want) (*pb.WatchResponse, error) {
+		view := f.Pin()
+		defer view.Release()
+		return Excerpt(view, want)
+	})
+	return err
 }
+
+// settle returns once the hub has done what it was given before the call.
+func (f *fixture) settle() { f.hub.await(func() {}) }
 
 func put(key, value string) *pb.PutRequest {
 	return &pb.PutRequest{Key: []byte(key), Value: []byte(value)}

@@ -1,7 +1,8 @@
 // Package watch serves etcd's Watch streams. Each watcher is a cursor over the
 // revisions. One that is current hears of events as the applier publishes them.
 // One that is behind, because it began in the past, its client is slow or the
-// file was swapped, reads the same events from the file's history.
+// file was swapped, reads the same events from the file's history. While the
+// file itself is behind, they come from a peer's: see [Hub.Feed].
 //
 // Invariants:
 //
@@ -66,7 +67,11 @@ type Hub struct {
 	streams  map[*Stream]struct{}
 	watchers index
 	runnable map[*watcher]struct{} // behind, and not known to lack room
+	parked   map[*watcher]struct{} // behind, and ahead of the file
 	sweep    int64                 // where the next pass over history looks for cursors
+
+	checkedAuth uint64 // the authRevision that every watcher has been checked against
+	wantPrevKV  int    // watchers
 }
 
 // NewHub returns a Hub that serves nothing until Run is called.
@@ -75,6 +80,7 @@ func NewHub(opts Options) *Hub {
 		opts:     opts,
 		inbox:    newInbox(),
 		streams:  map[*Stream]struct{}{},
+		parked:   map[*watcher]struct{}{},
 		runnable: map[*watcher]struct{}{},
 	}
 	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
@@ -122,6 +128,9 @@ func (h *Hub) do(w work) {
 		h.advance(b)
 		b.view.Release()
 	}
+	if w.jumped || len(w.batches) > 0 {
+		h.unpark()
+	}
 	for _, task := range w.tasks {
 		task()
 	}
@@ -136,46 +145,50 @@ func (h *Hub) stop() {
 	}
 }
 
-// advance delivers a batch to the watchers that are current.
+// advance takes one of the applier's batches.
 func (h *Hub) advance(b batch) {
 	if b.authChanged {
 		h.recheckPermissions()
 	}
-	revision := b.view.Mark().Revision
-	if revision <= h.head {
-		return
-	}
-	if len(b.events) == 0 || b.events[0].Kv.ModRevision > h.head+1 {
+	switch revision := b.view.Mark().Revision; {
+	case revision <= h.head:
+	case len(b.events) > 0 && b.events[0].Kv.ModRevision <= h.head+1:
+		h.deliver(b.view, b.events, revision)
+	default:
 		h.jump()
-		return
 	}
-	d := delivery{hub: h, reader: b.view, to: &h.watchers}
-	for _, event := range b.events {
-		if event.Kv.ModRevision > h.head && d.wanted(event.Kv.Key) {
-			d.offer(event)
-		}
-	}
-	h.head = revision
+}
+
+// deliver moves the head over events that start no later than just after it.
+func (h *Hub) deliver(reader backend.Reader, events []state.Event, through int64) {
+	d := delivery{hub: h, reader: reader, to: &h.watchers}
+	d.offerAll(events, h.head+1)
+	h.head = max(h.head, through)
 	d.finish()
 }
 
-// jump moves the head to the newest view, and leaves the watchers to read the gap from the file.
+// jump moves the head to the newest view.
 func (h *Hub) jump() {
 	view := h.opts.Pin()
 	defer view.Release()
 	h.recheckPermissions()
-	from, to := h.head+1, view.Mark().Revision
+	h.skipTo(view.Mark().Revision)
+}
+
+// skipTo moves the head without events, and leaves the watchers to catch up.
+func (h *Hub) skipTo(revision int64) {
 	for w := range h.all {
-		if next := max(w.next, from); !w.behind && next <= to {
+		if next := max(w.next, h.head+1); !w.behind && next <= revision {
 			h.fallBehind(w, next)
 		}
 	}
-	h.head = max(h.head, to)
+	h.head = max(h.head, revision)
 }
 
 func (h *Hub) recheckPermissions() {
 	view := h.opts.Pin()
 	defer view.Release()
+	h.checkedAuth = authRevision(view)
 	for w := range h.all {
 		switch err := w.permitted(view); {
 		case errors.Is(err, rpctypes.ErrGRPCPermissionDenied):
@@ -211,7 +224,8 @@ func (h *Hub) all(yield func(*watcher) bool) {
 
 func (h *Hub) admit(s *Stream) {
 	if !h.opts.Ready() {
-		s.out.end(ErrResume)
+		// Not at once, or clients with no other endpoint would retry in a tight loop.
+		s.leave()
 		return
 	}
 	if !h.listening.Swap(true) {
@@ -239,6 +253,9 @@ func (h *Hub) add(w *watcher) {
 	w.stream.watchers[w.id] = w
 	w.slot = h.watchers.add(w)
 	h.metrics.watchers.Inc()
+	if w.prevKV {
+		h.wantPrevKV++
+	}
 	if w.next <= h.head {
 		h.fallBehind(w, w.next)
 	}
@@ -251,4 +268,7 @@ func (h *Hub) remove(w *watcher) {
 	delete(w.stream.watchers, w.id)
 	h.watchers.remove(w)
 	h.metrics.watchers.Dec()
+	if w.prevKV {
+		h.wantPrevKV--
+	}
 }

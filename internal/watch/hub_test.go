@@ -241,6 +241,46 @@ func TestRevokedPermissionEndsItsWatcherBeforeTheNextEvent(t *testing.T) {
 	}
 }
 
+func TestFeedCarriesWatchersPastACompactionThatTheFileMisses(t *testing.T) {
+	f := newFixture(t, 0)
+	old, late := f.connect(nobody), f.connect(nobody)
+	old.watch(key("a"))
+	f.Do(put("a", "1"))
+	f.lag()
+	f.Do(put("a", "2"))
+	feed := func() {
+		f.settle()
+		if err := f.feed(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	feed()
+	old.expect("2 PUT a=1", "3 PUT a=2")
+	late.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2, PrevKv: true})
+	late.expect("2 PUT a=1") // from the file; it is then parked
+	feed()
+	late.expect("3 PUT a=2 was 1")
+	f.Do(put("b", "3"))
+	feed()
+	f.Do(put("a", "4"), &pb.CompactionRequest{Revision: 5})
+	f.swap()
+	old.expect("5 PUT a=4")
+	late.expect("5 PUT a=4")
+}
+
+func TestFeedStopsAtAChangeOfPermissions(t *testing.T) {
+	f := newFixture(t, 0)
+	f.connect(withReader(f)).watch(key("a"))
+	f.lag()
+	if err := f.feed(); err != nil {
+		t.Fatal(err)
+	}
+	f.Do(&pb.AuthUserRevokeRoleRequest{Name: "machine", Role: "reader"}, put("a", "secret"))
+	if err := f.feed(); !errors.Is(err, ErrOtherPermissions) {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}
+
 func TestEnablingAuthEndsAnonymousStreams(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(nobody)

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	streams, watchers, behind        prometheus.Gauge
-	events, passes, compacted, moved prometheus.Counter
+	streams, watchers, behind             prometheus.Gauge
+	events, passes, compacted, moved, fed prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, queuedBytes *atomic.Int64) metrics {
@@ -29,7 +29,8 @@ func newMetrics(registry prometheus.Registerer, queuedBytes *atomic.Int64) metri
 		behind:    gauge("swapline_watchers_behind", "Watchers that are reading history from the file, or waiting for their client."),
 		events:    counter("swapline_watch_events_total", "Events queued for watchers."),
 		passes:    counter("swapline_watch_history_passes_total", "Passes over history for watchers that were behind."),
-		moved:     counter("swapline_watch_streams_moved_total", "Watch streams ended because this replica was behind, cut off or stopping."),
+		fed:       counter("swapline_watch_events_fed_total", "Events fetched from a peer while this replica's file was behind."),
+		moved:     counter("swapline_watch_streams_moved_total", "Watch streams ended because this replica was cut off or stopping."),
 		compacted: counter("swapline_watchers_compacted_total", "Watchers cancelled because their next revision was compacted."),
 	}
 }

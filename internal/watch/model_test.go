@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// Random writes, compactions, swaps and watchers, with clients that read in
+// Random writes, compactions, swaps, feeds and watchers, with clients that read in
 // fits: every watcher gets exactly the model's events, or a true "compacted".
 func TestWatchersFollowTheModel(t *testing.T) {
 	for seed := range uint64(12) {
@@ -63,8 +63,12 @@ func (m *model) step() {
 		}
 	case n < 66:
 		m.lag()
-	case n < 72:
+	case n < 68:
 		m.swap()
+	case n < 76:
+		if err := m.feed(); err != nil {
+			m.t.Fatal(err)
+		}
 	case n < 85:
 		c.askProgress()
 	default:

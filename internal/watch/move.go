@@ -16,7 +16,7 @@ var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot k
 // Listening reports whether there are any streams.
 func (h *Hub) Listening() bool { return h.listening.Load() }
 
-// MoveAll calls Move on every stream.
+// MoveAll ends every stream with ErrResume within MoveGrace, and returns at once.
 func (h *Hub) MoveAll() {
 	h.inbox.post(func() {
 		for s := range h.streams {
@@ -24,9 +24,6 @@ func (h *Hub) MoveAll() {
 		}
 	})
 }
-
-// Move ends the stream with ErrResume within MoveGrace, and returns at once.
-func (s *Stream) Move() { s.hub.inbox.post(s.move) }
 
 // A client resumes after the last revision that it was told of, which for a
 // quiet key was compacted long ago. So move first reports progress, unasked,
@@ -40,9 +37,14 @@ func (s *Stream) move() {
 			s.reply(newResponse(w.id, h.head))
 		}
 	}
-	s.leaving = true
+	s.leave()
 	h.dismiss(s)
 	h.metrics.moved.Inc()
 	s.out.queue.Push(message{end: ErrResume})
+}
+
+// leave ignores further requests, and ends the stream after MoveGrace if nothing else has.
+func (s *Stream) leave() {
+	s.leaving = true
 	time.AfterFunc(MoveGrace, func() { s.out.end(ErrResume) })
 }

@@ -33,7 +33,7 @@ type Stream struct {
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
 	nextID   int64
-	leaving  bool // it is being moved, and takes no more requests
+	leaving  bool // it is about to end, and takes no more requests
 }
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.

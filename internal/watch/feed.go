@@ -1,0 +1,167 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// While its file is behind, a hub can be fed excerpts of a peer's history. Its
+// head then runs ahead of the file, and a cursor between the two is parked
+// until an excerpt or the file reaches it. Streams notice nothing.
+
+// A Want says which excerpt a hub needs.
+type Want struct {
+	// From is the first revision. Zero asks only how far the peer has got.
+	From   int64
+	PrevKV bool
+	// AuthRevision names the permissions that the hub's watchers were checked
+	// against. A peer with others refuses, or a revoked watcher would hear on.
+	AuthRevision uint64
+}
+
+// ErrOtherPermissions is that refusal.
+var ErrOtherPermissions = errors.New("permissions have changed since the watchers were checked")
+
+// Excerpt answers a Want with about one pass's worth of whole revisions. The
+// header says through which revision; CompactRevision is set if From is gone.
+func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
+	if now := authRevision(r); now != want.AuthRevision || now == unknownAuth {
+		return nil, ErrOtherPermissions
+	}
+	mark := r.Mark()
+	excerpt := newResponse(noWatchID, mark.Revision)
+	if want.From == 0 {
+		return excerpt, nil
+	}
+	if want.From < mark.Floor {
+		excerpt.CompactRevision = mark.Floor
+		return excerpt, nil
+	}
+	var size int
+	var failed error
+	everyKey := func([]byte) bool { return true }
+	end, err := readRevisions(r, want.From, min(want.From+passRevisions, mark.Revision+1), everyKey,
+		func() bool { return size >= passBytes || failed != nil },
+		func(event state.Event) {
+			whole := &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+			if want.PrevKV && failed == nil {
+				whole.PrevKv, failed = state.Previous(r, event)
+			}
+			size += len(event.Kv.Key) + len(event.Kv.Value) + len(whole.PrevKv.GetValue())
+			excerpt.Events = append(excerpt.Events, whole)
+		})
+	excerpt.Header.Revision = end - 1
+	return excerpt, cmp.Or(err, failed)
+}
+
+// Feed fetches and delivers what follows the head, and then what the earliest
+// parked watcher needs. It returns the new head.
+func (h *Hub) Feed(fetch func(Want) (*pb.WatchResponse, error)) (head int64, err error) {
+	for _, choose := range []func() (int64, bool){h.wantNext, h.wantParked} {
+		var want Want
+		var wanted bool
+		h.await(func() {
+			want.From, wanted = choose()
+			want.PrevKV, want.AuthRevision = h.wantPrevKV > 0, h.checkedAuth
+		})
+		if !wanted {
+			break
+		}
+		excerpt, err := fetch(want)
+		if err != nil {
+			return 0, err
+		}
+		h.await(func() { h.take(want, excerpt); head = h.head })
+	}
+	return head, nil
+}
+
+// await runs a task on the hub's goroutine, unless the hub has stopped.
+func (h *Hub) await(task func()) {
+	done := make(chan struct{})
+	if h.inbox.post(func() { task(); close(done) }) {
+		<-done
+	}
+}
+
+func (h *Hub) wantNext() (from int64, ok bool) {
+	if len(h.streams) == 0 {
+		h.recheckPermissions() // the hub has not been following them
+		return 0, true
+	}
+	return h.head + 1, true
+}
+
+func (h *Hub) wantParked() (from int64, ok bool) {
+	from = math.MaxInt64
+	for w := range h.parked {
+		from = min(from, w.next)
+	}
+	return from, len(h.parked) > 0
+}
+
+func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
+	through := excerpt.Header.GetRevision()
+	switch {
+	case want.From == 0:
+		h.skipTo(through)
+	case excerpt.CompactRevision != 0:
+		h.skipTo(excerpt.CompactRevision - 1)
+		h.unpark()
+		h.cancelCompacted(want.From, excerpt.CompactRevision)
+	case !want.PrevKV && h.wantPrevKV > 0: // such a watcher came meanwhile, so ask again
+	default:
+		events := make([]state.Event, len(excerpt.Events))
+		for i, event := range excerpt.Events {
+			events[i] = state.Event{Event: event}
+		}
+		if want.From <= h.head {
+			h.unpark()
+		}
+		h.deliver(nil, events, through)
+		h.pass(nil, want.From, through+1, func(d *delivery) int64 {
+			d.offerAll(events, want.From)
+			return through + 1
+		})
+		h.metrics.fed.Add(float64(len(events)))
+	}
+}
+
+// parkBeyond sets aside the watchers whose next revision is not in the file yet.
+func (h *Hub) parkBeyond(revision int64) {
+	for w := range h.runnable {
+		if w.next > revision {
+			delete(h.runnable, w)
+			h.parked[w] = struct{}{}
+		}
+	}
+}
+
+func (h *Hub) unpark() {
+	for w := range h.parked {
+		h.runnable[w] = struct{}{}
+	}
+	clear(h.parked)
+}
+
+const unknownAuth = math.MaxUint64
+
+// authRevision changes with every user, role and permission, and is zero while authentication is off.
+func authRevision(r backend.Reader) uint64 {
+	reply, err := state.Query(context.Background(), r, state.Server, &pb.AuthStatusRequest{})
+	if err != nil {
+		return unknownAuth
+	}
+	if auth := reply.(*pb.AuthStatusResponse); auth.Enabled {
+		return auth.AuthRevision
+	}
+	return 0
+}
