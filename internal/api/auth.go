@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -37,7 +38,13 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 		return nil, status.FromContextError(err).Err()
 	}
 	defer s.hashing.Release(1)
-	return read[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), replica.Linearizable)
+	reply, err := read[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), replica.Linearizable)
+	if status.Code(err) == codes.Unavailable {
+		// etcd's Go client logs in again to resume a watch. It gives the watch up
+		// on any of etcd's own errors, such as "no leader", and retries on others.
+		return nil, status.Error(codes.Unavailable, "swapline: cannot check a password now: "+status.Convert(err).Message())
+	}
+	return reply, err
 }
 
 func (s authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -173,6 +174,33 @@ func TestWatcherLeavesACutOffReplica(t *testing.T) {
 	h.Partition(cluster.BlackHole, alone)
 	must(others.Put(h.ctx, "key", "meanwhile"))
 	h.expectValues(responses, "meanwhile")
+}
+
+// Nothing is better than this replica for either: one client knows no other, and one would not resume.
+func TestWatchersThatCannotMoveOutlastAPartition(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true})
+	alone, leader := h.follower(), must(h.Leader(h.ctx))
+	h.enableAuth(h.client(leader))
+	root, machine := h.login("root", leader), h.login("machine", alone)
+	responses := h.watch(machine, "mine/a")
+	token := must(root.Authenticate(h.ctx, "machine", password)).Token
+	plain := must(pb.NewWatchClient(alone.Conn()).Watch(metadata.AppendToOutgoingContext(h.ctx, rpctypes.TokenFieldNameGRPC, token)))
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("mine/a")}}
+	h.expect("create a watch", plain.Send(&pb.WatchRequest{RequestUnion: create}), nil)
+	must(plain.Recv())
+
+	h.Partition(cluster.BlackHole, alone)
+	h.expect("move a stream", alone.WaitMetric(h.ctx, "swapline_watch_streams_moved_total", 1), nil)
+	_, err := pb.NewAuthClient(alone.Conn()).Authenticate(h.ctx, &pb.AuthenticateRequest{Name: "machine", Password: password})
+	if status.Code(rpctypes.Error(err)) != codes.Unavailable {
+		t.Errorf("a login failed with %v, on which the client would give up its watches", err)
+	}
+	must(root.Put(h.ctx, "mine/a", "meanwhile"))
+	h.Heal()
+	h.expectValues(responses, "meanwhile")
+	if got := must(plain.Recv()); len(got.Events) != 1 {
+		t.Errorf("a stream that does not resume got %v", got)
+	}
 }
 
 func TestWatchStartsAfterAWriteOnTheSameReplica(t *testing.T) {

@@ -1,13 +1,20 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/watch"
 )
+
+const readyPoll = 100 * time.Millisecond
 
 type watchService struct {
 	pb.UnimplementedWatchServer
@@ -16,7 +23,13 @@ type watchService struct {
 
 func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	call := rpc.StreamOf(stream.Context())
-	watches := s.replica.Watches().Open(s.credentialOf(call), watchSink{call, s.server})
+	sink, hub := watchSink{call, s.server}, s.replica.Watches()
+	if !sink.Resumes() && !hub.Ready() {
+		if err := s.streams.serve(stream.Context(), func() error { return awaitReady(stream.Context(), hub) }); err != nil {
+			return err
+		}
+	}
+	watches := hub.Open(s.credentialOf(call), sink)
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {
@@ -27,6 +40,18 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 		}
 		return err
 	}, watches.Close)
+}
+
+// awaitReady keeps a client waiting, as etcd would, that would give up if it were refused.
+func awaitReady(ctx context.Context, hub *watch.Hub) error {
+	for !hub.Ready() {
+		select {
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		case <-time.After(readyPoll):
+		}
+	}
+	return nil
 }
 
 type watchSink struct {
@@ -40,3 +65,6 @@ func (s watchSink) Send(response *pb.WatchResponse) error {
 }
 
 func (s watchSink) End(err error) { s.call.End(asStatus(err)) }
+
+// Resumes recognises etcd's Go client. Others, such as python-etcd3, lose their watches with the stream.
+func (s watchSink) Resumes() bool { return s.call.Metadata(rpctypes.MetadataClientAPIVersionKey) != "" }

@@ -19,7 +19,7 @@ const (
 	// feedPause is the most that being fed adds to an event's delay, beyond the round trip.
 	feedPause = 10 * time.Millisecond
 	// feedLimit allows a whole excerpt to share a slow link with the file.
-	feedLimit = 2 * time.Second
+	feedLimit = 5 * time.Second
 	// firstMove outlasts an election, so that a change of leader moves nobody.
 	firstMove = time.Second
 	lastMove  = 30 * time.Second
@@ -32,7 +32,9 @@ const (
 func (r *Replica) tendWatchers(ctx context.Context) {
 	since, patience := time.Now(), firstMove
 	for sleep(ctx, lagCheckInterval) {
-		if r.ready.Load() && !r.watches.Listening() || r.keepWatchersCurrent(ctx, func() { since = time.Now() }) {
+		// During a transfer, a watch that is yet to start should not start in the past.
+		needed := r.watches.Listening() || !r.ready.Load() || r.store.Receiver.Progress().Active
+		if !needed || r.keepWatchersCurrent(ctx, func() { since = time.Now() }) {
 			since, patience = time.Now(), firstMove
 			continue
 		}
@@ -56,14 +58,14 @@ func (r *Replica) keepWatchersCurrent(ctx context.Context, heard func()) bool {
 	}
 	turn := r.turn.Add(1)
 	for {
-		head, err := r.watches.Feed(func(want watch.Want) (*pb.WatchResponse, error) { return r.fetchExcerpt(ctx, turn, want) })
-		if err != nil || !sleep(ctx, feedPause) {
+		head, more, err := r.watches.Feed(func(want watch.Want) (*pb.WatchResponse, error) { return r.fetchExcerpt(ctx, turn, want) })
+		if err != nil || !more && !sleep(ctx, feedPause) {
 			r.config.Logger.Debug("cannot feed watchers from a peer", "error", err)
 			return false
 		}
 		r.fed.Store(true)
 		heard()
-		if mark := r.mark(); mark.Index >= round.Index && mark.Revision >= head {
+		if mark := r.mark(); mark.Index >= round.Index && mark.Revision >= head && !more {
 			return true
 		}
 	}

@@ -10,8 +10,8 @@ import (
 // One pass over history ends at either limit, a few milliseconds' work, and
 // current watchers get their events before the next.
 const (
-	passRevisions = 8192
-	passBytes     = 4 << 20
+	passEvents = 8192
+	passBytes  = 4 << 20
 )
 
 // fallBehind has w read from the file, starting at revision next.
@@ -60,7 +60,7 @@ func (h *Hub) catchUp() {
 	if !ok {
 		return
 	}
-	end := min(from+passRevisions, h.head+1, mark.Revision+1)
+	end := min(from+passEvents, h.head+1, mark.Revision+1)
 	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
 		end, err = readRevisions(view, from, end, d.wanted, d.full, d.offer)
@@ -116,18 +116,28 @@ func (h *Hub) nextWindow() (from int64, ok bool) {
 	return lowest, len(h.runnable) > 0
 }
 
-// readRevisions visits the matching events of [from, end), stopping between two
-// revisions once enough says so. It returns the first revision that it left out.
+// readRevisions visits the matching events of [from, end). It stops between two
+// revisions after passEvents, or once enough says so, and returns the first revision that it left out.
 func readRevisions(r backend.Reader, from, end int64, match func(key []byte) bool, enough func() bool, visit func(state.Event)) (int64, error) {
-	last := from
-	err := state.History(r, from, end, match, func(event state.Event) bool {
+	var (
+		examined int
+		matched  bool
+		last     int64 // the revision of the last event looked into
+	)
+	look := func(key []byte) bool {
+		examined++
+		matched = match(key)
+		return matched || examined >= passEvents // only a whole event shows where a revision ends
+	}
+	err := state.History(r, from, end, look, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
-		if revision > last && enough() {
+		if last != 0 && revision > last && (examined > passEvents || enough()) {
 			end = revision
 			return false
 		}
-		last = revision
-		visit(event)
+		if last = revision; matched {
+			visit(event)
+		}
 		return true
 	})
 	return end, err

@@ -17,9 +17,11 @@ import (
 // head then runs ahead of the file, and a cursor between the two is parked
 // until an excerpt or the file reaches it. Streams notice nothing.
 
+// excerptBytes crosses even a slow link that is busy with the file in good time.
+const excerptBytes = 512 << 10
+
 // A Want says which excerpt a hub needs.
 type Want struct {
-	// From is the first revision. Zero asks only how far the peer has got.
 	From   int64
 	PrevKV bool
 	// AuthRevision names the permissions that the hub's watchers were checked
@@ -30,15 +32,15 @@ type Want struct {
 // ErrOtherPermissions is that refusal.
 var ErrOtherPermissions = errors.New("permissions have changed since the watchers were checked")
 
-// Excerpt answers a Want with about one pass's worth of whole revisions. The
-// header says through which revision; CompactRevision is set if From is gone.
+// Excerpt answers a Want with whole revisions. The header says through which,
+// Fragment that there are more, and CompactRevision that From is gone.
 func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
 	if now := authRevision(r); now != want.AuthRevision || now == unknownAuth {
 		return nil, ErrOtherPermissions
 	}
 	mark := r.Mark()
 	excerpt := newResponse(noWatchID, mark.Revision)
-	if want.From == 0 {
+	if want.From > mark.Revision {
 		return excerpt, nil
 	}
 	if want.From < mark.Floor {
@@ -48,8 +50,8 @@ func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
 	var size int
 	var failed error
 	everyKey := func([]byte) bool { return true }
-	end, err := readRevisions(r, want.From, min(want.From+passRevisions, mark.Revision+1), everyKey,
-		func() bool { return size >= passBytes || failed != nil },
+	end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), everyKey,
+		func() bool { return size >= excerptBytes || failed != nil },
 		func(event state.Event) {
 			whole := &mvccpb.Event{Type: event.Type, Kv: event.Kv}
 			if want.PrevKV && failed == nil {
@@ -58,13 +60,13 @@ func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
 			size += len(event.Kv.Key) + len(event.Kv.Value) + len(whole.PrevKv.GetValue())
 			excerpt.Events = append(excerpt.Events, whole)
 		})
-	excerpt.Header.Revision = end - 1
+	excerpt.Header.Revision, excerpt.Fragment = end-1, end <= mark.Revision
 	return excerpt, cmp.Or(err, failed)
 }
 
 // Feed fetches and delivers what follows the head, and then what the earliest
-// parked watcher needs. It returns the new head.
-func (h *Hub) Feed(fetch func(Want) (*pb.WatchResponse, error)) (head int64, err error) {
+// parked watcher needs. It returns the new head, and whether the peer has more already.
+func (h *Hub) Feed(fetch func(Want) (*pb.WatchResponse, error)) (head int64, more bool, err error) {
 	for _, choose := range []func() (int64, bool){h.wantNext, h.wantParked} {
 		var want Want
 		var wanted bool
@@ -77,11 +79,12 @@ func (h *Hub) Feed(fetch func(Want) (*pb.WatchResponse, error)) (head int64, err
 		}
 		excerpt, err := fetch(want)
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
+		more = more || excerpt.Fragment
 		h.await(func() { h.take(want, excerpt); head = h.head })
 	}
-	return head, nil
+	return head, more, nil
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.
@@ -92,12 +95,21 @@ func (h *Hub) await(task func()) {
 	}
 }
 
+// wantNext skips what no current watcher needs. With none, it learns only how far the peer has got.
 func (h *Hub) wantNext() (from int64, ok bool) {
 	if len(h.streams) == 0 {
 		h.recheckPermissions() // the hub has not been following them
-		return 0, true
 	}
-	return h.head + 1, true
+	from = math.MaxInt64
+	for w := range h.all {
+		if !w.behind {
+			from = min(from, w.next)
+		}
+		if from <= h.head {
+			return h.head + 1, true
+		}
+	}
+	return from, true
 }
 
 func (h *Hub) wantParked() (from int64, ok bool) {
@@ -111,7 +123,7 @@ func (h *Hub) wantParked() (from int64, ok bool) {
 func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 	through := excerpt.Header.GetRevision()
 	switch {
-	case want.From == 0:
+	case want.From > through:
 		h.skipTo(through)
 	case excerpt.CompactRevision != 0:
 		h.skipTo(excerpt.CompactRevision - 1)
@@ -126,6 +138,7 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 		if want.From <= h.head {
 			h.unpark()
 		}
+		h.skipTo(want.From - 1)
 		h.deliver(nil, events, through)
 		h.pass(nil, want.From, through+1, func(d *delivery) int64 {
 			d.offerAll(events, want.From)

@@ -89,7 +89,7 @@ func (f *fixture) swap() {
 
 // feed gives the hub what a peer with the whole store would.
 func (f *fixture) feed() error {
-	_, err := f.hub.Feed(func(want Want) (*pb.WatchResponse, error) {
+	_, _, err := f.hub.Feed(func(want Want) (*pb.WatchResponse, error) {
 		view := f.Pin()
 		defer view.Release()
 		return Excerpt(view, want)
@@ -143,6 +143,8 @@ func (c *client) Send(response *pb.WatchResponse) error {
 		return c.reason
 	}
 }
+
+func (c *client) Resumes() bool { return true }
 
 func (c *client) End(reason error) {
 	c.reason = reason

@@ -105,6 +105,31 @@ func TestWatchersShareThePassesAfterASwap(t *testing.T) {
 	}
 }
 
+func TestLargeTransactionsEndAPassButAreNotSplit(t *testing.T) {
+	const revisions, width = 200, 100
+	f := newFixture(t, 0)
+	puts := make([]*pb.PutRequest, width)
+	for i := range puts {
+		puts[i] = put(fmt.Sprintf("%03d", i), "v")
+	}
+	for range revisions {
+		f.Do(txn(puts...))
+	}
+	c := f.connect(nobody)
+	c.watch(&pb.WatchCreateRequest{Key: []byte("090"), RangeEnd: []byte("094"), StartRevision: 1})
+	responses := 0
+	for seen := 0; seen < 4*revisions; responses++ {
+		events := c.next().Events
+		if first := events[0].Kv.ModRevision; len(events)%4 != 0 || first != int64(seen/4+2) {
+			t.Fatalf("after %d events came %d more, from revision %d", seen, len(events), first)
+		}
+		seen += len(events)
+	}
+	if want := revisions*width/passEvents + 1; responses != want {
+		t.Errorf("the replay took %d passes, want %d", responses, want)
+	}
+}
+
 // The story is etcd's issue 17529: a full stream lost its "compacted" notices.
 func TestStreamThatStopsReadingStaysBoundedAndSkipsNothing(t *testing.T) {
 	const watchers, writes, valueBytes = 800, 200, 4 << 10

@@ -13,14 +13,19 @@ const MoveGrace = 200 * time.Millisecond
 // ErrResume has a client open a new stream, usually to another replica, and resume its watches there.
 var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot keep the watch up to date; resume it")
 
+// Ready reports whether a new stream would be served.
+func (h *Hub) Ready() bool { return h.opts.Ready() }
+
 // Listening reports whether there are any streams.
 func (h *Hub) Listening() bool { return h.listening.Load() }
 
-// MoveAll ends every stream with ErrResume within MoveGrace, and returns at once.
+// MoveAll ends, within MoveGrace, every stream whose client will resume. It returns at once.
 func (h *Hub) MoveAll() {
 	h.inbox.post(func() {
 		for s := range h.streams {
-			s.move()
+			if s.out.sink.Resumes() {
+				s.move()
+			}
 		}
 	})
 }

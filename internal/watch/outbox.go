@@ -30,6 +30,8 @@ type Sink interface {
 	Send(*pb.WatchResponse) error
 	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
 	End(error)
+	// Resumes reports whether the client would reopen its watches after ErrResume.
+	Resumes() bool
 }
 
 // A message is a response that is waiting to be sent.
