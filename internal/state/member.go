@@ -79,9 +79,10 @@ func (q *query) listMembers() (*pb.MemberListResponse, error) {
 }
 
 // Proto returns the member as clients see it. One that was added as a voter
-// shows as that until it starts.
+// shows as that until a disk takes its place: from then on an operator may be
+// waiting for its vote before stopping another.
 func (m Member) Proto() *pb.Member {
-	unstarted := m.WantsVote && m.Name == ""
+	unstarted := m.WantsVote && m.Claim == 0
 	return &pb.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, IsLearner: m.Learner && !unstarted}
 }
 

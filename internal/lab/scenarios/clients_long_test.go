@@ -68,11 +68,7 @@ func TestReadersThatStopReadingAreBounded(t *testing.T) {
 	scan, err := pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")})
 	s.must(err)
 	from := s.put(n, "k/first", "")
-	watch, err := pb.NewWatchClient(conn).Watch(ctx)
-	s.must(err)
-	s.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: from, PrevKv: true,
-	}}}))
+	watch := s.watch(conn, "\x00", "\x00", from)
 
 	var last, file int64
 	var memory uint64
@@ -94,7 +90,7 @@ func TestReadersThatStopReadingAreBounded(t *testing.T) {
 	if err := drain(scan.Recv); errors.Is(err, io.EOF) {
 		t.Error("the stalled scan ran to its end")
 	}
-	if got, compacted := s.revisionsUpTo(watch, last); compacted == 0 || !slices.Equal(got, span(from, from+int64(len(got))-1)) {
+	if got, compacted := watch.revisionsUpTo(last); compacted == 0 || !slices.Equal(got, span(from, from+int64(len(got))-1)) {
 		t.Errorf("the stalled watch from %d got %v, then compacted at %d", from, got, compacted)
 	}
 }

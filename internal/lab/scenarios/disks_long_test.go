@@ -17,6 +17,8 @@ import (
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
+func empty(n *node, _ *torture.Disk) error { return n.Wipe() }
+
 func rolledBack(_ *node, disk *torture.Disk) error { return disk.RollBack() }
 
 func TestForgetfulVoterCannotOutvoteASavedWrite(t *testing.T) {

@@ -23,7 +23,6 @@ func (s *stage) picture(n *node) *torture.Disk {
 // forgetting is a way for a stopped node to lose what it has promised since a picture.
 type forgetting func(*node, *torture.Disk) error
 
-func empty(n *node, _ *torture.Disk) error     { return n.Wipe() }
 func copied(_ *node, disk *torture.Disk) error { return disk.RestoreCopy() }
 
 // forgetfulVoter is the story in which etcd loses acknowledged writes. A write
@@ -56,8 +55,6 @@ func forgetfulVoter(t *testing.T, forget forgetting, restartOthers bool) {
 	s.whole(s.Nodes()...)
 	s.converged(s.Nodes()...)
 }
-
-func TestEmptyVoterCannotOutvoteASavedWrite(t *testing.T) { forgetfulVoter(t, empty, false) }
 
 func TestCopiedVoterCannotOutvoteASavedWriteAfterRestarts(t *testing.T) {
 	forgetfulVoter(t, copied, true)

@@ -92,7 +92,7 @@ func TestRemovedMemberCannotHealItsWayBack(t *testing.T) {
 	s.throughout(longEnough, func() error {
 		list, _ := s.members(leader).MemberList(s.within(requestTimeout), &pb.MemberListRequest{Linearizable: true})
 		if _, err := s.tryGet(removed, "k", true); err == nil || len(list.GetMembers()) > 2 {
-			return fmt.Errorf("the removed member is back: read error %v, members %v", err, list.GetMembers())
+			return fmt.Errorf("the removed member is back: it serves: %v, members %v", err == nil, list.GetMembers())
 		}
 		return nil
 	})
@@ -118,4 +118,3 @@ func TestDiskOfAnotherClusterIsKeptOut(t *testing.T) {
 	})
 	s.converged(s.Node(0), s.Node(1))
 }
-

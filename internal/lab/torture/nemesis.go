@@ -282,7 +282,7 @@ func (e *episode) allWhole() bool {
 }
 
 // VotingID returns a replica's member ID, if it serves from its own file and
-// the cluster lists it as a voter.
+// both it and the cluster say that it votes.
 func VotingID(ctx context.Context, conn grpc.ClientConnInterface) (uint64, error) {
 	read, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: true})
 	if err != nil {
@@ -292,8 +292,12 @@ func VotingID(ctx context.Context, conn grpc.ClientConnInterface) (uint64, error
 	if err != nil {
 		return 0, err
 	}
+	status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return 0, err
+	}
 	id := read.Header.GetMemberId()
-	if !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return m.ID == id && !m.IsLearner }) {
+	if status.IsLearner || !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return m.ID == id && !m.IsLearner }) {
 		return 0, fmt.Errorf("%x is not a voter in %v", id, list.Members)
 	}
 	return id, nil

@@ -45,11 +45,21 @@ func (w *Workload) shared() bool { return w.load.OthersCompact }
 
 // await polls, and records a failure if the time runs out.
 func (w *Workload) await(ctx context.Context, node int, what string, wait time.Duration, try func(context.Context) error) bool {
+	if w.failed.Load() {
+		wait = writeTimeout // the verdict is in, and the rest is only for the record
+	}
 	limited, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	err := cluster.Poll(limited, func() error { return try(limited) })
+	var reason error
+	err := cluster.Poll(limited, func() error {
+		err := try(limited)
+		if reason == nil || limited.Err() == nil {
+			reason = err
+		}
+		return err
+	})
 	if err != nil && ctx.Err() == nil {
-		w.stuck(node, "did not %s within %v: %v", what, wait, err)
+		w.stuck(node, "did not %s within %v: %v", what, wait, reason)
 	}
 	return err == nil
 }

@@ -62,11 +62,12 @@ type Workload struct {
 	prefix   string
 	firstID  int64 // this run's leases count up from here
 
-	serial    atomic.Int64 // numbers values, leases and watches
-	newest    atomic.Int64 // about the highest revision seen
-	witnessed atomic.Int64 // the witness has every event up to here
-	final     atomic.Int64 // the revision that watchers must reach; 0 until the end
-	streams   atomic.Uint64
+	serial    atomic.Int64  // numbers values, leases and watches
+	newest    atomic.Int64  // about the highest revision seen
+	witnessed atomic.Int64  // the witness has every event up to here
+	final     atomic.Int64  // the revision that watchers must reach; 0 until the end
+	streams   atomic.Uint64 // numbers the streams of random numbers
+	failed    atomic.Bool   // something is on record as stuck
 
 	clients, watchers, observers crew
 }
@@ -169,6 +170,7 @@ func Check(path string) (*history.Report, error) {
 
 // stuck records that something which had to happen did not.
 func (w *Workload) stuck(node int, format string, args ...any) {
+	w.failed.Store(true)
 	w.log.Note(&history.Record{Node: node, Stuck: fmt.Sprintf(format, args...)})
 }
 
