@@ -68,7 +68,11 @@ func TestReadersThatStopReadingAreBounded(t *testing.T) {
 	scan, err := pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")})
 	s.must(err)
 	from := s.put(n, "k/first", "")
-	watch := s.watch(conn, "\x00", "\x00", from)
+	watch, err := pb.NewWatchClient(conn).Watch(ctx)
+	s.must(err)
+	s.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: from, PrevKv: true,
+	}}}))
 
 	var last, file int64
 	var memory uint64
@@ -90,7 +94,7 @@ func TestReadersThatStopReadingAreBounded(t *testing.T) {
 	if err := drain(scan.Recv); errors.Is(err, io.EOF) {
 		t.Error("the stalled scan ran to its end")
 	}
-	if got, compacted := watch.revisionsUpTo(last); compacted == 0 || !slices.Equal(got, span(from, from+int64(len(got))-1)) {
+	if got, compacted := s.revisionsUpTo(watch, last); compacted == 0 || !slices.Equal(got, span(from, from+int64(len(got))-1)) {
 		t.Errorf("the stalled watch from %d got %v, then compacted at %d", from, got, compacted)
 	}
 }

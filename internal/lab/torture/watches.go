@@ -8,6 +8,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/internal/lab/history"
 )
@@ -119,6 +122,10 @@ func (w *Workload) witness() {
 func (w *Workload) keepWatching(r *replica, random *rand.Rand) {
 	for w.final.Load() == 0 && sleep(w.watchers.ctx, 100*time.Millisecond) {
 		ctx, cancel := context.WithCancel(w.watchers.ctx)
+		if random.IntN(2) == 0 {
+			// A server may send etcd's own client elsewhere, since that one resumes by itself.
+			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+		}
 		if s, err := w.openWatches(ctx, r, w.drawWatch(random), w.drawWatch(random)); err == nil {
 			s.follow(ctx, random)
 		}
