@@ -27,9 +27,7 @@ func (r *rig) heal(member uint64) {
 	r.t.Helper()
 	r.set(fault.Plan{})
 	r.converge()
-	if now := r.memberOnDisk(); now != member {
-		r.t.Errorf("the disk was doubted: member %x became %x", member, now)
-	}
+	r.wantMember(member)
 }
 
 // wantNoAcknowledgement fails if the victim acknowledges a write.

@@ -3,8 +3,11 @@
 package crashtest
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"testing"
 
 	"github.com/swapline/swapline/internal/disk/fault"
@@ -66,17 +69,59 @@ func attack(r *rig, s scenario, p point, b blow) {
 	r.restarts = 1 // an error may stop the process, now or a little later
 	r.converge()
 
-	recovered := r.memberOnDisk()
+	if member != 0 && !s.newMember {
+		r.wantMember(member)
+	}
+	r.survivePowerCut()
+}
+
+// A missing sync may do no harm until the log has let go of the entries that
+// could make up for it. So each scenario also runs well, and is cut much later.
+func TestPowerCutLongAfter(t *testing.T) {
+	t.Parallel()
+	for _, s := range scenarios() {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, s.voters)
+			trigger := s.prepare(r)
+			r.set(fault.Plan{})
+			trigger()
+			r.restarts = 1
+			r.converge()
+			r.startLoad()
+			for range 2 { // the first segment to go may hold only older entries
+				r.set(fault.Plan{})
+				r.await("a segment to be freed", func(ctx context.Context) error {
+					_, err := r.ledger.write(ctx, r.victim, 64<<10)
+					if passed, _ := r.disk().Passed(); !slices.Contains(passed, "log.trim.remove") {
+						return errors.Join(err, errors.New("none has been"))
+					}
+					return nil
+				})
+			}
+			r.survivePowerCut()
+		})
+	}
+}
+
+func (r *rig) survivePowerCut() {
+	r.t.Helper()
+	member := r.memberOnDisk()
 	r.startLoad()
 	r.write(r.victim, 1, valueBytes)
 	r.victim.Kill()
 	r.must(r.disk().PowerCut())
 	r.restarts = 1
 	r.converge()
+	r.wantMember(member)
+}
 
-	// Rejoining as a new member repairs any loss, and so would hide it.
-	if last := r.memberOnDisk(); last != recovered || member != 0 && last != member && !s.newMember {
-		r.t.Errorf("the disk was doubted: member %x became %x and then %x", member, recovered, last)
+// wantMember fails if the victim has rejoined under a new ID. That repairs any
+// loss, and so would hide it.
+func (r *rig) wantMember(member uint64) {
+	r.t.Helper()
+	if now := r.memberOnDisk(); now != member {
+		r.t.Errorf("the disk was doubted: member %x became %x", member, now)
 	}
 }
 
