@@ -50,8 +50,8 @@ func TestFullLogRefusesWritesAndGoesOn(t *testing.T) {
 	r.heal(r.memberOnDisk())
 }
 
-// The replica may stop, as it does at a failed flush. It must then start again
-// once there is room.
+// The replica may stop, as it does at a failed flush. Starting it while the disk
+// is still full must do no harm, and it must recover once there is room.
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	plans := map[string]fault.Plan{"log.write": {Full: true}, "flush.commit": always("flush.commit", fault.NoSpace)}
@@ -68,6 +68,10 @@ func TestFullDisk(t *testing.T) {
 				if voters > 1 {
 					r.write(r.other(r.victim), 2*trimEvery, valueBytes)
 				}
+				r.victim.Kill()
+				r.set(plan)
+				r.start()
+				r.awaitFired("")
 				r.restarts = 1
 				r.heal(member)
 			})
