@@ -137,6 +137,7 @@ func TestEachGateCanFail(t *testing.T) {
 		"no read waits":   func(_ *Result, observe observer) { observe(record.Wait, 11*time.Second, 501*time.Millisecond, nil) },
 		"no lease lost":   func(r *Result, _ observer) { r.Record.LeasesLost = 1 },
 		"to a scan":       func(_ *Result, observe observer) { observe(record.Scan, 11*time.Second, 1501*time.Millisecond, nil) },
+		"its share":       func(_ *Result, observe observer) { observe(record.VictimWait, time.Second, time.Millisecond, nil) },
 		"stays up":        func(r *Result, _ observer) { r.Replicas[0].Lost = true },
 		"no election":     func(r *Result, _ observer) { r.Elections = 1 },
 		"one install":     func(r *Result, _ observer) { r.Replicas[1].Installs = 0 },

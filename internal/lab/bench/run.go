@@ -135,6 +135,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.bed.Complete(ctx); err != nil {
 		return err
 	}
+	if err := r.bed.AwaitLevel(ctx); err != nil {
+		return err
+	}
 	return r.join(ctx)
 }
 
@@ -168,10 +171,10 @@ func (r *run) measure(ctx context.Context) (err error) {
 	if err := r.cast(ctx); err != nil {
 		return err
 	}
-	before := r.census(ctx)
 	if err := r.startTraffic(ctx); err != nil {
 		return err
 	}
+	before := r.census(ctx)
 	script, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	if r.Copy == 0 {
@@ -202,6 +205,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 	return ctx.Err()
 }
 
+// startTraffic returns at the moment that the traffic starts.
 func (r *run) startTraffic(ctx context.Context) error {
 	now := time.Now()
 	r.start = now.Add(startDelay)
@@ -217,7 +221,10 @@ func (r *run) startTraffic(ctx context.Context) error {
 		plan.Victim = r.victim.Endpoint
 	}
 	r.result.Start = r.start
-	return r.fleet.Start(ctx, plan)
+	if err := r.fleet.Start(ctx, plan); err != nil {
+		return err
+	}
+	return r.sleepUntil(ctx, 0)
 }
 
 // follow plays the script, and writes down when each thing happened.

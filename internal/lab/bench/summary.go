@@ -143,6 +143,10 @@ func stretch(r *Result, window record.Window) Stretch {
 	return s
 }
 
+func (s Stretch) victimShare() float64 {
+	return float64(s.Latency[record.VictimWait].Count) / float64(max(s.Latency[record.Wait].Count, 1))
+}
+
 func (t Trace) within(window record.Window) []Sample {
 	return slices.DeleteFunc(slices.Clone(t.Samples), func(s Sample) bool { return s.At < window.From || s.At > window.To })
 }
@@ -176,6 +180,13 @@ func gates(r *Result, s Summary) []Gate {
 		list = append(list, Gate{
 			"the swap adds at most 500 ms to a scan", during.Max <= steady.Max+longestWait && during.Failed == 0,
 			fmt.Sprintf("longest %s against %s, %d failed", Short(during.Max), Short(steady.Max), during.Failed),
+		})
+	}
+	if steady, during := s.Steady.victimShare(), s.During.victimShare(); steady > 0 {
+		// Without its clients a swap would look good for no merit.
+		list = append(list, Gate{
+			"the swapping replica has its share of reads", during >= steady/2,
+			fmt.Sprintf("%.0f%% against %.0f%%", 100*during, 100*steady),
 		})
 	}
 	if len(r.Replicas) > 0 {

@@ -17,7 +17,8 @@ const (
 	// firstLease is machine zero's lease ID. With fixed IDs a second run on the
 	// same store replaces the first one's leases, and is not hit by their expiry.
 	firstLease = 0x7157 << 32
-	// resendAfter is when clientv3 repeats an unanswered keep-alive.
+	// resendAfter is when clientv3 repeats an unanswered keep-alive, or reopens
+	// their stream.
 	resendAfter = 500 * time.Millisecond
 )
 
@@ -29,28 +30,20 @@ func (s *shard) alivePrefix() string {
 }
 
 // takeLease gets the machine a lease, and attaches a key to it.
-func (m *machine) takeLease(l *link, then func()) {
+func (m *machine) takeLease(then func()) {
 	s := m.shard
-	attach := func() {
-		put := &pb.PutRequest{Key: fmt.Append([]byte(s.alivePrefix()), m.number), Lease: m.leaseID()}
-		m.insist(l, pb.KV_Put_FullMethodName, put, &pb.PutResponse{}, then)
-	}
-	if m.leased {
-		attach()
-		return
-	}
 	grant := &pb.LeaseGrantRequest{ID: m.leaseID(), TTL: int64(s.LeaseTTL.Seconds())}
-	l.Call(pb.Lease_LeaseGrant_FullMethodName, grant, &pb.LeaseGrantResponse{}, func(err error) {
-		again := func() { m.takeLease(l, then) }
+	m.call(pb.Lease_LeaseGrant_FullMethodName, grant, &pb.LeaseGrantResponse{}, func(err error) {
+		again := func() { m.takeLease(then) }
 		switch {
-		case m.link != l:
 		case errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist):
-			l.Call(pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: grant.ID}, &pb.LeaseRevokeResponse{}, func(error) { again() })
+			m.call(pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: grant.ID}, &pb.LeaseRevokeResponse{}, func(error) { again() })
 		case err != nil:
 			m.retry(err, again)
 		default:
 			m.leased = true
-			attach()
+			put := &pb.PutRequest{Key: fmt.Append([]byte(s.alivePrefix()), m.number), Lease: grant.ID}
+			m.insist(pb.KV_Put_FullMethodName, put, &pb.PutResponse{}, then)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,13 +21,12 @@ const scanTimeout = time.Minute
 func (s *shard) sendScan(due time.Time) {
 	machines := min(max(s.plan.ScanKeys/s.Data.KeysPerMachine, 1), s.Data.Machines)
 	first, newest := s.random.IntN(s.Data.Machines-machines+1), s.newest
-	endpoints := []string{s.otherEndpoint("")}
-	endpoints = append(endpoints, s.otherEndpoint(endpoints[0]))
+	endpoints := s.scanOrder()
 	s.inFlight++
 	s.workers.Go(func() {
 		reply, err := s.scan(endpoints[0], first, machines)
-		if status.Code(err) == codes.Unavailable {
-			reply, err = s.scan(endpoints[1], first, machines)
+		for i := 1; i < len(endpoints) && status.Code(err) == codes.Unavailable; i++ {
+			reply, err = s.scan(endpoints[i], first, machines)
 		}
 		ended := time.Now()
 		var problem error
@@ -40,6 +40,17 @@ func (s *shard) sendScan(due time.Time) {
 				s.right(s.checkOneRevision(first*s.Data.KeysPerMachine, reply))
 			}
 		})
+	})
+}
+
+// scanOrder lists the endpoints to try. Scans take them in turn, and leave out
+// the avoided one if there is another.
+func (s *shard) scanOrder() []string {
+	all := s.Target.Endpoints
+	turn := (s.index + s.scans*s.count) % len(all)
+	s.scans++
+	return slices.DeleteFunc(slices.Concat(all[turn:], all[:turn]), func(endpoint string) bool {
+		return endpoint == s.avoided && len(all) > 1
 	})
 }
 

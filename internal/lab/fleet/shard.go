@@ -48,6 +48,7 @@ type shard struct {
 	renewals *source
 	random   *rand.Rand // decides the workload, and nothing that depends on replies
 	inFlight int
+	scans    int
 	avoided  string // the endpoint that gets no requests
 
 	newest int64 // the highest revision known to be committed
@@ -129,7 +130,7 @@ func (s *shard) joinNext() {
 	if s.started < len(s.machines) {
 		m := s.machines[s.started]
 		s.started++
-		m.connect(m.home)
+		m.connect(retryPause)
 	}
 }
 
@@ -138,11 +139,7 @@ func (s *shard) reconnect() error {
 	s.do(func() {
 		now := time.Now()
 		for _, m := range s.machines {
-			if old := m.link; old != nil {
-				m.link, m.lostAt = nil, now
-				old.Close()
-				m.connect(m.home)
-			}
+			m.drop(now)
 		}
 	})
 	if left := s.await(s.disconnected); left > 0 {
@@ -197,15 +194,4 @@ func (s *shard) route(m *machine, refusedBy string) *link {
 		m = s.machines[rand.IntN(len(s.machines))]
 	}
 	return nil
-}
-
-// otherEndpoint picks where to go after one has failed.
-func (s *shard) otherEndpoint(failed string) string {
-	endpoints := s.Target.Endpoints
-	for _, i := range rand.Perm(len(endpoints)) {
-		if endpoints[i] != failed && endpoints[i] != s.avoided {
-			return endpoints[i]
-		}
-	}
-	return failed
 }

@@ -39,8 +39,8 @@ const (
 	Event Kind = "watch delay"
 	// Broadcast is Event for the key that every machine watches.
 	Broadcast Kind = "broadcast delay"
-	// Reconnect runs from the loss of a connection until the watch is back.
-	Reconnect Kind = "reconnect"
+	// Reconnect runs from the end of a watch stream until the watch is back.
+	Reconnect Kind = "watch resumed"
 	// Wait is one attempt at a one-key read, until its answer or refusal.
 	Wait Kind = "one read attempt"
 	// VictimWait is Wait on the replica that swaps.

@@ -242,6 +242,33 @@ func (t *Testbed) logIn(ctx context.Context, name, password string) (string, err
 	return reply.Token, nil
 }
 
+// AwaitLevel waits until every endpoint has, in its own file, all that has
+// been written so far. Until then a serializable read may rightly miss it.
+func (t *Testbed) AwaitLevel(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	written, err := t.Admin.Get(ctx, dataset.Prefix)
+	for i := 0; i < len(t.Target.Endpoints) && err == nil; i++ {
+		err = awaitRevision(ctx, t.Target.Only(t.Target.Endpoints[i]), written.Header.Revision)
+	}
+	return err
+}
+
+func awaitRevision(ctx context.Context, target client.Target, revision int64) error {
+	c, err := target.Client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return cluster.Poll(ctx, func() error {
+		local, err := c.Get(ctx, dataset.Prefix, clientv3.WithSerializable())
+		if err == nil && local.Header.Revision < revision {
+			return fmt.Errorf("%s is at revision %d of %d", target.Endpoints[0], local.Header.Revision, revision)
+		}
+		return err
+	})
+}
+
 // Leader waits for the monitored replica that says it leads.
 func (t *Testbed) Leader(ctx context.Context) (*Replica, error) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)

@@ -2,6 +2,7 @@ package wide
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -18,7 +19,7 @@ import (
 func writes(ctx context.Context, s *session) (Outcome, error) {
 	const inFlight, valueBytes = 1000, 1000
 	count, keys := s.scaled(200_000), s.scaled(50_000)
-	before, err := s.revision(ctx)
+	before, err := s.bed.Admin.Get(ctx, dataset.Prefix)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -44,7 +45,7 @@ func writes(ctx context.Context, s *session) (Outcome, error) {
 		versions += kv.Version
 	}
 	return t.outcome("%s puts of 1 KB, 1,000 in flight", count),
-		errors.Join(expect("new revisions", all.Header.Revision-before, int64(count)), expect("versions of all keys", versions, int64(count)))
+		errors.Join(expect("new revisions", all.Header.Revision-before.Header.Revision, int64(count)), expect("versions of all keys", versions, int64(count)))
 }
 
 func (s *session) compactRegularly(ctx context.Context) {
@@ -141,7 +142,7 @@ func pagedLists(ctx context.Context, s *session) (Outcome, error) {
 			for i := 0; i < len(page.Kvs) && err == nil; i++ {
 				err = expectValue(page.Kvs[i].Value, next+i, 0)
 			}
-			if revision = page.Header.Revision; err != nil {
+			if revision = cmp.Or(revision, page.Header.Revision); err != nil {
 				return err
 			}
 		}
@@ -166,7 +167,7 @@ func (s *session) rewrite(ctx context.Context, rounds int) ([]int64, error) {
 		return err
 	})
 	if err == nil {
-		_, err = s.revision(ctx)
+		err = s.bed.AwaitLevel(ctx)
 	}
 	return revisions, err
 }

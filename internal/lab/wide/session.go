@@ -109,20 +109,7 @@ func (s *session) load(ctx context.Context, keys int) (dataset.Dataset, error) {
 	if err := data.Load(ctx, s.bed.Admin, 0, 1, func(int) {}); err != nil {
 		return data, err
 	}
-	_, err := s.revision(ctx)
-	return data, err
-}
-
-// revision is the store's revision, once every replica has answered at it.
-func (s *session) revision(ctx context.Context) (revision int64, err error) {
-	for _, r := range s.bed.Replicas {
-		reply, err := r.Client.Get(ctx, dataset.Prefix)
-		if err != nil {
-			return 0, err
-		}
-		revision = reply.Header.Revision
-	}
-	return revision, nil
+	return data, s.bed.AwaitLevel(ctx)
 }
 
 // expectKeys counts the benchmark's keys.

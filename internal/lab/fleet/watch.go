@@ -1,0 +1,171 @@
+package fleet
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/dataset"
+	"github.com/swapline/swapline/internal/lab/record"
+)
+
+// broadcastID stands for broadcastKey in the stamps of its values.
+const broadcastID = -1
+
+var broadcastKey = []byte(dataset.Prefix + "broadcast")
+
+// watchStream carries a machine's watches.
+type watchStream struct {
+	client.Stream
+	lastID int64 // IDs are not reused: etcd does not free a compacted watch's
+}
+
+// watch is a watcher's ID, and the revision through which it has been told.
+type watch struct{ id, revision int64 }
+
+// placeWatches opens the machine's watches unless it has them, on any
+// endpoint but the one where they last ended. They resume as clientv3's do.
+func (m *machine) placeWatches(endedOn string) {
+	if m.watches != nil {
+		return
+	}
+	s := m.shard
+	l := s.route(m, endedOn)
+	if l == nil {
+		s.loop.After(retryPause, func() { m.placeWatches(endedOn) })
+		return
+	}
+	stream := &watchStream{}
+	m.watches = stream
+	stream.Stream = l.Open(pb.Watch_Watch_FullMethodName, &pb.WatchResponse{}, func(reply proto.Message, err error) {
+		switch {
+		case m.watches != stream:
+		case err == nil:
+			m.hear(stream, reply.(*pb.WatchResponse))
+		default:
+			if m.watches, s.obstacle = nil, err; m.lostAt.IsZero() {
+				m.lostAt = time.Now()
+			}
+			s.loop.After(clientBackoff, func() { m.placeWatches(l.endpoint) })
+		}
+	})
+	m.watchConfig()
+	if s.Broadcast {
+		m.watchBroadcast()
+	}
+}
+
+func (m *machine) watchConfig() {
+	key, end := m.shard.Data.Span(m.number, 1)
+	m.watches.create(&m.config, key, end)
+}
+
+func (m *machine) watchBroadcast() { m.watches.create(&m.broadcast, broadcastKey, nil) }
+
+func (s *watchStream) create(w *watch, key, end []byte) {
+	s.lastID++
+	w.id = s.lastID
+	request := &pb.WatchCreateRequest{WatchId: w.id, Key: key, RangeEnd: end, StartRevision: w.revision + 1}
+	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+}
+
+func (m *machine) hear(stream *watchStream, reply *pb.WatchResponse) {
+	s := m.shard
+	watches, hearEvent, reread := []*watch{&m.config}, m.hearConfig, m.rereadConfig
+	if s.Broadcast && reply.WatchId == m.broadcast.id {
+		watches, hearEvent, reread = []*watch{&m.broadcast}, m.hearBroadcast, m.rereadBroadcast
+	}
+	switch {
+	case reply.CompactRevision != 0:
+		// A real agent would now read its keys again and watch from there.
+		s.record.Rewatches++
+		reread(stream)
+	case reply.Canceled:
+		s.obstacle = fmt.Errorf("a watch was cancelled: %s", reply.CancelReason)
+		s.record.WrongAnswer(s.obstacle)
+	case reply.Created && reply.WatchId == m.config.id:
+		m.watching()
+	case !reply.Created && len(reply.Events) == 0: // a report of progress
+		if reply.WatchId == clientv3.InvalidWatchID {
+			watches = append(watches, &m.broadcast)
+		}
+		for _, w := range watches {
+			w.revision = max(w.revision, reply.Header.GetRevision())
+		}
+	}
+	for _, event := range reply.Events {
+		s.right(hearEvent(event))
+	}
+}
+
+// rereadConfig starts a compacted watch afresh. If its stream has been
+// replaced meanwhile, the new one is told of the compaction itself.
+func (m *machine) rereadConfig(stream *watchStream) {
+	m.list(false, func(reply *pb.RangeResponse) {
+		if m.watches == stream && m.shard.right(checkSpan(m.shard.Data, m.number, 1, reply)) {
+			m.adopt(reply)
+			m.watchConfig()
+		}
+	})
+}
+
+func (m *machine) rereadBroadcast(stream *watchStream) {
+	reply := &pb.RangeResponse{}
+	m.insist(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: broadcastKey}, reply, func() {
+		if m.watches != stream {
+			return
+		}
+		m.broadcast.revision, m.broadcastVersion = reply.Header.GetRevision(), 0
+		if len(reply.Kvs) > 0 {
+			m.broadcastVersion = reply.Kvs[0].Version
+		}
+		m.watchBroadcast()
+	})
+}
+
+func (m *machine) watching() {
+	s := m.shard
+	if !m.lostAt.IsZero() {
+		s.record.Observe(record.Reconnect, m.lostAt, time.Now(), nil)
+		m.lostAt = time.Time{}
+	}
+	if !m.joined {
+		m.joined = true
+		s.joined++
+		s.joinNext()
+	}
+}
+
+func (m *machine) hearConfig(event *mvccpb.Event) error {
+	s := m.shard
+	stamp, err := m.config.advance(event, func(id int) []byte {
+		if id < 0 || id/s.Data.KeysPerMachine != m.number {
+			return nil
+		}
+		return s.Data.Key(id)
+	})
+	if err != nil {
+		return err
+	}
+	s.record.Observe(record.Event, stamp.Due, time.Now(), nil)
+	s.newest = max(s.newest, event.Kv.ModRevision)
+	return s.key(stamp.Key).checkEvent(event.Kv, stamp.Serial)
+}
+
+func (m *machine) hearBroadcast(event *mvccpb.Event) error {
+	stamp, err := m.broadcast.advance(event, func(int) []byte { return broadcastKey })
+	if err != nil {
+		return err
+	}
+	m.shard.record.Observe(record.Broadcast, stamp.Due, time.Now(), nil)
+	previous := m.broadcastVersion
+	if m.broadcastVersion = event.Kv.Version; previous != 0 {
+		return checkVersion(event.Kv, previous)
+	}
+	return nil
+}
