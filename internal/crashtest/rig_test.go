@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/datadir"
@@ -284,12 +285,17 @@ func (r *rig) checkFile() {
 	r.must(checkState(keys.(*pb.RangeResponse), r.ledger.acknowledged()))
 }
 
-// logEnd returns the last index in the stopped victim's log.
-func (r *rig) logEnd() uint64 {
+// appendUnsent adds empty entries to the stopped victim's log, as if it had
+// proposed them in the term that it led and never sent them. It returns the last index.
+func (r *rig) appendUnsent(count int, term uint64) uint64 {
 	log, err := raftlog.Open(raftlog.Options{Dir: r.live().Log(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 	r.must(err)
 	last, err := log.LastIndex()
-	r.must(errors.Join(err, log.Close(), r.disk().Settle()))
+	for range count {
+		last++
+		log.Append([]*raftpb.Entry{{Index: new(last), Term: &term}}, nil)
+	}
+	r.must(errors.Join(err, log.Sync(), log.Close(), r.disk().Settle()))
 	return last
 }
 

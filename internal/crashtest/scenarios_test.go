@@ -3,10 +3,8 @@
 package crashtest
 
 import (
-	"context"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/disk/fault"
@@ -180,30 +178,19 @@ func followAndFallBehind(r *rig) func() {
 // diverge leaves a former leader with entries that were never committed, and
 // that reach past the file which it will be sent.
 func diverge(r *rig) func() {
-	const lost = 1000
 	r.serve()
 	r.stopLoad()
 	r.victim = r.leader()
-	for _, n := range r.Nodes() {
-		if n != r.victim {
-			r.must(r.disks[n.Index].Set(always("log.write", fault.Stall)))
-		}
-	}
-	ctx, cancel := context.WithTimeout(r.t.Context(), writeTimeout)
-	defer cancel()
-	var writers sync.WaitGroup
-	for range lost {
-		writers.Go(func() { _, _ = r.ledger.write(ctx, r.victim, 0) })
-	}
-	writers.Wait()
+	led, err := r.victim.Status(r.t.Context())
+	r.must(err)
 	r.KillAll()
-	r.setAll(fault.Plan{})
+	end := r.appendUnsent(1000, led.RaftTerm)
 	r.must(r.other(r.victim).Start())
 	r.must(r.other(r.other(r.victim)).Start())
 	r.lag()
 	status, err := r.other(r.victim).Status(r.t.Context())
 	r.must(err)
-	if end := r.logEnd(); end <= status.RaftAppliedIndex {
+	if end <= status.RaftAppliedIndex {
 		r.t.Fatalf("the old log ends at %d, and so does not reach past %d", end, status.RaftAppliedIndex)
 	}
 	return r.start
