@@ -31,6 +31,7 @@ const (
 type Budget struct {
 	turns  *semaphore.Weighted
 	unsent *semaphore.Weighted
+	lists  listMemory // spares paged lists most of their counting
 }
 
 // NewBudget returns a budget that also leaves most cores to other requests.

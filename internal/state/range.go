@@ -162,10 +162,7 @@ func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
 		return nil, err
 	}
 	s := selection{req: req}
-	err = q.eachLive(spanOf(req.Key, req.RangeEnd), revision, func(v *version) (bool, error) {
-		return true, q.consider(&s, v)
-	})
-	if err != nil {
+	if err := q.gather(&s, revision); err != nil {
 		return nil, err
 	}
 	s.settle()
@@ -175,6 +172,25 @@ func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
 		}
 	}
 	return &pb.RangeResponse{Header: q.header(), Kvs: copyOut(s.versions), More: s.more, Count: s.count}, nil
+}
+
+// gather fills a selection and its count.
+func (q *query) gather(s *selection, revision int64) error {
+	whole := spanOf(s.req.Key, s.req.RangeEnd)
+	var rest []byte // the first key that a full page has no use for
+	err := q.eachLive(whole, revision, func(v *version) (bool, error) {
+		if !s.req.CountOnly && s.full() {
+			rest = v.key
+			return false, nil
+		}
+		return true, q.consider(s, v)
+	})
+	if err != nil || rest == nil {
+		return err
+	}
+	more, err := q.countRest(span{rest, whole.to}, revision)
+	s.count += more
+	return err
 }
 
 // prepare readies v for copyOut and charges it to the reply.

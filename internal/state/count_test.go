@@ -1,0 +1,81 @@
+package state
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/backend"
+)
+
+// scanCounter counts the entries that scans visit.
+type scanCounter struct {
+	backend.Reader
+	visited *int
+}
+
+func (r scanCounter) Scan(b backend.Bucket, from, to []byte, visit func(key, value []byte) bool) error {
+	return r.Reader.Scan(b, from, to, func(key, value []byte) bool {
+		*r.visited++
+		return visit(key, value)
+	})
+}
+
+func (n *node) page(t *testing.T, budget *Budget, req *pb.RangeRequest) (count int64, visited int) {
+	v := n.Pin()
+	defer v.Release()
+	reply, err := budget.Query(t.Context(), scanCounter{v, &visited}, Server, req)
+	n.check(err)
+	return reply.(*pb.RangeResponse).Count, visited
+}
+
+func TestPagesCountExactlyWhateverIsRemembered(t *testing.T) {
+	const total = 6 * milestoneSpacing
+	n, budget, random := newNode(t), NewBudget(), rand.New(rand.NewPCG(1, 2))
+	n.fill(total, func(i int) *pb.PutRequest { return put(numbered(i), "v") })
+	revisions := []int64{0}
+	for range 12 {
+		revisions = append(revisions, n.mark().Revision)
+		first := random.IntN(total)
+		n.do(del(numbered(first), numbered(first+random.IntN(200))), put(numbered(random.IntN(total))+"new", "v"))
+		for range 60 {
+			req := keys(numbered(random.IntN(total)), []string{"\x00", "l", numbered(total * 2 / 3)}[random.IntN(3)])
+			req.Revision, req.CountOnly = revisions[random.IntN(len(revisions))], true
+			want := n.get(req).Count
+			req.CountOnly, req.Limit = false, 1+random.Int64N(20)
+			got, _ := n.page(t, budget, req)
+			same(t, "count of "+req.String(), got, want)
+		}
+	}
+}
+
+func TestPagedListIsCountedOnce(t *testing.T) {
+	const total, limit = 10 * milestoneSpacing, 100
+	n, budget := newNode(t), NewBudget()
+	n.fill(total, func(i int) *pb.PutRequest { return put(numbered(i), "v") })
+	for first := 0; first < total; first += limit {
+		req := keys(numbered(first), "l")
+		req.Limit = limit
+		count, visited := n.page(t, budget, req)
+		same(t, "count", count, int64(total-first))
+		if first > 0 && visited > limit+milestoneSpacing+2 {
+			t.Fatalf("the page from key %d read %d entries", first, visited)
+		}
+	}
+}
+
+func TestCountsOfAnotherClusterAreNotReused(t *testing.T) {
+	budget, req := NewBudget(), keys("k", "l")
+	req.Limit = 1
+	for cluster := range 2 {
+		n := newNode(t)
+		batch := n.Begin()
+		n.check(Found(batch, uint64(cluster+1), []Member{{ID: 1}}))
+		batch.Publish()
+		n.fill(2*milestoneSpacing, func(i int) *pb.PutRequest { return put(numbered(i), "v") })
+		n.do(del(numbered(2*milestoneSpacing-1-cluster), "l"))
+		count, _ := n.page(t, budget, req)
+		same(t, "count", count, int64(2*milestoneSpacing-1-cluster))
+	}
+}
