@@ -8,7 +8,6 @@ differential test. Clients are tested against etcd, so its behaviour is the defi
 | Behaviour | Note |
 |---|---|
 | A keys-only range returns no lease, unless it is sorted by value | etcd 3.7 answers it from its index |
-| With a sort target, no sort order and a limit, only the first limit + 1 keys are sorted | Almost surely a bug in etcd. Naming the order sorts all keys. |
 | Inside a transaction, a negative revision is "compacted"; outside, it means the newest | |
 | Compacting at revision 0 works once | It needs an entry of its own, as the floor starts at 0 |
 | The duplicate-key check misses a deletion with an open end | So a key can change twice in one revision, and a link between versions needs the place in the revision too |
@@ -18,6 +17,7 @@ differential test. Clients are tested against etcd, so its behaviour is the defi
 
 | etcd | Swapline | Why |
 |---|---|---|
+| With a sort target, no sort order and a limit, only the first limit + 1 keys are sorted | All keys are sorted, and then cut | It was copied at first, but "the two oldest keys" came back as two arbitrary ones. The differential test now names the order when it asks etcd. |
 | By its source, a transaction that deletes with an open end and then puts that key with `ignore_value` panics | The put takes the value from before the transaction | It would stop every replica |
 | Granting a range again can add a second permission, if another has the same start | It replaces the first | Narrowing a permission must narrow it |
 | A key may be as long as a request | At most 32,000 bytes | See below |

@@ -13,6 +13,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -121,12 +124,28 @@ func (r *run) authStep() {
 func (r *run) compare(user string, request proto.Message) {
 	r.Helper()
 	streamed := r.oneIn(4)
-	want := r.etcd.call(r.Context(), user, request, streamed)
+	want := r.etcd.call(r.Context(), user, withOrdersNamed(request), streamed)
 	got := r.swapline.call(r.Context(), user, request, streamed)
 	r.check(fmt.Sprintf("%s as %q", methodFor(request, streamed).Name(), user), request, want, got)
 	if reply, ok := want.Reply.(interface{ GetHeader() *pb.ResponseHeader }); ok {
 		r.revision = max(r.revision, reply.GetHeader().GetRevision())
 	}
+}
+
+// withOrdersNamed spells out the ascending order that a sort target implies.
+// Without it, etcd cuts a range to its limit before it sorts. So Swapline's
+// answer to the request as drawn must equal etcd's answer to this one.
+func withOrdersNamed(request proto.Message) proto.Message {
+	request = proto.Clone(request)
+	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error {
+		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			if r, ok := message.Interface().(*pb.RangeRequest); ok && r.SortTarget != pb.RangeRequest_KEY && r.SortOrder == pb.RangeRequest_NONE {
+				r.SortOrder = pb.RangeRequest_ASCEND
+			}
+		}
+		return nil
+	})
+	return request
 }
 
 func (r *run) check(what string, request proto.Message, want, got outcome) {
@@ -148,9 +167,6 @@ func intended(request proto.Message, etcd, swapline outcome) bool {
 	case *pb.HashKVRequest: // at the floor, etcd answers with a hash that it kept from before the compaction
 		reply, _ := swapline.Reply.(*pb.HashKVResponse)
 		return etcd.Error == "" && reply.GetCompactRevision() == request.Revision
-	case *pb.RangeRequest: // etcd sorts each chunk of such a stream by itself, and miscounts
-		impliedSort := request.SortTarget != pb.RangeRequest_KEY && request.SortOrder == pb.RangeRequest_NONE
-		return impliedSort && strings.HasSuffix(swapline.Error, "custom sort orders")
 	}
 	return false
 }

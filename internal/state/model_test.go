@@ -197,10 +197,6 @@ func (m *model) get(req *pb.RangeRequest) *pb.RangeResponse {
 		return reply
 	}
 	limit := int(req.Limit)
-	filters := req.MinModRevision + req.MaxModRevision + req.MinCreateRevision + req.MaxCreateRevision
-	if req.SortOrder == pb.RangeRequest_NONE && filters == 0 && limit > 0 {
-		kvs = kvs[:min(len(kvs), limit+1)]
-	}
 	kvs = slices.DeleteFunc(kvs, func(kv *mvccpb.KeyValue) bool {
 		return kv.ModRevision < req.MinModRevision || kv.ModRevision > cmp.Or(req.MaxModRevision, kv.ModRevision) ||
 			kv.CreateRevision < req.MinCreateRevision || kv.CreateRevision > cmp.Or(req.MaxCreateRevision, kv.CreateRevision)

@@ -80,11 +80,9 @@ func hasFilters(req *pb.RangeRequest) bool {
 	return req.MinModRevision|req.MaxModRevision|req.MinCreateRevision|req.MaxCreateRevision != 0
 }
 
-// inKeyOrder reports whether a limit applies to the keys in ascending order.
-// In etcd it does whenever no order is named, even with a sort target.
+// inKeyOrder reports whether a range is returned in the order in which it is scanned.
 func inKeyOrder(req *pb.RangeRequest) bool {
-	return req.SortOrder == pb.RangeRequest_NONE ||
-		req.SortOrder == pb.RangeRequest_ASCEND && req.SortTarget == pb.RangeRequest_KEY
+	return req.SortTarget == pb.RangeRequest_KEY && req.SortOrder != pb.RangeRequest_DESCEND
 }
 
 var sortTargets = map[pb.RangeRequest_SortTarget]func(a, b *version) int{
@@ -115,8 +113,7 @@ func (s *selection) keep(v *version) {
 // full reports whether no later key can change the result.
 func (s *selection) full() bool {
 	req := s.req
-	return req.CountOnly || req.Limit > 0 && int64(len(s.versions)) > req.Limit &&
-		inKeyOrder(req) && (req.SortTarget == pb.RangeRequest_KEY || !hasFilters(req))
+	return req.CountOnly || req.Limit > 0 && int64(len(s.versions)) > req.Limit && inKeyOrder(req)
 }
 
 // settle sorts the selection and cuts it to the limit.
@@ -248,7 +245,7 @@ func validateStream(req *pb.RangeRequest) error {
 	switch err := validateRange(req); {
 	case err != nil:
 		return err
-	case req.SortTarget != pb.RangeRequest_KEY || req.SortOrder == pb.RangeRequest_DESCEND:
+	case !inKeyOrder(req):
 		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	case hasFilters(req):
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")

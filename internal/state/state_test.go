@@ -159,6 +159,10 @@ func TestLongRanges(t *testing.T) {
 		same(t, "revisions and count", []int64{reply.Kvs[0].ModRevision, reply.Kvs[1].ModRevision, reply.Count}, []int64{count + 1, count, count})
 		same(t, "more", reply.More, true)
 	})
+	t.Run("also when no order is named", func(t *testing.T) {
+		reply := n.get(&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 2, SortTarget: pb.RangeRequest_MOD})
+		same(t, "revisions", []int64{reply.Kvs[0].ModRevision, reply.Kvs[1].ModRevision}, []int64{2, 3})
+	})
 	t.Run("an abandoned scan stops", func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
