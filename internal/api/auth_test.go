@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -200,4 +201,42 @@ func TestCertificateNamesAUser(t *testing.T) {
 	must(machine.Put(h.ctx, "mine/a", "v"))
 	h.expect("another's key", second(machine.Get(h.ctx, "theirs")), rpctypes.ErrPermissionDenied)
 	h.expect("an unknown name", second(as("stranger").Get(h.ctx, "mine/a")), rpctypes.ErrPermissionDenied)
+}
+
+// A blank file has authentication off, and the request outlasts it.
+func TestAReplicaThatLostItsDiskTellsNobodyWhatItFetches(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3})
+	n := h.follower()
+	h.enableAuth(h.client(n))
+	n.Kill()
+	h.expect("start empty", errors.Join(n.Wipe(), n.Start()), nil)
+
+	listMembers := func(linearizable bool) func() error {
+		return func() error {
+			return second(pb.NewClusterClient(n.Conn()).MemberList(h.ctx, &pb.MemberListRequest{Linearizable: linearizable}))
+		}
+	}
+	var askers sync.WaitGroup
+	for what, ask := range map[string]func() error{
+		"the members":       listMembers(true),
+		"its local members": listMembers(false),
+		"a backup": func() error {
+			stream, err := pb.NewMaintenanceClient(n.Conn()).Snapshot(h.ctx, &pb.SnapshotRequest{})
+			if err != nil {
+				return err
+			}
+			return second(stream.Recv())
+		},
+	} {
+		askers.Go(func() {
+			err := ask()
+			for status.Code(err) == codes.Unavailable {
+				err = ask()
+			}
+			if !errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty) {
+				t.Errorf("asking for %s as nobody gave %v, want a refusal", what, err)
+			}
+		})
+	}
+	askers.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -18,14 +19,13 @@ type clusterService struct {
 }
 
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	if err := s.authorize(ctx, state.MayObserve); err != nil {
-		return nil, err
+	switch {
+	case request.Linearizable:
+		return read[*pb.MemberListResponse](ctx, s.server, request, replica.Linearizable)
+	case s.replica.Blank():
+		return nil, replica.ErrBehind
 	}
-	members, err := s.replica.Members(ctx, consistencyOf(!request.Linearizable))
-	if err != nil {
-		return nil, err
-	}
-	return &pb.MemberListResponse{Header: s.header(0), Members: wireMembers(members)}, nil
+	return readLocal[*pb.MemberListResponse](ctx, s.server, request)
 }
 
 func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {

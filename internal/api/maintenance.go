@@ -28,6 +28,15 @@ func (s *server) authorize(ctx context.Context, may func(backend.Reader, state.C
 	return asStatus(may(view, s.credential(ctx)))
 }
 
+// authorizeRoot is authorize for a call that a blank file, which has
+// authentication off whatever the cluster has, must not let through.
+func (s *server) authorizeRoot(ctx context.Context) error {
+	if s.replica.Blank() {
+		return replica.ErrBehind
+	}
+	return s.authorize(ctx, state.MayAdminister)
+}
+
 func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.Action == pb.AlarmRequest_GET {
 		return read[*pb.AlarmResponse](ctx, s.server, request, replica.Linearizable)
@@ -61,15 +70,15 @@ func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 }
 
 func (s maintenanceService) Hash(ctx context.Context, request *pb.HashRequest) (*pb.HashResponse, error) {
-	return hashLocal[*pb.HashResponse](ctx, s.server, request)
+	return readLocal[*pb.HashResponse](ctx, s.server, request)
 }
 
 func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	return hashLocal[*pb.HashKVResponse](ctx, s.server, request)
+	return readLocal[*pb.HashKVResponse](ctx, s.server, request)
 }
 
-// hashLocal reads this replica's file however far behind it is: hashes are for comparing replicas.
-func hashLocal[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
+// readLocal reads this replica's file, however far behind it is.
+func readLocal[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
 	view := s.replica.PinLocal()
 	defer view.Release()
 	reply, err := state.Query(ctx, view, s.credential(ctx), request)
@@ -77,7 +86,7 @@ func hashLocal[R response](ctx context.Context, s *server, request proto.Message
 }
 
 func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.replica.Defragment(ctx); err != nil {
@@ -87,7 +96,7 @@ func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 }
 
 func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
-	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.replica.MoveLeader(ctx, request.TargetID); err != nil {
@@ -97,7 +106,7 @@ func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLead
 }
 
 func (s maintenanceService) Downgrade(ctx context.Context, _ *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
-	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
 	return nil, status.Error(codes.Unimplemented, "swapline: there is no older etcd format to downgrade to")
@@ -106,7 +115,7 @@ func (s maintenanceService) Downgrade(ctx context.Context, _ *pb.DowngradeReques
 // Snapshot streams a backup. The checkpoint bounds its own pin if the client stops reading.
 func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	ctx := stream.Context()
-	if err := s.authorize(ctx, state.MayAdminister); err != nil {
+	if err := s.authorizeRoot(ctx); err != nil {
 		return err
 	}
 	checkpoint, err := s.replica.Checkpoint(ctx)
@@ -114,6 +123,10 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return err
 	}
 	defer checkpoint.Release()
+	// The replica may have caught up meanwhile, to a state that refuses this caller.
+	if err := s.authorizeRoot(ctx); err != nil {
+		return err
+	}
 	return s.streams.serve(ctx, func() error {
 		return backup.Write(&blobWriter{stream: stream, remaining: backup.Size(checkpoint)}, checkpoint)
 	})

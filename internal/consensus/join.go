@@ -40,6 +40,8 @@ type standing struct {
 	MayFound bool
 	Charter  string
 	Contents datadir.Contents
+	// HasDoubted is set while it keeps a disk that was set aside.
+	HasDoubted bool
 }
 
 func (n *Node) standing() standing {
@@ -49,7 +51,8 @@ func (n *Node) standing() standing {
 		Cluster: id.Cluster, Members: id.Members, Founding: id.Founding,
 	}
 	if id.Cluster == 0 {
-		s.MayFound = id.Seed != nil || !n.Existing && !n.Store.Dir.Doubted().Exists()
+		s.HasDoubted = n.Store.Dir.Doubted().Exists()
+		s.MayFound = id.Seed != nil || !n.Existing && !s.HasDoubted
 		s.Charter = fmt.Sprintf("token %q, members %s", n.Token, strings.Join(slices.Sorted(maps.Keys(n.founders())), ","))
 	}
 	if id.Seed != nil {
@@ -188,6 +191,9 @@ func (n *Node) tryFound(others []standing) error {
 	founding.Contents = best.Contents
 	outdone := func(s standing) bool { return s.Contents != best.Contents && s.Contents != datadir.Contents{} }
 	switch {
+	case best.Contents.Index == 0 && slices.ContainsFunc(founders, func(s standing) bool { return s.HasDoubted }):
+		// An empty cluster would deny all that was saved, and then delete what is left of it.
+		return notYet{errors.New("every accepted disk is empty or damaged: restore a backup, or move each doubted/ directory away to start with no data")}
 	case outdone(self):
 		blank := &datadir.Identity{Seed: &datadir.Seed{Peers: n.Store.Identity().Seed.Peers}}
 		return &store.Doubt{Reason: fmt.Sprintf("founder %q has newer data", best.Name), Successor: blank}

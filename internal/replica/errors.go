@@ -11,7 +11,9 @@ import (
 
 var (
 	// ErrBehind refuses a read that this replica cannot prove right.
-	ErrBehind = status.Error(codes.Unavailable, "swapline: this replica is catching up")
+	ErrBehind   = status.Error(codes.Unavailable, "swapline: this replica is catching up")
+	errNoBackup = status.Error(codes.Unavailable,
+		"swapline: this replica cannot prove that its state is current: back up another, or stop this one and copy its storage file")
 	// errUnknown is the answer to a write that may or may not take effect. Its
 	// code is one on which no client sends the write again.
 	errUnknown = rpctypes.ErrGRPCTimeout

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/datadir"
@@ -13,24 +11,12 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// Members returns the cluster's membership.
-func (r *Replica) Members(ctx context.Context, consistency Consistency) ([]state.Member, error) {
-	if consistency == Serializable {
-		members, _, err := r.store.Members()
-		if len(members) == 0 && err == nil {
-			return r.store.Identity().Members, nil
-		}
-		return members, asStatus(err)
+// knownMembers returns the last membership that this replica has heard of.
+func (r *Replica) knownMembers() []state.Member {
+	if members, _, _ := r.store.Members(); len(members) > 0 { // an unreadable file stops the replica anyway
+		return members
 	}
-	reply, err := r.Read(ctx, state.Server, &pb.MemberListRequest{}, Linearizable)
-	if err != nil {
-		return nil, err
-	}
-	var members []state.Member
-	for _, m := range reply.(*pb.MemberListResponse).Members {
-		members = append(members, state.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, Learner: m.IsLearner})
-	}
-	return members, nil
+	return r.store.Identity().Members
 }
 
 // ChangeMembers has the leader make a change, and returns the new membership.

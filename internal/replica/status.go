@@ -51,6 +51,9 @@ func (r *Replica) mark() backend.Mark {
 	return view.Mark()
 }
 
+// Blank reports whether this replica has no state yet. Once false, it stays so.
+func (r *Replica) Blank() bool { return r.store.Applier.Applied() == 0 }
+
 // Identity returns what goes into every response's header.
 func (r *Replica) Identity() (cluster, member, term uint64) {
 	id := r.store.Identity()
@@ -70,16 +73,14 @@ func (r *Replica) Defragment(ctx context.Context) error {
 }
 
 // Checkpoint pins a whole file, for a backup. It has every write acknowledged
-// before the call if there is a leader to say so. Without one it is what this
-// replica has, which is when a backup is needed most.
+// before the call: a replica that is cut off would hand out old ones unnoticed.
 func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
-	round := r.awaitRound(false)
-	if round.Err == nil {
-		if err := r.store.Applier.Await(ctx, round.Index); err != nil {
-			return nil, asStatus(err)
-		}
-	} else if !r.ready.Load() {
-		return nil, ErrBehind
+	round := r.awaitRound(true)
+	if round.Err != nil || !r.sound() {
+		return nil, errNoBackup
+	}
+	if err := r.store.Applier.Await(ctx, round.Index); err != nil {
+		return nil, asStatus(err)
 	}
 	checkpoint, err := r.store.Backend.Checkpoint(ctx)
 	return checkpoint, asStatus(err)

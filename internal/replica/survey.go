@@ -46,9 +46,8 @@ type answer struct {
 func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []*answer) {
 	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
 	defer cancel()
-	members, _ := r.Members(ctx, Serializable) // an unreadable file stops the replica anyway
 	var calls sync.WaitGroup
-	for _, m := range members {
+	for _, m := range r.knownMembers() {
 		if m.ID == r.store.Identity().Member || len(m.PeerURLs) == 0 {
 			continue
 		}

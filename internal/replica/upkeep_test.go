@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -73,6 +76,13 @@ func (r rig) status(n *cluster.Node) (status *pb.StatusResponse) {
 		return err
 	})
 	return status
+}
+
+func (r rig) accept(n *cluster.Node) {
+	r.Helper()
+	if output, err := exec.Command(clustertest.Binary(r.T), "accept", "--data-dir", n.DataDir).CombinedOutput(); err != nil {
+		r.Fatalf("accept on %s: %v\n%s", n.Name, err, output)
+	}
 }
 
 // tamper changes a stopped replica's state as a bug might: with good checksums, and at the same index.
@@ -136,9 +146,7 @@ func TestAcceptedDisksFoundAClusterFromTheMostAdvanced(t *testing.T) {
 	})
 	r.KillAll()
 	for _, n := range r.Nodes() {
-		if output, err := exec.Command(clustertest.Binary(t), "accept", "--data-dir", n.DataDir).CombinedOutput(); err != nil {
-			t.Fatalf("accept on %s: %v\n%s", n.Name, err, output)
-		}
+		r.accept(n)
 	}
 	r.must(r.StartAll())
 	for _, n := range r.Nodes() {
@@ -180,4 +188,46 @@ func TestAutoCompactionKeepsWhatWasAskedFor(t *testing.T) {
 		return nil
 	})
 	r.must(readAt(21))
+}
+
+func TestAReplicaThatCannotProveItsStateGivesNoBackup(t *testing.T) {
+	r := start(t, 3)
+	left := r.Node(0)
+	r.must(r.put(left, "key", "old"))
+	r.get(left, "key")
+	for _, n := range r.Others(left) { // for all that it knows, they carry on without it
+		n.Kill()
+	}
+	stream, err := pb.NewMaintenanceClient(left.Conn()).Snapshot(r.ctx, &pb.SnapshotRequest{})
+	r.must(err)
+	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the backup began with %v, want Unavailable", err)
+	}
+}
+
+func TestAcceptingOnlyDamagedDisksFoundsNoEmptyCluster(t *testing.T) {
+	r := start(t, 1)
+	n := r.Node(0)
+	r.must(r.put(n, "key", "the only copy"))
+	r.must(n.Terminate(r.ctx))
+	path, err := backend.NewestFile(filepath.Join(n.DataDir, "replica", "state"))
+	r.must(err)
+	file, err := os.ReadFile(path)
+	r.must(err)
+	r.must(os.WriteFile(path, bytes.ReplaceAll(file, []byte("only copy"), []byte("0nly copy")), 0o600))
+	r.accept(n)
+
+	r.must(n.Start())
+	r.eventually(func() error {
+		if r.put(n, "key", "new") == nil {
+			t.Fatal("an empty cluster took the place of the damaged one")
+		}
+		if !strings.Contains(n.Log(), "restore a backup") {
+			return errors.New("the replica has not said what to do")
+		}
+		return nil
+	})
+	if _, err := backend.NewestFile(filepath.Join(n.DataDir, "doubted", "state")); err != nil {
+		t.Errorf("the damaged file is gone: %v", err)
+	}
 }

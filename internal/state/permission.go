@@ -27,7 +27,7 @@ func MayAdminister(r backend.Reader, c Credential) error {
 }
 
 // MayObserve authorises what any authenticated caller may see, such as a
-// replica's status and the list of members.
+// replica's status.
 func MayObserve(r backend.Reader, c Credential) error {
 	return may(r, c, (*principal).authenticated)
 }
@@ -88,6 +88,8 @@ func (p *principal) mayInspect(req proto.Message) bool {
 		return true
 	case *pb.AlarmRequest:
 		return req.Action == pb.AlarmRequest_GET && p.name != ""
+	case *pb.MemberListRequest:
+		return p.name != ""
 	case *pb.AuthUserGetRequest:
 		return req.Name == p.name
 	case *pb.AuthRoleGetRequest:
