@@ -8,8 +8,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"golang.org/x/net/http2"
@@ -204,15 +206,32 @@ func TestClientThatDoesNotReadIsNotReadFrom(t *testing.T) {
 	defer f.checkMemory(4 << 20)()
 	c := f.raw()
 	_ = c.conn.(*net.TCPConn).SetReadBuffer(64 << 10)
-	go func() {
-		for t.Context().Err() == nil {
+	// The flood has to end before memory is read, or its own garbage would count.
+	ctx, stop := context.WithCancel(t.Context())
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer func() { stop(); _ = c.conn.SetWriteDeadline(time.Now()) }()
+	flood.Go(func() {
+		for ctx.Err() == nil {
 			c.open("/" + strings.Repeat("unknown", 50)) // refused with a long message
 		}
-	}()
+	})
 	eventually(t, "reading to stop", func() (stopped bool) {
 		f.eachConn(func(c *conn) { stopped = len(c.sock.unsent) >= maxUnsent && c.awaited&1 == 0 })
 		return stopped
 	})
+}
+
+func TestStalledHandshakesHoldUpNoOthers(t *testing.T) {
+	f := start(t, setup{tls: mutualTLS()})
+	for range 2 * cap(f.handshakes) {
+		stalled := must(net.Dial("tcp", f.addr))
+		defer stalled.Close()
+		must(stalled.Write([]byte{22, 3, 1})) // the start of a record
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), greetingTimeout/2)
+	defer cancel()
+	must(f.client().UnaryCall(ctx, asking(1)))
 }
 
 func TestIdleConnectionsAreSmall(t *testing.T) {

@@ -84,27 +84,6 @@ func (s *Server) startAccepting() bool {
 	return true
 }
 
-// withProtocols returns config, and any that it hands out per client, set up
-// to offer the listener's HTTP versions.
-func (l Listener) withProtocols(config *tls.Config) *tls.Config {
-	if config == nil {
-		return nil
-	}
-	config = config.Clone()
-	config.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
-	if l.HTTPOnly {
-		config.NextProtos = []string{"http/1.1"}
-	}
-	config.DynamicRecordSizingDisabled = true // each record costs a system call
-	if perClient := config.GetConfigForClient; perClient != nil {
-		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			chosen, err := perClient(hello)
-			return l.withProtocols(chosen), err
-		}
-	}
-	return config
-}
-
 // greet finds out which protocol a new connection speaks, and passes it on.
 func (s *Server) greet(accepted *countedConn, from Listener) {
 	raw := accepted.Conn
@@ -135,17 +114,6 @@ func (s *Server) greetPlain(accepted *countedConn) error {
 	}
 	accepted.unread = first
 	return s.http1.take(accepted)
-}
-
-func (s *Server) greetTLS(accepted *countedConn, config *tls.Config) error {
-	secure := tls.Server(accepted, config)
-	if err := secure.Handshake(); err != nil {
-		return err
-	}
-	if secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
-		return s.adopt(accepted, secure)
-	}
-	return s.http1.take(secure)
 }
 
 // adopt moves an HTTP/2 connection from the runtime's poller to one of ours.

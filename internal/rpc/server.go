@@ -48,6 +48,8 @@ type Server struct {
 	pollers []*poller
 	workers *workers.Pool
 	http1   *http1Server
+	// handshakes has an element for each TLS handshake that is computing.
+	handshakes chan struct{}
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge
@@ -79,6 +81,7 @@ func NewServer(opts Options) (*Server, error) {
 		}
 		s.pollers = append(s.pollers, p)
 	}
+	s.handshakes = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	s.metrics = newMetrics(s)
 	s.http1 = newHTTP1Server(opts)
 	s.draining, s.drain = context.WithCancel(context.Background())

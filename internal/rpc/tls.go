@@ -1,0 +1,78 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+
+	"golang.org/x/net/http2"
+)
+
+// withProtocols returns config, and any that it hands out per client, set up
+// to offer the listener's HTTP versions.
+func (l Listener) withProtocols(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	config = config.Clone()
+	config.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
+	if l.HTTPOnly {
+		config.NextProtos = []string{"http/1.1"}
+	}
+	config.DynamicRecordSizingDisabled = true // each record costs a system call
+	if perClient := config.GetConfigForClient; perClient != nil {
+		// A connection keeps its configuration, so clients share the last one made.
+		type adapted struct{ from, to *tls.Config }
+		var last atomic.Pointer[adapted]
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			chosen, err := perClient(hello)
+			known := last.Load()
+			if known == nil || known.from != chosen {
+				known = &adapted{chosen, l.withProtocols(chosen)}
+				last.Store(known)
+			}
+			return known.to, err
+		}
+	}
+	return config
+}
+
+func (s *Server) greetTLS(accepted *countedConn, config *tls.Config) error {
+	secure := tls.Server(accepted, config)
+	if err := s.handshake(accepted, secure); err != nil {
+		return err
+	}
+	if secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
+		return s.adopt(accepted, secure)
+	}
+	return s.http1.take(secure)
+}
+
+// handshake computes only while it holds one of a few turns. When a fleet
+// reconnects, its handshakes would otherwise fill the scheduler's queues with
+// seconds of work, ahead of heartbeats and of the clients already connected.
+func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
+	raw := accepted.Conn
+	accepted.Conn = handshakeConn{raw, s.handshakes}
+	s.handshakes <- struct{}{}
+	defer func() {
+		<-s.handshakes
+		accepted.Conn = raw
+	}()
+	return secure.Handshake()
+}
+
+// handshakeConn gives its turn up while it waits for the network.
+type handshakeConn struct {
+	net.Conn
+	turns chan struct{}
+}
+
+func (c handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }
+func (c handshakeConn) Write(p []byte) (int, error) { return c.await(c.Conn.Write, p) }
+
+func (c handshakeConn) await(transfer func([]byte) (int, error), p []byte) (int, error) {
+	<-c.turns
+	defer func() { c.turns <- struct{}{} }()
+	return transfer(p)
+}
