@@ -112,9 +112,6 @@ func (c *Checkpoint) sendPages(ctx context.Context, send func(offset int64, piec
 	}); err != nil {
 		return err
 	}
-	if Trial.SendFree {
-		clear(free)
-	}
 	// The file's own meta pages have moved on to later commits.
 	buffer := make([]byte, MaxPiece)
 	for id := range firstDataPage {

@@ -15,19 +15,10 @@ const (
 	// stagePiece bounds one write. Larger ones make the kernel cache the file in
 	// larger units, each of which a later flush of one page would dirty whole.
 	stagePiece = 64 << 10
+	// writeBackStep is how much is sent to the disk at once. At most two steps
+	// are ever ahead of a sync of a log.
+	writeBackStep = 2 << 20
 )
-
-// Trial selects between the ways of transferring a file that are being compared.
-var Trial = struct {
-	// WriteBackStep is how much is sent to the disk at once. At most two steps
-	// are ever ahead of a sync of the log.
-	WriteBackStep int64
-	// Foreground, if set, returns the latency of the log's last sync. Staging
-	// pauses for longer and longer while that is high.
-	Foreground func() time.Duration
-	// SendFree sends free pages too.
-	SendFree bool
-}{WriteBackStep: 2 << 20}
 
 // Staging is a snapshot file that is being received. It ends with Finish or
 // Discard, before the Handle is closed.
@@ -38,10 +29,10 @@ type Staging struct {
 	size   int64
 	began  time.Time
 
-	offset  int64 // of the next byte
-	unsent  int64 // bytes written since the last write-back began
-	pause   time.Duration
+	offset  int64  // of the next byte
+	unsent  int64  // bytes written since the last write-back began
 	sending extent // the write-back in progress
+	pacer   pacer
 }
 
 // Stage begins to receive a file of the given size. If the disk has no room for
@@ -65,7 +56,7 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 	return s, nil
 }
 
-// Write appends to the file. It goes no faster than the disk.
+// Write appends to the file. It goes a little slower than the disk could.
 func (s *Staging) Write(p []byte) (written int, err error) {
 	if int64(len(p)) > s.size-s.offset {
 		return 0, damaged("the snapshot is longer than the %d bytes announced", s.size).error
@@ -77,10 +68,12 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		}
 		written += len(piece)
 		s.offset += int64(len(piece))
-		if s.unsent += int64(len(piece)); s.unsent >= Trial.WriteBackStep {
+		if s.unsent += int64(len(piece)); s.unsent >= writeBackStep {
+			began := time.Since(s.began)
 			if err := disk.Do(stepStageWriteBack, s.writeBack); err != nil {
 				return written, err
 			}
+			time.Sleep(s.pacer.pause(began, time.Since(s.began)))
 		}
 	}
 	return written, nil
@@ -97,12 +90,6 @@ func (s *Staging) Skip(n int64) error {
 
 // writeBack starts the new bytes on their way, and waits for the ones before.
 func (s *Staging) writeBack() error {
-	if Trial.Foreground != nil {
-		if s.pause = s.pause * 7 / 8; Trial.Foreground() > 4*time.Millisecond {
-			s.pause = min(2*s.pause+time.Millisecond, 16*time.Millisecond)
-		}
-		time.Sleep(s.pause)
-	}
 	fd, before := int(s.file.Fd()), s.sending
 	start := before.Offset + before.Size
 	s.sending, s.unsent = extent{start, s.offset - start}, 0

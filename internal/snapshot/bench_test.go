@@ -10,14 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/swapline/swapline/internal/backend"
 )
 
 var benchEntries = flag.Int("entries", 800_000, "entries of 1 KB in the file that BenchmarkTransfer sends")
@@ -72,8 +69,6 @@ func (l *slowLink) Read(p []byte) (int, error) {
 	return n, err
 }
 
-var lastSync atomic.Int64
-
 // syncLoop plays a raft log on the same disk, until stop returns its latencies.
 func syncLoop(b *testing.B) (stop func() []time.Duration) {
 	log, err := os.Create(filepath.Join(b.TempDir(), "log"))
@@ -88,7 +83,6 @@ func syncLoop(b *testing.B) (stop func() []time.Duration) {
 				b.Error("the log failed")
 			}
 			latencies = append(latencies, time.Since(began))
-			lastSync.Store(int64(time.Since(began)))
 		}
 	})
 	return func() []time.Duration {
@@ -133,7 +127,7 @@ func benchFetch(b *testing.B, donor *replica, bytesPerSecond rate.Limit) {
 		b.ReportMetric(syncs[len(syncs)-1].Seconds()*1000, "sync-max-ms")
 		check(b, file.Commit())
 		r.Install(file.Staged)
-		b.ReportMetric(slices.Concat(r.History())[len(r.History())-1].Verify.Seconds(), "verify-s")
+		b.ReportMetric(r.History()[len(r.History())-1].Verify.Seconds(), "verify-s")
 		b.StartTimer()
 	}
 }
@@ -151,27 +145,7 @@ func BenchmarkTransfer(b *testing.B) {
 				name  string
 				speed rate.Limit
 			}{{"loopback", rate.Inf}, {"200MiB", 200 << 20}} {
-				for _, trial := range []struct {
-					name string
-					set  func()
-				}{
-					{"raw", func() {}},
-					{"raw+free", func() { backend.Trial.SendFree = true }},
-					{"s2", func() { donor.donor.compress = always }},
-					{"s2-idle", func() { donor.donor.compress = whenIdle }},
-					{"unpaced", func() { backend.Trial.WriteBackStep = 1 << 60 }},
-					{"step8M", func() { backend.Trial.WriteBackStep = 8 << 20 }},
-					{"step512K", func() { backend.Trial.WriteBackStep = 512 << 10 }},
-					{"adaptive", func() {
-						backend.Trial.Foreground = func() time.Duration { return time.Duration(lastSync.Load()) }
-					}},
-				} {
-					usual := backend.Trial
-					donor.donor.compress = never
-					trial.set()
-					b.Run(link.name+"/"+trial.name, func(b *testing.B) { benchFetch(b, donor, link.speed) })
-					backend.Trial = usual
-				}
+				b.Run(link.name, func(b *testing.B) { benchFetch(b, donor, link.speed) })
 			}
 		})
 	}

@@ -42,7 +42,6 @@ type Donor struct {
 	opts     DonorOptions
 	patience patience
 	slots    chan struct{}
-	compress packing
 
 	sentBytes prometheus.Counter
 	sends     *prometheus.CounterVec
@@ -106,7 +105,6 @@ type sender struct {
 	*Donor
 	conn   net.Conn
 	packed []byte
-	idle   time.Duration
 
 	mu     sync.Mutex
 	broken error
@@ -161,27 +159,11 @@ func (s *sender) sendFile(ctx context.Context, minIndex uint64) error {
 }
 
 func (s *sender) sendPiece(offset int64, piece []byte) error {
-	f, began := frame{kind: rawFrame, offset: offset, body: piece}, time.Now()
-	if s.compress == always || (s.compress == whenIdle && s.idle > 0) {
-		if s.packed = s2.Encode(s.packed[:cap(s.packed)], piece); len(s.packed) < len(piece) {
-			f.kind, f.body = packedFrame, s.packed
-		}
+	if s.packed = s2.Encode(s.packed[:cap(s.packed)], piece); len(s.packed) < len(piece) {
+		return s.write(frame{kind: packedFrame, offset: offset, body: s.packed})
 	}
-	packed := time.Now()
-	err := s.write(f)
-	s.idle = min(s.idle+time.Since(packed)-packed.Sub(began), maxIdle)
-	return err
+	return s.write(frame{kind: rawFrame, offset: offset, body: piece})
 }
-
-type packing int
-
-const (
-	whenIdle packing = iota
-	never
-	always
-
-	maxIdle = 100 * time.Millisecond
-)
 
 // reassure tells the receiver that the donor is alive whenever it has nothing
 // else to say. It returns when ctx ends or the receiver is gone.

@@ -1,0 +1,56 @@
+package backend
+
+import (
+	"testing"
+	"time"
+)
+
+// simulate stages 1,000 steps on a disk whose finish says when a step begun at
+// some time is over. It returns the time taken, and how many steps stalled long.
+func simulate(finish func(began time.Duration) time.Duration) (now time.Duration, longStalls int) {
+	var p pacer
+	for range 1000 {
+		began := now + time.Millisecond // to receive the step
+		if now = finish(began); now-began > 2*stallAfter {
+			longStalls++
+		}
+		now += p.pause(began, now)
+	}
+	return now, longStalls
+}
+
+func TestPacerStaysJustUnderAVolumesRateLimit(t *testing.T) {
+	const period, allowance = 100 * time.Millisecond, 10
+	used := map[time.Duration]int{}
+	took, longStalls := simulate(func(began time.Duration) time.Duration {
+		if used[began/period] == allowance {
+			began = (began/period + 1) * period
+		}
+		used[began/period]++
+		return began
+	})
+	// Unpaced, it takes 10 s and stalls 100 times.
+	if took > 12*time.Second || longStalls > 5 {
+		t.Fatalf("took %v, with %d long stalls", took, longStalls)
+	}
+}
+
+func TestPacerHardlySlowsAFastDiskWithAHiccup(t *testing.T) {
+	steps := 0
+	took, _ := simulate(func(began time.Duration) time.Duration {
+		if steps++; steps == 300 {
+			return began + 50*time.Millisecond
+		}
+		return began
+	})
+	if took > 1250*time.Millisecond {
+		t.Fatalf("took %v, against 1.05 s unpaced", took)
+	}
+}
+
+func TestPacerAddsNothingToWaitsThatItCannotCure(t *testing.T) {
+	took, _ := simulate(func(began time.Duration) time.Duration { return began + 30*time.Millisecond })
+	if took > 31*time.Second {
+		t.Fatalf("took %v, against 31 s unpaced", took)
+	}
+}
