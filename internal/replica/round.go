@@ -14,8 +14,9 @@ import (
 // A one-key read is answered or refused within 500 ms. Counted from when it arrived:
 const (
 	// readSpacing is how long it may wait for its round to start.
-	readSpacing        = time.Millisecond
-	relaxedReadSpacing = 1 * time.Millisecond
+	readSpacing = time.Millisecond
+	// relaxedReadSpacing is that wait for a client that reads now and then.
+	relaxedReadSpacing = 2 * time.Millisecond
 	// indexLimit is when its round gives up on the leader.
 	indexLimit = 300 * time.Millisecond
 	// applyLimit is how much longer it waits for this replica to reach the index.

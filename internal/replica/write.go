@@ -19,7 +19,7 @@ const (
 	// writeSpacing is how long a write may wait to share a message and a sync.
 	writeSpacing = time.Millisecond
 	// relaxedWriteSpacing is that wait for a client that writes now and then.
-	relaxedWriteSpacing = 3 * time.Millisecond
+	relaxedWriteSpacing = 5 * time.Millisecond
 	// writeLimit, plus two election timeouts, is when a write's outcome becomes unknown.
 	writeLimit = 5 * time.Second
 	// maxWriteBytes bounds the writes in progress: about a second of what a

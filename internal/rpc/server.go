@@ -88,7 +88,7 @@ func NewServer(opts Options) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	for _, p := range s.pollers {
-		s.running.Go(func() { p.run(ctx) })
+		s.running.Go(p.run)
 	}
 	s.running.Go(func() { s.sweepUntil(ctx) })
 	s.running.Go(s.http1.run)
