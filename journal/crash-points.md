@@ -34,7 +34,12 @@ The replica must recover, converge, and do so again after another power cut.
 - Steps are found twice: by type-checking the server for constants of type `disk.Step`, and from what
   processes pass. A step that no scenario attacks fails the suite.
 
-@TIMES@
+That is 705 cases. With the full-disk, stall and acknowledgement tests they take 56 s and 13 CPU-minutes
+on a busy 32-core machine. On two of its cores, 648 had started when we stopped the run at 500 s.
+`-short` gives each step one of the five faults.
+
+One scenario was itself wrong. It built a divergent log from writes with a one-second limit, and on those
+two cores none reached the log, which its own precondition reported. It now appends the entries offline.
 
 ## Does it notice a missing sync?
 

@@ -66,7 +66,7 @@ start after a power cut. A bad frame counts as damage if any of these holds, and
    add a second page to every sync.
 
 What is left: the last batch is zeroed or cut short, *and* the power failed before the kernel wrote the
-mark back (up to about 30 s). The counter that peers remember covers that case.
+mark back (up to about 30 s). Only the counter that peers remember can expose that.
 
 Three details came from asking what a second crash would find:
 
