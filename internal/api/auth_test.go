@@ -105,6 +105,9 @@ func TestMachineIsConfinedOnEveryReplica(t *testing.T) {
 	root := h.login("root", leader)
 	h.expectConfined(leader, root)
 	h.expectConfined(follower, root)
+	readReplica := must(h.AddReadReplica())
+	h.expect("start a read replica", readReplica.WaitHealthy(h.ctx), nil)
+	h.expectConfined(readReplica, root)
 	h.expect("health with auth on", h.WaitHealthy(h.ctx), nil)
 	for _, n := range h.Nodes() {
 		if strings.Contains(n.Log(), password) || strings.Contains(n.Log(), "secret") {

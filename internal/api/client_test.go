@@ -157,7 +157,13 @@ func TestReplicaThatIsBehindKeepsItsWatchersCurrent(t *testing.T) {
 		t.Fatal("the replica caught up, so nothing shows that it was fed")
 	}
 
-	must(root.Compact(h.ctx, revision))
+	h.expect("restart", lagging.Restart(), nil) // it now serves nothing from its file, but is still fed
+	must(root.Put(h.ctx, "mine/a", "after a restart"))
+	h.expectValues(responses, "after a restart")
+	if _, err := lagging.Get(h.ctx, "/readyz/serializable_read"); err == nil {
+		t.Fatal("the replica caught up after its restart, so nothing shows that it was fed")
+	}
+
 	h.Heal()
 	h.expect("install the file", lagging.WaitMetric(h.ctx, "swapline_snapshot_installs_total", 1), nil)
 	must(root.Put(h.ctx, "mine/a", "after"))

@@ -41,7 +41,9 @@ func BenchmarkWrite(b *testing.B) {
 				f.Do(write)
 				pending.Wait()
 			}
-			b.ReportMetric(perStream, "B/idle-stream")
+			if streams > 1 {
+				b.ReportMetric(perStream, "B/idle-stream")
+			}
 		})
 	}
 }
