@@ -166,6 +166,7 @@ func signed[R response](s *server, reply proto.Message, err error) (none R, _ er
 // sign names this replica in a header, even if a peer gave the answer.
 func (s *server) sign(header *pb.ResponseHeader) {
 	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Identity()
+	s.replica.Watches().Reported(header.Revision)
 }
 
 func (s *server) header(revision int64) *pb.ResponseHeader {

@@ -61,6 +61,7 @@ type Hub struct {
 	metrics     metrics
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
 	queuedBytes atomic.Int64 // in all outboxes
+	reported    atomic.Int64 // the newest revision that this replica has told a client of
 
 	// Owned by Run.
 	head     int64 // every watcher that is not behind has had everything up to here
@@ -95,6 +96,14 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 	}
 	published := batch{view: view, events: slices.Clone(fx.Events), authChanged: fx.AuthChanged}
 	h.inbox.put(func(w *work) { w.add(published) })
+}
+
+// Reported notes a revision that this replica is telling a client of. A peer may
+// have given that answer, and a watch "from now" must still start after it.
+func (h *Hub) Reported(revision int64) {
+	for known := h.reported.Load(); known < revision && !h.reported.CompareAndSwap(known, revision); {
+		known = h.reported.Load()
+	}
 }
 
 // Swapped tells the hub that the applier has installed another file.

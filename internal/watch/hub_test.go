@@ -54,6 +54,17 @@ func TestCancelledWatcherHearsNoMore(t *testing.T) {
 	c.expect("3 PUT b=2")
 }
 
+func TestWatchFromNowSkipsAWriteThatAPeerAnswered(t *testing.T) {
+	f := newFixture(t, 0)
+	f.lag()
+	f.hub.Reported(f.Do(put("a", "before")).Revision)
+	c := f.connect(nobody)
+	c.watch(key("a"))
+	f.Do(put("a", "after"))
+	f.swap()
+	c.expect("3 PUT a=after")
+}
+
 func TestDeleteAtTheCompactionFloorIsDelivered(t *testing.T) {
 	f := newFixture(t, 0)
 	floor := f.Do(put("a", "1"), &pb.DeleteRangeRequest{Key: []byte("a")}).Revision

@@ -102,8 +102,7 @@ func (s *Stream) reply(response *pb.WatchResponse) {
 func (s *Stream) create(request *pb.WatchCreateRequest) {
 	view := s.hub.opts.Pin()
 	defer view.Release()
-	// The view may be ahead of the hub, and the client may have heard of it already.
-	now := max(view.Mark().Revision, s.hub.head)
+	now := max(view.Mark().Revision, s.hub.head, s.hub.reported.Load())
 	response := newResponse(noWatchID, now)
 	response.Created = true
 	w := s.newWatcher(request, now)
