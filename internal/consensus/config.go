@@ -81,7 +81,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	}
 	n.members, n.membersIndex = members, index
 	n.peers.membership.Store(&roster{members, index})
-	n.links.setMembers(members)
+	n.links.setMembers(members, index)
 	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {
 		n.tasks.Go(func() {
 			n.sleep(farewellDelay)

@@ -17,7 +17,7 @@ import (
 func (n *Node) drive(event func()) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.raft == nil {
+	if n.raft == nil || n.ctx.Err() != nil { // a disk in doubt must not vote while the node winds down
 		return false
 	}
 	defer n.stopIfUnreadable()
@@ -133,9 +133,12 @@ func (n *Node) receive(m *raftpb.Message) {
 			return
 		}
 	}
-	if m.GetType() == raftpb.MsgSnap {
+	switch {
+	case m.GetType() == raftpb.MsgSnap:
 		n.takeOffer(m)
-	} else {
+	case m.GetType() == raftpb.MsgApp && n.transfer.swapping:
+		// It would pile up behind a slow disk. The leader sends it again.
+	default:
 		n.step(m)
 	}
 }

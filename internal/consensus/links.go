@@ -47,8 +47,9 @@ type links struct {
 type link struct {
 	id   uint64
 	urls []string
-	// member is false for a peer that only introduced itself.
-	member bool
+	// since is an index at which a peer that introduced itself was a member.
+	// An older membership cannot tell that it has left.
+	since  uint64
 	cancel context.CancelFunc
 	url    atomic.Pointer[string] // the one of urls that worked last
 	outbox atomic.Pointer[peer.Outbox]
@@ -56,48 +57,36 @@ type link struct {
 
 func newLinks(n *Node) *links { return &links{node: n, byID: map[uint64]*link{}} }
 
-// setMembers opens links to members, and closes those to former members.
-func (ls *links) setMembers(members []state.Member) {
+// setMembers opens links to the members as of index, and closes those to former members.
+func (ls *links) setMembers(members []state.Member, index uint64) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for id, l := range ls.byID {
 		m, listed := findMember(members, id)
-		if listed && slices.Equal(m.PeerURLs, l.urls) {
-			l.member = true
-		} else if listed || l.member {
+		if listed && !slices.Equal(m.PeerURLs, l.urls) || !listed && l.since <= index {
 			l.cancel()
 			delete(ls.byID, id)
 		}
 	}
 	for _, m := range members {
-		ls.open(m.ID, m.PeerURLs, true)
+		ls.open(m.ID, m.PeerURLs, 0)
 	}
 }
 
 // introduce opens a link to a peer that may have joined after the last
 // membership that this node has applied. It might well be the leader.
-func (ls *links) introduce(id uint64, urls []string) {
+func (ls *links) introduce(id uint64, hello greeting) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	ls.open(id, urls, false)
+	ls.open(id, hello.PeerURLs, hello.Since)
 }
 
-// forget closes the link to a peer that introduced itself and has left.
-func (ls *links) forget(id uint64) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l := ls.byID[id]; l != nil && !l.member && l.outbox.Load() == nil {
-		l.cancel()
-		delete(ls.byID, id)
-	}
-}
-
-func (ls *links) open(id uint64, urls []string, member bool) {
+func (ls *links) open(id uint64, urls []string, since uint64) {
 	if ls.closed || id == ls.node.id || ls.byID[id] != nil || len(urls) == 0 {
 		return
 	}
 	ctx, cancel := context.WithCancel(ls.node.ctx)
-	l := &link{id: id, urls: urls, member: member, cancel: cancel}
+	l := &link{id: id, urls: urls, since: since, cancel: cancel}
 	l.url.Store(&urls[0])
 	ls.byID[id] = l
 	ls.node.tasks.Go(func() { ls.maintain(ctx, l) })
@@ -206,8 +195,7 @@ func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
 	if !ok {
 		return
 	}
-	n.links.introduce(from, hello.PeerURLs)
-	defer n.links.forget(from)
+	n.links.introduce(from, hello)
 
 	err := n.listen(conn, hello)
 	if errors.Is(err, os.ErrDeadlineExceeded) {

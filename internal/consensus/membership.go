@@ -48,20 +48,11 @@ func (n *Node) ChangeMembers(ctx context.Context, command state.Command) (state.
 	case <-ctx.Done():
 		return state.Result{}, errUnknown
 	}
-	err = ErrNotLeader
-	n.drive(func() {
-		if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.Applied >= n.termStart {
-			err = n.vetChange(change, status)
-		}
-	})
-	if err != nil {
-		return state.Result{}, err
-	}
 	entry, err := packMemberChange(command)
 	if err != nil {
 		return state.Result{}, err
 	}
-	results, err := n.propose(ctx, []*raftpb.Entry{entry})
+	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error { return n.vetChange(change, status) })
 	if err != nil {
 		return state.Result{}, err
 	}
@@ -69,6 +60,9 @@ func (n *Node) ChangeMembers(ctx context.Context, command state.Command) (state.
 }
 
 func (n *Node) vetChange(change state.MemberChange, status raft.BasicStatus) error {
+	if status.Applied < n.termStart {
+		return ErrNotLeader // it does not know the members yet
+	}
 	target, listed := findMember(n.members, change.ID)
 	switch change.Kind {
 	case state.MemberAdd:

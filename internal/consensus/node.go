@@ -82,7 +82,10 @@ type Node struct {
 	// termStart is the index of the first entry of this node's leadership.
 	termStart uint64
 	// ledTerm is the last term in which a leader was seen.
-	ledTerm   uint64
+	ledTerm uint64
+	// committedTerm is that of the last entry handed to the applier.
+	committedTerm uint64
+
 	proposals map[uint64]proposal
 	reads     map[uint64]chan<- uint64
 	lastRead  uint64
@@ -131,6 +134,15 @@ func (n *Node) Run(ctx context.Context) error {
 	if err := n.run(); err != nil {
 		n.stop(err)
 	}
+	n.finish()
+	if err := context.Cause(n.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// finish frees what a stopped node holds.
+func (n *Node) finish() {
 	n.mu.Lock()
 	n.halt()
 	n.mu.Unlock()
@@ -138,10 +150,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.links.close()
 	n.tasks.Wait()
 	n.transfer.discard()
-	if err := context.Cause(n.ctx); !errors.Is(err, context.Canceled) {
-		return err
-	}
-	return nil
 }
 
 func (n *Node) run() error {

@@ -34,22 +34,28 @@ func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.R
 	for i, command := range commands {
 		entries[i] = &raftpb.Entry{Data: command}
 	}
-	return n.propose(ctx, entries)
+	return n.propose(ctx, entries, func(raft.BasicStatus) error { return nil })
 }
 
-func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry) ([]state.Result, error) {
+// propose lets vet refuse the entries, in the very state in which the leader would take them.
+func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
 	var (
 		results  = make([]state.Result, len(entries))
 		finished = make(chan struct{})
 		missing  atomic.Int64
-		accepted bool
+		refusal  = ErrNotLeader
 	)
 	missing.Store(int64(len(entries)))
 	n.drive(func() {
 		status, first := n.raft.BasicStatus(), n.Store.LastIndex()+1
-		accepted = status.RaftState == raft.StateLeader &&
-			n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.id, Entries: entries}) == nil
-		if !accepted {
+		if status.RaftState != raft.StateLeader {
+			return
+		}
+		if refusal = vet(status); refusal != nil {
+			return
+		}
+		if n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.id, Entries: entries}) != nil {
+			refusal = ErrNotLeader
 			return
 		}
 		for i := range entries {
@@ -61,8 +67,8 @@ func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry) ([]state.Re
 			}})
 		}
 	})
-	if !accepted {
-		return nil, ErrNotLeader
+	if refusal != nil {
+		return nil, refusal
 	}
 	select {
 	case <-finished:
@@ -100,6 +106,7 @@ func (n *Node) apply(m *raftpb.Message) {
 			entries[i].Done = p.done
 		}
 	}
+	n.refuseProposalsBefore(entries[len(entries)-1].Term)
 	last := entries[len(entries)-1].Index
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
 		n.drive(func() {
@@ -111,6 +118,21 @@ func (n *Node) apply(m *raftpb.Message) {
 			}
 		})
 	})
+}
+
+// refuseProposalsBefore ends the proposals that an entry of this term has shut
+// out by committing ahead of them: terms never fall along a log.
+func (n *Node) refuseProposalsBefore(term uint64) {
+	if term == n.committedTerm {
+		return
+	}
+	n.committedTerm = term
+	for index, p := range n.proposals {
+		if p.term < term {
+			delete(n.proposals, index)
+			p.done(state.Result{Err: ErrNotLeader})
+		}
+	}
 }
 
 // ReadIndex returns an index that covers every write acknowledged before the

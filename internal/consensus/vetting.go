@@ -137,7 +137,7 @@ func (n *Node) awaitVetting() error {
 	} else {
 		n.peers.membership.Store(&roster{members, index})
 	}
-	n.links.setMembers(members)
+	n.links.setMembers(members, index)
 
 	others := slices.DeleteFunc(confState(members).GetVoters(), func(id uint64) bool { return id == n.id })
 	needed := len(confState(members).GetVoters()) / 2

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,27 +58,35 @@ func (w *writer) syncSoon() {
 func (w *writer) afterSync(messages []*raftpb.Message) {
 	switch {
 	case w.dirty:
-		w.held = append(w.held, messages...)
+		w.held = hold(w.held, messages)
 	case !w.since.IsZero():
-		w.covered = append(w.covered, messages...)
+		w.covered = hold(w.covered, messages)
 	default:
 		w.release(messages)
 	}
 }
 
 func (w *writer) release(messages []*raftpb.Message) {
-	for i, m := range messages {
-		if i+1 == len(messages) || !supersedes(messages[i+1], m) {
-			w.node.send(m)
-		}
+	for _, m := range messages {
+		w.node.send(m)
 	}
 }
 
-// supersedes reports whether one acknowledgement says all that an earlier one does.
-func supersedes(later, earlier *raftpb.Message) bool {
-	isAck := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
-	return isAck(later) && isAck(earlier) && later.GetTo() == earlier.GetTo() &&
-		later.GetTerm() == earlier.GetTerm() && later.GetIndex() >= earlier.GetIndex()
+// hold adds messages to those that wait, keeping one of each kind for each peer
+// and term: the furthest acknowledgement, or else the latest. So a disk that
+// has stalled costs no memory, however often the leader asks.
+func hold(waiting, messages []*raftpb.Message) []*raftpb.Message {
+	for _, m := range messages {
+		i := slices.IndexFunc(waiting, func(w *raftpb.Message) bool {
+			return w.GetType() == m.GetType() && w.GetTo() == m.GetTo() && w.GetTerm() == m.GetTerm() && w.GetReject() == m.GetReject()
+		})
+		if i < 0 {
+			waiting = append(waiting, m)
+		} else if m.GetReject() || m.GetIndex() >= waiting[i].GetIndex() {
+			waiting[i] = m
+		}
+	}
+	return waiting
 }
 
 // stalledFor returns how long the running sync has taken.
