@@ -99,9 +99,12 @@ func Open(o Options) (_ *Store, err error) {
 	s.trimmer = trimmer{Retention: o.Retention, lastCut: s.Applier.Applied()}
 	s.identity.Store(&id)
 
-	if id.Member == 0 {
+	switch {
+	case id.Seed != nil && id.Seed.Contents.Index != s.Applier.Applied():
+		err = &Doubt{Reason: "the storage file is not the one that was restored or accepted"}
+	case id.Member == 0:
 		err = s.baptize(o.ReadReplica)
-	} else {
+	default:
 		err = s.checkWhole()
 	}
 	if err != nil {
