@@ -124,6 +124,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{flags: "--initial-cluster default=http://a:1 --initial-advertise-peer-urls http://a:2", want: "make them the same"},
 		{flags: "--initial-cluster default=http://a:1 --follow http://b:1", want: "--follow and --initial-cluster"},
 		{flags: "--election-timeout 200", want: "at least 5 times"},
+		{flags: "--heartbeat-interval 4000 --election-timeout 40000", want: "at most 1000"},
 		{flags: "--quota-backend-bytes=-1", want: "--quota-backend-bytes is negative"},
 		{flags: "--auto-compaction-mode revision --auto-compaction-retention 1h", want: "not a count of revisions"},
 		{flags: "--auto-compaction-retention 1d", want: "such as 30m"},

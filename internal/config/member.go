@@ -56,6 +56,9 @@ func (c *Membership) complete(m *Member) error {
 		return fmt.Errorf("--election-timeout is %d and --heartbeat-interval is %d: make the first at least %d times the second, and neither zero",
 			c.ElectionTimeout, c.HeartbeatInterval, minHeartbeats)
 	}
+	if c.HeartbeatInterval > maxHeartbeatInterval {
+		return fmt.Errorf("--heartbeat-interval is %d: make it at most %d", c.HeartbeatInterval, maxHeartbeatInterval)
+	}
 	if len(c.Follow) > 0 && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
 	}

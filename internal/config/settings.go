@@ -23,6 +23,9 @@ const (
 	defaultSnapshotCount, defaultCatchupEntries = 10_000, 5_000
 	// minHeartbeats per election timeout lets a few be lost without an election.
 	minHeartbeats = 5
+	// maxHeartbeatInterval, in milliseconds, also paces what members tell each
+	// other outside raft. They take a few seconds' silence for a broken link.
+	maxHeartbeatInterval = 1000
 	// minInterval catches a duration that was given without its unit.
 	minInterval = 100 * time.Millisecond
 )

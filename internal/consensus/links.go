@@ -209,7 +209,9 @@ var errBadFrame = errors.New("malformed frame on a raft link")
 
 func (n *Node) listen(conn *peer.Conn, hello greeting) error {
 	from := conn.Remote.Member
-	_ = conn.SetReadDeadline(time.Now().Add(silenceLimit))
+	alive := func() { _ = conn.SetReadDeadline(time.Now().Add(silenceLimit)) }
+	alive()
+	conn.OnBytes(alive)
 	for {
 		frame, err := conn.ReadFrame()
 		if err != nil {
@@ -220,7 +222,6 @@ func (n *Node) listen(conn *peer.Conn, hello greeting) error {
 		case err != nil:
 			return err
 		case m == nil:
-			_ = conn.SetReadDeadline(time.Now().Add(silenceLimit))
 			n.peers.record(from, hello.Boot, r)
 			n.chooseHelpers()
 			if n.listed(from, hello) != verdictWelcome {

@@ -119,7 +119,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		if found := s.run(ctx, f.entryPoints()); found != nil {
 			return found, nil
 		}
-		if s.otherCluster {
+		if s.foundedAgain() {
 			return nil, &store.Doubt{Reason: "the cluster was founded again, and this file is from before"}
 		}
 		takesFile = takesFile || s.tooOld

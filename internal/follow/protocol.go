@@ -35,8 +35,8 @@ const (
 	// An upstream sends a beat this often, and is left after upstreamSilence.
 	beatInterval    = 200 * time.Millisecond
 	upstreamSilence = 700 * time.Millisecond
-	// A downstream answers each beatsPerAck beats, and is dropped after downstreamSilence.
-	beatsPerAck       = 5
+	// A downstream answers this often while it reads, and is dropped after downstreamSilence.
+	ackInterval       = time.Second
 	downstreamSilence = 3 * time.Second
 
 	handshakeTimeout = 500 * time.Millisecond

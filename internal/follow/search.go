@@ -22,9 +22,16 @@ type search struct {
 	maxPath int
 
 	asked []string
-	// tooOld and otherCluster record why replicas were of no use.
-	tooOld, otherCluster bool
+	// tooOld is set if some replica's log did not reach back far enough.
+	tooOld bool
+	// ownVoters and strangers count who answered at the top of the tree: voters
+	// of this replica's cluster, and replicas of another.
+	ownVoters, strangers int
 }
+
+// foundedAgain reports whether another cluster has taken this one's place. One
+// stranger proves nothing beside voters: its address may just have been reused.
+func (s *search) foundedAgain() bool { return s.strangers > s.ownVoters }
 
 // run returns a feed from the highest replica that accepts, or nil.
 func (s *search) run(ctx context.Context, level []string) *feed {
@@ -39,14 +46,18 @@ func (s *search) run(ctx context.Context, level []string) *feed {
 			s.asked = append(s.asked, url)
 			f, err := s.ask(ctx, url)
 			if err != nil {
-				s.otherCluster = s.otherCluster || depth == 1 && errors.Is(err, peer.ErrOtherCluster)
+				if depth == 1 && errors.Is(err, peer.ErrOtherCluster) {
+					s.strangers++
+				}
 				continue
 			}
 			if f.answer.Accepted && (s.maxPath == 0 || len(f.answer.Beat.Path) <= s.maxPath) {
 				return f
 			}
 			_ = f.conn.Close()
-			answers++
+			if answers++; len(f.answer.Beside) > 0 {
+				s.ownVoters++
+			}
 			s.tooOld = s.tooOld || f.answer.TooOld
 			level, below = append(level, f.answer.Beside...), append(below, f.answer.Below...)
 		}

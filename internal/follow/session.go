@@ -81,8 +81,17 @@ func (s *session) receive(ctx context.Context) error {
 	if err := s.hear(s.answer.Beat); err != nil {
 		return err
 	}
-	for beats := 0; ; {
+	var acked time.Time
+	alive := func() {
 		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence))
+		if time.Since(acked) > ackInterval {
+			acked = time.Now()
+			s.ack(ack{})
+		}
+	}
+	s.conn.OnBytes(alive)
+	for {
+		alive()
 		frame, err := s.conn.ReadFrame()
 		if err != nil {
 			return err
@@ -93,10 +102,7 @@ func (s *session) receive(ctx context.Context) error {
 		case b == nil:
 			err = s.take(ctx, entries)
 		default:
-			if err = s.hear(*b); err == nil && beats%beatsPerAck == 0 {
-				err = s.ack(ack{})
-			}
-			beats++
+			err = s.hear(*b)
 		}
 		if err != nil {
 			return err
@@ -121,11 +127,14 @@ func (s *session) hear(b beat) error {
 	return nil
 }
 
-func (s *session) ack(a ack) error {
+// ack ends the session if the upstream cannot be told.
+func (s *session) ack(a ack) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_ = s.conn.SetWriteDeadline(time.Now().Add(upstreamSilence))
-	return peer.WriteJSON(s.conn, a)
+	if err := peer.WriteJSON(s.conn, a); err != nil {
+		s.end(err)
+	}
 }
 
 // take logs entries, for the replicas below, and applies them.
@@ -171,9 +180,7 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 	s.mu.Lock()
 	s.fetching = false
 	s.mu.Unlock()
-	if err := s.ack(ack{Resume: file.Mark().Index}); err != nil {
-		s.end(err)
-	}
+	s.ack(ack{Resume: file.Mark().Index})
 	return nil
 }
 
@@ -200,7 +207,7 @@ func (s *session) review(ctx context.Context) *feed {
 			s.end(errBetter)
 			return better
 		}
-		if look.tooOld && !upstream.Current {
+		if (look.tooOld || look.foundedAgain()) && !upstream.Current {
 			s.end(errors.New("the upstream is behind, and only a file would help"))
 		}
 	}

@@ -164,3 +164,15 @@ func TestAReadReplicaDropsItsFileWhenTheClusterIsFoundedAgain(t *testing.T) {
 	// The old file has a higher index than the new cluster, and an older value.
 	tr.expectLatest(replicas...)
 }
+
+func TestAReadReplicaOnASlowLinkTakesALargeEntry(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 1, Proxy: true}, 1)
+	// The entry takes longer to arrive than either end waits for a silent peer.
+	tr.SetLinks(tr.Nodes(), tr.Nodes(), cluster.Link{BytesPerSecond: 300_000})
+	_, err := pb.NewKVClient(tr.Node(0).Conn()).Put(tr.ctx, &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)})
+	tr.must(err)
+	const applied = "etcd_server_proposals_applied_total"
+	ctx, cancel := context.WithTimeout(tr.ctx, 30*time.Second)
+	defer cancel()
+	tr.must(replicas[0].WaitMetric(ctx, applied, tr.metric(tr.Node(0), applied)))
+}

@@ -27,6 +27,7 @@ type Conn struct {
 	reader  *bufio.Reader
 	header  frameHeader
 	heard   atomic.Bool // set whenever bytes arrive
+	onBytes func()
 
 	closing sync.Once
 	done    chan struct{}
@@ -47,9 +48,16 @@ func (c *Conn) readSocket(p []byte) (int, error) {
 	if n > 0 {
 		c.heard.Store(true)
 		c.traffic.received.Add(float64(n))
+		if c.onBytes != nil {
+			c.onBytes()
+		}
 	}
 	return n, err
 }
+
+// OnBytes has the reading goroutine, which must be the caller, call f whenever
+// bytes arrive. That tells a large frame on a slow link from a silent peer.
+func (c *Conn) OnBytes(f func()) { c.onBytes = f }
 
 // Read reads raw bytes.
 func (c *Conn) Read(p []byte) (int, error) { return c.reader.Read(p) }
