@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -108,12 +110,13 @@ const (
 	leastLeaseTTL = 30 * time.Second
 	// leastRetention keeps a slow run's log longer than an ordinary hiccup.
 	leastRetention = 300
-	// A worker gets at most this many connections, and about this many requests
-	// each second, which leaves a slow core half idle.
+	// A worker gets at most this many connections and, if there are cores to
+	// spare, about this many requests each second, which leaves it half idle.
 	workerConnections = 10_000
-	workerRate        = 25_000
-	// stockWorkerRate is higher: clientv3 spreads its work over the cores itself.
-	stockWorkerRate = 40_000
+	workerRate        = 12_000
+	// workerBurst is how many replies that arrive together a worker should have
+	// to get through.
+	workerBurst = 2500
 )
 
 func (o Options) check() error {
@@ -169,16 +172,18 @@ func (o Options) placement() fleet.Placement {
 	if place.Shards > 0 {
 		return place
 	}
-	connections, rate := float64(workerConnections), float64(workerRate)
+	connections := float64(workerConnections)
 	var files unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil {
 		connections = min(connections, float64(files.Max)/2)
 	}
-	if o.Client != "lean" {
-		rate = stockWorkerRate
+	wanted := max((o.Reads+o.Writes+o.KeepAlives)*o.Scale/workerRate, float64(o.Readers)/workerBurst)
+	if o.Broadcasts > 0 || o.Fault == Reconnect {
+		wanted = max(wanted, float64(o.Machines)/workerBurst)
 	}
-	needed := max(float64(o.Machines)/connections, (o.Reads+o.Writes+o.KeepAlives)*o.Scale/rate)
-	place.Shards = int(math.Ceil(needed / float64(o.Copies)))
+	cores := cmp.Or(len(o.LoadCPUs.List), runtime.NumCPU()/2)
+	copies := float64(o.Copies)
+	place.Shards = int(math.Ceil(max(float64(o.Machines)/connections/copies, min(wanted/copies, float64(cores)))))
 	return place
 }
 

@@ -55,7 +55,7 @@ func (r *Result) writeSetting(out io.Writer) {
 	if s.ServerCores > 0 {
 		fmt.Fprintf(out, ", %d for the replicas", s.ServerCores)
 	}
-	fmt.Fprintf(out, "; %d workers\nLoaded in %s", s.Workers, Short(s.Load))
+	fmt.Fprintf(out, "; %d workers kept %.1f busy\nLoaded in %s", s.Workers, r.Record.GeneratorCores, Short(s.Load))
 	if s.Restart > 0 {
 		fmt.Fprintf(out, ", all restarted in %s", Short(s.Restart))
 	}

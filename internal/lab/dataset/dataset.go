@@ -122,7 +122,7 @@ func Text(seed uint64, size int) []byte {
 }
 
 // corpus mixes field names, which compress, with digests and numbers, which
-// do not. It shrinks to about half, as real configuration does.
+// do not. It shrinks to about a third, as real configuration does.
 var corpus = sync.OnceValue(func() []byte {
 	fields := []string{
 		"image", "digest", "owner", "zone", "rack", "kernel", "rollout", "checksum", "certificate", "endpoint",

@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-func TestValuesHaveTheStatedSizeAndCompressToAboutHalf(t *testing.T) {
+func TestValuesHaveTheStatedSizeAndCompressToAboutAThird(t *testing.T) {
 	const count = 20_000
 	var all []byte
 	for key := range count {
@@ -22,7 +22,7 @@ func TestValuesHaveTheStatedSizeAndCompressToAboutHalf(t *testing.T) {
 		t.Fatal(err)
 	}
 	ratio := float64(len(encoder.EncodeAll(all, nil))) / float64(len(all))
-	if t.Logf("values compress to %.2f", ratio); ratio < 0.3 || ratio > 0.6 {
+	if t.Logf("values compress to %.2f", ratio); ratio < 0.3 || ratio > 0.4 {
 		t.Errorf("values compress to %.2f of their size", ratio)
 	}
 }

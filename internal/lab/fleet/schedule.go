@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -37,6 +39,7 @@ func (s *shard) start(plan Plan) {
 	s.addInTurns(at, plan.Scans, s.sendScan)
 	s.addInTurns(at, plan.Broadcasts, s.sendBroadcast)
 	s.loop.After(at.Sub(now), func() {
+		s.cpuAtStart = processCPU()
 		for range int(math.Round(share * float64(plan.Readers))) {
 			s.keepReading()
 		}
@@ -89,5 +92,12 @@ func (s *shard) pickKey() int {
 }
 
 func (s *shard) pickMachine() *machine { return s.machines[s.random.IntN(len(s.machines))] }
+
+// processCPU is the processor time that this process has used.
+func processCPU() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Linux always has this clock
+	return time.Duration(used.Nano())
+}
 
 func seconds(count float64) time.Duration { return time.Duration(count * float64(time.Second)) }

@@ -43,13 +43,14 @@ type shard struct {
 	joined   int
 	obstacle error // the latest reason why a machine could not join
 
-	plan     Plan
-	sources  []*source
-	renewals *source
-	random   *rand.Rand // decides the workload, and nothing that depends on replies
-	inFlight int
-	scans    int
-	avoided  string // the endpoint that gets no requests
+	plan       Plan
+	cpuAtStart time.Duration
+	sources    []*source
+	renewals   *source
+	random     *rand.Rand // decides the workload, and nothing that depends on replies
+	inFlight   int
+	scans      int
+	avoided    string // the endpoint that gets no requests
 
 	newest int64 // the highest revision known to be committed
 	record *record.Record
@@ -160,7 +161,10 @@ func (s *shard) disconnected() (count int) {
 // stop ends the traffic, waits for what is in flight, makes the closing
 // checks and hands the record over.
 func (s *shard) stop() *record.Record {
-	s.do(func() { s.sources, s.plan.Pace = nil, Pace{} })
+	s.do(func() {
+		s.sources, s.plan.Pace = nil, Pace{}
+		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
+	})
 	s.await(func() int { return s.inFlight })
 
 	var lastBroadcast int64

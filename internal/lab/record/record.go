@@ -89,6 +89,8 @@ type Record struct {
 	Retries       int            `json:"retried_reads"`
 	LeasesLost    int            `json:"leases_lost"`
 	Rewatches     int            `json:"watches_compacted"`
+	// GeneratorCores is how many cores the load generator kept busy.
+	GeneratorCores float64 `json:"generator_cores_busy"`
 }
 
 // New makes an empty record.
@@ -137,6 +139,7 @@ func (r *Record) Merge(other *Record) {
 	r.Retries += other.Retries
 	r.LeasesLost += other.LeasesLost
 	r.Rewatches += other.Rewatches
+	r.GeneratorCores += other.GeneratorCores
 }
 
 // Window is a stretch of a run, measured from its start.

@@ -70,7 +70,6 @@ func crowdedSwap(ctx context.Context, o Options) (Outcome, error) {
 	run.Machines, run.KeepAlives = max(run.Readers/4, 100), 100
 	run.Data, run.Writes, run.Scans = testbed.Bytes(o.scaled(300_000_000)), 1000, 1
 	run.Fault, run.Steady, run.CompactEvery = bench.Pause, 8*time.Second, 10*time.Second
-	run.Workers = max(1, run.Readers/2500)
 	result, err := runChecked(ctx, run)
 	if err != nil {
 		return Outcome{}, err
