@@ -11,6 +11,9 @@ func (g *generation) flush() error {
 	if !live || (changes == noChanges && !g.sweeping) {
 		return nil
 	}
+	if changes != noChanges {
+		g.lastChange = time.Now()
+	}
 	removals, err := g.sweep(changes, mark)
 	if err != nil || g.ended() {
 		return err

@@ -22,9 +22,10 @@ type generation struct {
 	queuedDefrag *defragmentation
 
 	// The flusher's own.
-	base     *base // the file's last commit
-	sweeping bool  // compaction may have more to remove
-	defrag   *defragmentation
+	base       *base // the file's last commit
+	sweeping   bool  // compaction may have more to remove
+	defrag     *defragmentation
+	lastChange time.Time // when a flush last had changes to write
 }
 
 // progress is what a defragmented file inherits from the one that it replaces.
@@ -86,11 +87,14 @@ func (g *generation) run() {
 	}
 }
 
-// rest waits until the flusher has work. Background work takes at most half of
-// its time; an idle flusher has no timer running.
+// rest waits until the flusher has work. While writes arrive, background work
+// takes at most half of its time. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) {
 	var due <-chan time.Time
 	if g.sweeping || g.defrag != nil {
+		if time.Since(g.lastChange) > g.handle.limits.flushEvery {
+			return
+		}
 		due = time.After(min(worked, g.handle.limits.flushEvery))
 	}
 	for {
