@@ -42,8 +42,10 @@ type limits struct {
 	// overlayBytes of waiting changes stop the applier. As many again may be in
 	// the flush that it waits for.
 	overlayBytes int
-	// sweepBytes bounds the work of compaction in one commit; see sweep.
+	// sweepBytes bounds the work of compaction in one flush; see sweep.
 	sweepBytes int
+	// sweepLeaves is how many pages compaction may rewrite in one commit.
+	sweepLeaves int
 	// copyBytes is one step of a defragmentation, which delays a flush.
 	copyBytes int
 	// pinTime is how long a superseded commit stays readable: enough to send
@@ -61,6 +63,7 @@ var defaultLimits = limits{
 	flushBytes:   12 << 20,
 	overlayBytes: 32 << 20,
 	sweepBytes:   512 << 10,
+	sweepLeaves:  512,
 	copyBytes:    4 << 20,
 	pinTime:      30 * time.Minute,
 	pinGrowth:    2 << 30,

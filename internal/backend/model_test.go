@@ -184,7 +184,7 @@ func TestBackendMatchesAModel(t *testing.T) {
 // race detector this is the test of the package's locking.
 func TestConcurrentReadsEachSeeOneState(t *testing.T) {
 	r := newReplica(t, func(l *limits) {
-		l.flushEvery, l.scrubEvery, l.sweepBytes = time.Millisecond, time.Millisecond, 64<<10
+		l.flushEvery, l.scrubEvery, l.sweepBytes, l.sweepLeaves = time.Millisecond, time.Millisecond, 64<<10, 2
 	})
 	stop := make(chan struct{})
 	var others sync.WaitGroup

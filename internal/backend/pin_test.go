@@ -2,6 +2,7 @@ package backend
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -212,4 +213,27 @@ func BenchmarkPointRead(b *testing.B) {
 			v.Release()
 		}
 	})
+}
+
+func TestLargeSweepIsSplitWithItsPutsLast(t *testing.T) {
+	r := newReplica(t)
+	r.applyTo(1000)
+	r.flush()
+	v := r.Pin()
+	defer v.Release()
+	writes := noChanges.fork()
+	writes.set(keysBucket, put([]byte("cursor"), nil))
+	for i := range uint64(10) { // each on its own leaf
+		writes.set(historyBucket, change{key: revisionKey(100*i + 1)})
+	}
+	writes.set(historyBucket, change{key: revisionKey(2)})
+	parts, err := v.base.split(writes, 4)
+	check(t, err)
+	var sizes []int
+	for _, part := range parts {
+		sizes = append(sizes, part.len())
+	}
+	if _, last := parts[len(parts)-1].get(keysBucket, []byte("cursor")); !last || !slices.Equal(sizes, []int{5, 4, 3}) {
+		t.Fatalf("parts of %v writes; the put is in the last: %t", sizes, last)
+	}
 }
