@@ -3,14 +3,14 @@
 name: default
 data-dir: /var/lib/swapline
 listen-client-urls: http://localhost:2379
-listen-peer-urls: http://localhost:2380
 
 # Keep an hour of history. Leave this out if the clients compact, as Kubernetes does.
 auto-compaction-mode: periodic
 auto-compaction-retention: 1h
 
-# For a cluster, use this machine's address and https in the URLs above, and add:
+# For a cluster, use this machine's address and https in the URL above, and add:
 #
+# listen-peer-urls: https://10.0.0.1:2380
 # initial-cluster: a=https://10.0.0.1:2380,b=https://10.0.0.2:2380,c=https://10.0.0.3:2380
 # client-transport-security:
 #   cert-file: /etc/swapline/server.pem

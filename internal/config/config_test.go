@@ -169,6 +169,20 @@ func TestNoVariableIsIgnoredInSilence(t *testing.T) {
 	}
 }
 
+func TestOnlyALoneReplicaWithoutAPeerURLExpectsNoPeers(t *testing.T) {
+	for flags, want := range map[string]bool{
+		"": true,
+		"--listen-peer-urls http://localhost:2380":                     false,
+		"--initial-cluster-state existing":                             false,
+		"--follow http://a:2":                                          false,
+		"--initial-cluster default=http://localhost:2380,b=http://b:2": false,
+	} {
+		if got := mustParse(t, flags, "").ExpectsNoPeers(); got != want {
+			t.Errorf("with %q: got %v", flags, got)
+		}
+	}
+}
+
 func TestPeerExposure(t *testing.T) {
 	clients, peers := certstest.Authority(t, "clients"), certstest.Authority(t, "peers")
 	own := peers.Issue(t, "replica")

@@ -16,10 +16,12 @@ type Member struct {
 	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
 	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
 	AdvertiseClientURLs         URLs          `name:"advertise-client-urls" placeholder:"URLS" help:"Where clients can reach it (default: where it listens)."`
-	ListenPeerURLs              URLs          `name:"listen-peer-urls" default:"http://localhost:2380" help:"Where to listen for other replicas."`
+	ListenPeerURLs              URLs          `name:"listen-peer-urls" placeholder:"URLS" help:"Where to listen for other replicas (default: http://localhost:2380)."`
 	InitialAdvertisePeerURLs    URLs          `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"Where other replicas can reach it (default: its entry in --initial-cluster, or where it listens)."`
 	ListenMetricsURLs           URLs          `name:"listen-metrics-urls" placeholder:"URLS" help:"More places to serve metrics, health checks and the status page, without the store."`
 	WatchProgressNotifyInterval time.Duration `default:"10m" help:"How often an idle watch that asked for it is told the revision."`
+
+	PeerPortUnnamed bool `kong:"-"` // ListenPeerURLs is the default
 }
 
 // Membership says which cluster this replica belongs to.
@@ -39,8 +41,12 @@ func (m *Member) complete() error {
 		return fmt.Errorf("--name %q cannot be used: give a name without '=', ',' or '/'", m.Name)
 	}
 	m.DataDir = cmp.Or(m.DataDir, m.Name+".swapline")
-	if len(m.ListenClientURLs) == 0 || len(m.ListenPeerURLs) == 0 {
-		return errors.New("--listen-client-urls and --listen-peer-urls cannot be empty: give each a URL, or leave it out")
+	if len(m.ListenPeerURLs) == 0 {
+		u, _ := parseURL("http://localhost:2380")
+		m.ListenPeerURLs, m.PeerPortUnnamed = URLs{u}, true
+	}
+	if len(m.ListenClientURLs) == 0 {
+		return errors.New("--listen-client-urls cannot be empty: give it a URL, or leave it out")
 	}
 	if len(m.AdvertiseClientURLs) == 0 {
 		m.AdvertiseClientURLs = m.ListenClientURLs

@@ -113,6 +113,12 @@ func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err er
 	return c, nil
 }
 
+// ExpectsNoPeers reports whether the settings are those of a one-replica store
+// that was never told to listen for others.
+func (s *Settings) ExpectsNoPeers() bool {
+	return s.PeerPortUnnamed && len(s.Voters) == 1 && s.InitialClusterState == "new"
+}
+
 // PeerExposure explains how someone other than a replica could use the peer
 // port, where no password is asked for. It is nil if nobody could.
 func (s *Settings) PeerExposure(c Certificates) error {

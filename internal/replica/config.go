@@ -22,6 +22,9 @@ type Config struct {
 	// PeerExposure says how a stranger could use the peer port, or is nil if
 	// none could. Authentication would be no barrier then, and is refused.
 	PeerExposure error
+	// ExpectsNoPeers is set if nobody asked for the peer port. A lone replica
+	// then closes it once authentication is on. Optional.
+	ExpectsNoPeers bool
 
 	// InitialCluster maps each founder's name to its peer URLs. Existing
 	// forbids founding. Only replicas with equal tokens found a cluster.

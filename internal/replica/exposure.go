@@ -14,18 +14,21 @@ import (
 // Nobody is asked for a password on the peer port, so authentication is only
 // a barrier while strangers cannot use that port on any replica.
 
-// guardAuth refuses to hold protected data behind an open peer port.
+// guardAuth refuses to hold protected data behind an open peer port. A port on
+// loopback is open to every local user, so it stays only if it was asked for.
 func (r *Replica) guardAuth() error {
-	if r.config.PeerExposure == nil {
-		return nil
-	}
 	view := r.PinLocal()
 	defer view.Release()
-	enabled, err := state.AuthEnabled(view)
-	if enabled {
+	switch enabled, err := state.AuthEnabled(view); {
+	case !enabled:
+		return err
+	case r.config.PeerExposure != nil:
 		return fmt.Errorf("authentication is on, but %w", r.config.PeerExposure)
+	case r.config.ExpectsNoPeers && len(r.knownMembers()) == 1 && r.peerPort.Err() == nil:
+		r.config.Logger.Info("authentication is on: closing the peer port, which read replicas can have if --listen-peer-urls names it")
+		r.closePeerPort()
 	}
-	return err
+	return nil
 }
 
 // mayEnableAuth asks the other members too, since guardAuth would stop each one that is exposed.

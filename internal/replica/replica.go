@@ -65,6 +65,9 @@ type Replica struct {
 	// life ends when the replica stops, and its cause says why.
 	life context.Context
 	stop context.CancelCauseFunc
+	// peerPort ends with life, or earlier if the port is closed.
+	peerPort      context.Context
+	closePeerPort context.CancelFunc
 
 	reads  *batch.Batcher[reader]
 	writes *batch.Batcher[write]
@@ -90,6 +93,7 @@ type Replica struct {
 func Open(config Config) (_ *Replica, err error) {
 	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor(), budget: state.NewBudget()}
 	r.life, r.stop = context.WithCancelCause(context.Background())
+	r.peerPort, r.closePeerPort = context.WithCancel(r.life)
 	dir, err := datadir.Open(config.DataDir)
 	if err != nil {
 		return nil, err
@@ -190,7 +194,11 @@ func (r *Replica) Run(ctx context.Context) error {
 	vital(func(ctx context.Context) error { return r.store.Applier.Run(ctx, observer{r}) })
 	vital(r.source.Run)
 	for _, listener := range r.listeners {
-		vital(func(ctx context.Context) error { return r.network.Serve(ctx, listener) })
+		tasks.Go(func() {
+			if err := r.network.Serve(r.peerPort, listener); err != nil {
+				r.stop(err)
+			}
+		})
 	}
 	start(r.renewer.Run)
 	start(r.watches.Run)

@@ -139,6 +139,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		Metrics:               registry,
 		Gatherer:              registry,
 		Version:               s.Version,
+		ExpectsNoPeers:        set.ExpectsNoPeers(),
 		PeerExposure:          set.PeerExposure(s.Certificates),
 	}
 	c.SnapshotCount, c.SnapshotCatchupEntries = set.LogTrim()
