@@ -128,12 +128,13 @@ func (r *Replica) reach(index uint64) bool {
 	if applied >= index {
 		return true
 	}
-	if applied >= r.missed.Load() {
-		ctx, cancel := context.WithTimeout(r.life, applyLimit)
-		defer cancel()
-		if r.store.Applier.Await(ctx, index) == nil {
-			return true
-		}
+	if applied < r.missed.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.life, applyLimit)
+	defer cancel()
+	if r.store.Applier.Await(ctx, index) == nil {
+		return true
 	}
 	r.missed.Store(index)
 	return false

@@ -1,0 +1,18 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+// If each round moved the mark, a replica that is always one round behind would never wait again.
+func TestOnlyAWaitThatFailedStopsTheWaiting(t *testing.T) {
+	r := &Replica{store: storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store, life: t.Context()}
+	for _, index := range []uint64{5, 6, 7} {
+		storetest.Equal(t, "reached", r.reach(index), false)
+	}
+	storetest.Equal(t, "index from which it waits again", r.missed.Load(), 5)
+}
