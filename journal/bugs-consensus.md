@@ -1,0 +1,58 @@
+# Bugs found by reading consensus, the store and the read replicas
+
+A model that had not written this code read it against the source of raft 3.7.0 and etcd's client. Each finding below
+has a test that failed before its fix, unless the table says otherwise. The reading found no way to lose an
+acknowledged write, apply one twice or give a stale linearizable read. The worst bugs were at the edges: what an empty
+disk is allowed to conclude, and what grows while a disk stands still.
+
+## Fixed
+
+| Bug | Fix | Test |
+|---|---|---|
+| **A replica that had lost its disk gave a full backup to anyone.** Its blank file has authentication off, and the credential was checked before the backup waited for the replica to catch up. The member list leaked the same way | Root's calls are refused on a blank file, and a backup is authorised again once it is pinned. The member list is authorised by the view that answers | `TestAReplicaThatLostItsDiskTellsNobodyWhatItFetches` |
+| **`swapline accept` on disks that were all damaged founded an empty cluster,** which then deleted them as "caught up". One changed byte in a one-replica store was enough | No cluster is founded on nothing while a founder keeps a doubted disk | `TestAcceptingOnlyDamagedDisksFoundsNoEmptyCluster` |
+| A cut-off replica gave a backup of any age, with no sign of it | It refuses. A stopped replica's file can still be copied and restored | `TestAReplicaThatCannotProveItsStateGivesNoBackup` |
+| With default flags and authentication on, any local user could read everything through the peer port, which nothing needed | A lone replica closes a port that was never named | `TestAuthenticationClosesAPeerPortThatNobodyAskedFor` (written with the fix) |
+| A Range with a sort target and a limit but no order sorted only the first keys, as etcd does | [It sorts them all](matching-etcd.md) | `TestLongRanges` |
+| A read replica never got an entry that took over 700 ms to arrive: the deadline covered a whole frame, and each new feed began with that frame. Raft's links counted only reports as life, and those queue behind entries | Any bytes count as life | `TestAReadReplicaOnASlowLinkTakesALargeEntry` (the feed only) |
+| A follower with a full or stalled disk kept an acknowledgement for every empty append. The leader sends one for each answered heartbeat, so for each read round | One is kept for each kind, peer and term | `TestAStalledDiskHoldsFewMessages` |
+| Appends piled up in the same way behind a swap | They are dropped, and the leader sends them again | `TestASwapIsAcknowledgedOnlyOnceItIsDurableAndPublished` |
+| A node that had just found its disk in doubt could still vote while it wound down | Raft is not driven after the stop | `TestANodeInDoubtTakesNoFurtherPart` |
+| A read replica set its file aside if any one address answered for another cluster while none of its own had a leader. The reverse too: one that was attached to a leftover voter of the old cluster never noticed the new one | Strangers must outnumber its own voters, and an attached replica looks as well | `TestOnlyMostVotersProveThatTheClusterWasFoundedAgain` (the first half) |
+| A restored directory whose storage file was deleted before its first start would have founded a cluster on contents that it did not have | It is doubted | `TestADiskThatLacksAPartIsDoubted` |
+| A deposed leader's writes past the new leader's log waited seven seconds for "unknown" on a quiet cluster | A committed entry of a later term refuses them for certain, so they are sent again | `TestADeposedLeadersWritesEndAsTheLogDecides` |
+| After one missed wait, every round moved the index that had to be reached before waiting again. A replica that stayed one round behind forwarded every read | Only a wait that fails moves it | `TestOnlyAWaitThatFailedStopsTheWaiting`; the effect under load was not measured |
+| The link to a member that came and went within one swap was redialled for ever | Any membership from after it joined closes it | `TestAFileOverrulesWhatWasKnownOfMembersBeforeIt` |
+| A removal was vetted, and then proposed under a second hold of the lock, so the members could change in between | One hold | None: the gap is gone |
+| A heartbeat interval over 3 s would have made every link look silent | At most 1 s is accepted | A case in the settings' test |
+
+## Looked dangerous, and is not
+
+- **Applying before the local sync.** After a crash the file can be ahead of the log, and hold entries that were
+  committed in a term that this replica never synced. It may then tell a stale leader that it matches up to the file's
+  index. That cannot complete a majority: the later leader's voters all synced their votes, this replica is not among
+  them, and any majority includes one of them.
+- **An acknowledgement for entries that were overwritten before they reached the disk.** The same sync holds the later
+  term and its entries, so it is as if they had been saved and then overwritten.
+- **The commit index is not synced by itself.** It is written in one batch with the entries that arrived with it, so no
+  log has a second membership change without the commit of the first.
+- **"Another term took this index" as a definite refusal.** It is only said of a committed index. An entry that was
+  overwritten but might still win gets "unknown".
+- **Vetting counts any peer's welcome, learners too.** It has to: every voter that a returning member remembers may
+  have been replaced meanwhile.
+- **Two foundings at once,** if the deciding founder is wiped between its decision and a peer's note of it. Each founder
+  joins one, so only one can have a majority. The odd one out must be emptied.
+
+## Left as it is
+
+- **A restore keeps the backup's revision unless it is told to raise it.** Keeping revisions and history is what a
+  restore and an import are for, and how far to raise it is known only to the operator. Without the bump, a watch that
+  resumes misses the rollback and fencing tokens repeat. The manual's command has the bump.
+- **A peer port that is named and on loopback trusts local users.** Checking the other socket's owner would break
+  tunnels and sidecars, and would be needed when dialling too.
+- **A keep-alive is authorised by the receiving replica's own state.** One that is behind can honour a revoked right,
+  or refuse a new one, until it catches up. Deciding at apply would put a credential per lease into the log.
+- **A read replica deletes its old file once it follows a cluster that was founded again,** even if that file was the
+  last copy. It is no backup, and keeping it would double every read replica's disk for good.
+- **Raft reads old entries from disk while it holds its lock.** A leader with a very slow disk and a cold cache, feeding
+  a follower from far back, can delay heartbeats and its own read rounds. Raft's storage has no way to say "later".
