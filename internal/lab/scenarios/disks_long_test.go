@@ -13,6 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/disk/fault"
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
@@ -110,6 +115,27 @@ func TestEmptyDiskOf100MBHealsUnderLoad(t *testing.T) {
 		}
 		t.Logf("a full voter again after %v; the goal is 10 s", time.Since(began))
 	})
+}
+
+// A client that connects while the disk is being opened must be refused, and not left waiting.
+func TestReplicaRefusesReadsWhileItsDiskOpens(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 1, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}})
+	n := s.Node(0)
+	disk, err := fault.NewDisk(t.TempDir(), n.DataDir)
+	s.must(err)
+	s.must(disk.Set(fault.Plan{Rules: []fault.Rule{{Step: "log.*", Action: fault.Stall}}}))
+	s.must(n.StartWith(nil, []string{disk.Env()}))
+	s.eventually("the disk stalls", func() error {
+		if fired, err := disk.Fired(); len(fired) == 0 {
+			return errors.Join(err, errors.New("no step has"))
+		}
+		return nil
+	})
+	if _, err := s.tryGet(n, "k", false); status.Code(err) != codes.Unavailable {
+		t.Errorf("a read ended with %v, want a refusal", err)
+	}
+	s.must(disk.Set(fault.Plan{}))
+	s.whole(n)
 }
 
 // acceptCommand is what an operator runs on each stopped replica.

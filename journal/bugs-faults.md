@@ -1,0 +1,35 @@
+# Bugs found by torture runs and fault scenarios
+
+## In the server
+
+**A joining member was listed as a voter.** Seed 1200, three voters, disk faults. A member is added as a
+learner and promoted once it has caught up. For etcd's tools, one added as a voter was listed as a voter
+until it had a name, and it serves for a moment before it publishes that. The run saw it serving and
+listed as a voter, and wiped the next disk. That left one good voter of two, and the cluster rightly
+waited for ever. An operator's rolling replacement could have done the same. A member is now listed as a
+learner from the moment that a disk takes its place. `TestAJoiningMemberIsNotListedAsAVoter`.
+
+**Status said term 0** on a restarted replica that could not reach a majority, because the term came from
+raft, which had not started. `TestInstallDropsADivergentTail` saw the term go back. It now comes from the
+log too.
+
+**Reads hung while a replica opened its disk.** Seeds 1311 and 1321 reported a frozen replica, with reads
+of 520-850 ms, just after a rollback. On a machine at load 100 that looked like noise, but both were in the
+same place: the replica had set its disk aside, and was creating a new one while the machine's disk was slow.
+The client port was opened before the disk, so connections waited in its backlog instead of being refused.
+Every start did the same, which the rig had excused as down time. The port now opens after the disk.
+`TestReplicaRefusesReadsWhileItsDiskOpens`.
+
+## In the test rig
+
+**The partition proxy collapsed on a busy machine.** Four runs at once all reported a cluster that never
+healed, while the rig burned 19 cores. To learn which replica had dialled, the proxy read `/proc/net/tcp`
+for each connection. With thousands of sockets that outlasted the handshake, so replicas dialled again,
+which caused more reads. It now asks the kernel for the one socket.
+
+**A wrong guess about restarts.** A scenario expected a lagging replica to need a snapshot after all
+replicas had been killed. It needed none: trimming frees whole segments, so a restart shows more of the log.
+The scenario now empties that replica's disk.
+
+**A failed run took ten minutes to say so,** as each final check waited its full minute, and each reported
+its own deadline instead of the last real error.
