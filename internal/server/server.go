@@ -6,8 +6,8 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -58,19 +58,12 @@ func (s Server) Run(ctx context.Context) error {
 
 // runOnce covers one life of the replica, which ends early if its disk is set aside.
 func (s Server) runOnce(ctx context.Context) error {
-	// Listening comes first, so that a port in use leaves no data directory behind.
-	clients, err := s.listen("listen-client-urls", s.Settings.ListenClientURLs)
-	defer closeAll(clients)
-	if err != nil {
+	// The ports are tried first, so that one in use leaves no data directory
+	// behind. They stay closed while the replica opens, so that clients are
+	// refused and go elsewhere instead of waiting.
+	trial, err := s.listen()
+	if closeAll(trial); err != nil {
 		return err
-	}
-	monitors, err := s.listen("listen-metrics-urls", s.Settings.ListenMetricsURLs)
-	defer closeAll(monitors)
-	if err != nil {
-		return err
-	}
-	for i := range monitors {
-		monitors[i].HTTPOnly = true // and so no access to the store
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -78,12 +71,19 @@ func (s Server) runOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	listeners, err := s.listen()
+	defer closeAll(listeners)
+	if err != nil {
+		stopped, stop := context.WithCancel(ctx)
+		stop()
+		return cmp.Or(r.Run(stopped), err) // only Run closes a replica
+	}
 
 	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
 		s.Logger.Warn("cannot tell systemd that the replica has started", "error", err)
 	}
 	return s.serve(ctx, api.Options{
-		Replica: r, Listeners: slices.Concat(clients, monitors), HTTP: s.pages(r, registry),
+		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry),
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
 		Logger: s.Logger, Metrics: registry,
 	})
@@ -150,17 +150,20 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 }
 
 // listen returns the listeners that it opened, even with an error.
-func (s Server) listen(flag string, urls config.URLs) (listeners []rpc.Listener, err error) {
-	for _, u := range urls {
-		listener, err := net.Listen("tcp", u.Address)
-		if err != nil {
-			return listeners, fmt.Errorf("--%s: %w", flag, err)
+func (s Server) listen() (listeners []rpc.Listener, err error) {
+	clients := s.Settings.ListenClientURLs
+	for i, u := range slices.Concat(clients, s.Settings.ListenMetricsURLs) {
+		listener, flag := rpc.Listener{}, "--listen-client-urls"
+		if i >= len(clients) {
+			listener.HTTPOnly, flag = true, "--listen-metrics-urls" // and so no access to the store
 		}
-		var secure *tls.Config
 		if u.TLS {
-			secure = s.Certificates.Client.Server()
+			listener.TLS = s.Certificates.Client.Server()
 		}
-		listeners = append(listeners, rpc.Listener{Listener: listener, TLS: secure})
+		if listener.Listener, err = net.Listen("tcp", u.Address); err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		listeners = append(listeners, listener)
 	}
 	return listeners, nil
 }
