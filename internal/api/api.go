@@ -65,7 +65,7 @@ func Serve(ctx context.Context, opts Options) error {
 	s := newServer(opts)
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: s.httpHandler(opts.HTTP), Check: s.checkLeader, MaxRequest: maxMessageBytes,
-		Budget: int(memory.Budget(rpc.DefaultBudget)),
+		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Budget: int(memory.Budget(rpc.DefaultBudget)),
 		Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {

@@ -115,7 +115,7 @@ func TestRapidResetIsBoundedAndSparesStreams(t *testing.T) {
 
 	client := f.client()
 	_, err := client.UnaryCall(t.Context(), asking(0))
-	wantCode(t, err, codes.Unavailable)
+	wantCode(t, err, codes.ResourceExhausted)
 	stream := must(client.FullDuplexCall(t.Context()))
 	_ = stream.Send(streamAsking(1))
 	must(stream.Recv())

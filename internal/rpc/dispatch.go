@@ -96,9 +96,14 @@ func (s *Stream) startUnary(request []byte) {
 // request of this size stays in memory meanwhile. It needs conn.mu.
 func (s *Stream) admit(requestSize int) bool {
 	c := s.conn
-	if c.handlers >= maxConnStreams || !s.gauge().acquire() {
+	unary := s.method != nil && !s.streaming()
+	if unary && c.parser.refusing || c.handlers >= maxConnStreams || !s.gauge().acquire() {
 		c.server.metrics.shed.Inc()
-		s.end(errOverloaded)
+		if unary {
+			s.end(c.server.opts.Refusal)
+		} else {
+			s.end(errOverloaded)
+		}
 		return false
 	}
 	c.handlers++

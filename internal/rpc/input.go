@@ -17,6 +17,7 @@ const readSize = 64 << 10
 // connections use in turn, so that none needs its own.
 type parser struct {
 	now       time.Time // when this pass over the ready sockets began
+	refusing  bool      // this pass takes no unary calls
 	lastEager time.Time // when a client last could not afford pacing
 
 	plain      []byte

@@ -227,6 +227,8 @@ func (s *Stream) writeEnd() {
 	switch {
 	case s.plain != nil:
 		s.plain.writeEnd()
+	case !s.admitted && s.outcome == c.server.refusal.status && !s.headersSent:
+		c.writeHeaders(s.id, c.server.refusal.block, http2.FlagHeadersEndStream)
 	case !s.headersSent && s.header == nil:
 		c.writeHeaders(s.id, encodeFields(grpcResponse, statusFields(s.outcome), metadataFields(s.trailer)), http2.FlagHeadersEndStream)
 	case s.outcome == nil && s.trailer == nil:

@@ -75,6 +75,7 @@ const (
 )
 
 var (
-	errOverloaded = status.Error(codes.Unavailable, "rpc: server is overloaded")
-	errStreamGone = status.Error(codes.Canceled, "rpc: stream is closed")
+	errOverloaded   = status.Error(codes.Unavailable, "rpc: server is overloaded")
+	errTooManyCalls = status.Error(codes.ResourceExhausted, "rpc: too many calls")
+	errStreamGone   = status.Error(codes.Canceled, "rpc: stream is closed")
 )

@@ -30,6 +30,7 @@ type poller struct {
 	*gate  // its sockets are level-triggered
 	events [256]unix.EpollEvent
 	parser parser
+	laps   lapTimer
 
 	mu    sync.Mutex
 	conns map[int]*conn
@@ -62,23 +63,31 @@ func (p *poller) run() {
 	}
 	for p.await(ready) {
 		now := time.Now()
-		p.serve(p.events[:n], now)
+		more := n == len(p.events)
+		p.parser.now, p.parser.refusing = now, p.laps.beginPass(now)
+		p.serve(p.events[:n])
+		if !p.parser.refusing && (more || time.Since(now) > pacePeriod) {
+			runtime.Gosched() // let the handlers keep up
+		}
+		p.laps.endPass(time.Now(), n, p.count(), more)
+
 		busy := now.Sub(lastPass) < 2*pacePeriod
 		lastPass, due = now, now.Add(pacePeriod)
-		switch {
-		case n == len(p.events):
-			p.unmute()
-			runtime.Gosched() // more is waiting, but let the handlers keep up
-		case busy && now.Sub(p.parser.lastEager) > paceRest:
+		if busy && !more && now.Sub(p.parser.lastEager) > paceRest {
 			p.muteFor(time.Until(due))
-		default:
+		} else {
 			p.unmute()
 		}
 	}
 }
 
-func (p *poller) serve(events []unix.EpollEvent, now time.Time) {
-	p.parser.now = now
+func (p *poller) count() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.conns)
+}
+
+func (p *poller) serve(events []unix.EpollEvent) {
 	for _, event := range events {
 		p.mu.Lock()
 		c := p.conns[int(event.Fd)]

@@ -29,6 +29,9 @@ type Options struct {
 	MaxRequest int
 	// MaxCalls bounds the unary calls in progress. Default 32,768.
 	MaxCalls int
+	// Refusal answers a unary call that was not started, for overload. Its code
+	// should be one that clients do not retry. Default ResourceExhausted.
+	Refusal error
 	// MaxConns bounds connections. The default stays below the descriptor limit.
 	MaxConns int
 	// Budget bounds the bytes queued for and from all clients. Past it, those
@@ -48,6 +51,7 @@ type Server struct {
 	pollers []*poller
 	workers *workers.Pool
 	http1   *http1Server
+	refusal encodedStatus
 	// handshakes has an element for each TLS handshake that is computing.
 	handshakes chan struct{}
 
@@ -82,6 +86,7 @@ func NewServer(opts Options) (*Server, error) {
 		s.pollers = append(s.pollers, p)
 	}
 	s.handshakes = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	s.refusal = newEncodedStatus(opts.Refusal)
 	s.metrics = newMetrics(s)
 	s.http1 = newHTTP1Server(opts)
 	s.draining, s.drain = context.WithCancel(context.Background())
@@ -99,6 +104,7 @@ func (o *Options) setDefaults() {
 	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.Budget = cmp.Or(o.Budget, DefaultBudget)
+	o.Refusal = cmp.Or(o.Refusal, errTooManyCalls)
 	if o.HTTP == nil {
 		o.HTTP = http.NotFoundHandler()
 	}

@@ -45,6 +45,17 @@ func statusOf(err error) *status.Status {
 	return status.FromContextError(err)
 }
 
+// encodedStatus is a whole response, for an error that must be cheap to send.
+type encodedStatus struct {
+	status *status.Status
+	block  []byte
+}
+
+func newEncodedStatus(err error) encodedStatus {
+	st := statusOf(err)
+	return encodedStatus{st, encodeFields(grpcResponse, statusFields(st))}
+}
+
 func statusFields(st *status.Status) []hpack.HeaderField {
 	fields := []hpack.HeaderField{{Name: "grpc-status", Value: strconv.Itoa(int(st.Code()))}}
 	if st.Message() != "" {
