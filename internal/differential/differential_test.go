@@ -54,7 +54,7 @@ func TestAuthAgainstEtcd(t *testing.T) {
 			for range *steps / 2 {
 				r.authStep()
 			}
-			r.compare("root", &pb.AuthDisableRequest{})
+			r.changeAuth("root", &pb.AuthDisableRequest{})
 		}
 	})
 }
@@ -115,10 +115,14 @@ func (r *run) authStep() {
 		r.dataStep(user)
 		return
 	}
-	// etcd leaves a watch open whatever happens to its permission.
+	r.changeAuth(pick(&r.generator, user, "root", "root"), r.authRequest())
+}
+
+// changeAuth first finishes the watches: etcd leaves one open whatever happens to its permission.
+func (r *run) changeAuth(user string, request proto.Message) {
 	r.compareWatches()
 	r.closeWatches(0)
-	r.compare(pick(&r.generator, user, "root", "root"), r.authRequest())
+	r.compare(user, request)
 }
 
 func (r *run) compare(user string, request proto.Message) {

@@ -89,12 +89,14 @@ func (f *fixture) swap() {
 
 // feed gives the hub what a peer with the whole store would.
 func (f *fixture) feed() error {
-	_, _, err := f.hub.Feed(func(want Want) (*pb.WatchResponse, error) {
-		view := f.Pin()
-		defer view.Release()
-		return Excerpt(view, want)
-	})
+	_, _, err := f.hub.Feed(f.excerpt)
 	return err
+}
+
+func (f *fixture) excerpt(want Want) (*pb.WatchResponse, error) {
+	view := f.Pin()
+	defer view.Release()
+	return Excerpt(view, want)
 }
 
 // settle returns once the hub has done what it was given before the call.

@@ -304,6 +304,23 @@ func TestFeedCarriesWatchersPastACompactionThatTheFileMisses(t *testing.T) {
 	late.expect("5 PUT a=4")
 }
 
+func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Do(put("a", "1"))
+	f.connect(nobody).watch(key("b"))
+	f.lag()
+	f.Do(put("a", "2"))
+	c := f.connect(nobody)
+	_, _, err := f.hub.Feed(func(want Want) (*pb.WatchResponse, error) {
+		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
+		return f.excerpt(want)
+	})
+	if err := errors.Join(err, f.feed()); err != nil {
+		t.Fatal(err)
+	}
+	c.expect("3 PUT a=2 was 1")
+}
+
 func TestFeedStopsAtAChangeOfPermissions(t *testing.T) {
 	f := newFixture(t, 0)
 	f.connect(withReader(f)).watch(key("a"))
