@@ -43,7 +43,7 @@ Cut off for 9 s:
 | Move+ | 0, 0 |
 | **Excerpts** | 0, 0 |
 
-The first paused run of Excerpts predates its limit of 512 KiB on a piece. The slow second run was not explained; pieces share the
+The first runs of Excerpts predate its limit of 512 KiB on a piece. The slow second paused run was not explained; pieces share the
 capped link with the file and with forwarded scans. Late-read seconds ranged from 0.1 to 0.8 in the paused runs with no order among
 the designs.
 

@@ -20,8 +20,8 @@ const (
 	feedPause = 10 * time.Millisecond
 	// feedLimit allows a whole excerpt to share a slow link with the file.
 	feedLimit = 5 * time.Second
-	// firstMove outlasts an election, so that a change of leader moves nobody.
-	firstMove = time.Second
+	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
+	moveAfter = time.Second
 	lastMove  = 30 * time.Second
 )
 
@@ -30,6 +30,7 @@ const (
 // so that clients try another replica. It cannot tell whether any is better
 // off, so it serves those that come back, and moves them ever more rarely.
 func (r *Replica) tendWatchers(ctx context.Context) {
+	firstMove := moveAfter + 2*r.config.ElectionTimeout
 	since, patience := time.Now(), firstMove
 	for sleep(ctx, lagCheckInterval) {
 		// During a transfer, a watch that is yet to start should not start in the past.
