@@ -9,6 +9,7 @@
 | After a cold restart on a slow disk, linearizable reads queued for 1.4 s. | A run on separate machines | They are forwarded while the file is cold |
 | On a rate-limited volume, staging held a log's syncs for 80 to 90 ms. | `BenchmarkTransfer` on such a volume | The pacer. `TestPacerStaysJustUnderAVolumesRateLimit` |
 | The pacer could slow a transfer without end. | Reading it after a slow run | A floor of 100 MiB/s. `TestPacerAddsNothingToWaitsThatItCannotCure` |
+| If `Close` gave up on a reader, that reader's release would later delete its retired file by name, and the name could by then belong to a replica that had rejoined. | Reading the code against rejoin | Nothing is deleted after `Close` has returned. `TestReaderThatOutlivesCloseDeletesNothing` |
 | Defragmenting an idle file rested half the time. | Timing it beside etcd | It rests only while writes arrive |
 
 `FuzzFetch` ran 42,868 inputs in 40 s and found nothing.

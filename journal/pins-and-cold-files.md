@@ -18,8 +18,8 @@ time, each on the newest commit.
 Free pages are what lets a file take writes under a pin without growing. So `Fragmented` asks for a defragmentation only
 when free space exceeds the bytes in use by 256 MiB.
 
-Not bounded separately: a stalled scan also keeps its view's overlays, some megabytes each. Many scans stalled on
-different views hold that much apiece until they expire.
+A stalled scan also keeps its view's overlays, some megabytes each, and free pages can hide it from the growth limit. So
+while more than 16 commits are pinned, those a minute old expire, unless a checkpoint uses them.
 
 ## Cold files
 

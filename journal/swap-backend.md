@@ -8,8 +8,8 @@ about that order or those locks. The aim was an install with no order to get wro
 
 ## What was built
 
-`Install` replaces one pointer under a mutex that is never held across I/O. In four swaps of a 1.5 GB file, three on separate
-machines and one on a shared one, publishing took 11 to 29 µs. Committing (rename and directory sync) took 0.7 to 1.0 ms,
+`Install` replaces one pointer under a mutex that is never held across I/O. In five swaps of 0.7 to 1.6 GB, three on separate
+machines and two on a shared one, publishing took 11 to 33 µs. Committing (rename and directory sync) took 0.7 to 1.3 ms,
 and 10 ms once on the overloaded shared machine.
 
 | Question | Options | Choice |

@@ -37,6 +37,7 @@ func (h *Handle) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 		return nil, err
 	}
 	c := &Checkpoint{handle: h, base: b, meta: b.meta, mark: b.header.Mark}
+	b.checkpoints.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stopWait = context.AfterFunc(b.life, c.Release)
@@ -67,6 +68,7 @@ func (c *Checkpoint) Release() {
 	defer c.mu.Unlock()
 	if c.base != nil {
 		c.stopWait()
+		c.base.checkpoints.Add(-1)
 		c.base.release()
 		c.base = nil
 	}

@@ -51,28 +51,31 @@ type limits struct {
 	// pinTime is how long a superseded commit stays readable: enough to send
 	// 8 GB at 5 MB/s.
 	pinTime time.Duration
+	// crowdedPinTime replaces it for views while over maxPinned commits are pinned.
+	crowdedPinTime time.Duration
 	// pinGrowth is how far a file may grow under a pin, or by its own size if
 	// that is more.
 	pinGrowth int64
 	// scrubEvery is the pause between two steps of the scrub.
 	scrubEvery time.Duration
+	// closeWait is how long Close waits for the disk, and then for readers to
+	// release their views.
+	closeWait time.Duration
 }
 
 var defaultLimits = limits{
-	flushEvery:   time.Second,
-	flushBytes:   12 << 20,
-	overlayBytes: 32 << 20,
-	sweepBytes:   512 << 10,
-	sweepLeaves:  512,
-	copyBytes:    4 << 20,
-	pinTime:      30 * time.Minute,
-	pinGrowth:    2 << 30,
-	scrubEvery:   4 * time.Second,
+	flushEvery:     time.Second,
+	flushBytes:     12 << 20,
+	overlayBytes:   32 << 20,
+	sweepBytes:     512 << 10,
+	sweepLeaves:    512,
+	copyBytes:      4 << 20,
+	pinTime:        30 * time.Minute,
+	crowdedPinTime: time.Minute,
+	pinGrowth:      2 << 30,
+	scrubEvery:     4 * time.Second,
+	closeWait:      10 * time.Second,
 }
-
-// closeWait is how long Close waits for the disk, and then for readers to
-// release their views.
-const closeWait = 10 * time.Second
 
 // A Handle is the one way to a replica's state.
 type Handle struct {
@@ -98,6 +101,7 @@ type Handle struct {
 
 	temporaries atomic.Uint64
 	closed      atomic.Bool
+	abandoned   atomic.Bool     // Close gave up waiting: the directory may be another's by now
 	life        context.Context // ends at Close
 	end         context.CancelFunc
 	workers     sync.WaitGroup
@@ -231,7 +235,7 @@ func (h *Handle) Close() error {
 	}
 	var flushErr error
 	if h.stopped() == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), closeWait)
+		ctx, cancel := context.WithTimeout(context.Background(), h.limits.closeWait)
 		flushErr = h.Flush(ctx) // if it fails, the log has the rest
 		cancel()
 	}
@@ -257,7 +261,8 @@ func (h *Handle) Close() error {
 	select {
 	case <-closed:
 		return flushErr
-	case <-time.After(closeWait):
+	case <-time.After(h.limits.closeWait):
+		h.abandoned.Store(true)
 		return errors.Join(flushErr, errors.New("close the backend: a view is still pinned, or the disk is stalled"))
 	}
 }

@@ -13,6 +13,10 @@ import (
 // long. A new one may succeed.
 var ErrPinExpired = errors.New("the read took too long: the state that it began on has been dropped")
 
+// maxPinned is how many commits stalled scans may keep for long. The views of
+// each hold megabytes of overlay.
+const maxPinned = 16
+
 // A base is one commit of a file, kept readable by an open read transaction:
 // bbolt reuses none of its pages. All views of that commit share it.
 type base struct {
@@ -24,10 +28,12 @@ type base struct {
 
 	// A base that was superseded but stays pinned makes the file grow, or keeps
 	// a retired file on disk. Past a limit it expires.
-	expired atomic.Bool
-	life    context.Context
-	end     context.CancelFunc
-	timeout *time.Timer
+	expired     atomic.Bool
+	life        context.Context
+	end         context.CancelFunc
+	timeout     *time.Timer
+	superseded  time.Time
+	checkpoints atomic.Int32
 }
 
 func (b *base) retain() { b.refs.Add(1) }
@@ -56,7 +62,7 @@ func (b *base) expire() {
 }
 
 // limitPins starts the clock on every base but the newest, which may be nil,
-// and expires those under which the file has grown too much.
+// and expires those that cost too much disk or memory.
 func (f *file) limitPins(newest *base, l limits) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -65,9 +71,11 @@ func (f *file) limitPins(newest *base, l limits) {
 			continue
 		}
 		if b.timeout == nil {
-			b.timeout = time.AfterFunc(l.pinTime, b.expire)
+			b.timeout, b.superseded = time.AfterFunc(l.pinTime, b.expire), time.Now()
 		}
-		if newest != nil && newest.meta.size()-b.meta.size() > max(l.pinGrowth, b.inUse) {
+		grown := newest != nil && newest.meta.size()-b.meta.size() > max(l.pinGrowth, b.inUse)
+		crowded := len(f.bases) > maxPinned && time.Since(b.superseded) >= l.crowdedPinTime && b.checkpoints.Load() == 0
+		if grown || crowded {
 			b.expire()
 		}
 	}

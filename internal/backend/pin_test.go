@@ -2,6 +2,8 @@ package backend
 
 import (
 	"encoding/binary"
+	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -236,4 +238,39 @@ func TestLargeSweepIsSplitWithItsPutsLast(t *testing.T) {
 	if _, last := parts[len(parts)-1].get(keysBucket, []byte("cursor")); !last || !slices.Equal(sizes, []int{5, 4, 3}) {
 		t.Fatalf("parts of %v writes; the put is in the last: %t", sizes, last)
 	}
+}
+
+func TestCrowdOfStalledScansExpiresAndACheckpointDoesNot(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.crowdedPinTime = 0 })
+	r.applyTo(10)
+	c, err := r.Checkpoint(patient(t))
+	check(t, err)
+	defer c.Release()
+	var scans []*View
+	for i := range uint64(maxPinned) {
+		r.applyTo(11 + i)
+		r.flush()
+		scans = append(scans, r.Pin())
+		defer scans[i].Release()
+	}
+	expectError(t, "the oldest scan", stateError(scans[0]), ErrPinExpired)
+	check(t, stateError(scans[maxPinned-1]))
+	_, err = c.WriteTo(io.Discard)
+	check(t, err)
+}
+
+func TestReaderThatOutlivesCloseDeletesNothing(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.closeWait = 10 * time.Millisecond })
+	scan := r.Pin()
+	path := scan.base.file.path
+	r.install(r.stage(snapshotAt(t, 10, 0)))
+	if r.Close() == nil {
+		t.Fatal("Close did not report the pinned view")
+	}
+	check(t, os.Remove(path))
+	check(t, os.WriteFile(path, []byte("the next replica's"), 0o600))
+	scan.Release()
+	r.workers.Wait()
+	_, err := os.Stat(path)
+	check(t, err)
 }

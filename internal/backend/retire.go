@@ -76,6 +76,9 @@ func (f *file) size() int64 {
 // remove deletes a file that is not mapped. What an error leaves behind goes at
 // the next Open.
 func (h *Handle) remove(path string) {
+	if h.abandoned.Load() {
+		return
+	}
 	if err := h.shrinkAndRemove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.opts.Logger.Warn("could not delete a file", "path", path, "error", err)
 	}
