@@ -74,3 +74,5 @@ reconnecting fleet in the middle of a swap, and it works for all of the clients 
   peer with another refuses. After a change of users or roles, a lagging replica falls back to moving.
 - A replica cannot tell being cut off from the whole cluster having no leader. So it keeps serving the streams that come back, and
   doubles the time between moves, up to 30 s.
+- The first move came after 1 s in the runs above. It is now 1 s and two election timeouts, 3 s by default, as a slow election would
+  otherwise move every stream in the cluster. The runs were not repeated.
