@@ -77,9 +77,10 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 		if _, stays := findMember(members, old.ID); !stays {
 			n.peers.forget(old.ID)
 			delete(n.lastHeard, old.ID)
+			delete(n.polls.heard, old.ID)
 		}
 	}
-	n.members, n.membersIndex = members, index
+	n.members, n.voters, n.membersIndex = members, confState(members).GetVoters(), index
 	n.peers.membership.Store(&roster{members, index})
 	n.links.setMembers(members, index)
 	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {

@@ -73,9 +73,6 @@ func (n *Node) handle(ready raft.Ready) {
 	if ready.SoftState != nil || ready.HardState != nil {
 		n.publishRoute()
 	}
-	for _, read := range ready.ReadStates {
-		n.confirmRead(read)
-	}
 }
 
 // append puts entries and hard state into the log's memory. Raft hears at once
@@ -186,7 +183,6 @@ func (n *Node) publishRoute() {
 	}
 	if now.Leading != before.Leading || now.Term != before.Term {
 		n.termStart = n.Store.LastIndex()
-		n.abandonReads()
 		clear(n.offers)
 	}
 	if now.Leader != raft.None && now.Term != n.ledTerm {
@@ -195,6 +191,7 @@ func (n *Node) publishRoute() {
 		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)
 	}
 	n.Routes.Set(now)
+	n.polls.abandon()
 }
 
 // hexID prints an ID as etcdctl does.

@@ -23,6 +23,8 @@ import (
 const (
 	frameMessage byte = iota + 1
 	frameReport
+	frameQuestion
+	frameAnswer
 )
 
 const (
@@ -123,6 +125,13 @@ func (ls *links) sendMessage(m *raftpb.Message) bool {
 	return err == nil && l.send(frame)
 }
 
+// send sends a frame that may be lost.
+func (ls *links) send(to uint64, frame []byte) {
+	if l := ls.get(to); l != nil {
+		l.send(frame)
+	}
+}
+
 func (ls *links) broadcast(frame []byte) {
 	ls.mu.RLock()
 	defer ls.mu.RUnlock()
@@ -183,7 +192,7 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 func (n *Node) welcome(l *link) {
 	l.send(n.report().frame())
 	if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader {
-		n.raft.ReadIndex(make([]byte, 8)) // raft's only way to send heartbeats now; no read has ID 0
+		n.raft.ReadIndex(nil) // raft's only way to send heartbeats now; its answer is not used
 	}
 }
 
@@ -216,6 +225,12 @@ func (n *Node) listen(conn *peer.Conn, hello greeting) error {
 		frame, err := conn.ReadFrame()
 		if err != nil {
 			return err
+		}
+		if len(frame) > 0 && (frame[0] == frameQuestion || frame[0] == frameAnswer) {
+			if err := n.servePoll(from, frame[0], frame[1:]); err != nil {
+				return err
+			}
+			continue
 		}
 		m, r, err := decodeFrame(frame)
 		switch {

@@ -78,6 +78,7 @@ type Node struct {
 	raft *raft.RawNode
 	// members is raft's configuration, as of membersIndex.
 	members      []state.Member
+	voters       []uint64
 	membersIndex uint64
 	// termStart is the index of the first entry of this node's leadership.
 	termStart uint64
@@ -87,8 +88,7 @@ type Node struct {
 	committedTerm uint64
 
 	proposals map[uint64]proposal
-	reads     map[uint64]chan<- uint64
-	lastRead  uint64
+	polls     polls
 	// lastHeard is when each peer last sent a raft message of the current term.
 	lastHeard map[uint64]time.Time
 	// offers is when each follower was last told that it needs a file.
@@ -110,7 +110,7 @@ func New(o Options) (*Node, error) {
 		joined:          make(chan struct{}),
 		changingMembers: make(chan struct{}, 1),
 		proposals:       map[uint64]proposal{},
-		reads:           map[uint64]chan<- uint64{},
+		polls:           polls{waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
 		lastHeard:       map[uint64]time.Time{},
 		offers:          map[uint64]offer{},
 	}
@@ -216,7 +216,7 @@ func (n *Node) startRaft() error {
 		return err
 	}
 	n.mu.Lock()
-	n.raft, n.members, n.membersIndex = raw, members, applied
+	n.raft, n.members, n.voters, n.membersIndex = raw, members, confState(members).GetVoters(), applied
 	n.mu.Unlock()
 	n.drive(func() {
 		n.publishRoute()

@@ -93,7 +93,7 @@ func TestADeposedLeaderConfirmsNoRead(t *testing.T) {
 		_, err := r.ReadIndex(t.Context())
 		outcome <- err
 	}()
-	r.await(func() bool { return len(r.reads) == 1 })
+	r.await(func() bool { return len(r.polls.waiting) == 1 })
 	r.hear(raftpb.MsgHeartbeat, 3, 3, &raftpb.Message{})
 	storetest.Equal(t, "outcome", <-outcome, ErrNotLeader)
 }

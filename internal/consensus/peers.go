@@ -240,7 +240,7 @@ func (n *Node) heardFromCluster(status raft.BasicStatus) bool {
 	if status.RaftState != raft.StateLeader {
 		return status.Lead != raft.None && heard(status.Lead)
 	}
-	return hasMajority(confState(n.members).GetVoters(), heard)
+	return hasMajority(n.voters, heard)
 }
 
 func hasMajority(voters []uint64, counts func(id uint64) bool) bool {

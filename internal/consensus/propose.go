@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -135,54 +134,9 @@ func (n *Node) refuseProposalsBefore(term uint64) {
 	}
 }
 
-// ReadIndex returns an index that covers every write acknowledged before the
-// call, once a majority has confirmed that this node still leads.
-func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
-	var (
-		confirmed = make(chan uint64, 1)
-		leading   bool
-	)
-	n.drive(func() {
-		if leading = n.raft.BasicStatus().RaftState == raft.StateLeader; leading {
-			n.lastRead++
-			n.reads[n.lastRead] = confirmed
-			n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, n.lastRead))
-		}
-	})
-	if !leading {
-		return 0, ErrNotLeader
-	}
-	select {
-	case index, ok := <-confirmed:
-		if !ok {
-			return 0, ErrNotLeader
-		}
-		return index, nil
-	case <-ctx.Done():
-		return 0, context.Cause(ctx)
-	}
-}
-
-func (n *Node) confirmRead(read raft.ReadState) {
-	id := binary.BigEndian.Uint64(read.RequestCtx)
-	if confirmed, ok := n.reads[id]; ok {
-		delete(n.reads, id)
-		// A sole voter answers even before it knows how much of its log is
-		// committed. Its first entry covers all of that.
-		confirmed <- max(read.Index, n.termStart)
-	}
-}
-
-func (n *Node) abandonReads() {
-	for _, confirmed := range n.reads {
-		close(confirmed)
-	}
-	clear(n.reads)
-}
-
 // abandonRequests gives up on all that waits for raft.
 func (n *Node) abandonRequests() {
-	n.abandonReads()
+	n.polls.abandon()
 	for _, p := range n.proposals {
 		p.done(state.Result{Err: errUnknown})
 	}

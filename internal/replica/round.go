@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/peer"
 )
 
@@ -107,7 +108,12 @@ func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
 			index, err = r.node.ReadIndex(ctx)
 			return err
 		},
-		there: func(ctx context.Context, to peer.Address) error {
+		there: func(ctx context.Context, to peer.Address) (err error) {
+			if r.node != nil {
+				if index, err = r.node.ReadIndex(ctx); !errors.Is(err, consensus.ErrTooFewVoters) {
+					return err
+				}
+			}
 			reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader(info.Pace))
 			if err == nil {
 				_, err = binary.Decode(reply, binary.BigEndian, &index)
