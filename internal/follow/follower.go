@@ -54,10 +54,14 @@ type Follower struct {
 	received atomic.Uint64
 	// applying has a token for each frame that the applier has yet to finish.
 	applying chan struct{}
+	// appended has a token while the log has entries to sync.
+	appended chan struct{}
 	// logMu keeps a swap apart from syncing and trimming.
 	logMu sync.Mutex
 	// searches counts the searches so far, which run one at a time.
 	searches int
+	// left is the URL of the last upstream.
+	left string
 }
 
 // maxApplying bounds the frames that wait for the applier. The rest wait in the socket.
@@ -65,7 +69,7 @@ const maxApplying = 16
 
 // New returns a Follower that continues from the store's applied index.
 func New(o Options) *Follower {
-	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying)}
+	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: make(chan struct{}, 1)}
 	f.position.Store(new(Position))
 	f.received.Store(o.Store.Applier.Applied())
 	promauto.With(o.Metrics).NewGaugeFunc(
@@ -114,6 +118,10 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	began, takesFile, warned := time.Now(), f.received.Load() == 0, false
 	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
 		s := f.newSearch()
+		if pause == minSearchPause {
+			// Others still list an upstream that fell silent, and asking it costs a timeout.
+			s.asked = append(s.asked, f.left)
+		}
 		s.request.TakesFile = takesFile
 		s.request.Desperate = time.Since(began) > desperateAfter
 		if found := s.run(ctx, f.entryPoints()); found != nil {
@@ -161,13 +169,14 @@ func (f *Follower) adopt(cluster uint64) error {
 }
 
 func (f *Follower) keepLog(ctx context.Context) error {
-	ticker := time.NewTicker(logInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-f.appended:
+		}
+		if !sleep(ctx, logInterval) {
+			return nil
 		}
 		f.logMu.Lock()
 		err := f.Store.SyncLog(ctx)
@@ -179,11 +188,13 @@ func (f *Follower) keepLog(ctx context.Context) error {
 	}
 }
 
-// sleep waits for about d, at random so that replicas do not move in step. It
-// reports false if ctx ended first.
+// about varies d at random, so that replicas do not move in step.
+func about(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// sleep waits for about d, and reports false if ctx ended first.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
-	case <-time.After(d/2 + rand.N(d)):
+	case <-time.After(about(d)):
 		return true
 	case <-ctx.Done():
 		return false

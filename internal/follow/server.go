@@ -29,6 +29,16 @@ type Server struct {
 
 	mu    sync.Mutex
 	below []*downstream
+
+	// latest is the last frame made. The downstreams that keep up all want it.
+	latestMu sync.Mutex
+	latest   excerpt
+}
+
+// excerpt is a frame of the entries after one index, through another.
+type excerpt struct {
+	after, through uint64
+	frame          []byte
 }
 
 // downstream is one replica being fed. Its fields are guarded by Server.mu.
@@ -195,18 +205,35 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 
 // sendEntries sends one frame of the entries after sent, and returns the last index in it.
 func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint64, error) {
-	applied := s.Store.Applier.Applied()
-	entries, err := s.Store.Log.Entries(sent+1, applied+1, maxFrameBytes)
+	e, err := s.excerpt(sent)
 	if err != nil {
 		return 0, err
 	}
-	frame, err := entriesFrame(entries)
-	if err != nil {
-		return 0, err
-	}
-	sent += uint64(len(entries))
 	s.mu.Lock()
-	d.hold = sent
+	d.hold = e.through
 	s.mu.Unlock()
-	return sent, conn.WriteFrames(frame)
+	return e.through, conn.WriteFrames(e.frame)
+}
+
+func (s *Server) excerpt(after uint64) (excerpt, error) {
+	s.latestMu.Lock()
+	e := s.latest
+	s.latestMu.Unlock()
+	if e.after == after && e.frame != nil {
+		return e, nil
+	}
+	entries, err := s.Store.Log.Entries(after+1, s.Store.Applier.Applied()+1, maxFrameBytes)
+	if err != nil {
+		return excerpt{}, err
+	}
+	e = excerpt{after: after, through: after + uint64(len(entries))}
+	if e.frame, err = entriesFrame(entries); err != nil {
+		return excerpt{}, err
+	}
+	s.latestMu.Lock()
+	defer s.latestMu.Unlock()
+	if e.through >= s.latest.through {
+		s.latest = e
+	}
+	return e, nil
 }

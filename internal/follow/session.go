@@ -20,11 +20,14 @@ import (
 const (
 	// closeBehind is how many entries a replica may trail its upstream and still be current.
 	closeBehind = 5000
-	// A replica looks for a better upstream this often: for any, if its own is
-	// behind, and for a higher one, if it is more than shallow hops from a voter.
-	reviewInterval = 300 * time.Millisecond
-	climbInterval  = 5 * time.Second
-	shallow        = 2
+	// A replica whose upstream is behind looks for another after this many
+	// beats for each hop up to a voter.
+	staleBeats = 2
+	// One that is more than shallow hops from a voter looks for a higher place, at
+	// intervals that grow between these: in a full tree there is none to find.
+	shallow          = 2
+	minClimbInterval = 2 * time.Second
+	maxClimbInterval = time.Minute
 	// failedFetchPause keeps a replica that cannot take a file from asking without end.
 	failedFetchPause = time.Second
 )
@@ -39,10 +42,10 @@ type session struct {
 	*Follower
 	*feed
 	end context.CancelCauseFunc
+	// beats passes the upstream's position to review, unless that is busy.
+	beats chan Position
 
-	mu sync.Mutex // orders writes to the connection, and guards the rest
-	// last is the upstream's latest beat.
-	last     beat
+	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
 }
 
@@ -55,7 +58,7 @@ func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err er
 	}
 	attached, end := context.WithCancelCause(ctx)
 	defer context.AfterFunc(attached, func() { _ = from.conn.Close() })()
-	s := &session{Follower: f, feed: from, end: end, fetching: from.answer.NeedsFile != 0}
+	s := &session{Follower: f, feed: from, end: end, beats: make(chan Position), fetching: from.answer.NeedsFile != 0}
 	f.Logger.Info("following an upstream", "url", from.address.URL, "depth", len(from.answer.Beat.Path), "needsFile", s.fetching)
 
 	var side sync.WaitGroup
@@ -70,6 +73,7 @@ func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err er
 	})
 	end(s.receive(attached))
 	side.Wait()
+	f.left = from.address.URL
 	if ctx.Err() == nil {
 		f.Logger.Info("left an upstream", "url", from.address.URL, "reason", context.Cause(attached))
 	}
@@ -115,9 +119,12 @@ func (s *session) hear(b beat) error {
 	if slices.Contains(b.Path, self) || len(b.Path) >= maxDepth {
 		return errCycle
 	}
+	select {
+	case s.beats <- b.Position:
+	default:
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.last = b
 	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address})
 	s.position.Store(&Position{
 		Path:    append(slices.Clone(b.Path), self),
@@ -158,6 +165,10 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	}
 	s.Store.Log.Append(entries, nil)
 	s.received.Add(uint64(len(entries)))
+	select {
+	case s.appended <- struct{}{}:
+	default:
+	}
 	s.Store.Applier.Enqueue(unpacked, func([]state.Member) { <-s.applying })
 	return nil
 }
@@ -187,19 +198,24 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 // review looks out for a better upstream, and ends the session if it finds one.
 func (s *session) review(ctx context.Context) *feed {
 	// The top of a stale branch moves first, and takes the rest along.
-	for stale, climbed := 0, time.Now(); sleep(ctx, reviewInterval); {
-		s.mu.Lock()
-		upstream := s.last
-		s.mu.Unlock()
+	stale, climbInterval := 0, minClimbInterval
+	for climbAt := time.Now().Add(about(climbInterval)); ; {
+		var upstream Position
+		select {
+		case upstream = <-s.beats:
+		case <-ctx.Done():
+			return nil
+		}
 		if stale++; upstream.Current {
 			stale = 0
 		}
 		look := s.newSearch()
 		switch depth := len(upstream.Path); {
-		case stale > 0 && stale >= depth:
+		case stale > 0 && stale >= staleBeats*depth:
 			stale, look.request.Desperate = 0, true
-		case depth > shallow && time.Since(climbed) > climbInterval:
-			climbed, look.maxPath = time.Now(), depth-1
+		case depth > shallow && time.Now().After(climbAt):
+			climbInterval = min(2*climbInterval, maxClimbInterval)
+			climbAt, look.maxPath = time.Now().Add(about(climbInterval)), depth-1
 		default:
 			continue
 		}
@@ -211,5 +227,4 @@ func (s *session) review(ctx context.Context) *feed {
 			s.end(errors.New("the upstream is behind, and only a file would help"))
 		}
 	}
-	return nil
 }
