@@ -31,7 +31,7 @@ func requireRight(t *testing.T, r *Result, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Record.Wrong > 0 || r.Record.LeasesLost > 0 || r.Broken != "" || r.Record.Checked() == 0 {
+	if r.Record.Wrong > 0 || r.Record.LeasesLost > 0 || r.Broken != "" || r.Record.Unchecked || r.Record.Checked() == 0 {
 		t.Fatal(r.Report())
 	}
 }

@@ -176,6 +176,9 @@ func gates(r *Result, s Summary) []Gate {
 	if r.Broken != "" {
 		return append(list, Gate{"the run reaches its end", false, "it broke off after " + Short(r.Timeline.End)})
 	}
+	if r.Record.Unchecked {
+		list = append(list, Gate{"the run reaches its end", false, "the closing checks got no answer"})
+	}
 	if steady, during := s.Steady.Latency[record.Scan], s.During.Latency[record.Scan]; r.Fault.Swaps() && steady.Count > 0 {
 		list = append(list, Gate{
 			"the swap adds at most 500 ms to a scan", during.Max <= steady.Max+longestWait && during.Failed == 0,

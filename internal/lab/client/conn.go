@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -39,12 +40,12 @@ type leanConn struct {
 	token   string
 	err     error // set once the connection is broken
 
-	streams map[uint32]*leanStream
+	streams []*leanStream // in order of ID
 	nextID  uint32
-	encoder *hpack.Encoder
+	headers headerTable
 	decoder *hpack.Decoder
 
-	out          appendWriter
+	out          []byte
 	flushQueued  bool
 	pollsOutput  bool
 	window       int // what the server will still accept on the connection
@@ -56,19 +57,11 @@ type leanConn struct {
 	header  headerBlock
 }
 
-type appendWriter []byte
-
-func (w *appendWriter) Write(p []byte) (int, error) {
-	*w = append(*w, p...)
-	return len(p), nil
-}
-
 func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *leanConn {
 	c := &leanConn{
 		loop: loop, socket: socket, address: address, token: token,
-		streams: map[uint32]*leanStream{}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
+		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 	}
-	c.encoder = hpack.NewEncoder(&c.out)
 	c.decoder = hpack.NewDecoder(headerTableBytes, c.header.add)
 	return c
 }
@@ -113,10 +106,26 @@ func (c *leanConn) open(method string, s *leanStream) bool {
 	}
 	s.id, s.window = c.nextID, c.streamWindow
 	c.nextID += 2
-	c.streams[s.id] = s
+	c.streams = append(c.streams, s)
 
+	c.writeHeaders(method, s)
+	return true
+}
+
+// find returns the open stream with that ID and its place, or nil.
+func (c *leanConn) find(id uint32) (*leanStream, int) {
+	for i, s := range slices.Backward(c.streams) { // the two-way streams come first, and are seldom wanted
+		if s.id == id {
+			return s, i
+		}
+	}
+	return nil, 0
+}
+
+func (c *leanConn) writeHeaders(method string, s *leanStream) {
 	start := len(c.out)
 	c.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, s.id, nil)
+	c.out = c.headers.appendStart(c.out)
 	c.writeField(":method", "POST")
 	c.writeField(":scheme", c.address.Scheme)
 	c.writeField(":path", method)
@@ -125,20 +134,26 @@ func (c *leanConn) open(method string, s *leanStream) bool {
 	c.writeField("user-agent", "grpc-go/"+grpc.Version)
 	c.writeField("te", "trailers")
 	if s.unary() {
-		// grpc-go sends the time that is left, which differs from call to call
-		// and so keeps the server's header table churning.
-		c.writeField("grpc-timeout", strconv.FormatInt(CallTimeout.Microseconds()-rand.Int64N(50), 10)+"u")
+		c.writeField("grpc-timeout", timeLeft[rand.IntN(len(timeLeft))])
 	}
 	if c.token != "" {
 		c.writeField(rpctypes.TokenFieldNameGRPC, c.token)
 	}
 	c.writeField(rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
 	putLength(c.out[start:], len(c.out)-start-frameHeaderBytes)
-	return true
 }
 
+// timeLeft is what grpc-go sends as a deadline. It differs by some
+// microseconds from call to call, so the server often has a new field to decode.
+var timeLeft = func() (texts [50]string) {
+	for i := range texts {
+		texts[i] = strconv.FormatInt(CallTimeout.Microseconds()-int64(i), 10) + "u"
+	}
+	return texts
+}()
+
 func (c *leanConn) writeField(name, value string) {
-	_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value}) // appendWriter cannot fail
+	c.out = c.headers.appendField(c.out, c.loop.fields.get(name, value))
 }
 
 func (c *leanConn) writeFrame(kind http2.FrameType, flags http2.Flags, stream uint32, payload []byte) {
@@ -195,7 +210,7 @@ func (c *leanConn) fail(cause error) {
 	delete(c.loop.conns, int32(c.socket.fd))
 	_ = c.loop.poll(unix.EPOLL_CTL_DEL, c.socket.fd, 0) // closing is not enough while a forked child shares the socket
 	c.socket.close()
-	for _, s := range c.streams {
+	for _, s := range slices.Clone(c.streams) {
 		s.end(c.err)
 	}
 }

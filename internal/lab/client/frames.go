@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"golang.org/x/net/http2"
@@ -126,7 +127,7 @@ func (c *leanConn) handleData(id uint32, payload []byte) {
 		c.probing = true
 		c.writeFrame(http2.FramePing, 0, 0, bandwidthProbe)
 	}
-	if s := c.streams[id]; s != nil {
+	if s, _ := c.find(id); s != nil {
 		s.handleData(payload)
 	}
 }
@@ -138,7 +139,7 @@ func (c *leanConn) handleHeaders(flags http2.Flags, id uint32, payload []byte) e
 	}
 	header := c.header
 	c.header = headerBlock{}
-	if s := c.streams[id]; s != nil && header.endsStream {
+	if s, _ := c.find(id); s != nil && header.endsStream {
 		s.end(header.status())
 	}
 	return c.decoder.Close()
@@ -150,7 +151,7 @@ func (c *leanConn) handleSettings(payload []byte) {
 		value := binary.BigEndian.Uint32(payload[2:])
 		switch http2.SettingID(binary.BigEndian.Uint16(payload)) {
 		case http2.SettingHeaderTableSize:
-			c.encoder.SetMaxDynamicTableSizeLimit(value)
+			c.headers.shrink(value)
 		case http2.SettingInitialWindowSize:
 			for _, s := range c.streams {
 				s.window += int(value) - c.streamWindow
@@ -163,11 +164,11 @@ func (c *leanConn) handleSettings(payload []byte) {
 }
 
 func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
-	s := c.streams[id]
+	s, _ := c.find(id)
 	switch {
 	case kind == http2.FrameGoAway:
 		// Calls that the server has accepted may still finish.
-		for _, s := range c.streams {
+		for _, s := range slices.Clone(c.streams) {
 			if s.id > number || !s.unary() {
 				s.end(status.Error(codes.Unavailable, "the server is going away"))
 			}

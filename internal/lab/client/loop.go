@@ -9,6 +9,7 @@ import (
 	"sort"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +17,11 @@ import (
 const (
 	// longestWait bounds how late the loop notices a deadline or its context.
 	longestWait = 20 * time.Millisecond
-	// shortestWait lets timers that are due close together share one wake-up.
-	shortestWait = 100 * time.Microsecond
+	// A busy loop naps for a fixed time, and is not woken by each reply. Waking a
+	// core costs more than a request, on both sides. With the kernel's timer
+	// slack this adds about 0.25 ms to a latency.
+	nap       = 200 * time.Microsecond
+	busyUnder = time.Millisecond
 	// readyBatch is how many sockets are served between two looks at the timers.
 	readyBatch = 64
 	// readBytes is the size of the one read buffer that all connections share.
@@ -31,6 +35,7 @@ type Loop struct {
 	unflushed     []*leanConn
 	calls         list.List // of *leanStream, in order of deadline
 	timers        []timer   // soonest first
+	fields        fieldSet
 	readBuffer    []byte
 	scratch       []byte
 
@@ -50,7 +55,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, readBuffer: make([]byte, readBytes)}
+	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, fields: fieldSet{}, readBuffer: make([]byte, readBytes)}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
@@ -99,7 +104,7 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 			wait = min(wait, l.timers[0].at.Sub(now))
 		}
 		if !busy && wait > 0 {
-			l.sleep(max(wait, shortestWait))
+			l.sleep(wait)
 		}
 		count, _ := unix.EpollWait(l.epoll, ready, 0) // with valid arguments it can only be interrupted
 		for _, event := range ready[:max(count, 0)] {
@@ -111,6 +116,11 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 
 // sleep uses ppoll because epoll_wait counts only whole milliseconds.
 func (l *Loop) sleep(wait time.Duration) {
+	if wait < busyUnder {
+		timeout := unix.NsecToTimespec(nap.Nanoseconds())
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+		return
+	}
 	timeout := unix.NsecToTimespec(wait.Nanoseconds())
 	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}}, &timeout, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,7 +39,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.drained {
 		return 0, unix.EAGAIN
 	}
-	n, err := unix.Read(s.fd, p)
+	n, err := transfer(unix.SYS_READ, s.fd, p)
 	s.drained = n < len(p)
 	switch {
 	case err != nil:
@@ -63,11 +64,21 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 func (s *socket) writeSome(p []byte) (rest []byte, err error) {
-	n, err := unix.Write(s.fd, p)
+	n, err := transfer(unix.SYS_WRITE, s.fd, p)
 	if errors.Is(err, unix.EAGAIN) {
 		return p, nil
 	}
-	return p[max(n, 0):], err
+	return p[n:], err
+}
+
+// transfer reads or writes without telling Go's scheduler, which would hand
+// the loop to another thread whenever a call took 20 µs.
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // receive reads plain text, and returns EAGAIN when there is no more.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -124,7 +125,8 @@ func (s *leanStream) end(err error) {
 		return
 	}
 	s.ended = true
-	delete(s.conn.streams, s.id)
+	_, i := s.conn.find(s.id)
+	s.conn.streams = slices.Delete(s.conn.streams, i, i+1)
 	if s.inCalls != nil {
 		s.conn.loop.calls.Remove(s.inCalls)
 	}

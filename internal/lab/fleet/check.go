@@ -3,7 +3,6 @@ package fleet
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -147,17 +146,14 @@ func (s *shard) checkFresh(what string, least, got int64) error {
 	return nil
 }
 
-// closingRead makes one of the reads that end a run. A store that cannot
-// answer it has failed the run.
+// closingRead makes one of the reads that end a run.
 func (s *shard) closingRead(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
+	reply := &pb.RangeResponse{}
 	s.inFlight++
-	s.read(&read{request: request, deadline: time.Now().Add(patience / 2), machine: s.machines[0], done: func(reply *pb.RangeResponse, err error) {
-		if s.inFlight--; err != nil {
-			s.record.WrongAnswer(fmt.Errorf("the closing check of %s got no answer: %w", request.Key, err))
-			return
-		}
+	s.machines[0].insist(pb.KV_Range_FullMethodName, request, reply, func() {
+		s.inFlight--
 		then(reply)
-	}})
+	})
 }
 
 // findLastBroadcast reads the revision at which the broadcast key last changed.

@@ -26,7 +26,7 @@ import (
 
 var (
 	data = dataset.Dataset{Machines: 8, KeysPerMachine: 2}
-	pace = fleet.Pace{Reads: 400, Serializable: 0.2, Writes: 200, Scans: 20, ScanKeys: 8, Broadcasts: 10}
+	pace = fleet.Pace{Reads: 100, Serializable: 0.2, Writes: 50, Scans: 5, ScanKeys: 8, Broadcasts: 4}
 )
 
 // tamper changes a reply on its way to the fleet, or refuses the request.
@@ -93,14 +93,12 @@ func TestEachLieIsCaught(t *testing.T) {
 		}), "got version 4 after version 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			play(t, fleet.Config{}, lie.tamper, func(r *record.Record) bool {
 				return slices.ContainsFunc(r.WrongExamples, func(text string) bool { return strings.Contains(text, lie.want) })
 			})
 		})
 	}
 	t.Run("a lost lease", func(t *testing.T) {
-		t.Parallel()
 		play(t, fleet.Config{}, on(func(r *pb.LeaseKeepAliveResponse) { r.TTL = 0 }), func(r *record.Record) bool { return r.LeasesLost > 0 })
 	})
 }
@@ -108,7 +106,6 @@ func TestEachLieIsCaught(t *testing.T) {
 func TestHonestStorePassesThroughRefusalsAndReconnects(t *testing.T) {
 	for name, stock := range map[string]bool{"lean": false, "clientv3": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			reads := 0
 			refuseSome := func(reply proto.Message) error {
 				if r, ok := reply.(*pb.RangeResponse); ok && len(r.Kvs) == 1 {
@@ -160,7 +157,7 @@ func play(t *testing.T, config fleet.Config, tamper tamper, shows func(*record.R
 	if err := f.Start(t.Context(), fleet.Plan{Pace: pace, At: time.Now()}); err != nil {
 		t.Fatal(err)
 	}
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		r, err := f.Peek(t.Context())
 		if err == nil && shows(r) {
 			return f

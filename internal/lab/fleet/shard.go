@@ -172,11 +172,15 @@ func (s *shard) stop() *record.Record {
 		s.checkLeases()
 		s.findLastBroadcast(&lastBroadcast)
 	})
-	s.await(func() int { return s.inFlight })
-	missing := s.await(func() int { return s.undelivered(lastBroadcast) })
+	unanswered := s.await(func() int { return s.inFlight })
+	var missing int
+	if unanswered == 0 {
+		missing = s.await(func() int { return s.undelivered(lastBroadcast) })
+	}
 
 	finished := record.New()
 	s.do(func() {
+		s.record.Unchecked = unanswered > 0
 		if missing > 0 {
 			s.record.WrongAnswer(fmt.Errorf("%d acknowledged writes never reached their watchers", missing))
 		}

@@ -89,6 +89,7 @@ type Record struct {
 	Retries       int            `json:"retried_reads"`
 	LeasesLost    int            `json:"leases_lost"`
 	Rewatches     int            `json:"watches_compacted"`
+	Unchecked     bool           `json:"unchecked,omitempty"` // the closing checks got no answer
 	// GeneratorCores is how many cores the load generator kept busy.
 	GeneratorCores float64 `json:"generator_cores_busy"`
 }
@@ -139,6 +140,7 @@ func (r *Record) Merge(other *Record) {
 	r.Retries += other.Retries
 	r.LeasesLost += other.LeasesLost
 	r.Rewatches += other.Rewatches
+	r.Unchecked = r.Unchecked || other.Unchecked
 	r.GeneratorCores += other.GeneratorCores
 }
 

@@ -33,6 +33,8 @@ func runChecked(ctx context.Context, options bench.Options) (*bench.Result, erro
 		return nil, err
 	case result.Broken != "":
 		return nil, errors.New(result.Broken)
+	case result.Record.Unchecked:
+		return nil, errors.New("the closing checks got no answer")
 	case result.Record.Wrong > 0:
 		return nil, fmt.Errorf("wrong answer: %s", result.Record.WrongExamples[0])
 	}
