@@ -71,6 +71,8 @@ type answer struct {
 type beat struct {
 	Position
 	Leader, Term, Applied uint64
+	// Spared is set by a leader that has followers, who should do the feeding.
+	Spared bool
 }
 
 // Position is a replica's place in the tree.

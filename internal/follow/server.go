@@ -78,7 +78,12 @@ func (s *Server) Hold() uint64 {
 
 func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
-	return beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied()}
+	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied()}
+	if way.Leading {
+		members, _, _ := s.Store.Members() // only a hint
+		b.Spared = len(members) > 1
+	}
+	return b
 }
 
 func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
@@ -117,14 +122,13 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 // consider answers a request, and returns the new downstream if it is accepted.
 func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply := answer{Beat: s.beat()}
-	way, _ := s.Routes.Get()
-	room, spared := fanOut, false
+	room, spared := fanOut, reply.Beat.Spared && !req.Desperate
 	if !s.Store.Identity().ReadReplica {
 		members, _, _ := s.Store.Members() // only a hint
 		for _, m := range members {
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
 		}
-		room, spared = voterFanOut, way.Leading && len(members) > 1 && !req.Desperate
+		room = voterFanOut
 	}
 
 	s.mu.Lock()

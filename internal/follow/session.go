@@ -23,8 +23,9 @@ const (
 	// A replica whose upstream is behind looks for another after this many
 	// beats for each hop up to a voter.
 	staleBeats = 2
-	// One that is more than shallow hops from a voter looks for a higher place, at
-	// intervals that grow between these: in a full tree there is none to find.
+	// One that is more than shallow hops from a voter looks for a higher place, and
+	// one under the leader for any other. The intervals grow between these, since
+	// in a full tree there is none to find.
 	shallow          = 2
 	minClimbInterval = 2 * time.Second
 	maxClimbInterval = time.Minute
@@ -42,8 +43,8 @@ type session struct {
 	*Follower
 	*feed
 	end context.CancelCauseFunc
-	// beats passes the upstream's position to review, unless that is busy.
-	beats chan Position
+	// beats passes the upstream's beats to review, unless that is busy.
+	beats chan beat
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
@@ -58,7 +59,7 @@ func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err er
 	}
 	attached, end := context.WithCancelCause(ctx)
 	defer context.AfterFunc(attached, func() { _ = from.conn.Close() })()
-	s := &session{Follower: f, feed: from, end: end, beats: make(chan Position), fetching: from.answer.NeedsFile != 0}
+	s := &session{Follower: f, feed: from, end: end, beats: make(chan beat), fetching: from.answer.NeedsFile != 0}
 	f.Logger.Info("following an upstream", "url", from.address.URL, "depth", len(from.answer.Beat.Path), "needsFile", s.fetching)
 
 	var side sync.WaitGroup
@@ -120,7 +121,7 @@ func (s *session) hear(b beat) error {
 		return errCycle
 	}
 	select {
-	case s.beats <- b.Position:
+	case s.beats <- b:
 	default:
 	}
 	s.mu.Lock()
@@ -200,7 +201,7 @@ func (s *session) review(ctx context.Context) *feed {
 	// The top of a stale branch moves first, and takes the rest along.
 	stale, climbInterval := 0, minClimbInterval
 	for climbAt := time.Now().Add(about(climbInterval)); ; {
-		var upstream Position
+		var upstream beat
 		select {
 		case upstream = <-s.beats:
 		case <-ctx.Done():
@@ -213,9 +214,10 @@ func (s *session) review(ctx context.Context) *feed {
 		switch depth := len(upstream.Path); {
 		case stale > 0 && stale >= staleBeats*depth:
 			stale, look.request.Desperate = 0, true
-		case depth > shallow && time.Now().After(climbAt):
+		case (depth > shallow || upstream.Spared) && time.Now().After(climbAt):
 			climbInterval = min(2*climbInterval, maxClimbInterval)
-			climbAt, look.maxPath = time.Now().Add(about(climbInterval)), depth-1
+			climbAt = time.Now().Add(about(climbInterval))
+			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
 		default:
 			continue
 		}

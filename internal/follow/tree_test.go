@@ -176,3 +176,37 @@ func TestAReadReplicaOnASlowLinkTakesALargeEntry(t *testing.T) {
 	defer cancel()
 	tr.must(replicas[0].WaitMetric(ctx, applied, tr.metric(tr.Node(0), applied)))
 }
+
+func TestAReadReplicaLeavesAVoterThatBecomesTheLeader(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 3}, 1)
+	const fed = "swapline_downstream_replicas"
+	var feeder *cluster.Node
+	tr.must(cluster.Poll(tr.ctx, func() error {
+		for _, feeder = range tr.Voters() {
+			if tr.metric(feeder, fed) > 0 {
+				return tr.makeLeader(feeder)
+			}
+		}
+		return errors.New("no voter feeds the read replica")
+	}))
+	tr.must(cluster.Poll(tr.ctx, func() error {
+		if tr.metric(feeder, fed) > 0 {
+			return errors.New("the new leader still feeds the read replica")
+		}
+		return nil
+	}))
+	tr.write(feeder)
+	tr.expectLatest(replicas...)
+}
+
+func (tr *tree) makeLeader(n *cluster.Node) error {
+	leader, err := tr.Leader(tr.ctx)
+	if err != nil {
+		return err
+	}
+	own, err := n.Status(tr.ctx)
+	if err == nil {
+		_, err = pb.NewMaintenanceClient(leader.Conn()).MoveLeader(tr.ctx, &pb.MoveLeaderRequest{TargetID: own.Header.MemberId})
+	}
+	return err
+}
