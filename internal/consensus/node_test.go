@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -158,4 +159,15 @@ func TestAFileOverrulesWhatWasKnownOfMembersBeforeIt(t *testing.T) {
 	for _, gone := range []uint64{3, passing.ID} {
 		storetest.Equal(t, "link to a former member", r.links.get(gone), nil)
 	}
+}
+
+// The leader's answer to a poll would wait behind megabytes of entries.
+func TestAFollowerThatIsBeingFedLeavesItsPollToTheLeader(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 2, 3))
+	r.peers.record(3, 1, report{Applied: 9})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := r.ReadIndex(ctx)
+	storetest.Equal(t, "outcome", err, ErrAskLeader)
 }

@@ -31,9 +31,9 @@ const (
 	lonelyAfter = 80 * time.Millisecond
 )
 
-// ErrTooFewVoters means that a follower reaches the leader, but not a majority.
-// The leader can still poll on its behalf.
-var ErrTooFewVoters = errors.New("too few voters answer")
+// ErrAskLeader means that the leader should poll on this follower's behalf: the
+// follower reaches no majority, or its link from the leader is full of entries.
+var ErrAskLeader = errors.New("this follower cannot poll now")
 
 // question numbers a poll. An answer also counts for all earlier polls of the
 // same run of the process, since it was given after they began.
@@ -62,6 +62,9 @@ type polls struct {
 // ReadIndex returns an index that covers every write acknowledged before the
 // call. It returns ErrNotLeader if there is no leader, or it changes.
 func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
+	if way, _ := n.Routes.Get(); !way.Leading && n.Store.LastIndex() < n.peers.newestApplied() {
+		return 0, ErrAskLeader
+	}
 	var (
 		confirmed = make(chan uint64, 1)
 		began     = time.Now()
@@ -112,7 +115,7 @@ func (n *Node) awaitPoll(ctx context.Context, number uint64, confirmed <-chan ui
 			n.ask(true)
 		})
 		if unseconded > lonelyAfter {
-			return 0, ErrTooFewVoters
+			return 0, ErrAskLeader
 		}
 		pause = min(2*pause, maxPollPause)
 		timer.Reset(pause)

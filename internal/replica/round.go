@@ -110,7 +110,7 @@ func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
 		},
 		there: func(ctx context.Context, to peer.Address) (err error) {
 			if r.node != nil {
-				if index, err = r.node.ReadIndex(ctx); !errors.Is(err, consensus.ErrTooFewVoters) {
+				if index, err = r.node.ReadIndex(ctx); !errors.Is(err, consensus.ErrAskLeader) {
 					return err
 				}
 			}
