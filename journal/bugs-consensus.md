@@ -11,6 +11,7 @@ disk is allowed to conclude, and what grows while a disk stands still.
 |---|---|---|
 | **A replica that had lost its disk gave a full backup to anyone.** Its blank file has authentication off, and the credential was checked before the backup waited for the replica to catch up. The member list leaked the same way | Root's calls are refused on a blank file, and a backup is authorised again once it is pinned. The member list is authorised by the view that answers | `TestAReplicaThatLostItsDiskTellsNobodyWhatItFetches` |
 | **`swapline accept` on disks that were all damaged founded an empty cluster,** which then deleted them as "caught up". One changed byte in a one-replica store was enough | No cluster is founded on nothing while a founder keeps a doubted disk | `TestAcceptingOnlyDamagedDisksFoundsNoEmptyCluster` |
+| **A follower that was catching up over a slow link refused every read,** once read rounds had become polls. The leader's answer travels on the raft link, behind up to 8 MB of entries. With 40 MB to fetch at 10 MB/s, one client for 2.5 s on a busy machine: 9 of 9 reads refused in each of three runs | A follower whose log ends before a peer's applied index asks the leader by a call, as before. Then none of 354 to 369 reads was refused, and the worst took 40 ms | `TestAFollowerThatIsBeingFedLeavesItsPollToTheLeader` |
 | A cut-off replica gave a backup of any age, with no sign of it | It refuses. A stopped replica's file can still be copied and restored | `TestAReplicaThatCannotProveItsStateGivesNoBackup` |
 | With default flags and authentication on, any local user could read everything through the peer port, which nothing needed | A lone replica closes a port that was never named | `TestAuthenticationClosesAPeerPortThatNobodyAskedFor` (written with the fix) |
 | A Range with a sort target and a limit but no order sorted only the first keys, as etcd does | [It sorts them all](matching-etcd.md) | `TestLongRanges` |
@@ -34,6 +35,10 @@ disk is allowed to conclude, and what grows while a disk stands still.
   them, and any majority includes one of them.
 - **An acknowledgement for entries that were overwritten before they reached the disk.** The same sync holds the later
   term and its entries, so it is as if they had been saved and then overwritten.
+- **A poll counts a majority of the leader's configuration, which may be out of date.** The first later leader has every
+  committed entry, and raft has one change under way at a time, so its configuration differs by one voter at most and
+  the two majorities meet. A vote is synced before it is given, so no restart takes a voter back to an earlier term. A
+  transfer of leadership raises the term like any election. Answers carry the asker's run, so none outlives a restart.
 - **The commit index is not synced by itself.** It is written in one batch with the entries that arrived with it, so no
   log has a second membership change without the commit of the first.
 - **"Another term took this index" as a definite refusal.** It is only said of a committed index. An entry that was
