@@ -17,7 +17,7 @@ const (
 	// helperLimit is how long a forwarded read waits for its index at a helper.
 	helperLimit = 50 * time.Millisecond
 	// hopLimit is how long a one-key read waits for one helper before it tries the next.
-	hopLimit = 150 * time.Millisecond
+	hopLimit = 120 * time.Millisecond
 	// maxHops is how many helpers a read is offered to.
 	maxHops = 3
 	// maxForwarding bounds the reads that are out with helpers: a tenth of a

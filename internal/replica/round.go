@@ -19,11 +19,12 @@ const (
 	// relaxedReadSpacing is that wait for a client that reads now and then.
 	relaxedReadSpacing = 2 * time.Millisecond
 	// indexLimit is when its round gives up on the leader.
-	indexLimit = 300 * time.Millisecond
+	indexLimit = 220 * time.Millisecond
 	// applyLimit is how much longer it waits for this replica to reach the index.
 	applyLimit = 15 * time.Millisecond
-	// forwardLimit is when it gives up on other replicas. The rest is slack.
-	forwardLimit = 400 * time.Millisecond
+	// forwardLimit is when it gives up on other replicas. The rest is slack, for
+	// the network and for a machine that is busy starting up.
+	forwardLimit = 300 * time.Millisecond
 )
 
 // readersInTurn is how many of a round's readers share a goroutine. Each may
