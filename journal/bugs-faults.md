@@ -20,6 +20,13 @@ The client port was opened before the disk, so connections waited in its backlog
 Every start did the same, which the rig had excused as down time. The port now opens after the disk.
 `TestReplicaRefusesReadsWhileItsDiskOpens`.
 
+## Not explained
+
+Seed 497986191, three voters with 1 GB files, on a shared machine at load 130: 27 reads took about 600 ms on a
+replica that had just restarted and been elected. It missed pings for about 300 ms, on top of the 400 ms at
+which it refuses. Starvation would do that, and so would a stall in the process. A run at load 60 with 74 kills
+of the same kind of cluster did not repeat it; its slowest read took 439 ms.
+
 ## In the test rig
 
 **The partition proxy collapsed on a busy machine.** Four runs at once all reported a cluster that never
@@ -33,3 +40,7 @@ The scenario now empties that replica's disk.
 
 **A failed run took ten minutes to say so,** as each final check waited its full minute, and each reported
 its own deadline instead of the last real error.
+
+**The time allowed for healing ignored the file's size.** In the run above, a 1 GB replica had not healed
+after the fixed minute. Other faults had broken three transfers, and it served 11 s later. The goal is 10 s
+for 100 MB, so the allowance now grows at that rate.

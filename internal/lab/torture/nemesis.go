@@ -250,7 +250,7 @@ func (e *episode) start(nodes []*cluster.Node, flags []string) error {
 
 // require waits for a node to do something, and fails at once if it crashes.
 func (e *episode) require(node *cluster.Node, what string, try func(context.Context) error) error {
-	done := e.await(e.ctx, node.Index, what, patience, func(ctx context.Context) error {
+	done := e.await(e.ctx, node.Index, what, e.timeToHeal(), func(ctx context.Context) error {
 		if node.Crashed() != nil {
 			return nil
 		}
