@@ -22,7 +22,13 @@ import (
 const crowd = 8
 
 // Spacing is the time from the start of one batch to the next, for each pace.
-type Spacing struct{ Prompt, Relaxed time.Duration }
+type Spacing struct {
+	Prompt, Relaxed time.Duration
+	// Last, if set, reports whether batches are at their last stop, where they
+	// cost the most. There they keep RelaxedLast in place of Relaxed.
+	Last        func() bool
+	RelaxedLast time.Duration
+}
 
 // Info describes a batch.
 type Info struct {
@@ -42,6 +48,7 @@ type Batcher[T any] struct {
 	lastStart time.Time
 	lastSize  int
 	leaving   bool // a goroutine is on its way to take items
+	gathering int  // calls of Gather in progress
 	inFlight  int
 	timer     *time.Timer
 	armedFor  time.Time // zero if the timer is not running
@@ -66,11 +73,26 @@ func (b *Batcher[T]) Add(pace Pace, items ...T) {
 	switch {
 	case first:
 		b.next = Info{time.Now(), pace}
-		b.startIfDue(b.next.Opened)
+		if pace == Prompt || b.gathering == 0 {
+			b.startIfDue(b.next.Opened)
+		}
 	case pace == Prompt && b.next.Pace == Relaxed:
 		b.next.Pace = Prompt
 		b.startIfDue(time.Now())
 	}
+}
+
+// Gather calls add, during which Relaxed items start no batch. Otherwise the
+// first of a burst would leave alone, and the rest would wait out the spacing.
+func (b *Batcher[T]) Gather(add func()) {
+	b.mu.Lock()
+	b.gathering++
+	b.mu.Unlock()
+	add()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.gathering--
+	b.startIfDue(time.Now())
 }
 
 // Wait returns once every item added so far has been run. It is for shutting
@@ -123,6 +145,8 @@ func (d *departure[T]) Run() {
 
 func (b *Batcher[T]) nextStart() time.Time {
 	switch {
+	case b.next.Pace == Relaxed && b.spacing.Last != nil && b.spacing.Last():
+		return b.lastStart.Add(b.spacing.RelaxedLast)
 	case b.next.Pace == Relaxed:
 		return b.lastStart.Add(b.spacing.Relaxed)
 	case b.inFlight == 0 && b.lastSize < crowd:

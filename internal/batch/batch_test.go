@@ -79,3 +79,21 @@ func TestRelaxedItemsWaitUntilTheirSpacingOrAPromptOne(t *testing.T) {
 		}
 	})
 }
+
+func TestGatheredItemsLeaveTogetherAndTheLastStopWaitsLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &recorder{}
+		b := New(Spacing{Relaxed: time.Second, Last: func() bool { return true }, RelaxedLast: time.Minute}, r.run)
+		b.Gather(func() {
+			b.Add(Relaxed, 0)
+			time.Sleep(time.Millisecond)
+			b.Add(Relaxed, 1)
+		})
+		synctest.Wait()
+		b.Add(Relaxed, 2)
+		b.Wait()
+		if !slices.EqualFunc(r.batches, [][]int{{0, 1}, {2}}, slices.Equal) || r.starts[1].Sub(r.starts[0]) != time.Minute {
+			t.Errorf("got %v at %v", r.batches, r.starts)
+		}
+	})
+}

@@ -115,9 +115,9 @@ func Open(config Config) (_ *Replica, err error) {
 func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
-	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: relaxedReadSpacing}, r.runReadRound)
+	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: readSpacing}, r.runReadRound)
 	r.writeBudget = memory.Budget(maxWriteBytes)
-	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: relaxedWriteSpacing}, r.runWrites)
+	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
 	r.watches = watch.NewHub(watch.Options{
 		Pin: r.PinLocal, Ready: r.servesWatches, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,

@@ -16,8 +16,6 @@ import (
 const (
 	// readSpacing is how long it may wait for its round to start.
 	readSpacing = time.Millisecond
-	// relaxedReadSpacing is that wait for a client that reads now and then.
-	relaxedReadSpacing = 2 * time.Millisecond
 	// indexLimit is when its round gives up on the leader.
 	indexLimit = 220 * time.Millisecond
 	// applyLimit is how much longer it waits for this replica to reach the index.
@@ -56,6 +54,9 @@ type reader struct {
 func (r *Replica) AfterRound(pace batch.Pace, done func(Round)) {
 	r.reads.Add(pace, reader{done: done})
 }
+
+// GatherReads calls burst, and keeps the reads that it starts in one round.
+func (r *Replica) GatherReads(burst func()) { r.reads.Gather(burst) }
 
 // awaitRound needs no context, since a round always ends in time.
 func (r *Replica) awaitRound(indexOnly bool) Round { return r.awaitRoundAt(batch.Prompt, indexOnly) }

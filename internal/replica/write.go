@@ -18,7 +18,7 @@ import (
 const (
 	// writeSpacing is how long a write may wait to share a message and a sync.
 	writeSpacing = time.Millisecond
-	// relaxedWriteSpacing is that wait for a client that writes now and then.
+	// relaxedWriteSpacing is that wait on the leader, for a client that writes now and then.
 	relaxedWriteSpacing = 5 * time.Millisecond
 	// writeLimit, plus two election timeouts, is when a write's outcome becomes unknown.
 	writeLimit = 5 * time.Second

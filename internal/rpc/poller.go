@@ -15,7 +15,7 @@ import (
 // per pacePeriod instead. A client that sends call after call would lose
 // throughput to that delay, so it turns pacing off.
 const (
-	pacePeriod = time.Millisecond
+	pacePeriod = 2 * time.Millisecond
 	// paceRest is how long pacing stays off after an eager client's request.
 	paceRest = 10 * time.Millisecond
 	// A client is eager after eagerStreak requests, each within eagerGap of other traffic.
@@ -24,6 +24,9 @@ const (
 	eagerGap    = 30 * time.Millisecond
 	eagerStreak = 8
 )
+
+// longPass is how long a poller may work before it lets the handlers have a turn.
+const longPass = time.Millisecond
 
 // poller reads from its share of the connections, on one goroutine.
 type poller struct {
@@ -47,7 +50,7 @@ func newPoller() (*poller, error) {
 }
 
 // run serves until the gate is interrupted.
-func (p *poller) run() {
+func (p *poller) run(burst func(read func())) {
 	var (
 		n             int
 		lastPass, due time.Time
@@ -61,12 +64,17 @@ func (p *poller) run() {
 		}
 		return n > 0
 	}
+	serve := func() { p.serve(p.events[:n]) }
 	for p.await(ready) {
 		now := time.Now()
 		more := n == len(p.events)
 		p.parser.now, p.parser.refusing = now, p.laps.beginPass(now)
-		p.serve(p.events[:n])
-		if !p.parser.refusing && (more || time.Since(now) > pacePeriod) {
+		if p.muted {
+			burst(serve)
+		} else {
+			serve()
+		}
+		if !p.parser.refusing && (more || time.Since(now) > longPass) {
 			runtime.Gosched() // let the handlers keep up
 		}
 		p.laps.endPass(time.Now(), n, p.count(), more)

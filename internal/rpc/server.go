@@ -25,6 +25,9 @@ type Options struct {
 	// Check, if set, sees each gRPC call first, and refuses it by returning an
 	// error. It must not block, and may only use the call's Metadata.
 	Check func(*Stream) error
+	// Burst, if set, wraps the reading of requests that a poller has let
+	// gather, so that what inline handlers start can be done in one batch.
+	Burst func(read func())
 	// MaxRequest bounds one received message, in bytes. Default 4 MiB.
 	MaxRequest int
 	// MaxCalls bounds the unary calls in progress. Default 32,768.
@@ -93,7 +96,7 @@ func NewServer(opts Options) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	for _, p := range s.pollers {
-		s.running.Go(p.run)
+		s.running.Go(func() { p.run(opts.Burst) })
 	}
 	s.running.Go(func() { s.sweepUntil(ctx) })
 	s.running.Go(s.http1.run)
@@ -105,6 +108,9 @@ func (o *Options) setDefaults() {
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.Budget = cmp.Or(o.Budget, DefaultBudget)
 	o.Refusal = cmp.Or(o.Refusal, errTooManyCalls)
+	if o.Burst == nil {
+		o.Burst = func(read func()) { read() }
+	}
 	if o.HTTP == nil {
 		o.HTTP = http.NotFoundHandler()
 	}
