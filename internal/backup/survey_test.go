@@ -120,13 +120,19 @@ func restore(t *testing.T, path string, opts Options) restored {
 	defer dir.Close()
 	identity, err := dir.Live().Identity()
 	check(t, err)
+	r := openState(t, dir.Live())
+	r.seed = identity.Seed
+	return r
+}
+
+func openState(t *testing.T, d datadir.Disk) restored {
 	h, err := backend.Open(backend.Options{
-		Dir: dir.Live().State(), Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
+		Dir: d.State(), Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	check(t, err)
 	t.Cleanup(func() { check(t, h.Close()) })
-	return restored{h, t, identity.Seed}
+	return restored{Handle: h, t: t}
 }
 
 func (r restored) askAs(c state.Credential, req, reply proto.Message) error {
