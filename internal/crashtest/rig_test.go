@@ -285,15 +285,18 @@ func (r *rig) checkFile() {
 	r.must(checkState(keys.(*pb.RangeResponse), r.ledger.acknowledged()))
 }
 
-// appendUnsent adds empty entries to the stopped victim's log, as if it had
-// proposed them in the term that it led and never sent them. It returns the last index.
+// appendUnsent adds writes to the stopped victim's log, as if it had proposed
+// them in the term that it led and never sent them. It returns the last index.
+// They leave the counter alone, so checkState fails if even one is ever applied.
 func (r *rig) appendUnsent(count int, term uint64) uint64 {
+	write, err := state.Request(state.Credential{}, &pb.PutRequest{Key: []byte("never committed")})
+	r.must(err)
 	log, err := raftlog.Open(raftlog.Options{Dir: r.live().Log(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 	r.must(err)
 	last, err := log.LastIndex()
 	for range count {
 		last++
-		log.Append([]*raftpb.Entry{{Index: new(last), Term: &term}}, nil)
+		log.Append([]*raftpb.Entry{{Index: new(last), Term: &term, Data: write}}, nil)
 	}
 	r.must(errors.Join(err, log.Sync(), log.Close(), r.disk().Settle()))
 	return last

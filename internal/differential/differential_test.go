@@ -59,6 +59,23 @@ func TestAuthAgainstEtcd(t *testing.T) {
 	})
 }
 
+// The random runs finish their watches before each change to auth.
+func TestWatchOutlivesAuthAgainstEtcd(t *testing.T) {
+	forEachSeed(t, func(r *run) {
+		r.compare("", &pb.AuthUserAddRequest{Name: "root", Password: "secret"})
+		r.compare("", &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"})
+		r.compare("", &pb.AuthEnableRequest{})
+		r.compare("", &pb.AuthenticateRequest{Name: "root", Password: "secret"})
+		r.openWatch("root", &pb.WatchCreateRequest{Key: []byte("k")})
+		r.compare("root", &pb.PutRequest{Key: []byte("k")})
+		r.compare("root", &pb.AuthDisableRequest{})
+		r.compare("", &pb.PutRequest{Key: []byte("k")})
+		if r.compareWatches(); r.tally["events"] != 2 {
+			r.Errorf("compared %d events, want 2", r.tally["events"])
+		}
+	})
+}
+
 // A run keeps etcd and Swapline in step. Swapline is reached through a
 // follower, so its writes and credentials are forwarded.
 type run struct {
@@ -99,7 +116,7 @@ func forEachSeed(t *testing.T, body func(*run)) {
 
 func (r *run) dataStep(user string) {
 	if r.oneIn(40) {
-		r.openWatch(user)
+		r.openWatch(user, r.watch())
 		return
 	}
 	request := r.dataRequest()
@@ -175,8 +192,8 @@ func intended(request proto.Message, etcd, swapline outcome) bool {
 	return false
 }
 
-func (r *run) openWatch(user string) {
-	pair := watchPair{request: r.watch()}
+func (r *run) openWatch(user string, request *pb.WatchCreateRequest) {
+	pair := watchPair{request: request}
 	var want, got outcome
 	pair.etcd, want = r.etcd.watch(r.Context(), user, pair.request)
 	pair.swapline, got = r.swapline.watch(r.Context(), user, pair.request)

@@ -20,6 +20,8 @@ import (
 const (
 	received = "swapline_snapshot_transfer_received_bytes"
 	sending  = "swapline_snapshot_sends_active"
+	// fetchesEnded is absent until one has.
+	fetchesEnded = "swapline_snapshot_fetches_total"
 	// fileBytes takes several seconds over slowLink, in which the log turns over many times.
 	fileBytes = 24 << 20
 )
@@ -159,8 +161,10 @@ func TestTricklingTransferIsAbandoned(t *testing.T) {
 	behind := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)
 	s.beginTransfer(behind)
+	before, err := behind.Metrics(s.within(patience))
+	s.must(err)
 	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 20 << 10})
-	s.awaitMetric(behind, "swapline_snapshot_fetches_total", 1)
+	s.awaitMetric(behind, fetchesEnded, before[fetchesEnded]+1)
 	if got := s.metric(behind, installs); got != 0 {
 		t.Fatal("the transfer ended before it could trickle")
 	}
@@ -182,6 +186,28 @@ func TestReplicasLeadAndDonateRightAfterACrash(t *testing.T) {
 		s.whole(s.Nodes()...)
 		s.converged(s.Nodes()...)
 		s.installedOnce(behind)
+	}
+}
+
+// The same with no third replica, so the one that crashed must both lead and donate.
+func TestReplicaLeadsAndDonatesAloneRightAfterACrash(t *testing.T) {
+	s := start(t, 3, shortLog...)
+	for round := range 3 {
+		crashed, behind, third := s.Node(round), s.Node((round+1)%3), s.Node((round+2)%3)
+		s.Partition(cluster.Reset, behind)
+		// A restart shows whatever its oldest segment holds, so the gap spans more than the largest.
+		s.fill(crashed, "k/", fileBytes>>16, 1<<16)
+		s.lag(behind)
+		s.put(crashed, "saved", fmt.Sprint(round))
+		s.fill(crashed, "k/", 2*keptEntries, 10)
+		s.KillAll()
+		s.Heal()
+		s.run(crashed, behind)
+		s.expect("saved", fmt.Sprint(round), crashed, behind)
+		s.converged(crashed, behind)
+		s.installedOnce(behind)
+		s.run(third)
+		s.whole(s.Nodes()...)
 	}
 }
 

@@ -35,7 +35,7 @@ func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
 	}
 	holds(t, torture.Options{
 		Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}, Dir: dir, Disks: disks,
-		Voters: len(disks), Duration: time.Minute, Faults: []string{"kill", "kill-all", "broken-install", "defragment", "broken-rejoin", "member"},
+		Voters: len(disks), Duration: time.Minute, Faults: []string{"kill", "kill-all", "broken-install", "defragment", "wipe", "broken-rejoin", "member"},
 	})
 }
 
