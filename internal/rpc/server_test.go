@@ -244,28 +244,6 @@ func TestParkedStreamsHoldNoGoroutines(t *testing.T) {
 	eventually(t, "every stream to be done", func() bool { return done.Load() == count })
 }
 
-func TestTrySendNeverWaitsAndKeepsOrder(t *testing.T) {
-	accepted := make(chan int, 1)
-	fill := func(stream duplexStream) error {
-		n := 0
-		for must(StreamOf(stream.Context()).TrySend(&testpb.StreamingOutputCallResponse{Payload: carrying(10000 + n).Payload})) {
-			n++
-		}
-		accepted <- n
-		return nil
-	}
-	client := start(t, setup{service: service{duplex: fill}}).client(grpc.WithStaticStreamWindowSize(defaultWindow))
-	stream := must(client.FullDuplexCall(t.Context()))
-	for i := range <-accepted {
-		if got := len(must(stream.Recv()).Payload.Body); got != 10000+i {
-			t.Fatalf("message %d has %d bytes", i, got)
-		}
-	}
-	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		t.Errorf("after the last message: %v", err)
-	}
-}
-
 func TestShutdownFinishesCallsInProgress(t *testing.T) {
 	proceed := make(chan struct{})
 	slow := func(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {

@@ -141,23 +141,6 @@ func (s *Stream) awaitAndSend(b *buffer) error {
 	return s.send(b)
 }
 
-// TrySend is SendMsg, unless that would have to wait: then it returns false.
-func (s *Stream) TrySend(message proto.Message) (bool, error) {
-	b, err := encode(message)
-	s.conn.mu.Lock()
-	defer s.conn.unlock()
-	switch {
-	case err != nil:
-		s.end(err)
-	case len(s.unsent) > 0 && !s.ended:
-		b.release()
-		return false, nil
-	default:
-		err = s.send(b)
-	}
-	return err == nil, err
-}
-
 // send needs conn.mu, and takes over b.
 func (s *Stream) send(b *buffer) error {
 	c := s.conn
