@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -242,4 +244,36 @@ func TestAReplicaThatLostItsDiskTellsNobodyWhatItFetches(t *testing.T) {
 		})
 	}
 	askers.Wait()
+}
+
+func TestAReplicaThatIsBehindRenewsByTodaysPermissions(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	lagging, leader := h.follower(), must(h.Leader(h.ctx))
+	h.enableAuth(h.client(leader))
+	root := h.login("root", leader)
+	must(root.RoleGrantPermission(h.ctx, "machine", "lent", "", clientv3.PermissionType(clientv3.PermWrite)))
+	kept, lost := must(root.Grant(h.ctx, 600)).ID, must(root.Grant(h.ctx, 600)).ID
+	must(root.Put(h.ctx, "mine/a", "v", clientv3.WithLease(kept)))
+	must(root.Put(h.ctx, "lent", "v", clientv3.WithLease(lost)))
+	machine := h.login("machine", lagging)
+	must(machine.Get(h.ctx, "mine/a")) // so the node has applied all that
+	must(machine.KeepAliveOnce(h.ctx, lost))
+
+	// It comes back on links so slow that the file cannot arrive during the test.
+	h.Partition(cluster.Reset, lagging)
+	must(root.RoleRevokePermission(h.ctx, "machine", "lent", ""))
+	noise := make([]byte, 1<<20)
+	for i := range 16 {
+		_, _ = rand.Read(noise)
+		must(root.Put(h.ctx, "ballast/"+strconv.Itoa(i), string(noise)))
+	}
+	h.outrunLog(root)
+	h.SetLinks(h.Others(lagging), []*cluster.Node{lagging}, cluster.Link{BytesPerSecond: 256 << 10})
+	h.SetLinks([]*cluster.Node{lagging}, h.Others(lagging), cluster.Link{})
+
+	h.expect("renew a permitted lease", cluster.Poll(h.ctx, func() error { return second(machine.KeepAliveOnce(h.ctx, kept)) }), nil)
+	h.expect("renew after the revocation", second(machine.KeepAliveOnce(h.ctx, lost)), rpctypes.ErrPermissionDenied)
+	if installs := must(lagging.Metric(h.ctx, "swapline_snapshot_installs_total")); installs != 0 {
+		t.Fatal("the replica caught up, so the test shows nothing")
+	}
 }

@@ -7,7 +7,10 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
@@ -15,8 +18,12 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// maxUnanswered keep-alives stop a stream from being read.
-const maxUnanswered = 4096
+const (
+	// maxUnanswered keep-alives stop a stream from being read.
+	maxUnanswered = 4096
+	// renewalRounds failed read rounds outlast an election, which must not end every stream.
+	renewalRounds = 3
+)
 
 type leaseService struct {
 	pb.UnimplementedLeaseServer
@@ -67,30 +74,49 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 
 // renew answers for the leases up to the first that the client may not renew.
 func (s leaseService) renew(stream pb.Lease_LeaseKeepAliveServer, credential state.Credential, ids []int64) error {
-	if err := stream.Context().Err(); err != nil {
+	ctx := stream.Context()
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	ids, refusal := s.renewable(credential, ids)
+	pace := paceOf(rpc.StreamOf(ctx))
+	ids, refusal := s.renewable(ctx, pace, credential, ids)
 	if len(ids) == 0 {
 		return refusal
 	}
-	ttls, revision, err := s.replica.Renewer().Await(paceOf(rpc.StreamOf(stream.Context())), ids)
+	ttls, revision, err := s.replica.Renewer().Await(pace, ids)
 	for i := 0; err == nil && i < len(ids); i++ {
 		err = stream.Send(&pb.LeaseKeepAliveResponse{Header: s.header(revision), ID: ids[i], TTL: ttls[i]})
 	}
 	return cmp.Or(err, refusal)
 }
 
-func (s leaseService) renewable(credential state.Credential, ids []int64) ([]int64, error) {
-	view := s.replica.PinLocal()
-	defer view.Release()
-	if view.Mark().Index == 0 {
-		return nil, lease.ErrCannotRenew // a blank file cannot say who may renew
+// renewable returns the leases before the first that the client may not renew,
+// and why not. Renewals enter the log without their credentials, so this is the
+// only check. It is a linearizable read: this replica's file may lack a revocation.
+func (s leaseService) renewable(ctx context.Context, pace batch.Pace, credential state.Credential, ids []int64) ([]int64, error) {
+	if s.authIsOff() {
+		return ids, nil
+	}
+	round := s.replica.AwaitRound(pace)
+	for tries := 1; round.Err != nil && tries < renewalRounds; tries++ {
+		round = s.replica.AwaitRound(pace)
 	}
 	for i, id := range ids {
-		if err := state.MayRenew(view, credential, id); err != nil {
+		_, err := s.replica.ReadAfter(ctx, round, credential, &pb.LeaseKeepAliveRequest{ID: id})
+		if status.Code(err) == codes.Unavailable {
+			err = lease.ErrCannotRenew
+		}
+		if err != nil {
 			return ids[:i], err
 		}
 	}
 	return ids, nil
+}
+
+// authIsOff is false for a blank file, which cannot say.
+func (s *server) authIsOff() bool {
+	view := s.replica.PinLocal()
+	defer view.Release()
+	enabled, err := state.AuthEnabled(view)
+	return view.Mark().Index > 0 && err == nil && !enabled
 }

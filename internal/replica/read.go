@@ -153,7 +153,7 @@ func isOneKey(req proto.Message) bool {
 	switch req := req.(type) {
 	case *pb.RangeRequest:
 		return len(req.RangeEnd) == 0
-	case *pb.AlarmRequest, *pb.MemberListRequest:
+	case *pb.AlarmRequest, *pb.MemberListRequest, *pb.LeaseKeepAliveRequest:
 		return true
 	}
 	return false

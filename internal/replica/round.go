@@ -58,6 +58,9 @@ func (r *Replica) AfterRound(pace batch.Pace, done func(Round)) {
 // GatherReads calls burst, and keeps the reads that it starts in one round.
 func (r *Replica) GatherReads(burst func()) { r.reads.Gather(burst) }
 
+// AwaitRound is AfterRound for a caller that can wait.
+func (r *Replica) AwaitRound(pace batch.Pace) Round { return r.awaitRoundAt(pace, false) }
+
 // awaitRound needs no context, since a round always ends in time.
 func (r *Replica) awaitRound(indexOnly bool) Round { return r.awaitRoundAt(batch.Prompt, indexOnly) }
 

@@ -124,8 +124,8 @@ func TestPermissions(t *testing.T) {
 
 	v := n.Pin()
 	defer v.Release()
-	wantError(t, MayRenew(v, alice, own), nil)
-	wantError(t, MayRenew(v, alice, mixed), rpctypes.ErrGRPCPermissionDenied)
+	wantError(t, n.queryError(alice, &pb.LeaseKeepAliveRequest{ID: own}), nil)
+	wantError(t, n.queryError(alice, &pb.LeaseKeepAliveRequest{ID: mixed}), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, MayRead(v, alice, []byte("a"), []byte{0}), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, RangeStream(t.Context(), v, alice, keys("a", "d"), nil), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, MayObserve(v, alice), nil)

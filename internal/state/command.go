@@ -116,7 +116,7 @@ func grows(req proto.Message) bool {
 	return false
 }
 
-// Renew encodes keep-alives, which the caller has authorised with [MayRenew].
+// Renew encodes keep-alives, which the caller has authorised with [Query].
 func Renew(ids []int64) Command {
 	cmd := envelope{kind: kindRenew, credential: Server}.seal(9 * len(ids))
 	for _, id := range ids {

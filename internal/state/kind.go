@@ -57,6 +57,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	31:              {&pb.AuthRoleGrantPermissionRequest{}, &pb.AuthRoleGrantPermissionResponse{}},
 	32:              {&pb.AuthRoleRevokePermissionRequest{}, &pb.AuthRoleRevokePermissionResponse{}},
 	33:              {&pb.MemberListRequest{}, &pb.MemberListResponse{}},
+	34:              {&pb.LeaseKeepAliveRequest{}, &pb.LeaseKeepAliveResponse{}},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

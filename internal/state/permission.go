@@ -32,12 +32,6 @@ func MayObserve(r backend.Reader, c Credential) error {
 	return may(r, c, (*principal).authenticated)
 }
 
-// MayRenew authorises a keep-alive: the caller must be able to write every key
-// of the lease.
-func MayRenew(r backend.Reader, c Credential, leaseID int64) error {
-	return may(r, c, func(p *principal) error { return p.accessLease(r, p.write, leaseID) })
-}
-
 func may(r backend.Reader, c Credential, check func(*principal) error) error {
 	p, err := identify(r, c)
 	if err != nil {
@@ -66,6 +60,8 @@ func (p *principal) authorize(r backend.Reader, req proto.Message) error {
 	case *pb.LeaseGrantRequest:
 		return p.authenticated()
 	case *pb.LeaseRevokeRequest:
+		return p.accessLease(r, p.write, req.ID)
+	case *pb.LeaseKeepAliveRequest:
 		return p.accessLease(r, p.write, req.ID)
 	case *pb.LeaseTimeToLiveRequest:
 		if !req.Keys {

@@ -42,6 +42,7 @@ type query struct {
 // It knows Range, read-only Txn, LeaseLeases, LeaseTimeToLive, Alarm GET, Hash,
 // MemberList, HashKV, the reads of the Auth API, and the request made by [Login]. The TTL of
 // a LeaseTimeToLive reply is the granted one, or -1 if the lease is unknown.
+// A LeaseKeepAlive request is only authorised: [Renew] does the renewing.
 func Query(ctx context.Context, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
 	return runQuery(ctx, r, c, req, nil)
 }
@@ -88,6 +89,8 @@ func (q *query) answer(req proto.Message) (proto.Message, error) {
 		return q.readOnlyTxn(req)
 	case *pb.LeaseTimeToLiveRequest:
 		return q.timeToLive(req)
+	case *pb.LeaseKeepAliveRequest:
+		return &pb.LeaseKeepAliveResponse{Header: q.header(), ID: req.ID}, nil
 	case *pb.LeaseLeasesRequest:
 		return q.listLeases()
 	case *pb.AlarmRequest:
