@@ -20,12 +20,23 @@ The client port was opened before the disk, so connections waited in its backlog
 Every start did the same, which the rig had excused as down time. The port now opens after the disk.
 `TestReplicaRefusesReadsWhileItsDiskOpens`.
 
+**Refusals came too close to the limit.** On five virtual machines with 3 GB files, at commit e840099, a
+recorded run went through 31 real power cuts and a replaced machine: 7 cuts of all five at once and 4 of the
+leader; 9 hit a receiver and 10 a sender in mid-transfer. It had 201,281 acknowledged writes, 492,366 reads
+and 3 completed installs, and no wrong answer. But two refusals arrived after 501 and 509 ms. The server
+gave up at 400 ms, which left too little for everything else. It now gives up at 300 ms (c333dcc).
+
 ## Not explained
 
 Seed 497986191, three voters with 1 GB files, on a shared machine at load 130: 27 reads took about 600 ms on a
 replica that had just restarted and been elected. It missed pings for about 300 ms, on top of the 400 ms at
-which it refuses. Starvation would do that, and so would a stall in the process. A run at load 60 with 74 kills
+which it then refused. Starvation would do that, and so would a stall in the process. A run at load 60 with 74 kills
 of the same kind of cluster did not repeat it; its slowest read took 439 ms.
+
+The same run failed a second way: a replaced member was not serving within the minute allowed. It took 71 s.
+Other faults broke three of its transfers, one donor took 12 s to offer a file, and replay then stalled, probably
+on the saturated disk. The limit was briefly made to grow with the file (388ab6e), and put back: a limit is
+not loosened because a run missed it.
 
 ## In the test rig
 
@@ -40,7 +51,3 @@ The scenario now empties that replica's disk.
 
 **A failed run took ten minutes to say so,** as each final check waited its full minute, and each reported
 its own deadline instead of the last real error.
-
-**The time allowed for healing ignored the file's size.** In the run above, a 1 GB replica had not healed
-after the fixed minute. Other faults had broken three transfers, and it served 11 s later. The goal is 10 s
-for 100 MB, so the allowance now grows at that rate.

@@ -37,7 +37,8 @@ silence that no fault explains is a failure of its own. The default test leaves 
 other tests starve it. With two five-replica clusters pinned to one core of a busy machine, one read
 of 5,787 took 527 ms.
 
-The slowest one-key read of a run is usually 400-410 ms: the server's own refusal timer.
+The slowest one-key read of a run is the server's own refusal timer: 400-410 ms at first, and 300-310 ms
+since that timer was shortened.
 
 ## Can it fail?
 

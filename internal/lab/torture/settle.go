@@ -20,7 +20,7 @@ const leaseGrace = 10 * time.Second
 // settle ends a run. Every replica must serve, abandoned leases must end,
 // watchers must reach the last write, and the replicas must agree.
 func (w *Workload) settle(ctx context.Context) {
-	wait := w.timeToHeal()
+	wait := w.chorePause(2*time.Minute) + patience
 	w.everywhere(func(r *replica) {
 		w.await(ctx, r.index, "serve its own file", wait, func(ctx context.Context) error { return w.readAll(ctx, r) })
 	})
@@ -39,9 +39,6 @@ func (w *Workload) settle(ctx context.Context) {
 	})
 	w.finishWatches(ctx)
 }
-
-// timeToHeal bounds a wait that may include the transfer of a file, at 10 s for each 100 MB.
-func (w *Workload) timeToHeal() time.Duration { return patience + w.chorePause(100*time.Second) }
 
 // shared reports whether others use the cluster, so that it may never be at rest.
 func (w *Workload) shared() bool { return w.load.OthersCompact }
