@@ -57,7 +57,7 @@ func (w *worker) call(ctx context.Context, method string, argument, reply any) e
 func (w *worker) close() {
 	_ = w.call(context.Background(), "Close", true, nil) // also ends any call that was given up on
 	_ = w.client.Close()
-	<-w.ended // a worker that died has already failed a call
+	<-w.ended //nolint:errcheck // a worker that died has already failed a call
 }
 
 type pipes struct {

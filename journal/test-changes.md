@@ -1,0 +1,54 @@
+# Changes to fault tests, checked afterwards
+
+A fault test that fails is never loosened. Where the test itself was wrong it may be replaced by one as strict. Each such
+change in the history was reviewed by a model that had not written it, with one question: could a wrong server pass now
+that failed before?
+
+## Weaker, and restored
+
+| Change | What could have slipped through | Now |
+|---|---|---|
+| `921c0b6`: a torture run waits until a joined member's own `Status` says that it votes, besides the member list | The very bug that this commit fixed. A list that names a learner as a voter no longer led the faults to take the next disk | The faults go by the list alone again, as an operator does. The scenarios, where the wait is an assertion, require both |
+| `ad4326f`: the differential test finishes its watches before auth is disabled | A watch that ends, or misses an event, when auth goes off. The change itself is right: auth is enabled again at once, and there the two stores differ on purpose | `TestWatchOutlivesAuthAgainstEtcd` keeps one open across the change |
+| `9f127df`: `TestTricklingTransferIsAbandoned` waits for one ended fetch, and not for one more | A receiver that never gives up, if an earlier attempt had been refused | It waits for one more, and keeps the added check that nothing was installed |
+| `9f127df`: the test of leading and donating after a crash wipes the lagging replica and starts all three | A fault in one replica that must do both, with no third to help. The old test was wrong: a restart shows more of the log, so no file was needed | The old story is back beside the new one, with a gap larger than a segment |
+| `6b9f75b`: the power-cut run draws `broken-rejoin` in place of `wipe` | Little, but a plain wipe was no longer drawn | It draws both |
+| `921c0b6`: the watch scenarios resume a stream that ends | A server that ends a plain client's stream | `865ac07` had already undone it |
+
+## As strict
+
+**The divergent log (`2964866`).** The crash scenario used to get its uncommitted tail from real writes, and then from
+1,000 empty entries written offline. We expected that to be weaker, since applying an empty entry changes nothing. To
+find out, we broke the server so that a restart keeps a log whose term disagrees with the installed file, and ran the
+scenario's 30 cases once with each setup, on a busy machine.
+
+| The tail | Cases that failed |
+|---|---|
+| Real writes, as at first | 1 |
+| Empty entries | 5 |
+| Writes of a key that the checks forbid, written offline | 3 |
+
+So the guess was wrong: an empty entry takes the place of a real one, and the replicas differ. The counts depend on a
+race with the leader, and do not rank the three. The third is kept, because it would also show a tail that every replica
+had applied alike.
+
+**`TestClientThatDoesNotReadIsNotReadFrom` (`55c80e3`).** The flood now stops before memory is read. The limit is still
+4 MiB, reading must still stop while the flood runs, and the connection is still open at the measurement, so all that
+the server holds for it still counts. Only the client's garbage has gone.
+
+| Change | Why nothing is lost |
+|---|---|
+| `921c0b6`: waits are short once something is on record as stuck | The run has failed by then |
+| `921c0b6`, `18c740d`: the tests of an empty voter and of a second process were deleted | Each was a duplicate. `TestForgetfulVoterCannotOutvoteASavedWrite` and `TestSecondProcessIsRefused` run in CI |
+| `f6b0f03`: an overloaded server is expected to answer `ResourceExhausted` | The server's answer changed, and the test still names one code |
+| `ef39339`: the stories of the three failures wait for the old file's removal a step later | Every check is still made |
+| `7267406`: etcd is asked with the sort order spelt out | It removes an allowed difference |
+
+## Narrower on purpose
+
+The differential test allows two differences (`35c5b96`), and draws no backward range for a restricted user (`3b7893f`)
+and one end for each permission's key. In each case etcd's answer is an accident, and [the API page](../docs/api.md)
+lists it.
+
+The torture runs under `go test` have always dropped one verdict, *a replica does not freeze*, because other tests can
+starve a replica. `swapline torture` keeps it.
