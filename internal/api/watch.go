@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/watch"
 )
 
@@ -45,10 +46,8 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 // awaitReady keeps a client waiting, as etcd would, that would give up if it were refused.
 func awaitReady(ctx context.Context, hub *watch.Hub) error {
 	for !hub.Ready() {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, readyPoll) {
 			return status.FromContextError(ctx.Err()).Err()
-		case <-time.After(readyPoll):
 		}
 	}
 	return nil

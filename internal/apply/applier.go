@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // Entry is one committed command.
@@ -49,7 +50,7 @@ type Applier struct {
 	progress
 	backend *backend.Handle
 	swaps   chan swap
-	wake    chan struct{}
+	wake    wait.Signal
 
 	mu    sync.Mutex
 	queue []task // bounded by its producers, who wait for done
@@ -57,7 +58,7 @@ type Applier struct {
 
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle) *Applier {
-	a := &Applier{backend: b, swaps: make(chan swap), wake: make(chan struct{}, 1)}
+	a := &Applier{backend: b, swaps: make(chan swap), wake: wait.NewSignal()}
 	a.advance(a.mark().Index)
 	return a
 }
@@ -68,7 +69,7 @@ func (a *Applier) Enqueue(entries []Entry, done func(members []state.Member)) {
 	a.mu.Lock()
 	a.queue = append(a.queue, task{entries, done})
 	a.mu.Unlock()
-	a.signal()
+	a.wake.Raise()
 }
 
 // Install publishes a committed file, ahead of any queued entries, and
@@ -205,16 +206,9 @@ func (a *Applier) pop() (task, bool) {
 	t := a.queue[0]
 	a.queue[0] = task{}
 	if a.queue = a.queue[1:]; len(a.queue) > 0 {
-		a.signal()
+		a.wake.Raise()
 	}
 	return t, true
-}
-
-func (a *Applier) signal() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (a *Applier) mark() backend.Mark {

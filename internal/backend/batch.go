@@ -71,17 +71,9 @@ func (b *Batch) Publish() {
 	}
 	h.publish(now.generation, next)
 	if now.upper == noChanges {
-		signal(now.generation.dirty)
+		now.generation.dirty.Raise()
 	}
 	if next.upper.bytes >= h.limits.flushBytes {
-		signal(now.generation.urgent)
-	}
-}
-
-// signal leaves a token in a channel of capacity one.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		now.generation.urgent.Raise()
 	}
 }

@@ -36,7 +36,7 @@ func (h *Handle) Defragment(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	signal(g.urgent)
+	g.urgent.Raise()
 	select {
 	case <-d.done:
 		return d.err
@@ -210,7 +210,7 @@ func (g *generation) endDefragmentation(err error) {
 	}
 	d.err = err
 	close(d.done)
-	signal(g.urgent) // another may be queued
+	g.urgent.Raise() // another may be queued
 }
 
 // abandonDefragmentations ends the running and the queued one, as the flusher stops.

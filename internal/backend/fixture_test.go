@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/goleak"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -140,7 +142,7 @@ func (r *replica) fileNames() (names []string) {
 // awaitOneFile waits until retired and discarded files are closed and gone.
 func (r *replica) awaitOneFile() {
 	r.t.Helper()
-	eventually(r.t, "only the live file is left", func() bool { return r.openFiles() == 1 && len(r.fileNames()) == 1 })
+	waittest.Until(r.t, "only the live file is left", func() bool { return r.openFiles() == 1 && len(r.fileNames()) == 1 })
 }
 
 func (r *replica) mark() Mark { return r.view.Load().mark }
@@ -325,20 +327,11 @@ func receive[T any](t testing.TB, what string, c <-chan T) T {
 	}
 }
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(watchdog); !holds(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("not so after %v: %s", watchdog, what)
-		}
-	}
-}
-
 // awaitGoroutineIn waits until some goroutine is inside the named function.
 func awaitGoroutineIn(t testing.TB, function string) {
 	t.Helper()
 	stacks := make([]byte, 1<<20)
-	eventually(t, "a goroutine is in "+function, func() bool {
+	waittest.Until(t, "a goroutine is in "+function, func() bool {
 		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(function))
 	})
 }

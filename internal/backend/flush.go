@@ -57,7 +57,7 @@ func (g *generation) freeze() (changes *overlay, mark Mark, live bool) {
 		select {
 		case <-g.urgent: // this flush is what was asked for
 			if g.queuedDefrag != nil {
-				signal(g.urgent)
+				g.urgent.Raise()
 			}
 		default:
 		}

@@ -3,6 +3,8 @@ package backend
 import (
 	"context"
 	"time"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A generation is one file's time as the live file, and the flusher that
@@ -14,8 +16,8 @@ type generation struct {
 
 	life   context.Context // ends when the generation is replaced, or at Close
 	end    context.CancelFunc
-	dirty  chan struct{} // changes are waiting
-	urgent chan struct{} // someone is waiting for the flusher
+	dirty  wait.Signal // changes are waiting
+	urgent wait.Signal // someone is waiting for the flusher
 
 	// Under Handle.mu.
 	progress
@@ -41,7 +43,7 @@ type progress struct {
 func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *generation {
 	g := &generation{
 		handle: h, file: first.file, base: first, sweeping: true,
-		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+		dirty: wait.NewSignal(), urgent: wait.NewSignal(),
 	}
 	g.life, g.end = context.WithCancel(h.life)
 	g.file.onDamage = func(err error) {

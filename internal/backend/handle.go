@@ -185,7 +185,7 @@ func (h *Handle) await(ctx context.Context, done func(*generation) bool) error {
 		if err != nil || ok {
 			return err
 		}
-		signal(g.urgent)
+		g.urgent.Raise()
 		select {
 		case <-changed:
 		case <-ctx.Done():

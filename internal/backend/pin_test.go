@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // churn applies and compacts 200 entries, so the bytes in use stay the same.
@@ -115,7 +117,7 @@ func TestChangesAreFlushedWithoutBeingAsked(t *testing.T) {
 	r := newReplica(t, func(l *limits) { l.flushEvery = 5 * time.Millisecond })
 	for index := range uint64(5) {
 		r.applyTo(index + 1)
-		eventually(t, "the entry is flushed", func() bool { return r.Flushed().Index == index+1 })
+		waittest.Until(t, "the entry is flushed", func() bool { return r.Flushed().Index == index+1 })
 	}
 }
 

@@ -1,6 +1,10 @@
 package backend
 
-import "time"
+import (
+	"time"
+
+	"github.com/swapline/swapline/internal/wait"
+)
 
 // scrubStep, with limits.scrubEvery, reads 8 GB in about an hour and costs a
 // fifth of a percent of a core.
@@ -22,12 +26,7 @@ func (g *generation) checkOnce(first *base) {
 // nobody reads is found while other replicas still have them.
 func (h *Handle) scrub() {
 	var at position
-	for {
-		select {
-		case <-h.life.Done():
-			return
-		case <-time.After(h.limits.scrubEvery):
-		}
+	for wait.Sleep(h.life, h.limits.scrubEvery) {
 		b, err := h.pinFile()
 		if err != nil {
 			return

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestCrashAtEachStepRestartsOnTheOldStateOrTheNew(t *testing.T) {
@@ -74,7 +76,7 @@ func TestCompactionUnfinishedInTheSnapshotIsFinishedByTheReceiver(t *testing.T) 
 	donor.flush()
 	awaitPause()
 	r.install(r.stage(donor.image()))
-	eventually(t, "the history starts at the floor", func() bool { return r.oldestRevision() == 900 })
+	waittest.Until(t, "the history starts at the floor", func() bool { return r.oldestRevision() == 900 })
 	r.expect(1000)
 }
 

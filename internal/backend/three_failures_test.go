@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // These are the three ways in which a swap goes wrong under load. Each story
@@ -30,7 +32,7 @@ func newBusyReplica(t *testing.T) *busyReplica {
 	// Line up both jobs while the flusher is held, so that they start together.
 	awaitHold, release := r.pauseFlusher(func(*Sweep) bool { return true })
 	r.applyTo(1050)
-	signal(r.old.urgent)
+	r.old.urgent.Raise()
 	awaitHold()
 	r.applyTo(1100)
 	r.compact(900)
@@ -55,7 +57,7 @@ func (r *busyReplica) askForWork(i int, floor int64) {
 	ctx := patient(r.t)
 	r.compactions[i] = inBackground(func() error { return r.AwaitSwept(ctx, floor) })
 	r.defragmentations[i] = inBackground(func() error { return r.Defragment(ctx) })
-	eventually(r.t, "the defragmentation is queued", func() bool {
+	waittest.Until(r.t, "the defragmentation is queued", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		return r.old.queuedDefrag != nil
@@ -182,7 +184,7 @@ func TestSwapUnderScansStallsNoReadAndCopiesNothing(t *testing.T) {
 			r.expect(2000)
 			r.resume()
 			expectError(t, "the defragmentation", receive(t, "the old flusher", r.defragmentations[0]), ErrSuperseded)
-			eventually(t, "the defragmented copy is gone", func() bool { return len(r.fileNames()) <= 2 })
+			waittest.Until(t, "the defragmented copy is gone", func() bool { return len(r.fileNames()) <= 2 })
 		}
 		return true
 	}))

@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/apply"
 	"github.com/swapline/swapline/internal/datadir"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // The state machine decides membership, and raft's configuration follows it.
@@ -85,7 +86,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.links.setMembers(members, index)
 	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {
 		n.tasks.Go(func() {
-			n.sleep(farewellDelay)
+			wait.Sleep(n.ctx, farewellDelay)
 			n.stop(err)
 		})
 		return

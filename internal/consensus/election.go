@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -37,15 +39,15 @@ func (n *Node) hurryElection(gone uint64) {
 		return
 	}
 	n.tasks.Go(func() {
-		wait, leaderless := campaignDelay+time.Duration(rank)*campaignStagger, true
-		for round := 0; round < campaignRounds && leaderless && n.sleep(wait); round++ {
+		pause, leaderless := campaignDelay+time.Duration(rank)*campaignStagger, true
+		for round := 0; round < campaignRounds && leaderless && wait.Sleep(n.ctx, pause); round++ {
 			n.drive(func() {
 				status := n.raft.BasicStatus()
 				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless {
 					_ = n.raft.Campaign()
 				}
 			})
-			wait = time.Duration(len(voters)) * campaignStagger
+			pause = time.Duration(len(voters)) * campaignStagger
 		}
 	})
 }

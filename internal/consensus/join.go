@@ -15,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -115,7 +116,7 @@ func (n *Node) join() error {
 			complained = time.Now()
 			n.Logger.Warn("not in a cluster yet", "reason", err, "ifMostDisksAreLost", acceptHint)
 		}
-		if !n.sleep(joinPause) {
+		if !wait.Sleep(n.ctx, joinPause) {
 			return context.Cause(n.ctx)
 		}
 	}

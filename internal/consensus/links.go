@@ -15,6 +15,7 @@ import (
 
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A link is a connection on which one member sends and another listens. It
@@ -169,9 +170,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 			lastErr = err.Error()
 			n.Logger.Warn("cannot reach a peer", "peer", hexID(l.id), "url", url, "error", err)
 		}
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, redialPause) {
 			return
 		}
 	}

@@ -225,16 +225,6 @@ func (n *Node) startRaft() error {
 	return nil
 }
 
-// sleep waits for d, and reports false if the node stopped first.
-func (n *Node) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-n.ctx.Done():
-		return false
-	}
-}
-
 // Status is a member's own account of its place in raft.
 type Status struct {
 	Committed uint64

@@ -4,7 +4,8 @@ package consensus
 
 import (
 	"context"
-	"time"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // Audit is the hash of a member's state at one index.
@@ -53,12 +54,8 @@ func (n *Node) TakeTurn(ctx context.Context) (release func(), ok bool) {
 	n.peers.hasTurn.Store(true)
 	release = func() { n.peers.hasTurn.Store(false) }
 	// Two that claim at once hear of each other meanwhile, and both stand back.
-	select {
-	case <-time.After(4 * n.HeartbeatInterval):
-		if !taken() {
-			return release, true
-		}
-	case <-ctx.Done():
+	if wait.Sleep(ctx, 4*n.HeartbeatInterval) && !taken() {
+		return release, true
 	}
 	release()
 	return nil, false

@@ -20,6 +20,7 @@ import (
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/snapshot"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -142,9 +143,7 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 				n.Logger.Warn("fetching a file failed; trying again", "donor", donor.URL, "error", err)
 			}
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -154,7 +155,7 @@ func (n *Node) awaitVetting() error {
 			complained = time.Now()
 			n.Logger.Warn("waiting for a majority of the cluster", "reached", passed, "needed", needed, "ifMostDisksAreLost", acceptHint)
 		}
-		if !n.sleep(vettingPoll) {
+		if !wait.Sleep(n.ctx, vettingPoll) {
 			return context.Cause(n.ctx)
 		}
 	}

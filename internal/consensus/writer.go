@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // writer syncs the log, and holds back each message until the log that it
@@ -14,7 +16,7 @@ import (
 // Its methods, but for run, are called inside drive.
 type writer struct {
 	node *Node
-	wake chan struct{}
+	wake wait.Signal
 	// synced is the log's last index as of the last sync.
 	synced atomic.Uint64
 
@@ -26,7 +28,7 @@ type writer struct {
 }
 
 func newWriter(n *Node) *writer {
-	w := &writer{node: n, wake: make(chan struct{}, 1)}
+	w := &writer{node: n, wake: wait.NewSignal()}
 	w.synced.Store(n.Store.LastIndex())
 	return w
 }
@@ -48,10 +50,7 @@ func (w *writer) append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 
 func (w *writer) syncSoon() {
 	w.dirty = true
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	w.wake.Raise()
 }
 
 // afterSync sends messages once everything appended so far is durable.

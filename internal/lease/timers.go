@@ -25,6 +25,7 @@ import (
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ type TimerOptions struct {
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
 type Timers struct {
 	opts    TimerOptions
-	wake    chan struct{}
+	wake    wait.Signal
 	expired prometheus.Counter
 
 	mu         sync.Mutex
@@ -82,7 +83,7 @@ func NewTimers(opts TimerOptions) *Timers {
 	metrics := promauto.With(opts.Metrics)
 	t := &Timers{
 		opts:  opts,
-		wake:  make(chan struct{}, 1),
+		wake:  wait.NewSignal(),
 		clock: clock{hasLeader: opts.HasLeader, lastRead: time.Now()},
 		byID:  map[int64]timer{},
 		byDeadline: btree.NewBTreeGOptions(func(a, b timer) bool {
@@ -105,7 +106,7 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.byID) == 0 {
-		signal(t.wake)
+		t.wake.Raise()
 	}
 	now := t.clock.now()
 	for _, change := range changes {
@@ -124,7 +125,7 @@ func (t *Timers) Rebuild() {
 	t.byID = map[int64]timer{}
 	t.byDeadline.Clear()
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
-	signal(t.wake)
+	t.wake.Raise()
 }
 
 // Remaining returns what is left of a lease's TTL. It reports false if the lease
@@ -233,11 +234,4 @@ func (t *Timers) count() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return len(t.byID)
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 var (
@@ -77,7 +79,7 @@ type link struct {
 	dialled chan struct{} // closed once conn or dialErr is set
 	conn    callConn
 	dialErr error
-	asked   chan struct{} // wakes the watchdog
+	asked   wait.Signal // wakes the watchdog
 
 	mu      sync.Mutex
 	pending map[uint64]*call
@@ -145,7 +147,7 @@ func (n *Network) link(key linkKey) *link {
 	})
 	l := &link{
 		started: time.Now(), suspect: suspect, pending: map[uint64]*call{},
-		dialled: make(chan struct{}), asked: make(chan struct{}, 1),
+		dialled: make(chan struct{}), asked: wait.NewSignal(),
 	}
 	n.links[key] = l
 	n.tasks.Go(func() { n.runLink(l, key.to) })
@@ -209,10 +211,7 @@ func (l *link) begin() *call {
 	l.pending[c.id] = c
 	if !l.watched {
 		l.watched = true
-		select {
-		case l.asked <- struct{}{}:
-		default:
-		}
+		l.asked.Raise()
 	}
 	return c
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/disk"
 	"github.com/swapline/swapline/internal/disk/fault"
 	"github.com/swapline/swapline/internal/disk/fault/faulttest"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func failing(step disk.Step, action fault.Action, after bool) fault.Plan {
@@ -101,7 +102,7 @@ func TestFreedSegmentsMayComeBack(t *testing.T) {
 	l := open(t, dir)
 	want := fillSegments(t, l, 3)
 	l.Trim(uint64(len(want) - 1))
-	eventually(t, "old segments to go", func() bool { return l.keeper.all()[0].number == 3 })
+	waittest.Until(t, "old segments to go", func() bool { return l.keeper.all()[0].number == 3 })
 	abandon(t, l)
 	must(t, d.PowerCut())
 	l = open(t, dir)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ type keeper struct {
 	dir    string
 	marks  *marks
 	logger *slog.Logger
-	wake   chan struct{}
+	wake   wait.Signal
 	stop   context.CancelFunc
 	worker sync.WaitGroup
 
@@ -82,7 +83,7 @@ func (k *keeper) wantSpare(s *segment, bytes int64) {
 	defer k.mu.Unlock()
 	if k.wantAfter < s.number {
 		k.wantAfter, k.wantBytes = s.number, min(max(bytes, minSegmentBytes), maxSegmentBytes)
-		k.signal()
+		k.wake.Raise()
 	}
 }
 
@@ -101,7 +102,7 @@ func (k *keeper) freeBefore(s *segment) {
 	defer k.mu.Unlock()
 	if k.oldest < s.number {
 		k.oldest = s.number
-		k.signal()
+		k.wake.Raise()
 	}
 }
 
@@ -110,13 +111,6 @@ func (k *keeper) all() []*segment {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return slices.Clone(k.segments)
-}
-
-func (k *keeper) signal() {
-	select {
-	case k.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (k *keeper) run(ctx context.Context) {
@@ -128,8 +122,8 @@ func (k *keeper) run(ctx context.Context) {
 		}
 		if err := errors.Join(k.free(ctx), k.prepare(ctx)); err != nil && ctx.Err() == nil {
 			k.logger.Warn("log upkeep failed and will be tried again", "error", err)
-			if rest(ctx, retryRest) == nil {
-				k.signal()
+			if wait.Sleep(ctx, retryRest) {
+				k.wake.Raise()
 			}
 		}
 	}
@@ -232,10 +226,6 @@ func removeIfThere(step disk.Step, path string) error {
 }
 
 func rest(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
+	wait.Sleep(ctx, d)
+	return ctx.Err()
 }

@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestTrimFreesSegmentsAndKeepsTheState(t *testing.T) {
@@ -25,7 +27,7 @@ func TestTrimFreesSegmentsAndKeepsTheState(t *testing.T) {
 		t.Fatalf("%d bytes would stay, want about %d", kept, keep)
 	}
 	l.Trim(index)
-	eventually(t, "the second segment to go", func() bool {
+	waittest.Until(t, "the second segment to go", func() bool {
 		_, err := os.Stat(segmentPath(dir, 2))
 		return err != nil
 	})
@@ -50,7 +52,7 @@ func TestConflictReachesIntoAFreedSegment(t *testing.T) {
 	l.Append(want, &raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(4))})
 	must(t, l.Sync())
 	l.Trim(2)
-	eventually(t, "the first segment to go", func() bool { return l.keeper.all()[0].number == 2 })
+	waittest.Until(t, "the first segment to go", func() bool { return l.keeper.all()[0].number == 2 })
 	must(t, l.Close())
 	l = open(t, dir)
 	defer l.Close()
@@ -139,5 +141,5 @@ func TestWorksWithoutFreeDescriptors(t *testing.T) {
 		t.Fatalf("segment %d was opened in spite of the limit", n)
 	}
 	restore()
-	eventually(t, "a new segment", func() bool { syncBatch(t, l, 1); return l.writer.segment.number == 2 })
+	waittest.Until(t, "a new segment", func() bool { syncBatch(t, l, 1); return l.writer.segment.number == 2 })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // Options configure a [Log].
@@ -40,7 +41,7 @@ func Open(opts Options) (*Log, error) {
 	l := &Log{
 		logger: opts.Logger,
 		marks:  marks,
-		keeper: &keeper{dir: dir, marks: marks, logger: opts.Logger, wake: make(chan struct{}, 1)},
+		keeper: &keeper{dir: dir, marks: marks, logger: opts.Logger, wake: wait.NewSignal()},
 		terms:  terms{{}},
 	}
 	if err := l.load(dir, opts.AllowCopy); err != nil {

@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
 	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // syncBatch appends entries of the given sizes, in term 1, and syncs them.
@@ -43,19 +43,10 @@ func wantEntries(t failer, l *Log, want []*raftpb.Entry) {
 	checkEntries(t, l, want, math.MaxUint64)
 }
 
-func eventually(t failer, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting for %s", what)
-		}
-	}
-}
-
 // fillSegments syncs batches until the writer is in the nth segment.
 func fillSegments(t failer, l *Log, n uint64) (entries []*raftpb.Entry) {
 	t.Helper()
-	eventually(t, "more segments", func() bool {
+	waittest.Until(t, "more segments", func() bool {
 		entries = append(entries, syncBatch(t, l, 20_000, 20_000)...)
 		return l.writer.segment.number >= n
 	})

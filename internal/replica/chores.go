@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"time"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -15,7 +17,7 @@ type chore func(context.Context) error
 
 func (r *Replica) keepHouse(ctx context.Context) {
 	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits()}
-	for pause := catchUpPause; sleep(ctx, pause); {
+	for pause := catchUpPause; wait.Sleep(ctx, pause); {
 		if !r.ready.Load() {
 			continue
 		}
@@ -33,7 +35,7 @@ func (r *Replica) keepHouse(ctx context.Context) {
 // that the cluster lacks.
 func (r *Replica) catchUp(ctx context.Context) {
 	for !r.awaitRound(false).Here {
-		if !sleep(ctx, catchUpPause) {
+		if !wait.Sleep(ctx, catchUpPause) {
 			return
 		}
 	}
@@ -43,15 +45,5 @@ func (r *Replica) catchUp(ctx context.Context) {
 	}
 	if err := r.store.Dir.DropDoubted(); err != nil {
 		r.config.Logger.Warn("cannot delete the disk that was set aside", "error", err)
-	}
-}
-
-// sleep waits for d, and reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

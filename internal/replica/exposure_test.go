@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/store/storetest"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 func TestAuthenticationClosesAPeerPortThatNobodyAskedFor(t *testing.T) {
@@ -42,7 +43,7 @@ func TestAuthenticationClosesAPeerPortThatNobodyAskedFor(t *testing.T) {
 	storetest.Equal(t, "open without authentication", open(), true)
 	write(&pb.AuthEnableRequest{})
 	for open() {
-		if !sleep(ctx, time.Millisecond) {
+		if !wait.Sleep(ctx, time.Millisecond) {
 			t.Fatal("the peer port is still open")
 		}
 	}

@@ -105,9 +105,9 @@ func (r *Replica) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	if r.store.Applier.Applied() < index {
-		wait, cancel := context.WithTimeout(ctx, helperLimit)
+		limited, cancel := context.WithTimeout(ctx, helperLimit)
 		defer cancel()
-		if r.store.Applier.Await(wait, index) != nil {
+		if r.store.Applier.Await(limited, index) != nil {
 			return nil, ErrBehind
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 // tidy defragments the file whenever that is worthwhile. Members take turns,
 // so that a majority's disks are never busy with it at once.
 func (r *Replica) tidy(ctx context.Context) {
-	for pause := tidyInterval; sleep(ctx, pause/2+rand.N(pause)); {
+	for pause := tidyInterval; wait.Sleep(ctx, pause/2+rand.N(pause)); {
 		pause = tidyInterval
 		if !r.ready.Load() || !r.store.Backend.Fragmented() {
 			continue

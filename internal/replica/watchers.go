@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/watch"
 )
 
@@ -32,7 +33,7 @@ const (
 func (r *Replica) tendWatchers(ctx context.Context) {
 	firstMove := moveAfter + 2*r.config.ElectionTimeout
 	since, patience := time.Now(), firstMove
-	for sleep(ctx, lagCheckInterval) {
+	for wait.Sleep(ctx, lagCheckInterval) {
 		// During a transfer, a watch that is yet to start should not start in the past.
 		needed := r.watches.Listening() || !r.ready.Load() || r.store.Receiver.Progress().Active
 		if !needed || r.keepWatchersCurrent(ctx, func() { since = time.Now() }) {
@@ -52,15 +53,15 @@ func (r *Replica) keepWatchersCurrent(ctx context.Context, heard func()) bool {
 	if round.Err != nil {
 		return false
 	}
-	wait, cancel := context.WithTimeout(ctx, watchLag)
+	limited, cancel := context.WithTimeout(ctx, watchLag)
 	defer cancel()
-	if r.store.Applier.Await(wait, round.Index) == nil {
+	if r.store.Applier.Await(limited, round.Index) == nil {
 		return true
 	}
 	turn := r.turn.Add(1)
 	for {
 		head, more, err := r.watches.Feed(func(want watch.Want) (*pb.WatchResponse, error) { return r.fetchExcerpt(ctx, turn, want) })
-		if err != nil || !more && !sleep(ctx, feedPause) {
+		if err != nil || !more && !wait.Sleep(ctx, feedPause) {
 			r.config.Logger.Debug("cannot feed watchers from a peer", "error", err)
 			return false
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -170,10 +171,8 @@ func (s *sender) sendPiece(offset int64, piece []byte) error {
 func (s *sender) reassure(ctx context.Context) {
 	for {
 		before := s.frames.Load()
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, s.patience.silence/5) {
 			return
-		case <-time.After(s.patience.silence / 5):
 		}
 		if s.frames.Load() == before && s.write(frame{kind: waitFrame}) != nil {
 			return

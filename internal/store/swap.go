@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/snapshot"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -83,9 +84,7 @@ func (s *Store) SyncLog(ctx context.Context) error {
 		if !warned {
 			s.logger.Error("the disk is full: this replica saves nothing until there is room", "dir", s.Dir.Path())
 		}
-		select {
-		case <-time.After(fullDiskRetry):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, fullDiskRetry) {
 			return context.Cause(ctx)
 		}
 	}

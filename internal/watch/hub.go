@@ -123,7 +123,7 @@ func (h *Hub) Run(ctx context.Context) {
 		case <-h.inbox.wake:
 			h.do(h.inbox.take())
 			if h.catchUp(); len(h.runnable) > 0 {
-				h.inbox.signal()
+				h.inbox.wake.Raise()
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ type work struct {
 
 // An inbox carries work from other goroutines to the hub's.
 type inbox struct {
-	wake chan struct{}
+	wake wait.Signal
 
 	mu     sync.Mutex
 	taken  sync.Cond
@@ -42,7 +43,7 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	in := &inbox{wake: make(chan struct{}, 1)}
+	in := &inbox{wake: wait.NewSignal()}
 	in.taken.L = &in.mu
 	return in
 }
@@ -55,15 +56,8 @@ func (in *inbox) put(change func(*work)) bool {
 		return false
 	}
 	change(&in.work)
-	in.signal()
+	in.wake.Raise()
 	return true
-}
-
-func (in *inbox) signal() {
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (in *inbox) post(task func()) bool {
