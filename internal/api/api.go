@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
@@ -30,6 +29,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
@@ -90,13 +90,11 @@ func Serve(ctx context.Context, opts Options) error {
 }
 
 func reportTraffic(front *rpc.Server, registry prometheus.Registerer) {
-	factory := promauto.With(registry)
-	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "etcd_network_client_grpc_received_bytes_total", Help: "Bytes of messages received from clients.",
-	}, func() float64 { return float64(front.Received()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "etcd_network_client_grpc_sent_bytes_total", Help: "Bytes of messages sent to clients.",
-	}, func() float64 { return float64(front.Sent()) })
+	declare := metric.In(registry)
+	declare.CounterFunc("etcd_network_client_grpc_received_bytes_total", "Bytes of messages received from clients.",
+		func() float64 { return float64(front.Received()) })
+	declare.CounterFunc("etcd_network_client_grpc_sent_bytes_total", "Bytes of messages sent to clients.",
+		func() float64 { return float64(front.Sent()) })
 }
 
 // server is what the services share.

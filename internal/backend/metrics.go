@@ -2,7 +2,8 @@ package backend
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/swapline/swapline/internal/metric"
 )
 
 type metrics struct {
@@ -14,14 +15,10 @@ type metrics struct {
 
 // newMetrics uses etcd's names for what etcd's dashboards and alerts read.
 func newMetrics(registerer prometheus.Registerer, h *Handle) *metrics {
-	with := promauto.With(registerer)
+	declare := metric.In(registerer)
 	gauge := func(name, help string, read func() int64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
-	}
-	seconds := func(name, help string, least float64) prometheus.Histogram {
-		return with.NewHistogram(prometheus.HistogramOpts{
-			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 2, 14),
-		})
+		declare.GaugeFunc(name, help,
+			func() float64 { return float64(read()) })
 	}
 	gauge("etcd_mvcc_db_total_size_in_bytes", "Size of the live state file.",
 		func() int64 { size, _ := h.Size(); return size })
@@ -34,12 +31,10 @@ func newMetrics(registerer prometheus.Registerer, h *Handle) *metrics {
 	gauge("swapline_backend_open_generations", "Open state files: live, staged, being built, or retired and still read.",
 		func() int64 { return int64(h.openFiles()) })
 	return &metrics{
-		installs: with.NewCounter(prometheus.CounterOpts{
-			Name: "swapline_snapshot_installs_total", Help: "Snapshots that replaced the live file.",
-		}),
-		publishSeconds: seconds("swapline_snapshot_publish_duration_seconds", "Time that the applier spent on a swap.", 10e-6),
-		commitSeconds:  seconds("etcd_disk_backend_commit_duration_seconds", "Time to write and sync one flush.", 0.001),
-		defragSeconds:  seconds("etcd_disk_backend_defrag_duration_seconds", "Time to defragment the file, online.", 0.1),
+		installs:       declare.Counter("swapline_snapshot_installs_total", "Snapshots that replaced the live file."),
+		publishSeconds: declare.Histogram("swapline_snapshot_publish_duration_seconds", "Time that the applier spent on a swap.", 10e-6, 14),
+		commitSeconds:  declare.Histogram("etcd_disk_backend_commit_duration_seconds", "Time to write and sync one flush.", 0.001, 14),
+		defragSeconds:  declare.Histogram("etcd_disk_backend_defrag_duration_seconds", "Time to defragment the file, online.", 0.1, 14),
 	}
 }
 

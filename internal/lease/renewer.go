@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -63,15 +63,11 @@ type renewal struct {
 
 // NewRenewer returns a Renewer that works until the context given to Run ends.
 func NewRenewer(opts RenewerOptions) *Renewer {
-	metrics := promauto.With(opts.Metrics)
+	declare := metric.In(opts.Metrics)
 	r := &Renewer{
-		opts: opts,
-		renewed: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "swapline_lease_renewals_total", Help: "Keep-alives that this replica put through the log.",
-		}),
-		failed: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "swapline_lease_renewals_failed_total", Help: "Keep-alives that this replica could not put through the log.",
-		}),
+		opts:    opts,
+		renewed: declare.Counter("swapline_lease_renewals_total", "Keep-alives that this replica put through the log."),
+		failed:  declare.Counter("swapline_lease_renewals_failed_total", "Keep-alives that this replica could not put through the log."),
 	}
 	r.running, r.stop = context.WithCancel(context.Background())
 	r.batches = batch.New(batch.Spacing{Prompt: batchSpacing, Relaxed: relaxedSpacing}, r.commit)

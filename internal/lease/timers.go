@@ -20,10 +20,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/tidwall/btree"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -80,7 +80,7 @@ type rebuild struct {
 
 // NewTimers returns Timers that know of no lease; Rebuild loads those in the file.
 func NewTimers(opts TimerOptions) *Timers {
-	metrics := promauto.With(opts.Metrics)
+	declare := metric.In(opts.Metrics)
 	t := &Timers{
 		opts:  opts,
 		wake:  wait.NewSignal(),
@@ -89,11 +89,9 @@ func NewTimers(opts TimerOptions) *Timers {
 		byDeadline: btree.NewBTreeGOptions(func(a, b timer) bool {
 			return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.ID, b.ID)) < 0
 		}, btree.Options{NoLocks: true}),
-		expired: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "swapline_lease_expiries_proposed_total", Help: "Leases whose expiry this replica proposed as leader.",
-		}),
+		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "swapline_leases", Help: "Leases being timed."},
+	declare.GaugeFunc("swapline_leases", "Leases being timed.",
 		func() float64 { return float64(t.count()) })
 	return t
 }

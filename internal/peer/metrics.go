@@ -5,7 +5,8 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/swapline/swapline/internal/metric"
 )
 
 // maxLabels bounds the series that member IDs can create as replicas come and
@@ -28,21 +29,14 @@ type traffic struct {
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
-	factory := promauto.With(registry)
-	counter := func(name, help, label string) *prometheus.CounterVec {
-		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
-	}
+	declare := metric.In(registry)
 	return &metrics{
-		sent:            counter("etcd_network_peer_sent_bytes_total", "Bytes sent to a peer.", "To"),
-		received:        counter("etcd_network_peer_received_bytes_total", "Bytes received from a peer.", "From"),
-		sendFailures:    counter("etcd_network_peer_sent_failures_total", "Failed dials, failed writes and dropped frames.", "To"),
-		receiveFailures: counter("etcd_network_peer_received_failures_total", "Broken reads and bad frames.", "From"),
-		roundTrip: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name:    "etcd_network_peer_round_trip_time_seconds",
-			Help:    "Round trips of handshakes and pings.",
-			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
-		}, []string{"To"}),
-		labels: map[uint64]string{},
+		sent:            declare.Counters("etcd_network_peer_sent_bytes_total", "Bytes sent to a peer.", "To"),
+		received:        declare.Counters("etcd_network_peer_received_bytes_total", "Bytes received from a peer.", "From"),
+		sendFailures:    declare.Counters("etcd_network_peer_sent_failures_total", "Failed dials, failed writes and dropped frames.", "To"),
+		receiveFailures: declare.Counters("etcd_network_peer_received_failures_total", "Broken reads and bad frames.", "From"),
+		roundTrip:       declare.Histograms("etcd_network_peer_round_trip_time_seconds", "Round trips of handshakes and pings.", 0.0001, 16, "To"),
+		labels:          map[uint64]string{},
 	}
 }
 

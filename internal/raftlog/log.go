@@ -253,6 +253,5 @@ func (l *Log) Note() []byte {
 
 // Close releases the log's files. What has not been synced is dropped.
 func (l *Log) Close() error {
-	l.metrics.unregister()
 	return errors.Join(l.keeper.close(), l.marks.close())
 }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -51,16 +51,11 @@ type Donor struct {
 // NewDonor returns a Donor.
 func NewDonor(opts DonorOptions) *Donor {
 	d := &Donor{opts: opts, patience: defaultPatience, slots: make(chan struct{}, maxSends)}
-	with := promauto.With(opts.Metrics)
-	d.sentBytes = with.NewCounter(prometheus.CounterOpts{
-		Name: "swapline_snapshot_sent_bytes_total", Help: "Snapshot bytes put on the wire.",
-	})
-	d.sends = with.NewCounterVec(prometheus.CounterOpts{
-		Name: "swapline_snapshot_sends_total", Help: "Requests for this replica's file that have ended.",
-	}, []string{"result"})
-	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "swapline_snapshot_sends_active", Help: "Snapshots being sent.",
-	}, func() float64 { return float64(len(d.slots)) })
+	declare := metric.In(opts.Metrics)
+	d.sentBytes = declare.Counter("swapline_snapshot_sent_bytes_total", "Snapshot bytes put on the wire.")
+	d.sends = declare.Counters("swapline_snapshot_sends_total", "Requests for this replica's file that have ended.", "result")
+	declare.GaugeFunc("swapline_snapshot_sends_active", "Snapshots being sent.",
+		func() float64 { return float64(len(d.slots)) })
 	return d
 }
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/metric"
 )
 
 // ReceiverOptions configure a Receiver.
@@ -60,16 +60,12 @@ type Receiver struct {
 // NewReceiver returns a Receiver.
 func NewReceiver(opts ReceiverOptions) *Receiver {
 	r := &Receiver{opts: opts, patience: defaultPatience}
-	with := promauto.With(opts.Metrics)
-	r.fetches = with.NewCounterVec(prometheus.CounterOpts{
-		Name: "swapline_snapshot_fetches_total", Help: "Attempts to fetch a snapshot that have ended.",
-	}, []string{"result"})
-	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "swapline_snapshot_transfer_received_bytes", Help: "How much of the snapshot being fetched has arrived.",
-	}, func() float64 { return float64(r.Progress().Received) })
-	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "swapline_snapshot_transfer_size_bytes", Help: "Size of the snapshot being fetched, or zero.",
-	}, func() float64 { return float64(r.Progress().Total) })
+	declare := metric.In(opts.Metrics)
+	r.fetches = declare.Counters("swapline_snapshot_fetches_total", "Attempts to fetch a snapshot that have ended.", "result")
+	declare.GaugeFunc("swapline_snapshot_transfer_received_bytes", "How much of the snapshot being fetched has arrived.",
+		func() float64 { return float64(r.Progress().Received) })
+	declare.GaugeFunc("swapline_snapshot_transfer_size_bytes", "Size of the snapshot being fetched, or zero.",
+		func() float64 { return float64(r.Progress().Total) })
 	return r
 }
 
