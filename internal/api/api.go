@@ -21,10 +21,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -154,7 +152,7 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 
 func signed[R response](s *server, reply proto.Message, err error) (none R, _ error) {
 	if err != nil {
-		return none, asStatus(err)
+		return none, replica.AsStatus(err)
 	}
 	typed := reply.(R)
 	s.sign(typed.GetHeader())
@@ -178,13 +176,4 @@ func consistencyOf(serializable bool) replica.Consistency {
 		return replica.Serializable
 	}
 	return replica.Linearizable
-}
-
-// asStatus reports a failure of this replica's file, such as an expired pin, as
-// Unavailable: another replica or another try may succeed.
-func asStatus(err error) error {
-	if _, ok := status.FromError(err); ok {
-		return err
-	}
-	return status.Errorf(codes.Unavailable, "swapline: %v", err)
 }

@@ -47,7 +47,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		}
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
 	}
-	view, err := s.replica.Pin(ctx, consistencyOf(request.Serializable))
+	view, err := s.replica.Pin(consistencyOf(request.Serializable))
 	if errors.Is(err, replica.ErrBehind) {
 		whole, err := s.Range(ctx, request)
 		if err != nil {

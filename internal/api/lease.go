@@ -54,7 +54,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	var requested pump.Queue[int64]
 	requested.Init(func(ids []int64) {
 		if err := s.renew(stream, credential, ids); err != nil {
-			call.End(asStatus(err))
+			call.End(replica.AsStatus(err))
 		}
 	})
 	return s.streams.park(call, func() error {

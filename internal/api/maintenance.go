@@ -25,7 +25,7 @@ type maintenanceService struct {
 func (s *server) authorize(ctx context.Context, may func(backend.Reader, state.Credential) error) error {
 	view := s.replica.PinLocal()
 	defer view.Release()
-	return asStatus(may(view, s.credential(ctx)))
+	return replica.AsStatus(may(view, s.credential(ctx)))
 }
 
 // authorizeRoot is authorize for a call that a blank file, which has

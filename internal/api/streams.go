@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 )
 
@@ -42,7 +43,7 @@ func (s *streams) serve(ctx context.Context, handler func() error) error {
 		return err
 	}
 	defer s.remove(call)
-	return asStatus(handler())
+	return replica.AsStatus(handler())
 }
 
 // park is serve for a stream that is mostly idle: see [rpc.Stream.Park].

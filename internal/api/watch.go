@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/watch"
@@ -63,7 +64,7 @@ func (s watchSink) Send(response *pb.WatchResponse) error {
 	return s.call.SendMsg(response)
 }
 
-func (s watchSink) End(err error) { s.call.End(asStatus(err)) }
+func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }
 
 // Resumes recognises etcd's Go client. Others, such as python-etcd3, lose their watches with the stream.
 func (s watchSink) Resumes() bool { return s.call.Metadata(rpctypes.MetadataClientAPIVersionKey) != "" }

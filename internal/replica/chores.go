@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -34,7 +35,7 @@ func (r *Replica) keepHouse(ctx context.Context) {
 // no client asks for one. From then on, a disk that was set aside has nothing
 // that the cluster lacks.
 func (r *Replica) catchUp(ctx context.Context) {
-	for !r.awaitRound(false).Here {
+	for !r.AwaitRound(batch.Prompt).Here {
 		if !wait.Sleep(ctx, catchUpPause) {
 			return
 		}

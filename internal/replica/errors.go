@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"context"
-	"errors"
-
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,13 +16,12 @@ var (
 	errUnknown = rpctypes.ErrGRPCTimeout
 )
 
-// asStatus turns the failure of a read, or of other work that changes nothing, into a gRPC status.
-func asStatus(err error) error {
+// AsStatus reports a failure of this replica, such as an expired pin, as
+// Unavailable: another replica or another try may succeed. It never invents
+// Canceled or DeadlineExceeded, on which etcd's client sends even a write again.
+func AsStatus(err error) error {
 	if _, ok := status.FromError(err); ok {
 		return err
-	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		return status.FromContextError(err).Err()
 	}
 	return status.Error(codes.Unavailable, "swapline: "+err.Error())
 }

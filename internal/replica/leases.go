@@ -52,7 +52,7 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 		repeatable: true,
 		patience:   indexLimit,
 		here: func(ctx context.Context) error {
-			round := r.awaitRound(false)
+			round := r.AwaitRound(batch.Prompt)
 			if !round.Here {
 				return consensus.ErrNotLeader
 			}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/datadir"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -20,11 +19,7 @@ func (r *Replica) knownMembers() []state.Member {
 }
 
 // ChangeMembers has the leader make a change, and returns the new membership.
-// A member to be added gets an ID here, unless it has one.
 func (r *Replica) ChangeMembers(ctx context.Context, c state.Credential, change state.MemberChange) ([]state.Member, error) {
-	if change.Kind == state.MemberAdd && change.Member.ID == 0 {
-		change.Member.ID = datadir.NewID()
-	}
 	result, err := r.changeMembers(ctx, state.ChangeMembers(c, change))
 	return result.Members, err
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -41,7 +42,7 @@ func (r *Replica) Read(ctx context.Context, c state.Credential, req proto.Messag
 		return r.timeToLive(ctx, c, ttl)
 	}
 	if consistency == Linearizable {
-		return r.ReadAfter(ctx, r.awaitRound(false), c, req)
+		return r.ReadAfter(ctx, r.AwaitRound(batch.Prompt), c, req)
 	}
 	if !r.ready.Load() {
 		return nil, ErrBehind
@@ -63,10 +64,10 @@ func (r *Replica) ReadAfter(ctx context.Context, round Round, c state.Credential
 }
 
 // Pin returns a view that is new enough, or ErrBehind if only another replica has one.
-func (r *Replica) Pin(_ context.Context, consistency Consistency) (*backend.View, error) {
+func (r *Replica) Pin(consistency Consistency) (*backend.View, error) {
 	round := Round{Here: r.ready.Load()}
 	if consistency == Linearizable {
-		round = r.awaitRound(false)
+		round = r.AwaitRound(batch.Prompt)
 	}
 	switch {
 	case round.Err != nil:
@@ -85,7 +86,7 @@ func (r *Replica) query(ctx context.Context, c state.Credential, req proto.Messa
 	defer view.Release()
 	reply, err := r.budget.Query(ctx, view, c, req)
 	if err != nil {
-		return nil, asStatus(err)
+		return nil, AsStatus(err)
 	}
 	return reply, nil
 }

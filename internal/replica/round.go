@@ -45,7 +45,7 @@ type Round struct {
 // reader is one who waits for a round.
 type reader struct {
 	done func(Round)
-	// indexOnly is set for a replica further down, which reads its own file.
+	// indexOnly spares the reader the wait for this replica to reach the index.
 	indexOnly bool
 }
 
@@ -58,13 +58,14 @@ func (r *Replica) AfterRound(pace batch.Pace, done func(Round)) {
 // GatherReads calls burst, and keeps the reads that it starts in one round.
 func (r *Replica) GatherReads(burst func()) { r.reads.Gather(burst) }
 
-// AwaitRound is AfterRound for a caller that can wait.
-func (r *Replica) AwaitRound(pace batch.Pace) Round { return r.awaitRoundAt(pace, false) }
+// AwaitRound is AfterRound for a caller that can wait. It needs no context,
+// since a round always ends in time.
+func (r *Replica) AwaitRound(pace batch.Pace) Round { return r.await(pace, false) }
 
-// awaitRound needs no context, since a round always ends in time.
-func (r *Replica) awaitRound(indexOnly bool) Round { return r.awaitRoundAt(batch.Prompt, indexOnly) }
+// awaitIndex is AwaitRound for a caller that wants only the round's Index or Err.
+func (r *Replica) awaitIndex(pace batch.Pace) Round { return r.await(pace, true) }
 
-func (r *Replica) awaitRoundAt(pace batch.Pace, indexOnly bool) Round {
+func (r *Replica) await(pace batch.Pace, indexOnly bool) Round {
 	outcome := make(chan Round, 1)
 	r.reads.Add(pace, reader{func(round Round) { outcome <- round }, indexOnly})
 	return <-outcome

@@ -89,7 +89,7 @@ func (r *Replica) forLeader(handler callHandler) callHandler {
 }
 
 func (r *Replica) serveReadIndex(ctx context.Context, _ []byte) ([]byte, error) {
-	round := r.awaitRoundAt(batch.PaceOf(ctx), true)
+	round := r.awaitIndex(batch.PaceOf(ctx))
 	return binary.BigEndian.AppendUint64(nil, round.Index), round.Err
 }
 

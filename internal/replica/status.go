@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/snapshot"
 )
 
@@ -69,19 +70,19 @@ func (r *Replica) HasLeader() bool {
 
 // Defragment rewrites this replica's file, while it goes on serving.
 func (r *Replica) Defragment(ctx context.Context) error {
-	return asStatus(r.store.Backend.Defragment(ctx))
+	return AsStatus(r.store.Backend.Defragment(ctx))
 }
 
 // Checkpoint pins a whole file, for a backup. It has every write acknowledged
 // before the call: a replica that is cut off would hand out old ones unnoticed.
 func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
-	round := r.awaitRound(true)
+	round := r.awaitIndex(batch.Prompt)
 	if round.Err != nil || !r.sound() {
 		return nil, errNoBackup
 	}
 	if err := r.store.Applier.Await(ctx, round.Index); err != nil {
-		return nil, asStatus(err)
+		return nil, AsStatus(err)
 	}
 	checkpoint, err := r.store.Backend.Checkpoint(ctx)
-	return checkpoint, asStatus(err)
+	return checkpoint, AsStatus(err)
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/watch"
@@ -49,7 +50,7 @@ func (r *Replica) tendWatchers(ctx context.Context) {
 
 // keepWatchersCurrent returns true once the file is up to date, and false if watchers are missing events.
 func (r *Replica) keepWatchersCurrent(ctx context.Context, heard func()) bool {
-	round := r.awaitRound(true)
+	round := r.awaitIndex(batch.Prompt)
 	if round.Err != nil {
 		return false
 	}
@@ -104,7 +105,7 @@ func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
 	defer view.Release()
 	excerpt, err := watch.Excerpt(view, want)
 	if err != nil {
-		return nil, asStatus(err)
+		return nil, AsStatus(err)
 	}
 	if !r.ready.Load() || !r.sound() {
 		return nil, ErrBehind
