@@ -41,9 +41,6 @@ const (
 	idleProbes   = 12
 )
 
-// Method names a kind of call. Users of the package choose the numbers.
-type Method uint8
-
 // Call sends a request and waits for its reply. It never resends.
 //
 // A handler's error comes back as a gRPC status. Any other error wraps

@@ -1,5 +1,8 @@
 package peer
 
+// Method names a kind of call.
+type Method uint8
+
 // The calls that replicas make. The numbers are part of the protocol.
 const (
 	CallStanding      Method = 1 // who are you, and of which cluster?

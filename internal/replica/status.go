@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"context"
-
 	"github.com/swapline/swapline/internal/backend"
-	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/snapshot"
 )
 
@@ -66,23 +63,4 @@ func (r *Replica) Identity() (cluster, member, term uint64) {
 func (r *Replica) HasLeader() bool {
 	way, _ := r.routes.Get()
 	return way.Leader != 0
-}
-
-// Defragment rewrites this replica's file, while it goes on serving.
-func (r *Replica) Defragment(ctx context.Context) error {
-	return AsStatus(r.store.Backend.Defragment(ctx))
-}
-
-// Checkpoint pins a whole file, for a backup. It has every write acknowledged
-// before the call: a replica that is cut off would hand out old ones unnoticed.
-func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
-	round := r.awaitIndex(batch.Prompt)
-	if round.Err != nil || !r.sound() {
-		return nil, errNoBackup
-	}
-	if err := r.store.Applier.Await(ctx, round.Index); err != nil {
-		return nil, AsStatus(err)
-	}
-	checkpoint, err := r.store.Backend.Checkpoint(ctx)
-	return checkpoint, AsStatus(err)
 }
