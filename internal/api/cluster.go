@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
-	"net/url"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -80,8 +80,7 @@ func (s clusterService) change(ctx context.Context, change state.MemberChange) (
 
 func validPeerURLs(urls []string) bool {
 	for _, text := range urls {
-		u, err := url.Parse(text)
-		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || u.Path != "" {
+		if u, err := peer.ParseURL(text); err != nil || u.Path != "" {
 			return false
 		}
 	}

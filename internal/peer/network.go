@@ -95,7 +95,7 @@ func (n *Network) Close() {
 
 // Listen opens a listener for Serve, with TLS if the URL is https.
 func (n *Network) Listen(peerURL string) (net.Listener, error) {
-	u, err := parseURL(peerURL)
+	u, err := ParseURL(peerURL)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,8 @@ func (n *Network) Listen(peerURL string) (net.Listener, error) {
 	return listener, err
 }
 
-func parseURL(peerURL string) (*url.URL, error) {
+// ParseURL checks that a peer URL can be dialled.
+func ParseURL(peerURL string) (*url.URL, error) {
 	u, err := url.Parse(peerURL)
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Port() == "" {
 		return nil, fmt.Errorf("peer URL %q is not http://HOST:PORT or https://HOST:PORT", peerURL)
@@ -225,7 +226,7 @@ func (n *Network) dial(ctx context.Context, peerURL string, opening hello) (*Con
 }
 
 func (n *Network) connect(ctx context.Context, peerURL string) (net.Conn, error) {
-	u, err := parseURL(peerURL)
+	u, err := ParseURL(peerURL)
 	if err != nil {
 		return nil, err
 	}

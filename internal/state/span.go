@@ -21,6 +21,12 @@ func spanOf(key, end []byte) span {
 	return span{key, end}
 }
 
+// Bounds returns a range in etcd's notation as [from, to). A nil to means no end.
+func Bounds(key, end []byte) (from, to []byte) {
+	s := spanOf(key, end)
+	return s.from, s.to
+}
+
 func isOpenEnd(end []byte) bool { return len(end) == 1 && end[0] == 0 }
 
 // successor returns the first key after key, in new memory.

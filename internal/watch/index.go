@@ -4,22 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
-	"slices"
+
+	"github.com/swapline/swapline/internal/state"
 )
 
 // A span is the keys in [start, end). A nil end has no bound.
 type span struct{ start, end []byte }
 
-// spanOf reads etcd's convention: no range end is one key, and "\x00" is every key from there on.
 func spanOf(key, rangeEnd []byte) span {
-	switch string(rangeEnd) {
-	case "":
-		end := append(slices.Clip(key), 0)
-		return span{end[:len(key)], end}
-	case "\x00":
-		return span{key, nil}
-	}
-	return span{key, rangeEnd}
+	start, end := state.Bounds(key, rangeEnd)
+	return span{start, end}
 }
 
 func (s span) empty() bool { return !before(s.start, s.end) }
