@@ -44,6 +44,9 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
+	if c.BumpRevision == 0 {
+		fmt.Println("If clients have seen later revisions, restart them, or restore with --bump-revision and --mark-compacted.")
+	}
 	return nil
 }
 
