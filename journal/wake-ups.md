@@ -33,10 +33,29 @@ clientv3 connections and the others the lean client. The host was contended duri
 | None (`48a05f9`, three runs) | 100 | 437-439 µs | 2.9, 8.7-9.0 ms | 3.7, 12.0-13.8 ms |
 | 1 ms, 3 ms * | 100 | 379 µs | 5.3, 30.7 ms | 10.5, 48.1 ms |
 | 1 ms, 5 ms | 250 | 283 µs | 3.1, 6.7 ms | 9.0, 15.6 ms |
-| **2 ms, 5 ms** | 250 | 225 µs | 4.6, 8.7 ms | 8.7, 15.6 ms |
+| 2 ms, 5 ms | 250 | 225 µs | 4.6, 8.7 ms | 8.7, 15.6 ms |
 | etcd 3.7.4 * | 100 | 720 µs | 29.2, 160 ms | 22.5, 125 ms |
 
 The price is median latency: about 2 ms on a read and 5 ms on a write, for clients that ask now and then.
+
+## One timer in place of two
+
+A read then waited for the poller's timer and again for the batcher's. Since `97090a2` the poller's pace
+is 2 ms, and each of its passes starts one round. I expected a tenth less CPU, and got a gain inside the
+noise. It stays for its latency: medians fell by 0.4 ms for reads and 1.3 ms for writes, and rose by 0.6 ms
+for serializable reads. Three runs each, taken in turn:
+
+| Load | Server | CPU a request | Read p99 | Write p99 | Anonymous memory |
+|---|---|---|---|---|---|
+| Quarter, clientv3 | etcd 3.7.4 | 757-761 µs | 25.6-50.2 ms | 20.0-39.9 ms | 1.4-1.5 GB |
+| Quarter, clientv3 | `388ab6e`, two timers | 263-285 µs | 7.6-9.7 ms | 16.9-18.4 ms | 173-188 MB |
+| Quarter, clientv3 | `97090a2` | 254-272 µs | 6.8-7.4 ms | 14.1-14.8 ms | 175-208 MB |
+| Full | `388ab6e`, two timers | 121-134 µs | 11.8-13.1 ms | 23.0-25.1 ms | 235-257 MB |
+| Full | `97090a2` | 117-136 µs | 10.8-12.8 ms | 20.5-25.6 ms | 239-242 MB |
+
+That is 0.33-0.36 of etcd's CPU, just short of the goal of a third. At the full load, with five replicas
+on one machine and one disk, both p99 figures are just over their goals of 10 and 20 ms. The two goals
+pull against each other: wider spacings buy CPU with latency.
 
 ## The collector
 
@@ -53,7 +72,9 @@ Memory that doubled "during catch-up" turned out not to be the swap. Heap profil
 - Growing fresh goroutine stacks was 3.9% of a busy replica's CPU, half of it in read rounds. Batches
   now run on reused goroutines (`2048198`).
 - The pollers pace themselves with a timer descriptor and not `time.Sleep` (`f74659f`). The runtime's
-  source shows that processors marking for want of work poll the network but run no timers.
+  source shows that processors marking for want of work poll the network but run no timers. Read p99
+  at the full load went from 24.6-193 ms to 14.6-17.4 ms, and CPU a request from 121-137 µs to 136-142 µs.
+  Other changes landed between the two commits timed (`f8db3b0` with the wider spacings, and `07e464a`).
 
 ## TLS
 
