@@ -244,8 +244,11 @@ func (e *episode) damage() error {
 		return err
 	}
 	e.linger()
-	err = e.require(e.victim, "rewrite its file", func(ctx context.Context) error {
-		_, err := e.replicas[e.victim.Index].Defragment(ctx, &pb.DefragmentRequest{})
+	// A large file takes longer than one ordinary try, so a try may use all of the wait.
+	rewriting, cancel := context.WithTimeout(e.ctx, patience)
+	defer cancel()
+	err = e.require(e.victim, "rewrite its file", func(context.Context) error {
+		_, err := e.replicas[e.victim.Index].Defragment(rewriting, &pb.DefragmentRequest{})
 		return err
 	})
 	if err != nil {

@@ -272,7 +272,7 @@ func (e *episode) awaitWhole(node *cluster.Node) error {
 			_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(e.prefix), Serializable: true})
 			return err
 		}
-		_, err := VotingID(ctx, r)
+		_, err := listedVoter(ctx, r)
 		return err
 	})
 }
@@ -281,9 +281,9 @@ func (e *episode) allWhole() bool {
 	return !slices.ContainsFunc(e.cluster.Voters(), func(node *cluster.Node) bool { return e.awaitWhole(node) != nil })
 }
 
-// VotingID returns a replica's member ID, if it serves from its own file and
-// both it and the cluster say that it votes.
-func VotingID(ctx context.Context, conn grpc.ClientConnInterface) (uint64, error) {
+// listedVoter returns a replica's member ID, if it serves from its own file and
+// the cluster lists it as a voter. An operator goes by that alone, so the faults do too.
+func listedVoter(ctx context.Context, conn grpc.ClientConnInterface) (uint64, error) {
 	read, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: true})
 	if err != nil {
 		return 0, err
@@ -292,13 +292,23 @@ func VotingID(ctx context.Context, conn grpc.ClientConnInterface) (uint64, error
 	if err != nil {
 		return 0, err
 	}
-	status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
-	if err != nil {
-		return 0, err
-	}
 	id := read.Header.GetMemberId()
-	if status.IsLearner || !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return m.ID == id && !m.IsLearner }) {
+	if !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return m.ID == id && !m.IsLearner }) {
 		return 0, fmt.Errorf("%x is not a voter in %v", id, list.Members)
 	}
 	return id, nil
+}
+
+// VotingID returns a replica's member ID, if it serves from its own file and
+// both it and the cluster say that it votes.
+func VotingID(ctx context.Context, conn grpc.ClientConnInterface) (uint64, error) {
+	id, err := listedVoter(ctx, conn)
+	if err != nil {
+		return 0, err
+	}
+	status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+	if status.GetIsLearner() {
+		return 0, fmt.Errorf("%x says that it is a learner", id)
+	}
+	return id, err
 }

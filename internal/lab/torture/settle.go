@@ -46,7 +46,7 @@ func (w *Workload) shared() bool { return w.load.OthersCompact }
 // await polls, and records a failure if the time runs out.
 func (w *Workload) await(ctx context.Context, node int, what string, wait time.Duration, try func(context.Context) error) bool {
 	if w.failed.Load() {
-		wait = writeTimeout // the verdict is in, and the rest is only for the record
+		wait = min(wait, leaseGrace) // the verdict is in, and the rest is only for the record
 	}
 	limited, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
