@@ -30,7 +30,14 @@ workers could not keep that schedule while the servers were collapsing under it.
 connections, and 4% in Go's system monitor taking the thread away during slow system calls. Commit 39ac21a encodes
 each field once for all connections, makes raw system calls, and naps for 200 µs while busy instead of being woken
 by each reply.
-GENERATOR_AFTER
+
+| At the Tidewater rates, three runs each | Cores for the load | Its lag, p99 |
+|---|---|---|
+| Before (05eac37) | 3.7-4.0 | 2.0-4.9 ms |
+| After (13092e8) | 2.7-2.8 | 1.3-1.4 ms |
+
+That is 40 µs a request, scans included, so five times the rates should take about 13 cores. We have not shown it:
+on one 32-core machine the servers give out first, and that load needs copies on several machines.
 
 ## Checking without a shared history
 
