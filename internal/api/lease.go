@@ -22,7 +22,7 @@ const (
 	// maxUnanswered keep-alives stop a stream from being read.
 	maxUnanswered = 4096
 	// renewalRounds failed read rounds outlast an election, which must not end every stream.
-	renewalRounds = 3
+	renewalRounds = 5
 )
 
 type leaseService struct {

@@ -92,7 +92,7 @@ func (s Status) role() status.Role {
 	switch {
 	case s.ReadReplica:
 		return status.ReadReplica
-	case s.Applied == 0 && s.Leader == 0:
+	case s.Cluster == 0 || s.Applied == 0 && s.Leader == 0:
 		return status.Joining
 	case s.Learner:
 		return status.Learner
