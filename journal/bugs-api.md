@@ -11,6 +11,7 @@
 | kube-apiserver | The feed from a peer started at the replica's old head, and its 4 MiB pieces timed out on a 1 MB/s link, so the API server never became ready | It skips what no watcher needs; pieces are 512 KiB |
 | A test of a partition with auth on | A moved Go client logs in again. On `no leader` from Authenticate it gives up all its watches, as it no longer sees a status code in an error that it recognises | Authenticate words its `Unavailable` differently |
 | Reading the write path | A forwarded write can be answered before this replica applies it, so a watch "from now" could report the client's own earlier write | Such a watch starts after the newest revision that the replica has reported |
+| The design review | A replica that was behind renewed leases for a user whose right had been revoked | See [design-review.md](design-review.md) |
 
 ## The differential test
 
