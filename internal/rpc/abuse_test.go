@@ -18,6 +18,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // These tests are not parallel, because they measure the process's memory.
@@ -111,7 +113,7 @@ func TestRapidResetIsBoundedAndSparesStreams(t *testing.T) {
 		_ = c.framer.WriteRSTStream(c.call(unaryPath, asking(0)), http2.ErrCodeCancel)
 	}
 	c.sync()
-	eventually(t, "the handlers to start", func() bool { return running.Load() >= limit })
+	waittest.Until(t, "the handlers to start", func() bool { return running.Load() >= limit })
 
 	client := f.client()
 	_, err := client.UnaryCall(t.Context(), asking(0))
@@ -126,7 +128,7 @@ func TestRapidResetIsBoundedAndSparesStreams(t *testing.T) {
 
 func (f *fixture) awaitEviction() {
 	f.t.Helper()
-	eventually(f.t, "stalled clients to be dropped", func() bool {
+	waittest.Until(f.t, "stalled clients to be dropped", func() bool {
 		return testutil.ToFloat64(f.metrics.stalledConns) > 0 && !f.overBudget()
 	})
 }
@@ -150,7 +152,7 @@ func TestClientsThatDoNotReadStayInsideTheBudget(t *testing.T) {
 					c.call(unaryPath, asking(0))
 				}
 			}
-			eventually(t, "the budget to be spent", func() bool { return testutil.ToFloat64(f.metrics.shed) > calls })
+			waittest.Until(t, "the budget to be spent", func() bool { return testutil.ToFloat64(f.metrics.shed) > calls })
 			check()
 			f.awaitEviction()
 		})
@@ -181,7 +183,7 @@ func TestSlowReaderHoldsBackOnlyItsOwnStream(t *testing.T) {
 	client := f.client()
 	slow := must(client.FullDuplexCall(t.Context()))
 	_ = slow.Send(streamAsking(slices.Repeat([]int32{size}, messages)...))
-	eventually(t, "a message to be queued", func() bool { return f.queued.Load() >= size/2 })
+	waittest.Until(t, "a message to be queued", func() bool { return f.queued.Load() >= size/2 })
 	must(client.UnaryCall(t.Context(), asking(size)))
 	check()
 	for range messages {
@@ -216,7 +218,7 @@ func TestClientThatDoesNotReadIsNotReadFrom(t *testing.T) {
 			c.open("/" + strings.Repeat("unknown", 50)) // refused with a long message
 		}
 	})
-	eventually(t, "reading to stop", func() (stopped bool) {
+	waittest.Until(t, "reading to stop", func() (stopped bool) {
 		f.eachConn(func(c *conn) { stopped = len(c.sock.unsent) >= maxUnsent && c.awaited&1 == 0 })
 		return stopped
 	})

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // memoryFD is a descriptor that moves a few bytes at a time between buffers.
@@ -96,7 +98,7 @@ func FuzzConn(f *testing.F) {
 		c.mu.Lock()
 		c.close()
 		c.unlock()
-		eventually(t, "every limit to be given back", server.idle)
+		waittest.Until(t, "every limit to be given back", server.idle)
 
 		framer := http2.NewFramer(nil, &fd.output)
 		framer.ReadMetaHeaders = hpack.NewDecoder(defaultTableSize, nil)

@@ -29,6 +29,8 @@ import (
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestMain(m *testing.M) {
@@ -107,7 +109,7 @@ func newFixture(t testing.TB, with setup) *fixture {
 	}
 	t.Cleanup(func() {
 		f.Shutdown(t.Context())
-		eventually(t, "every limit to be given back", f.idle)
+		waittest.Until(t, "every limit to be given back", f.idle)
 	})
 	return f
 }
@@ -170,15 +172,6 @@ func mutualTLS() *tls.Config {
 func withAndWithoutTLS(t *testing.T, test func(*testing.T, *tls.Config)) {
 	t.Run("plain", func(t *testing.T) { test(t, nil) })
 	t.Run("tls", func(t *testing.T) { test(t, mutualTLS()) })
-}
-
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
 }
 
 func wantCode(t testing.TB, err error, want codes.Code) {

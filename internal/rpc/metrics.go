@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+
+	"github.com/swapline/swapline/internal/metric"
 )
 
 // metrics has the grpc_server_* series under the names that dashboards know.
@@ -19,31 +20,26 @@ type metrics struct {
 }
 
 func newMetrics(s *Server) *metrics {
-	auto := promauto.With(s.opts.Metrics)
+	declare := metric.In(s.opts.Metrics)
 	labels := []string{"grpc_type", "grpc_service", "grpc_method"}
 	perMethod := func(name, help string, more ...string) *prometheus.CounterVec {
-		return auto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, append(more, labels...))
-	}
-	counter := func(name, help string) prometheus.Counter {
-		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+		return declare.Counters(name, help, append(more, labels...)...)
 	}
 	level := func(name, help string, value *atomic.Int64) {
-		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
+		declare.GaugeFunc(name, help,
+			func() float64 { return float64(value.Load()) })
 	}
 	level("grpc_server_connections", "Open client connections.", &s.conns.used)
 	level("grpc_server_queued_bytes", "Bytes queued for and from clients.", &s.queued)
 	return &metrics{
-		started:  perMethod("grpc_server_started_total", "Calls started."),
-		handled:  perMethod("grpc_server_handled_total", "Calls ended, by status.", "grpc_code"),
-		received: perMethod("grpc_server_msg_received_total", "Messages received."),
-		sent:     perMethod("grpc_server_msg_sent_total", "Messages sent."),
-		seconds: auto.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "grpc_server_handling_seconds", Help: "Time from a call's arrival to its end.",
-			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
-		}, labels),
-		shed:         counter("grpc_server_shed_total", "Calls refused or ended because of overload."),
-		refusedConns: counter("grpc_server_connections_refused_total", "Connections refused at the connection limit."),
-		stalledConns: counter("grpc_server_connections_stalled_total", "Stalled connections closed to free memory."),
+		started:      perMethod("grpc_server_started_total", "Calls started."),
+		handled:      perMethod("grpc_server_handled_total", "Calls ended, by status.", "grpc_code"),
+		received:     perMethod("grpc_server_msg_received_total", "Messages received."),
+		sent:         perMethod("grpc_server_msg_sent_total", "Messages sent."),
+		seconds:      declare.Histograms("grpc_server_handling_seconds", "Time from a call's arrival to its end.", 0.00025, 16, labels...),
+		shed:         declare.Counter("grpc_server_shed_total", "Calls refused or ended because of overload."),
+		refusedConns: declare.Counter("grpc_server_connections_refused_total", "Connections refused at the connection limit."),
+		stalledConns: declare.Counter("grpc_server_connections_stalled_total", "Stalled connections closed to free memory."),
 	}
 }
 

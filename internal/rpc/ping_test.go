@@ -7,6 +7,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func (f *fixture) holdsProbe() (held bool) {
@@ -44,7 +46,7 @@ func TestClientKeepaliveWorksWhileAProbeIsHeld(t *testing.T) {
 	stream := must(client.FullDuplexCall(t.Context()))
 	_ = stream.Send(streamAsking(1))
 	must(stream.Recv())
-	eventually(t, "the client's probe", f.holdsProbe)
+	waittest.Until(t, "the client's probe", f.holdsProbe)
 	time.Sleep(shortestInterval + 3*time.Second)
 	if !f.holdsProbe() {
 		t.Fatal("the probe was answered, or the connection is gone")

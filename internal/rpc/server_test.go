@@ -29,6 +29,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // The interop cases exit the process when they fail.
@@ -140,7 +142,7 @@ func TestOnlyAClientThatKeepsAskingIsEager(t *testing.T) {
 	if ask() {
 		t.Error("eager from the first call")
 	}
-	eventually(t, "the client to count as eager", ask)
+	waittest.Until(t, "the client to count as eager", ask)
 	time.Sleep(2 * eagerGap)
 	if ask() {
 		t.Error("still eager after a rest")
@@ -232,16 +234,16 @@ func TestParkedStreamsHoldNoGoroutines(t *testing.T) {
 		_ = c.framer.WriteData(c.open(duplexPath), false, must(encode(streamAsking())).bytes)
 		await[*http2.DataFrame](c, nil)
 	}
-	eventually(t, "the workers to go", func() bool { return runtime.NumGoroutine() < before+count/10 })
+	waittest.Until(t, "the workers to go", func() bool { return runtime.NumGoroutine() < before+count/10 })
 
 	_ = c.framer.WriteData(1, true, nil)
 	if got := c.awaitStatus(); got != "0" {
 		t.Errorf("status %s at the end of input", got)
 	}
 	_ = c.framer.WriteRSTStream(3, http2.ErrCodeCancel)
-	eventually(t, "two streams to be done", func() bool { return done.Load() == 2 })
+	waittest.Until(t, "two streams to be done", func() bool { return done.Load() == 2 })
 	c.conn.Close()
-	eventually(t, "every stream to be done", func() bool { return done.Load() == count })
+	waittest.Until(t, "every stream to be done", func() bool { return done.Load() == count })
 }
 
 func TestShutdownFinishesCallsInProgress(t *testing.T) {
@@ -303,7 +305,7 @@ func TestConnectionLimit(t *testing.T) {
 		t.Fatalf("a connection over the limit got %v", frame)
 	}
 	first.conn.Close()
-	eventually(t, "the place to be freed", f.idle)
+	waittest.Until(t, "the place to be freed", f.idle)
 	f.raw().sync()
 }
 
