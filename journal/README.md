@@ -1,0 +1,78 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed. Figures here are from when
+an entry was written. The current ones are in [docs/performance.md](../docs/performance.md).
+
+## Start here
+
+| Entry | About |
+|---|---|
+| [research](research.md) | What public failures, raft's contract and early measurements taught before any code |
+| [known-failures](known-failures.md) | 35 failures of similar systems, each with the test or the reason that rules it out |
+
+## The swap and the file
+
+| Entry | About |
+|---|---|
+| [swap-backend](swap-backend.md) | One view and one writer a file, so that the three classic failures cannot arise |
+| [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
+| [transfer](transfer.md) | Compression, skipping free pages, and pacing |
+| [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file |
+| [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
+| [lagging-watchers](lagging-watchers.md) | Feeding watchers from a peer, against moving them or waiting |
+
+## Consensus
+
+| Entry | About |
+|---|---|
+| [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage |
+| [applying-before-the-sync](applying-before-the-sync.md) | Keeping one slow disk from stalling its replica's reads |
+| [read-rounds](read-rounds.md) | Four ways to find a read index, and why a one-round-trip poll won |
+| [failover](failover.md) | Quick elections without a short timeout |
+| [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
+| [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
+| [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |
+
+## Clients
+
+| Entry | About |
+|---|---|
+| [grpc-front-end](grpc-front-end.md) | Tuned grpc-go against a small server of our own |
+| [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
+| [overload](overload.md) | Which calls are refused first, and how overload is seen |
+| [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
+| [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
+| [auth-tokens](auth-tokens.md) | Tokens and permissions that need nothing rebuilt after a swap |
+| [matching-etcd](matching-etcd.md) | Which of etcd's oddities are copied, and which are not |
+
+## Operations
+
+| Entry | About |
+|---|---|
+| [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
+| [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
+
+## Measuring and checking
+
+| Entry | About |
+|---|---|
+| [benchmark-method](benchmark-method.md) | A fair, open-loop load that checks every answer |
+| [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd |
+| [checker](checker.md) | Checking a whole history without a search |
+| [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
+| [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
+| [design-review](design-review.md) | An independent review of the design, its assumptions and the manual |
+
+## Bugs
+
+| Entry | About |
+|---|---|
+| [bugs-backend](bugs-backend.md) | The backend and the transfer |
+| [bugs-state](bugs-state.md) | The state machine |
+| [bugs-consensus](bugs-consensus.md) | Consensus, the store and read replicas, found by reading |
+| [bugs-api](bugs-api.md) | The client API, watches and leases |
+| [bugs-rpc](bugs-rpc.md) | The gRPC server |
+| [bugs-operations](bugs-operations.md) | Settings, status, packaging and outside clients |
+| [bugs-disk](bugs-disk.md) | Found by crash points |
+| [bugs-faults](bugs-faults.md) | Found by torture runs and fault scenarios |
+| [bugs-benchmark](bugs-benchmark.md) | The benchmark and the cluster launcher |
