@@ -38,6 +38,15 @@ Other faults broke three of its transfers, one donor took 12 s to offer a file, 
 on the saturated disk. The limit was briefly made to grow with the file (388ab6e), and put back: a limit is
 not loosened because a run missed it.
 
+The same seed and options were then run twice under the one-minute limit, with the 300 ms timer:
+
+| Commit | Machine load | Installs | Slowest read | Verdict |
+|---|---|---|---|---|
+| cf5c361 | 28, falling | 4 | 249 ms | Failed: the rig did not wait for a defragmentation (below) |
+| d2939f3 | 7 | 10 | 292 ms | Failed: the checker mismatched a delete (below). The same history passes the corrected checker. |
+
+Neither had a frozen replica or one that was slow to rejoin. A seed does not fix timing, so their faults differed.
+
 ## In the test rig
 
 **The partition proxy collapsed on a busy machine.** Four runs at once all reported a cluster that never
@@ -51,3 +60,12 @@ The scenario now empties that replica's disk.
 
 **A failed run took ten minutes to say so,** as each final check waited its full minute, and each reported
 its own deadline instead of the last real error.
+
+**Each try at a defragmentation had 3 s.** A 1 GB replica finished five in a row, in 8-14 s each, while the rig
+reported that it had finished none in a minute. One try may now use the whole minute.
+
+**The checker reported a deletion that nobody had asked for.** One key was deleted three times by requests of
+unknown outcome. Two had named that key, and others its range. The second deletion came while the key was alone in
+its range, so either kind fitted; greedy matching spent a single-key request on it, and had none left for the
+third. The server was right. Matching now takes an earlier choice back. `TestDoctoredHistories` has this case,
+and its twin in which one delete really applies twice.

@@ -22,7 +22,9 @@ it, each acknowledged write must be one of those revisions, and revisions must r
 wrong watch can cause an alarm under the wrong heading, but cannot hide a wrong answer.
 
 Puts carry unique values, which identifies an unknown put. Deletes carry nothing, so they are matched
-greedily, single keys before ranges; the spans nest, so that never takes a request needed later.
+to revisions by augmenting paths. The first version was greedy, single keys before ranges, on the argument
+that spans nest. That was wrong, and raised one false alarm after more than a hundred runs: a range delete fits
+a one-key revision only while that key is alone in the range, so the single delete may be the one needed later.
 
 The price: compaction must stay behind that watch, so the recorder does the compacting.
 
@@ -80,17 +82,18 @@ disks, on a busy shared machine:
 
 In another run a keep-alive succeeded 3 ms after its lease was known to have ended.
 
-There was one false alarm. etcd reports no progress on a stream while a compacted watch on it has not been
+There was one false alarm on etcd. etcd reports no progress on a stream while a compacted watch on it has not been
 cancelled by the client, so a healthy watch looked stuck. The recorder now cancels, as clientv3 does.
 
 ## Totals on Swapline
 
 Runs of 60 s on one busy shared machine, each on the newest commit of the time: 3 and 5 voters, up to 14
-read replicas, TLS with authentication, and the race detector, with files of 1-30 MB.
+read replicas, TLS with authentication, and the race detector, with files of 1-30 MB. Runs with larger files,
+and their failures, are in `bugs-faults.md`.
 
 | Runs | Faults | Installs | Acknowledged writes | Reads | Watch events | Lease renewals |
 |---|---|---|---|---|---|---|
-| 64 | 4,273 | 2,177 | 408,295 | 842,924 | 1,183,050 | 58,422 |
+| 118 | 7,577 | 4,030 | 683,253 | 1,400,066 | 2,086,449 | 109,799 |
 
 None gave a wrong answer. 2 broke the time limit, and one more, which is not counted, never recovered;
 `bugs-faults.md` has the causes. Installs are counted from a metric, so any just before a kill are missed.

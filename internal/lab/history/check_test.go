@@ -144,6 +144,8 @@ var doctorings = []doctoring{
 	{"a refused write applies", WritesOnce, func(s *story) { s.refuse("unknown put", rpctypes.ErrTooManyRequests) }},
 	{"nobody asked for a put", WritesOnce, func(s *story) { s.drop("unknown put") }},
 	{"nobody asked for a delete", WritesOnce, func(s *story) { s.drop("unknown delete") }},
+	{"a range delete and a single one both fit the first of two deletions", "", func(s *story) { deleteTwice(s, all) }},
+	{"one delete of unknown outcome applies twice", WritesOnce, func(s *story) { deleteTwice(s, Span{Key: "k/z"}) }},
 	{"a write fails with a code that clients resend on", WritesOnce, func(s *story) { s.named["unknown put"].Outcome = Resend }},
 
 	{"a read is stale", Linearizable, func(s *story) { s.move("racing read", 41, 45) }},
@@ -201,6 +203,17 @@ var doctorings = []doctoring{
 	{"a read needs no credential", Guarded, func(s *story) { s.named["read"].Txn.Anonymous = true }},
 	{"a replica never returns", Recovers, func(s *story) { s.add("stuck", 9000, 9000, Record{Stuck: "did not start"}) }},
 	{"the witness stops short", Complete, func(s *story) { s.drop("witnessed"); s.drop("expiry") }},
+}
+
+// deleteTwice deletes k/a while it is the only key, and again beside another.
+// One unknown delete names k/a, and a second names the given span.
+func deleteTwice(s *story, second Span) {
+	for _, span := range []Span{{Key: "k/a"}, second} {
+		s.add("delete", 5000, 5010, Record{Outcome: Unknown, Txn: &Txn{Then: []Op{{Verb: Delete, Span: span}}}})
+	}
+	again := KV{Key: "k/a", Value: "six", Create: 9, Mod: 9, Version: 1}
+	s.add("again", 5000, 5010, Record{Outcome: Unknown, Txn: &Txn{Then: put(again).Then}})
+	s.witness(KV{Key: "k/a", Mod: 8}, again, KV{Key: "k/d", Value: "five", Create: 10, Mod: 10, Version: 1}, KV{Key: "k/a", Mod: 11})
 }
 
 func silence(node int) Record {

@@ -1,16 +1,13 @@
 package history
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // causes finds, for each revision in the model, the one request that made it.
 type causes struct {
 	*checker
 	acknowledged map[int64]*Record  // by revision
 	byValue      map[string]*Record // every request with a put
-	deletes      []*Record          // of unknown outcome, and not yet used
+	deletes      []*Record          // of unknown outcome
 	used         map[*Record]int64  // the revision that each request has explained
 	attached     map[int64]int      // how many keys each lease has
 }
@@ -26,11 +23,6 @@ func (c *checker) checkWrites() {
 			m.index(r)
 		}
 	}
-	// A delete carries no mark of its sender. Trying single keys before ranges,
-	// and older requests first, never takes a request that a later revision needs.
-	slices.SortFunc(m.deletes, func(a, b *Record) int {
-		return cmp.Or(cmp.Compare(a.Txn.Then[0].End, b.Txn.Then[0].End), cmp.Compare(a.Call, b.Call))
-	})
 	for log := c.model.log; len(log) > 0; {
 		n := through(log, log[0].Mod)
 		m.explain(log[:n])
@@ -87,10 +79,12 @@ func (m *causes) explain(changes []KV) {
 	revision := changes[0].Mod
 	cause := m.acknowledged[revision]
 	if cause == nil {
-		if m.endsLease(changes) {
+		put := slices.IndexFunc(changes, func(kv KV) bool { return kv.Version > 0 })
+		if put < 0 {
+			m.explainDeletion(changes)
 			return
 		}
-		if cause = m.unacknowledged(changes); cause == nil {
+		if cause = m.unacknowledged(changes, changes[put].Value); cause == nil {
 			return
 		}
 		m.Counts[UnknownApplied]++
@@ -101,13 +95,19 @@ func (m *causes) explain(changes []KV) {
 	}
 }
 
-// unacknowledged returns the request of unknown outcome that made a revision, or fails.
-func (m *causes) unacknowledged(changes []KV) *Record {
-	put := slices.IndexFunc(changes, func(kv KV) bool { return kv.Version > 0 })
-	if put < 0 {
-		return m.takeDelete(changes)
+func (m *causes) explainDeletion(changes []KV) {
+	switch {
+	case m.endsLease(changes):
+	case m.matchDelete(changes, map[*Record]bool{}):
+		m.Counts[UnknownApplied]++
+	default:
+		m.fail(WritesOnce, nil, "no request or lease explains the deletion %+v", changes)
 	}
-	switch r := m.byValue[changes[put].Value]; {
+}
+
+// unacknowledged returns the request of unknown outcome that put a value, or fails.
+func (m *causes) unacknowledged(changes []KV, value string) *Record {
+	switch r := m.byValue[value]; {
 	case r == nil:
 		m.fail(WritesOnce, nil, "nobody asked for %+v", changes)
 	case r.Outcome == Refused:
@@ -122,18 +122,24 @@ func (m *causes) unacknowledged(changes []KV) *Record {
 	return nil
 }
 
-func (m *causes) takeDelete(changes []KV) *Record {
+// matchDelete finds a delete of unknown outcome for a revision. A delete carries
+// no mark of its sender, and several may fit, so one that was given to an earlier
+// revision is taken back if that revision can do with another.
+func (m *causes) matchDelete(changes []KV, tried map[*Record]bool) bool {
 	sentBy := m.seen.reached(changes[0].Mod)
-	i := slices.IndexFunc(m.deletes, func(r *Record) bool {
-		return r.Call <= sentBy && r.Txn.Then[0].contains(changes[0].Key) && m.makes(r, changes)
-	})
-	if i < 0 {
-		m.fail(WritesOnce, nil, "no request or lease explains the deletion %+v", changes)
-		return nil
+	for _, takeBack := range []bool{false, true} {
+		for _, r := range m.deletes {
+			if r.Call > sentBy || !r.Txn.Then[0].contains(changes[0].Key) || tried[r] || (m.used[r] > 0) != takeBack || !m.makes(r, changes) {
+				continue
+			}
+			tried[r] = true
+			if !takeBack || m.matchDelete(m.model.changes(m.used[r]-1, m.used[r]), tried) {
+				m.used[r] = changes[0].Mod
+				return true
+			}
+		}
 	}
-	r := m.deletes[i]
-	m.deletes = slices.Delete(m.deletes, i, i+1)
-	return r
+	return false
 }
 
 // endsLease reports whether a revision deletes all the keys of one lease and
