@@ -69,3 +69,14 @@ unknown outcome. Two had named that key, and others its range. The second deleti
 its range, so either kind fitted; greedy matching spent a single-key request on it, and had none left for the
 third. The server was right. Matching now takes an earlier choice back. `TestDoctoredHistories` has this case,
 and its twin in which one delete really applies twice.
+
+**A watch was asked to reach a revision before its own start.** A watcher saw that the run was not over, slept,
+and then drew a start 20 revisions ahead, past the run's last write. The server rightly reported no progress, and
+`TestTransferSurvivesInterruption` failed with a watch from 2134 that "never reached" 2112. The start is now drawn
+before that check. What a watch must reach is unchanged.
+
+**The overload scenario stalled its neighbours.** `TestMassExpirySparesLiveLeases` failed once, on a busy machine,
+with 22 reads over 500 ms. The two on record returned over 200 ms after their own deadline, so the recorder itself was
+not running. Scenarios share a process, and one of them floods from 6,000 goroutines. With the flood made to overlap,
+pings took up to 194 ms in one of two runs; in two runs without that overlap, none took over 25 ms. That did not repeat the
+whole 1.7 s stall, so the cause is likely and not proven. The flood now runs alone.

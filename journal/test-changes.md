@@ -13,6 +13,7 @@ that failed before?
 | `9f127df`: `TestTricklingTransferIsAbandoned` waits for one ended fetch, and not for one more | A receiver that never gives up, if an earlier attempt had been refused | It waits for one more, and keeps the added check that nothing was installed |
 | `9f127df`: the test of leading and donating after a crash wipes the lagging replica and starts all three | A fault in one replica that must do both, with no third to help. The old test was wrong: a restart shows more of the log, so no file was needed | The old story is back beside the new one, with a gap larger than a segment |
 | `6b9f75b`: the power-cut run draws `broken-rejoin` in place of `wipe` | Little, but a plain wipe was no longer drawn | It draws both |
+| `388ab6e`: the time to heal grows with the file | A slow recovery, after a run had missed the limit | `cf5c361` had already undone it |
 | `921c0b6`: the watch scenarios resume a stream that ends | A server that ends a plain client's stream | `865ac07` had already undone it |
 
 ## As strict
@@ -42,6 +43,7 @@ the server holds for it still counts. Only the client's garbage has gone.
 | `921c0b6`, `18c740d`: the tests of an empty voter and of a second process were deleted | Each was a duplicate. `TestForgetfulVoterCannotOutvoteASavedWrite` and `TestSecondProcessIsRefused` run in CI |
 | `f6b0f03`: an overloaded server is expected to answer `ResourceExhausted` | The server's answer changed, and the test still names one code |
 | `ef39339`: the stories of the three failures wait for the old file's removal a step later | Every check is still made |
+| `d2939f3`: one try at defragmenting may take the whole minute, and not 3 s | The minute is the limit, and it is unchanged |
 | `7267406`: etcd is asked with the sort order spelt out | It removes an allowed difference |
 
 ## Narrower on purpose

@@ -123,7 +123,7 @@ func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 
 // 6,000 writers keep 190 MiB in flight, and send again as soon as they are refused.
 func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
-	s := start(t, 3, "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=5000")
+	s := startAlone(t, 3, "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=5000")
 	const live, writersPerNode = 1, 2000
 	s.grant(s.Node(0), live, 3)
 	s.keepAlive(live, s.Nodes()...)

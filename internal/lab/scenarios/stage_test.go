@@ -44,7 +44,14 @@ type stage struct {
 // start runs a healthy cluster, beside other tests.
 func start(t *testing.T, size int, flags ...string) *stage {
 	t.Helper()
-	s := layOut(t, cluster.Options{Size: size, Flags: flags})
+	t.Parallel()
+	return startAlone(t, size, flags...)
+}
+
+// startAlone is start for a test whose load would stall the other tests' clients, which share its process.
+func startAlone(t *testing.T, size int, flags ...string) *stage {
+	t.Helper()
+	s := newStage(t, cluster.Options{Size: size, Flags: flags})
 	s.must(s.StartAll())
 	s.whole(s.Nodes()...)
 	return s
@@ -53,6 +60,11 @@ func start(t *testing.T, size int, flags ...string) *stage {
 func layOut(t *testing.T, options cluster.Options) *stage {
 	t.Helper()
 	t.Parallel()
+	return newStage(t, options)
+}
+
+func newStage(t *testing.T, options cluster.Options) *stage {
+	t.Helper()
 	options.Proxy, options.Dir = true, t.ArtifactDir()
 	return &stage{Cluster: clustertest.New(t, options), t: t}
 }

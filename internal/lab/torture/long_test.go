@@ -26,6 +26,7 @@ func (d tearingDisks) PowerCut(node int) error { return d[node].TornPowerCut(ran
 func (d tearingDisks) Settle(node int) error   { return d[node].Settle() }
 
 func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
+	t.Parallel()
 	dir := t.ArtifactDir()
 	var disks tearingDisks
 	for node := range 3 {
@@ -41,6 +42,7 @@ func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
 
 // The recorder is told nothing of the faults, and must raise no false alarm.
 func TestRecordingToleratesFaultsThatItCannotSee(t *testing.T) {
+	t.Parallel()
 	load := torture.Load{Rate: 300, Ballast: 4 << 20, BallastRate: 100}
 	c := clustertest.Start(t, cluster.Options{Size: 3, Flags: torture.ShortLog(load)})
 	recording, stop := context.WithCancel(t.Context())
@@ -67,6 +69,7 @@ func TestRecordingToleratesFaultsThatItCannotSee(t *testing.T) {
 }
 
 func TestPromisesHoldWithReadReplicasTLSAndAuth(t *testing.T) {
+	t.Parallel()
 	holds(t, torture.Options{
 		Command: []string{clustertest.Binary(t), "serve"}, Dir: t.ArtifactDir(),
 		Voters: 3, ReadReplicas: 3, Secure: true, Duration: time.Minute,

@@ -120,13 +120,18 @@ func (w *Workload) witness() {
 
 // keepWatching stays on one replica, so that its watches live through that replica's swaps.
 func (w *Workload) keepWatching(r *replica, random *rand.Rand) {
-	for w.final.Load() == 0 && sleep(w.watchers.ctx, 100*time.Millisecond) {
+	for sleep(w.watchers.ctx, 100*time.Millisecond) {
+		// Drawn before the check, so that the run's last writes pass every start.
+		first, second := w.drawWatch(random), w.drawWatch(random)
+		if w.final.Load() != 0 {
+			return
+		}
 		ctx, cancel := context.WithCancel(w.watchers.ctx)
 		if random.IntN(2) == 0 {
 			// A server may send etcd's own client elsewhere, since that one resumes by itself.
 			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
 		}
-		if s, err := w.openWatches(ctx, r, w.drawWatch(random), w.drawWatch(random)); err == nil {
+		if s, err := w.openWatches(ctx, r, first, second); err == nil {
 			s.follow(ctx, random)
 		}
 		cancel()
