@@ -11,7 +11,7 @@ parameters, format arguments, and where a library's interface asks for it.
 
 ## One wrong default: keep-alives after a revocation
 
-Renewals enter the log without their credentials, hundreds to an entry, so the receiving replica authorised them against its
+Renewals enter the log without their credentials, many to an entry, so the receiving replica authorised them against its
 own file. One that was behind went on renewing for a user whose right had been revoked, for as long as its transfer took.
 
 | Option | Why not, or why |
@@ -22,7 +22,7 @@ own file. One that was behind went on renewing for a user whose right had been r
 | **Make the check a linearizable read** | Exact. It joins a read round, and a replica that is behind forwards it like any other |
 
 Only the last was built. `TestAReplicaThatIsBehindRenewsByTodaysPermissions` failed before it. With auth off, nothing has changed:
-keep-alives must not depend on read rounds, which overload refuses first. That leaves one gap, which the manual states. A
+keep-alives should not depend on read rounds, which give up sooner under overload. That leaves one gap, which the manual states. A
 replica that has not yet heard that auth was turned on renews for anyone who knows a lease's ID. The cost with auth on, one
 more reader in a round for each keep-alive, was not measured.
 
