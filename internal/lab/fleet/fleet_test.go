@@ -135,6 +135,22 @@ func TestHonestStorePassesThroughRefusalsAndReconnects(t *testing.T) {
 	}
 }
 
+// etcd repeats the notice of compaction when over 512 watchers are behind.
+func TestCompactedWatchIsRestartedOnce(t *testing.T) {
+	repeatNotice := on(func(r *pb.WatchResponse) {
+		if r.WatchId == 1 && len(r.Events) > 0 { // each machine's first watch
+			r.Events, r.Canceled, r.CompactRevision = nil, true, 1
+		}
+	})
+	f := play(t, fleet.Config{}, repeatNotice, func(r *record.Record) bool {
+		return r.Wrong > 0 || r.Sum(record.Window{To: time.Hour}, record.Event).Count > 50
+	})
+	r, err := f.Stop(t.Context())
+	if err != nil || r.Wrong > 0 || r.Rewatches == 0 || r.Rewatches > data.Machines {
+		t.Errorf("%v, %+v", err, r)
+	}
+}
+
 // play runs a fleet through a tampering proxy until its record shows something.
 func play(t *testing.T, config fleet.Config, tamper tamper, shows func(*record.Record) bool) *fleet.Fleet {
 	t.Helper()

@@ -25,7 +25,8 @@ type watchStream struct {
 	lastID int64 // IDs are not reused: etcd does not free a compacted watch's
 }
 
-// watch is a watcher's ID, and the revision through which it has been told.
+// watch is a watcher's ID, which is zero once it has ended, and the revision
+// through which it has been told.
 type watch struct{ id, revision int64 }
 
 // placeWatches opens the machine's watches unless it has them, on any
@@ -74,32 +75,42 @@ func (s *watchStream) create(w *watch, key, end []byte) {
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }
 
+// hear drops what comes for a watch that has ended, as clientv3 does.
 func (m *machine) hear(stream *watchStream, reply *pb.WatchResponse) {
-	s := m.shard
-	watches, hearEvent, reread := []*watch{&m.config}, m.hearConfig, m.rereadConfig
-	if s.Broadcast && reply.WatchId == m.broadcast.id {
-		watches, hearEvent, reread = []*watch{&m.broadcast}, m.hearBroadcast, m.rereadBroadcast
+	switch id := reply.WatchId; {
+	case reply.Canceled && reply.CompactRevision == 0:
+		m.shard.obstacle = fmt.Errorf("a watch was cancelled: %s", reply.CancelReason)
+		m.shard.record.WrongAnswer(m.shard.obstacle)
+	case id == clientv3.InvalidWatchID: // the progress of the whole stream
+		m.config.progress(reply)
+		m.broadcast.progress(reply)
+	case id == m.config.id && reply.Created:
+		m.watching()
+	case id == m.config.id:
+		m.hearFor(&m.config, reply, m.hearConfig, func() { m.rereadConfig(stream) })
+	case id == m.broadcast.id && !reply.Created:
+		m.hearFor(&m.broadcast, reply, m.hearBroadcast, func() { m.rereadBroadcast(stream) })
 	}
+}
+
+func (m *machine) hearFor(w *watch, reply *pb.WatchResponse, hearEvent func(*mvccpb.Event) error, reread func()) {
 	switch {
 	case reply.CompactRevision != 0:
 		// A real agent would now read its keys again and watch from there.
-		s.record.Rewatches++
-		reread(stream)
-	case reply.Canceled:
-		s.obstacle = fmt.Errorf("a watch was cancelled: %s", reply.CancelReason)
-		s.record.WrongAnswer(s.obstacle)
-	case reply.Created && reply.WatchId == m.config.id:
-		m.watching()
-	case !reply.Created && len(reply.Events) == 0: // a report of progress
-		if reply.WatchId == clientv3.InvalidWatchID {
-			watches = append(watches, &m.broadcast)
-		}
-		for _, w := range watches {
-			w.revision = max(w.revision, reply.Header.GetRevision())
-		}
+		m.shard.record.Rewatches++
+		w.id = 0
+		reread()
+	case len(reply.Events) == 0:
+		w.progress(reply)
 	}
 	for _, event := range reply.Events {
-		s.right(hearEvent(event))
+		m.shard.right(hearEvent(event))
+	}
+}
+
+func (w *watch) progress(reply *pb.WatchResponse) {
+	if w.id != 0 {
+		w.revision = max(w.revision, reply.Header.GetRevision())
 	}
 }
 
