@@ -19,7 +19,7 @@ const (
 	helperLimit = 50 * time.Millisecond
 	// hopLimit is how long a one-key read waits for one helper before it tries the next.
 	hopLimit = 120 * time.Millisecond
-	// maxHops is how many helpers a read is offered to.
+	// maxHops is how many helpers a read is offered to before it pauses.
 	maxHops = 3
 	// maxForwarding bounds the reads that are out with helpers: a tenth of a
 	// second's worth at 40,000 a second. Past it, clients do better to go there themselves.
@@ -106,8 +106,8 @@ func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credenti
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), round.Index), command...)
 	deadline, turn := round.opened.Add(forwardLimit), r.turn.Add(1)
 	r.metrics.forwardedReads.Inc()
-	for hop := 0; hop < maxHops && ctx.Err() == nil && time.Now().Before(deadline); hop++ {
-		if helper, ok := r.pickHelper(turn, hop); ok {
+	for hop := 0; ctx.Err() == nil && time.Now().Before(deadline); hop++ {
+		if helper, ok := r.pickHelper(turn, hop%maxHops); ok {
 			limit := time.Duration(0)
 			if isOneKey(req) {
 				limit = min(hopLimit, time.Until(deadline))
@@ -116,14 +116,17 @@ func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credenti
 				return result.Reply, result.Err
 			}
 		}
-		if !round.Cold && r.store.Applier.Applied() >= round.Index {
+		// When all have failed, perhaps all are behind, as just after a large
+		// write. Or the connections to them are only now coming back.
+		exhausted := hop%maxHops == maxHops-1
+		if exhausted {
+			r.awaitApplied(ctx, round.Index, retryPause)
+		}
+		if (exhausted || !round.Cold) && r.store.Applier.Applied() >= round.Index {
 			return r.query(ctx, c, req)
 		}
 	}
-	// Perhaps everyone is behind, as just after a large write.
-	last, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	if r.store.Applier.Await(last, round.Index) == nil {
+	if r.store.Applier.Applied() >= round.Index {
 		return r.query(ctx, c, req)
 	}
 	r.metrics.refusedReads.Inc()

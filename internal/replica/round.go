@@ -25,6 +25,10 @@ const (
 	forwardLimit = 300 * time.Millisecond
 )
 
+// cutOffPatience replaces indexLimit once the replica has had no leader for
+// longer than an election takes. Its clients are then better off elsewhere.
+const cutOffPatience = 20 * time.Millisecond
+
 // readersInTurn is how many of a round's readers share a goroutine. Each may
 // look a key up, perhaps on disk, and write to a socket.
 const readersInTurn = 32
@@ -108,8 +112,13 @@ func (round Round) tell(readers []reader) {
 func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
 	ctx, cancel := context.WithDeadline(r.life, info.Opened.Add(indexLimit))
 	defer cancel()
+	var patience time.Duration
+	if r.routes.LeaderlessFor() > r.config.ElectionTimeout {
+		patience = cutOffPatience
+	}
 	err = r.run(ctx, errand{
 		repeatable: true,
+		patience:   patience,
 		here: func(ctx context.Context) (err error) {
 			index, err = r.node.ReadIndex(ctx)
 			return err
@@ -143,11 +152,16 @@ func (r *Replica) reach(index uint64) bool {
 	if applied < r.missed.Load() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(r.life, applyLimit)
-	defer cancel()
-	if r.store.Applier.Await(ctx, index) == nil {
+	if r.awaitApplied(r.life, index, applyLimit) {
 		return true
 	}
 	r.missed.Store(index)
 	return false
+}
+
+// awaitApplied reports whether the applier gets to index within limit.
+func (r *Replica) awaitApplied(ctx context.Context, index uint64, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return r.store.Applier.Await(ctx, index) == nil
 }

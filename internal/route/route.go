@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/swapline/swapline/internal/peer"
 )
@@ -27,7 +28,9 @@ type Table struct {
 }
 
 type entry struct {
-	route    Route
+	route Route
+	// led is when there last was a leader, if there is none now.
+	led      time.Time
 	validity context.Context
 	expire   context.CancelFunc
 }
@@ -45,6 +48,14 @@ func (t *Table) Get() (Route, context.Context) {
 	return e.route, e.validity
 }
 
+// LeaderlessFor returns how long there has been no leader, or zero if there is one.
+func (t *Table) LeaderlessFor() time.Duration {
+	if e := t.current.Load(); e.route.Leader == 0 {
+		return time.Since(e.led)
+	}
+	return 0
+}
+
 // Set replaces the route, if r differs from it.
 func (t *Table) Set(r Route) {
 	t.mu.Lock()
@@ -57,5 +68,9 @@ func (t *Table) Set(r Route) {
 
 func (t *Table) store(r Route) {
 	validity, expire := context.WithCancel(context.Background())
-	t.current.Store(&entry{r, validity, expire})
+	led := time.Now()
+	if old := t.current.Load(); old != nil && old.route.Leader == 0 {
+		led = old.led
+	}
+	t.current.Store(&entry{r, led, validity, expire})
 }
