@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/datadir"
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -55,7 +56,7 @@ type Follower struct {
 	// applying has a token for each frame that the applier has yet to finish.
 	applying chan struct{}
 	// appended has a token while the log has entries to sync.
-	appended chan struct{}
+	appended wait.Signal
 	// logMu keeps a swap apart from syncing and trimming.
 	logMu sync.Mutex
 	// searches counts the searches so far, which run one at a time.
@@ -69,11 +70,10 @@ const maxApplying = 16
 
 // New returns a Follower that continues from the store's applied index.
 func New(o Options) *Follower {
-	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: make(chan struct{}, 1)}
+	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: wait.NewSignal()}
 	f.position.Store(new(Position))
 	f.received.Store(o.Store.Applier.Applied())
-	promauto.With(o.Metrics).NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "swapline_tree_depth", Help: "Hops from this read replica up to a voter; 0 while it has no upstream."},
+	metric.In(o.Metrics).GaugeFunc("swapline_tree_depth", "Hops from this read replica up to a voter; 0 while it has no upstream.",
 		func() float64 { return float64(max(0, len(f.Position().Path)-1)) })
 	return f
 }
@@ -138,7 +138,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			warned = true
 			f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked))
 		}
-		sleep(ctx, pause)
+		wait.Sleep(ctx, about(pause))
 	}
 	return nil, nil
 }
@@ -175,7 +175,7 @@ func (f *Follower) keepLog(ctx context.Context) error {
 			return nil
 		case <-f.appended:
 		}
-		if !sleep(ctx, logInterval) {
+		if !wait.Sleep(ctx, about(logInterval)) {
 			return nil
 		}
 		f.logMu.Lock()
@@ -190,13 +190,3 @@ func (f *Follower) keepLog(ctx context.Context) error {
 
 // about varies d at random, so that replicas do not move in step.
 func about(d time.Duration) time.Duration { return d/2 + rand.N(d) }
-
-// sleep waits for about d, and reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(about(d)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/store"
@@ -55,8 +55,7 @@ type downstream struct {
 func NewServer(o ServerOptions) *Server {
 	s := &Server{ServerOptions: o}
 	o.Network.Handle(peer.Feed, s.serve)
-	promauto.With(o.Metrics).NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "swapline_downstream_replicas", Help: "Read replicas that this replica feeds."},
+	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
 		func() float64 {
 			s.mu.Lock()
 			defer s.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -166,10 +167,7 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	}
 	s.Store.Log.Append(entries, nil)
 	s.received.Add(uint64(len(entries)))
-	select {
-	case s.appended <- struct{}{}:
-	default:
-	}
+	s.appended.Raise()
 	s.Store.Applier.Enqueue(unpacked, func([]state.Member) { <-s.applying })
 	return nil
 }
@@ -180,7 +178,7 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 	file, err := s.Store.Fetch(attached, s.Network, s.address, max(s.answer.NeedsFile, s.received.Load()+1))
 	if err != nil {
 		s.end(fmt.Errorf("fetch a file: %w", err))
-		sleep(ctx, failedFetchPause)
+		wait.Sleep(ctx, about(failedFetchPause))
 		return nil
 	}
 	s.logMu.Lock()

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -76,9 +78,7 @@ func (s Share) supervise(ctx context.Context, r Replica, flags []string, neighbo
 			pause = minRestartPause
 		}
 		s.Logger.Warn("a replica exited", "name", r.Name, "status", err, "log", logPath, "restartIn", pause)
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}
