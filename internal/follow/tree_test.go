@@ -18,16 +18,16 @@ import (
 
 // tree is a cluster with read replicas, and the last value written to its one key.
 type tree struct {
-	*testing.T
+	testing.TB
 	*cluster.Cluster
 	ctx   context.Context
 	value int
 }
 
-func grow(t *testing.T, options cluster.Options, readReplicas int) (*tree, []*cluster.Node) {
+func grow(t testing.TB, options cluster.Options, readReplicas int) (*tree, []*cluster.Node) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	tr := &tree{T: t, Cluster: clustertest.Start(t, options), ctx: ctx}
+	tr := &tree{TB: t, Cluster: clustertest.Start(t, options), ctx: ctx}
 	tr.write(tr.Node(0))
 	var added []*cluster.Node
 	for range readReplicas {
