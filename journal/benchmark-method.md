@@ -37,7 +37,8 @@ by each reply.
 | After (13092e8) | 2.7-2.8 | 1.3-1.4 ms |
 
 That is 40 µs a request, scans included, so five times the rates should take about 13 cores. We have not shown it:
-on one 32-core machine the servers give out first, and that load needs copies on several machines.
+on one 32-core machine the servers give out first, and that load needs copies on several machines. With
+5,000 connections and a closed loop, where replies come in batches, 8 workers reached 354,000-369,000 requests/s.
 
 ## Checking without a shared history
 

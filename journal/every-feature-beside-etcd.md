@@ -24,6 +24,10 @@ The ratio is etcd's median over Swapline's.
 | backup | afec0e1 | 782 ms (753-825) | 892 ms (835-994) | 1.1 |
 | broadcast, p99 | 13092e8 | 74 ms (70-82) | 295 ms (279-369) | 4.0 |
 | reconnect | 8e99852 | 1.03 s (1.00-1.03) | 1.70 s (1.67-1.89) | 1.7 |
+| crowded-swap, longest read | 7c2d0f2 | 600 ms (462-642) | 4.55 s (4.01-5.00) | 7.6 |
+
+In crowded-swap the readers saturate both systems. During the swap Swapline answered 354,000-369,000 requests/s
+and etcd 57,000-65,000.
 
 Two workloads take etcd minutes, and ran once, on 6 cores of a busy shared machine (39ac21a):
 
@@ -54,9 +58,9 @@ replicas and came before the fixes below. Size 10 (39ac21a) had one replica, to 
 | backup | 109 ms | 93 ms | 7.53 s | 8.99 s |
 | broadcast | 38 ms | 84 ms | | |
 | reconnect | 239 ms | 307 ms | | |
-| crowded-swap | 192 ms | 1.07 s | | |
+| crowded-swap | 192 ms | void | | |
 
-Empty cells were not run.
+Empty cells were not run. The void one came before a fix to the benchmark ([bugs-benchmark.md](bugs-benchmark.md)).
 
 ## The gaps that it found
 
@@ -81,4 +85,8 @@ versions they tie.
   would have to run in parallel. The run that did not finish had a load average near 90 and only its time limit to go
   by; two more at that size and 25 small ones all finished.
 - **Past reads of keys with 10,000 versions** were slower than etcd's in the one run.
+- **A swap under 20,000 concurrent reads** misses both of its goals. The longest read was over 500 ms in two runs of
+  three, and 895 ms in one more on a shared machine. A replica's peak anonymous memory rose by 8%, 36% and 50% (from
+  120-145 MB to 157-191 MB) against a goal of 10%; etcd's peak was 0.9-1.0 GB. Neither miss has been profiled, and
+  the file was made from 300 MB of values, not 8 GB.
 - **Writes alone** are 1.7 times etcd's, against a goal of 2. The stock clients that send them share the machine.
