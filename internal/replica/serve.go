@@ -47,9 +47,7 @@ func (r *Replica) servePeers() {
 
 // mayDonate waits until this replica's file is as new as a peer needs.
 func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, r.config.ElectionTimeout)
-	defer cancel()
-	if r.store.Applier.Await(ctx, minIndex) != nil || !r.sound() {
+	if !r.awaitApplied(ctx, minIndex, r.config.ElectionTimeout) || !r.sound() {
 		return errors.New("this replica is behind too")
 	}
 	return nil
@@ -83,12 +81,8 @@ func (r *Replica) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.store.Applier.Applied() < index {
-		limited, cancel := context.WithTimeout(ctx, helperLimit)
-		defer cancel()
-		if r.store.Applier.Await(limited, index) != nil {
-			return nil, ErrBehind
-		}
+	if r.store.Applier.Applied() < index && !r.awaitApplied(ctx, index, helperLimit) {
+		return nil, ErrBehind
 	}
 	reply, err := r.query(ctx, c, req)
 	if interrupted(err) || !r.sound() {

@@ -54,9 +54,7 @@ func (r *Replica) keepWatchersCurrent(ctx context.Context, heard func()) bool {
 	if round.Err != nil {
 		return false
 	}
-	limited, cancel := context.WithTimeout(ctx, watchLag)
-	defer cancel()
-	if r.store.Applier.Await(limited, round.Index) == nil {
+	if r.awaitApplied(ctx, round.Index, watchLag) {
 		return true
 	}
 	turn := r.turn.Add(1)
