@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -157,6 +158,10 @@ func isOneKey(req proto.Message) bool {
 	switch req := req.(type) {
 	case *pb.RangeRequest:
 		return len(req.RangeEnd) == 0
+	case *pb.TxnRequest:
+		wide := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil || !isOneKey(op.GetRequestRange()) }
+		return !slices.ContainsFunc(req.Compare, func(c *pb.Compare) bool { return len(c.RangeEnd) > 0 }) &&
+			!slices.ContainsFunc(req.Success, wide) && !slices.ContainsFunc(req.Failure, wide)
 	case *pb.AlarmRequest, *pb.MemberListRequest, *pb.LeaseKeepAliveRequest:
 		return true
 	}
