@@ -144,6 +144,8 @@ var doctorings = []doctoring{
 	{"a refused write applies", WritesOnce, func(s *story) { s.refuse("unknown put", rpctypes.ErrTooManyRequests) }},
 	{"nobody asked for a put", WritesOnce, func(s *story) { s.drop("unknown put") }},
 	{"nobody asked for a delete", WritesOnce, func(s *story) { s.drop("unknown delete") }},
+	{"a key is gone before its delete is sent", WritesOnce, func(s *story) { s.move("unknown delete", 211, 212) }},
+	{"a range delete spares a key", WritesOnce, func(s *story) { s.named["unknown delete"].Txn.Then[0].Span = all }},
 	{"a range delete and a single one both fit the first of two deletions", "", func(s *story) { deleteTwice(s, all) }},
 	{"one delete of unknown outcome applies twice", WritesOnce, func(s *story) { deleteTwice(s, Span{Key: "k/z"}) }},
 	{"a write fails with a code that clients resend on", WritesOnce, func(s *story) { s.named["unknown put"].Outcome = Resend }},
