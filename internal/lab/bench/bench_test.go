@@ -59,8 +59,29 @@ func TestKilledLeaderIsTimedUntilWritesResume(t *testing.T) {
 	}
 }
 
+// pauseAndCutOff returns the hooks for an outage. A replica that was only paused
+// would find raft's window of appends in its socket, and might need no file.
+func pauseAndCutOff(t *testing.T, c *cluster.Cluster, n *cluster.Node) (away, back string) {
+	dir := t.TempDir()
+	ran := func(hook string) bool {
+		return cluster.Poll(t.Context(), func() error {
+			_, err := os.Stat(filepath.Join(dir, hook))
+			return err
+		}) == nil
+	}
+	go func() {
+		if ran("away") {
+			c.Partition(cluster.Reset, n)
+		}
+		if ran("back") {
+			c.Heal()
+		}
+	}()
+	return fmt.Sprintf("kill -STOP %d && touch '%s/away'", n.PID(), dir), fmt.Sprintf("kill -CONT %d && touch '%s/back'", n.PID(), dir)
+}
+
 func TestCopiesShareOneLoadAndMerge(t *testing.T) {
-	c := clustertest.Start(t, cluster.Options{Size: 3, Flags: []string{"--snapshot-count=200", "--snapshot-catchup-entries=200"}})
+	c := clustertest.Start(t, cluster.Options{Size: 3, Proxy: true, Flags: []string{"--snapshot-count=200", "--snapshot-catchup-entries=200"}})
 	followers, err := c.Followers(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -68,7 +89,7 @@ func TestCopiesShareOneLoadAndMerge(t *testing.T) {
 	o := tiny(t, Outside)
 	o.Endpoints, o.Copies, o.Workers, o.StartAt = c.Endpoints(), 2, 1, time.Now().Unix()+5
 	o.Victim, o.Outage = followers[0].ClientURL, 4*time.Second
-	o.AwayHook, o.ReturnHook = fmt.Sprint("kill -STOP ", followers[0].PID()), fmt.Sprint("kill -CONT ", followers[0].PID())
+	o.AwayHook, o.ReturnHook = pauseAndCutOff(t, c, followers[0])
 	parts := make([]*Result, o.Copies)
 	var copies errgroup.Group
 	for i := range parts {
