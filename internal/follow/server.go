@@ -26,6 +26,8 @@ type ServerOptions struct {
 // Server feeds the read replicas directly below this replica.
 type Server struct {
 	ServerOptions
+	// started times the beats, so that one wake-up serves every downstream.
+	started time.Time
 
 	mu    sync.Mutex
 	below []*downstream
@@ -53,7 +55,7 @@ type downstream struct {
 
 // NewServer registers the feed service with the network.
 func NewServer(o ServerOptions) *Server {
-	s := &Server{ServerOptions: o}
+	s := &Server{ServerOptions: o, started: time.Now()}
 	o.Network.Handle(peer.Feed, s.serve)
 	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
 		func() float64 {
@@ -188,7 +190,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 		if err != nil {
 			return err
 		}
-		untilBeat, cancel := context.WithTimeout(ctx, beatInterval)
+		untilBeat, cancel := context.WithTimeout(ctx, beatInterval-time.Since(s.started)%beatInterval)
 		if sent == 0 {
 			select {
 			case sent = <-resume:

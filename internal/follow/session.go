@@ -44,7 +44,7 @@ type session struct {
 	*Follower
 	*feed
 	end context.CancelCauseFunc
-	// beats passes the upstream's beats to review, unless that is busy.
+	// beats passes the upstream's beats to review, unless that is busy or all is well.
 	beats chan beat
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
@@ -121,9 +121,11 @@ func (s *session) hear(b beat) error {
 	if slices.Contains(b.Path, self) || len(b.Path) >= maxDepth {
 		return errCycle
 	}
-	select {
-	case s.beats <- b:
-	default:
+	if settled := b.Current && s.Position().Current && !b.worthLeaving(); !settled {
+		select {
+		case s.beats <- b:
+		default:
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -194,6 +196,9 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 	return nil
 }
 
+// worthLeaving reports whether there may be a better upstream, even if this one is current.
+func (b beat) worthLeaving() bool { return len(b.Path) > shallow || b.Spared }
+
 // review looks out for a better upstream, and ends the session if it finds one.
 func (s *session) review(ctx context.Context) *feed {
 	// The top of a stale branch moves first, and takes the rest along.
@@ -212,7 +217,7 @@ func (s *session) review(ctx context.Context) *feed {
 		switch depth := len(upstream.Path); {
 		case stale > 0 && stale >= staleBeats*depth:
 			stale, look.request.Desperate = 0, true
-		case (depth > shallow || upstream.Spared) && time.Now().After(climbAt):
+		case upstream.worthLeaving() && time.Now().After(climbAt):
 			climbInterval = min(2*climbInterval, maxClimbInterval)
 			climbAt = time.Now().Add(about(climbInterval))
 			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
