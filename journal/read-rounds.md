@@ -69,3 +69,16 @@ milliseconds", but under CPU pressure forwarding costs more than waiting, and wo
 replica forwards without waiting until it has passed the missed index. The forwarded read carries its index, so the
 helper needs no round of its own. At most 4,096 are out at once: an overloaded three-replica run without that bound
 reached 4.2 GB in one replica.
+
+## Dividing the 500 ms
+
+The first budget gave a round 300 ms to get its index and a read 400 ms in all, which left 100 ms for everything that
+the server cannot time. After a real power cut of all five machines, two refusals reached their client after 501 and
+509 ms. The limits are now 220 and 300 ms (`c333dcc`).
+
+When a partition healed under the full load, reads on the returning replica stalled for about 300 ms, which was most of
+that run's 0.16 late-read seconds. I found a cause by reading: a read whose three helpers all failed to connect spent
+the rest of its time waiting for a file that was still on its way. Since `7d72105` it tries the helpers again every
+10 ms, and a replica that has had no leader for an election timeout refuses after 20 ms so that its clients move. The
+next run had the same stall and the same 0.16, so that was not the cause, or not the only one. Writes stall with the
+reads, which points at the benchmark's partition proxy being slow to pass new connections. That has not been shown.
