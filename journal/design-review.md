@@ -64,7 +64,7 @@ Flow control, the two-step drain and refused streams in `rpc` were read for agre
 ## The manual
 
 Its commands were run from a fresh clone on one machine, the long ones at a smaller size. Those that need systemd, root or
-several machines were not. One procedure failed. After a lost majority, it said to start replacements on empty directories, and
+several machines were not, nor the two benchmarks in `docs/scaling.md`. One procedure failed. After a lost majority, it said to start replacements on empty directories, and
 the cluster waited for ever if one had `initial-cluster-state: existing`, as the page on replacing a machine leaves it. It now
 says to accept those directories too. Meanwhile `swapline status` called the waiting replica a learner; it now says joining.
 
