@@ -54,3 +54,18 @@ func TestPacerAddsNothingToWaitsThatItCannotCure(t *testing.T) {
 		t.Fatalf("took %v, against 31 s unpaced", took)
 	}
 }
+
+func TestPacerDoesNotDrawOutALargeFile(t *testing.T) {
+	const size = 8 << 30
+	p, now := pacer{size: size}, time.Duration(0)
+	for step := range size / writeBackStep {
+		began := now
+		if step%50 == 0 { // a busy disk, on which every stall would slow it further
+			now += 2 * stallAfter
+		}
+		now += p.pause(began, now)
+	}
+	if now > maxPacedTime*5/4 {
+		t.Fatalf("took %v", now)
+	}
+}

@@ -47,7 +47,7 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 	if err := h.checkRoom(size); err != nil {
 		return nil, err
 	}
-	s := &Staging{handle: h, path: h.temporaryPath(), size: size, began: time.Now()}
+	s := &Staging{handle: h, path: h.temporaryPath(), size: size, began: time.Now(), pacer: pacer{size: size}}
 	var err error
 	if s.file, err = disk.Create(stepStageCreate, s.path); err != nil {
 		h.remove(s.path)

@@ -78,7 +78,7 @@ func (n *Node) handOverIfStalled() {
 	next, match := n.successor()
 	cannotSync := n.writer.stalledFor() > limit && match > n.writer.synced.Load()
 	cannotApply := time.Duration(n.stuckTicks)*n.HeartbeatInterval > limit &&
-		n.peers.recent(holdLifetime)[next].Applied >= status.GetCommit()
+		n.peers.recent(reportLifetime)[next].Applied >= status.GetCommit()
 	if next != raft.None && status.LeadTransferee == raft.None && (cannotSync || cannotApply) {
 		n.Logger.Warn("this disk has stalled: handing over the lead", "to", hexID(next))
 		n.raft.TransferLeader(next)

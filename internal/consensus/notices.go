@@ -20,7 +20,7 @@ func (n *Node) AgreedAudit(own Audit) (agreed Audit, disputed int) {
 		return Audit{}, 0
 	}
 	audits := map[uint64]Audit{n.Store.Identity().Member: own}
-	for id, r := range n.peers.recent(holdLifetime) {
+	for id, r := range n.peers.recent(reportLifetime) {
 		audits[id] = r.Audit
 	}
 	voters := confState(known.members).GetVoters()
@@ -41,7 +41,7 @@ func (n *Node) AgreedAudit(own Audit) (agreed Audit, disputed int) {
 // is swapping. It is a courtesy: members that cannot hear each other both get it.
 func (n *Node) TakeTurn(ctx context.Context) (release func(), ok bool) {
 	taken := func() bool {
-		for _, r := range n.peers.recent(holdLifetime) {
+		for _, r := range n.peers.recent(reportLifetime) {
 			if r.HasTurn || r.NeedsLogAfter != 0 {
 				return true
 			}

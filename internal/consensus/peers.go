@@ -23,8 +23,11 @@ const (
 	// A report goes out when something in it has changed, within these bounds.
 	reportAtMostEvery  = 50 * time.Millisecond
 	reportAtLeastEvery = time.Second
+	// reportLifetime is how long a peer's last report is believed.
+	reportLifetime = 2 * time.Second
 	// holdLifetime is how long the log is held for a peer that has gone silent.
-	holdLifetime = 2 * time.Second
+	// It outlasts a stall, since one lapse wastes a whole transfer.
+	holdLifetime = 15 * time.Second
 	// helperLag is how many entries a peer may trail the best and still be
 	// asked to answer reads: the age of a report, at 50,000 writes a second.
 	helperLag = 5000
