@@ -80,3 +80,7 @@ with 22 reads over 500 ms. The two on record returned over 200 ms after their ow
 not running. Scenarios share a process, and one of them floods from 6,000 goroutines. With the flood made to overlap,
 pings took up to 194 ms in one of two runs; in two runs without that overlap, none took over 25 ms. That did not repeat the
 whole 1.7 s stall, so the cause is likely and not proven. The flood now runs alone.
+
+**Halving a file did not always damage it.** `TestEachBadDiskHealsByItself` waited in vain for an install. The
+file had 3.8 MB of pages, and grows 4 MiB at a time, so just after growing its second half is unused. The replica
+rightly went on. The scenario now cuts at half of what has been written.

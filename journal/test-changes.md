@@ -46,6 +46,7 @@ the server holds for it still counts. Only the client's garbage has gone.
 | `d2939f3`: one try at defragmenting may take the whole minute, and not 3 s | The minute is the limit, and it is unchanged |
 | `TestCopiesShareOneLoadAndMerge` also cuts its paused replica off | It failed on two starved cores for want of an install. Raft's window of 1,024 appends, waiting in the socket, can cover the 1,200 writes of its outage. It must still see an install |
 | `8331fdd`: deletes of unknown outcome are matched to revisions exactly, and not greedily | Each revision still needs a request of its own, sent in time, with exactly those changes. `1c98059` added doctored histories for the last two |
+| A halved file is cut at half of its written part | It cuts at least as much as before, and an install is still required |
 | `7267406`: etcd is asked with the sort order spelt out | It removes an allowed difference |
 
 ## Narrower on purpose

@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -51,7 +52,8 @@ func edited(part string, edit func([]byte) []byte) forgetting {
 	}
 }
 
-func halved(content []byte) []byte { return content[:len(content)/2] }
+// halved cuts what has been written. A storage file ends in unused room, which can be its larger half.
+func halved(content []byte) []byte { return content[:len(bytes.TrimRight(content, "\x00"))/2] }
 
 func zeroed(content []byte) []byte { return make([]byte, len(content)) }
 
