@@ -77,8 +77,8 @@ member is while it catches up; they are no way to scale reads.
 
 ## The goals
 
-The plan was 50 machines, then 250, then 1,000. **None of those runs took place.** The pool of virtual machines was asked
-three times over half an hour, for 256, 86 and 12 machines, and each time could start none. So the goals that need
+The plan was 50 machines, then 250, then 1,000. **None of those runs took place.** No machines were available: three
+attempts over half an hour, at 256, 86 and 12 virtual machines, started none. So the goals that need
 separate machines are unproven, and the rest were measured at the size that one machine allows.
 
 | Goal | Verdict | Evidence |
