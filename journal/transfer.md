@@ -58,3 +58,25 @@ it by 15% a step without end. That was found by reading it after a slow run, and
 
 The transfer is one goroutine at each end, and competes with requests for processors. With 20,000 reads in flight on a
 shared machine at a load of 45 to 130, it ran at 140 MB/s once and 35 MB/s once, and another catch-up took 61 s.
+
+With a 6.7 GB file at the full Tidewater load, the transfer took 98 s (cabdda0) and 102 s (2f1da35, on a badly
+contended host), and the replica did not catch up in the time allowed. We suspected the pacer, but 2f1da35 bounds it
+and was no faster. The cause is not known. [docs/performance.md](../docs/performance.md#a-large-file) has both runs.
+
+## The pacer, on and off
+
+The full load on a 32-core machine, one run each. "Off" is 7d72105 with `stallAfter` set to 10 s.
+
+| Pacer | Late-read seconds | Catch-up |
+|---|---|---|
+| On | 0.018 | 11.8 s |
+| Off | 0.059 | 4.1 s |
+
+It stays, because late reads are the goal. Later runs with it on ranged from 0.0007 to 0.127, so one pair is weak
+evidence.
+
+With `--fault partition` and no pacer the figure was 0.156: reads on the returning replica stalled for about 300 ms
+when the network healed. We suspect the slow first connections of the lab's proxy, but have not shown it.
+
+A heap profile just after the swap showed the extra memory to be bbolt's dirty nodes and the overlay's records, from
+the flush that follows the catch-up.
