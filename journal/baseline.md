@@ -36,4 +36,6 @@ seed that both ran, with similar waits, their late-read seconds were the same: 0
 | Late-read seconds | None: it collapsed before the swap, and the run broke off | 0.0007, 0.079, 0.127 |
 | Wait | 70 s | 5-31 s |
 
+etcd also collapsed before the swap at these rates, in one run with a wait of 137 s: every read and write failed.
+
 Three runs of the baseline were planned at each load, and time allowed one.
