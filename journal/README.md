@@ -59,6 +59,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 |---|---|
 | [benchmark-method](benchmark-method.md) | A fair, open-loop load that checks every answer |
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd |
+| [baseline](baseline.md) | The final code beside the baseline commit and etcd |
 | [checker](checker.md) | Checking a whole history without a search |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
