@@ -61,3 +61,8 @@ disk is allowed to conclude, and what grows while a disk stands still.
   last copy. It is no backup, and keeping it would double every read replica's disk for good.
 - **Raft reads old entries from disk while it holds its lock.** A leader with a very slow disk and a cold cache, feeding
   a follower from far back, can delay heartbeats and its own read rounds. Raft's storage has no way to say "later".
+
+**The leader could be the first donor after a partition.** `TestKubernetes` failed once: the file came from the leader
+over a 1 MiB/s link, and the receiver refused reads, whose index must cross that same link. Its first choice was made
+before the followers had reported, or from a list drawn up while it knew no leader. It now leaves the leader out, and
+waits up to 300 ms for a follower. A leader that is the only donor, on so slow a link, can still cause such refusals.

@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -132,6 +133,10 @@ func (n *Node) takeOffer(m *raftpb.Message) {
 
 // fetch tries one donor after another. It returns nil only if ctx ends.
 func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
+	// After a partition, the leader's link may be back a few redials before the followers'.
+	for redials := 0; redials < 6 && len(n.followingDonors()) == 0 && wait.Sleep(ctx, redialPause); {
+		redials++
+	}
 	start := rand.IntN(1 << 16)
 	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
 		if donor, ok := n.pickDonor(start, attempt); ok {
@@ -152,12 +157,18 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 // pickDonor goes through the followers that are up to date, and then the
 // leader, whose disk and link every write depends on.
 func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
-	followers := n.Helpers()
+	followers := n.followingDonors()
 	if attempt%(len(followers)+1) < len(followers) {
 		return followers[(start+attempt)%len(followers)], true
 	}
 	way, _ := n.Routes.Get()
 	return way.Upstream, way.Upstream.URL != ""
+}
+
+// followingDonors is Helpers without the leader, which may have been listed while it was not known to lead.
+func (n *Node) followingDonors() []peer.Address {
+	way, _ := n.Routes.Get()
+	return slices.DeleteFunc(slices.Clone(n.Helpers()), func(a peer.Address) bool { return a.Member == way.Leader })
 }
 
 func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
