@@ -31,7 +31,7 @@ func requireRight(t *testing.T, r *Result, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Record.Wrong > 0 || r.Record.LeasesLost > 0 || r.Broken != "" || r.Record.Unchecked || r.Record.Checked() == 0 {
+	if r.Record.Wrong > 0 || len(r.Record.LateEvents) > 0 || r.Record.LeasesLost > 0 || r.Broken != "" || r.Record.Unchecked || r.Record.Checked() == 0 {
 		t.Fatal(r.Report())
 	}
 }
@@ -154,17 +154,18 @@ func TestLateReadSecondsCoverTheReturnUntilTheEnd(t *testing.T) {
 
 func TestEachGateCanFail(t *testing.T) {
 	for gate, change := range map[string]func(*Result, observer){
-		"no wrong answer": func(r *Result, _ observer) { r.Record.WrongAnswer(errors.New("stale")) },
-		"no read waits":   func(_ *Result, observe observer) { observe(record.Wait, 11*time.Second, 501*time.Millisecond, nil) },
-		"no lease lost":   func(r *Result, _ observer) { r.Record.LeasesLost = 1 },
-		"to a scan":       func(_ *Result, observe observer) { observe(record.Scan, 11*time.Second, 1501*time.Millisecond, nil) },
-		"its share":       func(_ *Result, observe observer) { observe(record.VictimWait, time.Second, time.Millisecond, nil) },
-		"stays up":        func(r *Result, _ observer) { r.Replicas[0].Lost = true },
-		"no election":     func(r *Result, _ observer) { r.Elections = 1 },
-		"one install":     func(r *Result, _ observer) { r.Replicas[1].Installs = 0 },
-		"install":         func(r *Result, _ observer) { r.Replicas[1].Installs = 2 },
-		"catches up":      func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 },
-		"reaches its end": func(r *Result, _ observer) { r.Broken = "a replica died" },
+		"no wrong answer":     func(r *Result, _ observer) { r.Record.WrongAnswer(errors.New("stale")) },
+		"no read waits":       func(_ *Result, observe observer) { observe(record.Wait, 11*time.Second, 501*time.Millisecond, nil) },
+		"no lease lost":       func(r *Result, _ observer) { r.Record.LeasesLost = 1 },
+		"to a scan":           func(_ *Result, observe observer) { observe(record.Scan, 11*time.Second, 1501*time.Millisecond, nil) },
+		"its share":           func(_ *Result, observe observer) { observe(record.VictimWait, time.Second, time.Millisecond, nil) },
+		"stays up":            func(r *Result, _ observer) { r.Replicas[0].Lost = true },
+		"no election":         func(r *Result, _ observer) { r.Elections = 1 },
+		"one install":         func(r *Result, _ observer) { r.Replicas[1].Installs = 0 },
+		"install":             func(r *Result, _ observer) { r.Replicas[1].Installs = 2 },
+		"catches up":          func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 },
+		"reaches its watcher": func(r *Result, _ observer) { r.Record.LateEvents["n1"]++ },
+		"reaches its end":     func(r *Result, _ observer) { r.Broken = "a replica died" },
 	} {
 		s := swapWith(change)
 		for _, g := range s.Gates {

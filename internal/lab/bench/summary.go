@@ -178,6 +178,8 @@ func gates(r *Result, s Summary) []Gate {
 	}
 	if r.Record.Unchecked {
 		list = append(list, Gate{"the run reaches its end", false, "the closing checks got no answer"})
+	} else {
+		list = append(list, Gate{"every write reaches its watcher", len(r.Record.LateEvents) == 0, r.Record.Undelivered()})
 	}
 	if steady, during := s.Steady.Latency[record.Scan], s.During.Latency[record.Scan]; r.Fault.Swaps() && steady.Count > 0 {
 		list = append(list, Gate{

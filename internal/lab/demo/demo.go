@@ -67,6 +67,8 @@ func verdict(out io.Writer, result *bench.Result) error {
 		return fmt.Errorf("%d answers were wrong:\n%s", answers.Wrong, strings.Join(answers.WrongExamples, "\n"))
 	case answers.LeasesLost > 0:
 		return fmt.Errorf("%d live machines lost their lease", answers.LeasesLost)
+	case len(answers.LateEvents) > 0:
+		return errors.New(answers.Undelivered())
 	case answers.Unchecked:
 		return errors.New("the closing checks got no answer")
 	case result.Broken != "":

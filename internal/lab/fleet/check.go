@@ -145,39 +145,3 @@ func (s *shard) checkFresh(what string, least, got int64) error {
 	}
 	return nil
 }
-
-// closingRead makes one of the reads that end a run.
-func (s *shard) closingRead(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
-	reply := &pb.RangeResponse{}
-	s.inFlight++
-	s.machines[0].insist(pb.KV_Range_FullMethodName, request, reply, func() {
-		s.inFlight--
-		then(reply)
-	})
-}
-
-// findLastBroadcast reads the revision at which the broadcast key last changed.
-func (s *shard) findLastBroadcast(revision *int64) {
-	if s.Broadcast {
-		s.closingRead(&pb.RangeRequest{Key: broadcastKey}, func(reply *pb.RangeResponse) {
-			if len(reply.Kvs) > 0 {
-				*revision = reply.Kvs[0].ModRevision
-			}
-		})
-	}
-}
-
-// undelivered counts the keys whose latest write their watcher has not had.
-func (s *shard) undelivered(lastBroadcast int64) (count int) {
-	for i := range s.keys {
-		if s.keys[i].heardRevision < s.keys[i].latest.revision {
-			count++
-		}
-	}
-	for _, m := range s.machines {
-		if m.broadcast.revision < lastBroadcast {
-			count++
-		}
-	}
-	return count
-}

@@ -11,7 +11,9 @@
 //  3. A linearizable read or a write is no older than any revision that the
 //     shard had seen committed when it was sent.
 //  4. A watcher gets every version of its keys once, in order, up to the last
-//     acknowledged write, unless it is told that they were compacted.
+//     acknowledged write, unless it is told that they were compacted. An event
+//     that never comes is a wrong answer if the watcher was told of a later
+//     revision, and is counted as late otherwise.
 //  5. No lease ends while it is being kept alive.
 package fleet
 
@@ -38,6 +40,9 @@ type Config struct {
 	KeepAlives float64 // each second, over the whole fleet
 	LeaseTTL   time.Duration
 	Broadcast  bool // every machine also watches one shared key
+	// Patience is how long a shard waits without progress, when its machines
+	// start up and when it waits for their last events. Zero means 30 s.
+	Patience time.Duration
 }
 
 // Pace is the whole fleet's traffic. Rates are per second.

@@ -125,7 +125,7 @@ func TestHonestStorePassesThroughRefusalsAndReconnects(t *testing.T) {
 				t.Fatal(err)
 			}
 			all := record.Window{To: time.Hour}
-			if r.Wrong > 0 || r.LeasesLost > 0 || r.Sum(all, record.Read, record.Serializable).Failed > 0 {
+			if r.Wrong > 0 || len(r.LateEvents) > 0 || r.LeasesLost > 0 || r.Sum(all, record.Read, record.Serializable).Failed > 0 {
 				t.Errorf("wrong: %q; leases lost: %d; errors: %v", r.WrongExamples, r.LeasesLost, r.Errors)
 			}
 			if back := r.Sum(all, record.Reconnect).Count; back != data.Machines {
@@ -146,8 +146,42 @@ func TestCompactedWatchIsRestartedOnce(t *testing.T) {
 		return r.Wrong > 0 || r.Sum(record.Window{To: time.Hour}, record.Event).Count > 50
 	})
 	r, err := f.Stop(t.Context())
-	if err != nil || r.Wrong > 0 || r.Rewatches == 0 || r.Rewatches > data.Machines {
+	if err != nil || r.Wrong > 0 || len(r.LateEvents) > 0 || r.Rewatches == 0 || r.Rewatches > data.Machines {
 		t.Errorf("%v, %+v", err, r)
+	}
+}
+
+func TestLateEventsAreToldFromSkippedOnes(t *testing.T) {
+	const configID, broadcastID, unknownID = 1, 2, 999 // the fleet ignores a reply for the last
+	for name, c := range map[string]struct {
+		withheld      func(*pb.WatchResponse) bool
+		patience      time.Duration
+		skipped, late bool
+	}{
+		"a watcher's events are lost": {withheld: func(r *pb.WatchResponse) bool { return r.WatchId == configID }, skipped: true},
+		"broadcasts are lost":         {withheld: func(r *pb.WatchResponse) bool { return r.WatchId == broadcastID }, skipped: true},
+		"the store is silent":         {withheld: func(*pb.WatchResponse) bool { return true }, patience: 5 * time.Second, late: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withhold := on(func(r *pb.WatchResponse) {
+				if !r.Created && c.withheld(r) {
+					r.WatchId = unknownID
+				}
+			})
+			f := play(t, fleet.Config{Patience: c.patience}, withhold, func(r *record.Record) bool {
+				writes := r.Sum(record.Window{To: time.Hour}, record.Write)
+				return writes.Count-writes.Failed > 100
+			})
+			r, err := f.Stop(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			skipped := slices.ContainsFunc(r.WrongExamples, func(text string) bool { return strings.Contains(text, "skipped the write") })
+			if skipped != c.skipped || r.Wrong > 0 != c.skipped || len(r.LateEvents) > 0 != c.late {
+				t.Errorf("wrong: %q; late: %v", r.WrongExamples, r.LateEvents)
+			}
+		})
 	}
 }
 

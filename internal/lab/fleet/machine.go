@@ -39,6 +39,7 @@ type machine struct {
 	lostAt            time.Time    // when its watch ended, if it is not back yet
 	config, broadcast watch
 	broadcastVersion  int64 // zero if not known
+	broadcastHeard    int64 // the watcher has had the shared key as it was at this revision
 }
 
 // link is one connection, with its stream of keep-alives.
@@ -137,7 +138,7 @@ func (m *machine) firstList() {
 			return
 		}
 		m.adopt(reply)
-		m.broadcast.revision = m.config.revision
+		m.broadcast.revision, m.broadcastHeard = m.config.revision, m.config.revision
 		m.placeWatches("")
 	})
 }

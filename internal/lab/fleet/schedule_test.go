@@ -42,12 +42,12 @@ func TestKeysAreSeededSkewedAndTheShardsOwn(t *testing.T) {
 
 func TestWriteCountsAsUndeliveredUntilItsWatcherHasIt(t *testing.T) {
 	s := idleShard(t, 0, 1)
-	key := s.key(5)
-	if err := key.learn(nil, write{revision: 9, serial: 1}); err != nil || s.undelivered(0) != 1 {
-		t.Errorf("after an acknowledgement: %v, %d undelivered", err, s.undelivered(0))
+	key, owed := s.key(5), func() int { return len(slices.Collect(s.debts)) }
+	if err := key.learn(nil, write{revision: 9, serial: 1}); err != nil || owed() != 1 {
+		t.Errorf("after an acknowledgement: %v, %d undelivered", err, owed())
 	}
-	if key.heardRevision = 9; s.undelivered(0) != 0 {
-		t.Errorf("after the event, %d are undelivered", s.undelivered(0))
+	if key.heardRevision = 9; owed() != 0 {
+		t.Errorf("after the event, %d are undelivered", owed())
 	}
 	if key.learn(nil, write{revision: 9, serial: 2}) == nil {
 		t.Error("two values at one revision pass")

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +17,8 @@ import (
 const (
 	// joinsInFlight is how many of a shard's machines start up at a time.
 	joinsInFlight = 128
-	// patience is how long a shard waits without progress, when its machines
-	// start up and when it waits for their last events.
-	patience = 30 * time.Second
+	// defaultPatience stands in for a zero Config.Patience.
+	defaultPatience = 30 * time.Second
 	// retryPause spaces a machine's attempts at what it cannot do without.
 	retryPause = 100 * time.Millisecond
 	// checkInterval paces a wait for the loop to reach some state.
@@ -52,8 +52,9 @@ type shard struct {
 	scans      int
 	avoided    string // the endpoint that gets no requests
 
-	newest int64 // the highest revision known to be committed
-	record *record.Record
+	newest        int64 // the highest revision known to be committed
+	lastBroadcast int64 // the revision of the last write to the shared key, once the traffic has ended
+	record        *record.Record
 }
 
 func newShard(config Config, index, count int) (*shard, error) {
@@ -96,7 +97,7 @@ func (s *shard) do(run func()) {
 // falling, and returns what is left.
 func (s *shard) await(remaining func() int) int {
 	left, fell := 0, time.Now()
-	for least := -1; s.ctx.Err() == nil && time.Since(fell) < patience; time.Sleep(checkInterval) {
+	for least := -1; s.ctx.Err() == nil && time.Since(fell) < cmp.Or(s.Patience, defaultPatience); time.Sleep(checkInterval) {
 		if s.do(func() { left = remaining() }); left == 0 {
 			break
 		}
@@ -156,37 +157,6 @@ func (s *shard) disconnected() (count int) {
 		}
 	}
 	return count
-}
-
-// stop ends the traffic, waits for what is in flight, makes the closing
-// checks and hands the record over.
-func (s *shard) stop() *record.Record {
-	s.do(func() {
-		s.sources, s.plan.Pace = nil, Pace{}
-		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
-	})
-	s.await(func() int { return s.inFlight })
-
-	var lastBroadcast int64
-	s.do(func() {
-		s.checkLeases()
-		s.findLastBroadcast(&lastBroadcast)
-	})
-	unanswered := s.await(func() int { return s.inFlight })
-	var missing int
-	if unanswered == 0 {
-		missing = s.await(func() int { return s.undelivered(lastBroadcast) })
-	}
-
-	finished := record.New()
-	s.do(func() {
-		s.record.Unchecked = unanswered > 0
-		if missing > 0 {
-			s.record.WrongAnswer(fmt.Errorf("%d acknowledged writes never reached their watchers", missing))
-		}
-		finished, s.record = s.record, finished
-	})
-	return finished
 }
 
 // route picks the connection for a machine's request: its own if that will

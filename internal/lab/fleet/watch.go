@@ -22,12 +22,16 @@ var broadcastKey = []byte(dataset.Prefix + "broadcast")
 // watchStream carries a machine's watches.
 type watchStream struct {
 	client.Stream
-	lastID int64 // IDs are not reused: etcd does not free a compacted watch's
+	endpoint string
+	lastID   int64 // IDs are not reused: etcd does not free a compacted watch's
 }
 
-// watch is a watcher's ID, which is zero once it has ended, and the revision
-// through which it has been told.
-type watch struct{ id, revision int64 }
+// watch is one watcher.
+type watch struct {
+	id       int64 // zero once it has ended
+	revision int64 // through which it has been told
+	created  bool  // progress from before this says nothing of it
+}
 
 // placeWatches opens the machine's watches unless it has them, on any
 // endpoint but the one where they last ended. They resume as clientv3's do.
@@ -41,7 +45,7 @@ func (m *machine) placeWatches(endedOn string) {
 		s.loop.After(retryPause, func() { m.placeWatches(endedOn) })
 		return
 	}
-	stream := &watchStream{}
+	stream := &watchStream{endpoint: l.endpoint}
 	m.watches = stream
 	stream.Stream = l.Open(pb.Watch_Watch_FullMethodName, &pb.WatchResponse{}, func(reply proto.Message, err error) {
 		switch {
@@ -70,7 +74,7 @@ func (m *machine) watchBroadcast() { m.watches.create(&m.broadcast, broadcastKey
 
 func (s *watchStream) create(w *watch, key, end []byte) {
 	s.lastID++
-	w.id = s.lastID
+	w.id, w.created = s.lastID, false
 	request := &pb.WatchCreateRequest{WatchId: w.id, Key: key, RangeEnd: end, StartRevision: w.revision + 1}
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }
@@ -85,10 +89,13 @@ func (m *machine) hear(stream *watchStream, reply *pb.WatchResponse) {
 		m.config.progress(reply)
 		m.broadcast.progress(reply)
 	case id == m.config.id && reply.Created:
+		m.config.created = true
 		m.watching()
 	case id == m.config.id:
 		m.hearFor(&m.config, reply, m.hearConfig, func() { m.rereadConfig(stream) })
-	case id == m.broadcast.id && !reply.Created:
+	case id == m.broadcast.id && reply.Created:
+		m.broadcast.created = true
+	case id == m.broadcast.id:
 		m.hearFor(&m.broadcast, reply, m.hearBroadcast, func() { m.rereadBroadcast(stream) })
 	}
 }
@@ -109,7 +116,7 @@ func (m *machine) hearFor(w *watch, reply *pb.WatchResponse, hearEvent func(*mvc
 }
 
 func (w *watch) progress(reply *pb.WatchResponse) {
-	if w.id != 0 {
+	if w.id != 0 && w.created {
 		w.revision = max(w.revision, reply.Header.GetRevision())
 	}
 }
@@ -132,6 +139,7 @@ func (m *machine) rereadBroadcast(stream *watchStream) {
 			return
 		}
 		m.broadcast.revision, m.broadcastVersion = reply.Header.GetRevision(), 0
+		m.broadcastHeard = m.broadcast.revision
 		if len(reply.Kvs) > 0 {
 			m.broadcastVersion = reply.Kvs[0].Version
 		}
@@ -174,6 +182,7 @@ func (m *machine) hearBroadcast(event *mvccpb.Event) error {
 		return err
 	}
 	m.shard.record.Observe(record.Broadcast, stamp.Due, time.Now(), nil)
+	m.broadcastHeard = event.Kv.ModRevision
 	previous := m.broadcastVersion
 	if m.broadcastVersion = event.Kv.Version; previous != 0 {
 		return checkVersion(event.Kv, previous)

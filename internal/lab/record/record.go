@@ -8,6 +8,9 @@ package record
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -90,12 +93,17 @@ type Record struct {
 	LeasesLost    int            `json:"leases_lost"`
 	Rewatches     int            `json:"watches_compacted"`
 	Unchecked     bool           `json:"unchecked,omitempty"` // the closing checks got no answer
+	// LateEvents counts, by the watcher's endpoint, the acknowledged writes that had
+	// not reached it when the run gave up, although the store had not gone past them.
+	LateEvents map[string]int `json:"late_events,omitempty"`
 	// GeneratorCores is how many cores the load generator kept busy.
 	GeneratorCores float64 `json:"generator_cores_busy"`
 }
 
 // New makes an empty record.
-func New() *Record { return &Record{Series: map[Kind][]Slot{}, Errors: map[string]int{}} }
+func New() *Record {
+	return &Record{Series: map[Kind][]Slot{}, Errors: map[string]int{}, LateEvents: map[string]int{}}
+}
 
 // Observe adds something that was due at one time and ended at another.
 func (r *Record) Observe(kind Kind, due, ended time.Time, err error) {
@@ -123,6 +131,15 @@ func (r *Record) WrongAnswer(problem error) {
 	}
 }
 
+// Undelivered describes LateEvents, and is empty if there are none.
+func (r *Record) Undelivered() string {
+	var parts []string
+	for _, endpoint := range slices.Sorted(maps.Keys(r.LateEvents)) {
+		parts = append(parts, fmt.Sprintf("%d events still owed on %s", r.LateEvents[endpoint], endpoint))
+	}
+	return strings.Join(parts, ", ")
+}
+
 // Merge adds a record with the same start.
 func (r *Record) Merge(other *Record) {
 	r.Start = other.Start
@@ -133,6 +150,9 @@ func (r *Record) Merge(other *Record) {
 	}
 	for text, count := range other.Errors {
 		r.countError(text, count)
+	}
+	for endpoint, count := range other.LateEvents {
+		r.LateEvents[endpoint] += count
 	}
 	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)
 	r.WrongExamples = r.WrongExamples[:min(len(r.WrongExamples), keptExamples)]

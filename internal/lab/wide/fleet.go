@@ -37,6 +37,8 @@ func runChecked(ctx context.Context, options bench.Options) (*bench.Result, erro
 		return nil, errors.New("the closing checks got no answer")
 	case result.Record.Wrong > 0:
 		return nil, fmt.Errorf("wrong answer: %s", result.Record.WrongExamples[0])
+	case len(result.Record.LateEvents) > 0:
+		return nil, errors.New(result.Record.Undelivered())
 	}
 	return result, expect("leases lost", result.Record.LeasesLost, 0)
 }
