@@ -116,6 +116,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	f.Routes.Set(route.Route{Leader: way.Leader, Term: way.Term})
 
 	began, takesFile, warned := time.Now(), f.received.Load() == 0, false
+	hopeful := began
 	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
 		s := f.newSearch()
 		if pause == minSearchPause {
@@ -123,7 +124,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			s.asked = append(s.asked, f.left)
 		}
 		s.request.TakesFile = takesFile
-		s.request.Desperate = time.Since(began) > desperateAfter
+		s.request.Desperate = time.Since(hopeful) > desperateAfter
 		if found := s.run(ctx, f.entryPoints()); found != nil {
 			return found, nil
 		}
@@ -131,6 +132,9 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			return nil, &store.Doubt{Reason: "the cluster was founded again, and this file is from before"}
 		}
 		takesFile = takesFile || s.tooOld
+		if s.busy { // waiting in a crowd is no reason to trouble the leader
+			hopeful = time.Now()
+		}
 		if time.Since(began) > upstreamSilence {
 			f.Routes.Set(route.Route{Term: way.Term})
 		}

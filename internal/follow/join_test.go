@@ -16,29 +16,38 @@ import (
 func BenchmarkJoin(b *testing.B) {
 	for _, rate := range []int{4, 2} {
 		for _, count := range []int{1, 100} {
-			b.Run(fmt.Sprintf("MiBps=%d/replicas=%d", rate, count), func(b *testing.B) { join(b, count, rate<<20) })
+			b.Run(fmt.Sprintf("MiBps=%d/replicas=%d", rate, count), func(b *testing.B) { timeJoin(b, count, rate<<20) })
 		}
 	}
 }
 
-func join(b *testing.B, count, linkRate int) {
+func timeJoin(b *testing.B, count, linkRate int) {
 	const fileMiB = 16
 	tr, replicas := grow(b, cluster.Options{Size: 5, Proxy: true}, count)
 	tr.fill(fileMiB)
 	tr.SetLinks(tr.Nodes(), tr.Nodes(), cluster.Link{BytesPerSecond: linkRate})
 	for b.Loop() {
 		b.StopTimer()
-		for _, n := range replicas {
-			n.Kill()
-			tr.must(n.Wipe())
-		}
+		tr.empty(replicas)
 		b.StartTimer()
-		for _, n := range replicas {
-			tr.must(n.Start())
-		}
-		for _, n := range replicas {
-			tr.awaitOwnFile(n)
-		}
+		tr.join(replicas)
+	}
+}
+
+func (tr *tree) empty(replicas []*cluster.Node) {
+	for _, n := range replicas {
+		n.Kill()
+		tr.must(n.Wipe())
+	}
+}
+
+// join starts the replicas together, and waits until each has its file.
+func (tr *tree) join(replicas []*cluster.Node) {
+	for _, n := range replicas {
+		tr.must(n.Start())
+	}
+	for _, n := range replicas {
+		tr.awaitOwnFile(n)
 	}
 }
 

@@ -63,6 +63,8 @@ type answer struct {
 	Beat      beat
 	// TooOld declines because the log does not reach back far enough.
 	TooOld bool
+	// Busy adds that the answerer is sending its file to another, so sources are on their way.
+	Busy bool
 	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
 	Beside, Below []string
 }

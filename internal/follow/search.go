@@ -24,6 +24,8 @@ type search struct {
 	asked []string
 	// tooOld is set if some replica's log did not reach back far enough.
 	tooOld bool
+	// busy is set if some replica would have to finish sending a file first.
+	busy bool
 	// ownVoters and strangers count who answered at the top of the tree: voters
 	// of this replica's cluster, and replicas of another.
 	ownVoters, strangers int
@@ -58,7 +60,7 @@ func (s *search) run(ctx context.Context, level []string) *feed {
 			if answers++; len(f.answer.Beside) > 0 {
 				s.ownVoters++
 			}
-			s.tooOld = s.tooOld || f.answer.TooOld
+			s.tooOld, s.busy = s.tooOld || f.answer.TooOld, s.busy || f.answer.Busy
 			level, below = append(level, f.answer.Beside...), append(below, f.answer.Below...)
 		}
 		level = below

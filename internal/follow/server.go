@@ -143,9 +143,10 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	}
 	oldest := s.Store.FirstIndex() - 1
 	reply.TooOld = req.After < oldest
+	reply.Busy = reply.TooOld && sendingFile
 	path := reply.Beat.Path
 	if spared || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
-		reply.TooOld && (sendingFile || !req.TakesFile) {
+		reply.Busy || reply.TooOld && !req.TakesFile {
 		return nil, reply
 	}
 	d := &downstream{id: id, url: req.URL, hold: max(req.After, oldest), fetching: reply.TooOld}
@@ -196,6 +197,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 			case sent = <-resume:
 			case <-untilBeat.Done():
 			}
+			cancel() // a beat comes first, so that a replica with a new file can pass it on at once
 		}
 		for err == nil && untilBeat.Err() == nil && s.Store.Applier.Await(untilBeat, sent+1) == nil {
 			sent, err = s.sendEntries(conn, d, sent)

@@ -210,3 +210,19 @@ func (tr *tree) makeLeader(n *cluster.Node) error {
 	}
 	return err
 }
+
+func TestReplicasThatWaitForAFileSpareTheLeader(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 3, Proxy: true}, 3)
+	tr.fill(1)
+	leader, err := tr.Leader(tr.ctx)
+	tr.must(err)
+	const sent = "swapline_snapshot_sent_bytes_total"
+	before := tr.metric(leader, sent)
+	// Both followers are then busy for twice as long as a replica does without.
+	tr.SetLinks(tr.Voters(), replicas, cluster.Link{BytesPerSecond: 256 << 10})
+	tr.empty(replicas)
+	tr.join(replicas)
+	if bytes := tr.metric(leader, sent) - before; bytes != 0 {
+		t.Errorf("the leader sent %v bytes of its file, want none", bytes)
+	}
+}
