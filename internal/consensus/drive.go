@@ -45,7 +45,13 @@ func (n *Node) halt() {
 
 func (n *Node) settle() {
 	for n.raft.HasReady() {
-		n.handle(n.raft.Ready())
+		n.storage.applying = true
+		ready := n.raft.Ready()
+		n.storage.applying = false
+		n.handle(ready)
+	}
+	if n.feedsDue {
+		n.steerFeeds()
 	}
 }
 
@@ -137,11 +143,13 @@ func (n *Node) receive(m *raftpb.Message) {
 		// It would pile up behind a slow disk. The leader sends it again.
 	default:
 		n.step(m)
+		n.feedsDue = n.feedsDue || n.feeds[m.GetFrom()] != nil
 	}
 }
 
 func (n *Node) tick() {
 	n.raft.Tick()
+	n.feedsDue = n.feedsDue || len(n.feeds) > 0
 	n.settle()
 	status := n.raft.BasicStatus()
 	n.inTouch.Store(n.heardFromCluster(status))
@@ -191,6 +199,7 @@ func (n *Node) publishRoute() {
 		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)
 	}
 	n.Routes.Set(now)
+	n.chooseHelpers()
 	n.polls.abandon()
 }
 

@@ -119,11 +119,16 @@ func (ls *links) address(id uint64) (peer.Address, bool) {
 // sendMessage reports whether the message was sent. It never blocks.
 func (ls *links) sendMessage(m *raftpb.Message) bool {
 	l := ls.get(m.GetTo())
-	if l == nil || l.outbox.Load() == nil {
+	return l != nil && sendOn(l.outbox.Load(), m)
+}
+
+// sendOn reports whether an outbox, which may be nil, took a message.
+func sendOn(outbox *peer.Outbox, m *raftpb.Message) bool {
+	if outbox == nil {
 		return false
 	}
 	frame, err := proto.MarshalOptions{}.MarshalAppend([]byte{frameMessage}, m)
-	return err == nil && l.send(frame)
+	return err == nil && outbox.Send(frame)
 }
 
 // send sends a frame that may be lost.
@@ -161,7 +166,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 	var lastErr string
 	for attempt := 0; ; attempt++ {
 		url := l.urls[attempt%len(l.urls)]
-		conn, err := n.greet(ctx, peer.Address{URL: url, Member: l.id})
+		conn, err := n.greet(ctx, peer.Address{URL: url, Member: l.id}, n.greeting())
 		if err == nil {
 			lastErr = ""
 			l.url.Store(&url)
@@ -205,10 +210,11 @@ func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
 	}
 	n.links.introduce(from, hello)
 
-	err := n.listen(conn, hello)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	switch err := n.listen(conn, hello); {
+	case hello.Feed:
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		n.links.redial(from)
-	} else {
+	default:
 		n.drive(func() { n.peerHungUp(from) })
 	}
 }
@@ -236,8 +242,7 @@ func (n *Node) listen(conn *peer.Conn, hello greeting) error {
 		case err != nil:
 			return err
 		case m == nil:
-			n.peers.record(from, hello.Boot, r)
-			n.chooseHelpers()
+			n.hearReport(from, hello.Boot, r)
 			if n.listed(from, hello) != verdictWelcome {
 				return nil
 			}

@@ -3,7 +3,8 @@
 //
 // Invariants:
 //  1. Raft is only touched inside drive, which never waits for a disk write, a
-//     peer or the applier. So nothing slow can delay a heartbeat.
+//     peer or the applier, and reads no run of old entries (see storage.go). So
+//     nothing slow can delay a heartbeat.
 //  2. No vote, request for votes or acknowledgement leaves before the log that
 //     it speaks for is synced. Entries are applied as soon as a majority has
 //     synced them, whether or not this replica has.
@@ -68,6 +69,7 @@ type Node struct {
 	links   *links
 	peers   *peers
 	writer  *writer
+	storage *storage
 	joined  chan struct{} // closed once the node knows its cluster
 	inTouch atomic.Bool
 	// changingMembers lets one membership change be decided at a time.
@@ -94,6 +96,9 @@ type Node struct {
 	// offers is when each follower was last told that it needs a file.
 	offers   map[uint64]offer
 	transfer transfer
+	// feeds serve the followers that need old entries. feedsDue is set when that may have changed.
+	feeds    map[uint64]*feed
+	feedsDue bool
 	// stuckTicks counts the ticks for which the applier has stood at lastApplied with work to do.
 	lastApplied uint64
 	stuckTicks  int
@@ -113,6 +118,7 @@ func New(o Options) (*Node, error) {
 		polls:           polls{waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
 		lastHeard:       map[uint64]time.Time{},
 		offers:          map[uint64]offer{},
+		feeds:           map[uint64]*feed{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error
@@ -121,6 +127,7 @@ func New(o Options) (*Node, error) {
 	}
 	n.links = newLinks(n)
 	n.writer = newWriter(n)
+	n.storage = &storage{node: n}
 	o.Network.Handle(peer.Raft, n.serveLink)
 	o.Network.HandleCall(peer.CallStanding, n.serveStanding)
 	o.Network.HandleCall(peer.CallAdmit, n.serveAdmit)
@@ -194,11 +201,13 @@ func (n *Node) startRaft() error {
 	if err != nil {
 		return err
 	}
+	n.storage.initial = confState(members)
+	n.storage.handed.Store(applied)
 	raw, err := raft.NewRawNode(&raft.Config{
 		ID:                        n.id,
 		HeartbeatTick:             1,
 		ElectionTick:              int(n.ElectionTimeout / n.HeartbeatInterval),
-		Storage:                   storage{n.Store, confState(members)},
+		Storage:                   n.storage,
 		Applied:                   applied,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,

@@ -75,6 +75,9 @@ type peers struct {
 	audit             atomic.Pointer[Audit]
 	hasTurn, current  atomic.Bool
 
+	// choosing keeps an older choice of helpers from overwriting a newer one.
+	choosing sync.Mutex
+
 	// sent is this node's last report. It is used inside drive.
 	sent   report
 	sentAt time.Time
@@ -215,11 +218,19 @@ func (n *Node) announce() {
 	}
 }
 
+func (n *Node) hearReport(from, boot uint64, r report) {
+	n.peers.record(from, boot, r)
+	n.chooseHelpers()
+}
+
 // Helpers returns the followers that are up to date, to which this node can
 // turn for a read or a file. The caller must not change the slice.
 func (n *Node) Helpers() []peer.Address { return *n.peers.helpers.Load() }
 
+// chooseHelpers runs after each report and each change of leader.
 func (n *Node) chooseHelpers() {
+	n.peers.choosing.Lock()
+	defer n.peers.choosing.Unlock()
 	way, _ := n.Routes.Get()
 	reports, newest := n.peers.recent(reportAtLeastEvery*3/2), n.peers.newestApplied()
 	var helpers []peer.Address

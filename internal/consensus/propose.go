@@ -107,7 +107,9 @@ func (n *Node) apply(m *raftpb.Message) {
 	}
 	n.refuseProposalsBefore(entries[len(entries)-1].Term)
 	last := entries[len(entries)-1].Index
+	n.storage.handed.Store(last)
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
+		n.storage.readAhead()
 		n.drive(func() {
 			if members != nil {
 				n.reconfigure(members, last)

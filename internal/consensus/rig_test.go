@@ -28,6 +28,8 @@ type rig struct {
 	disk  storetest.Disk
 	trio  []state.Member
 	heard map[uint64]chan *raftpb.Message
+	// fed gets what any member is sent on a feed's connection.
+	fed chan *raftpb.Message
 }
 
 func newNetwork(t *testing.T, id uint64) *peer.Network {
@@ -41,7 +43,7 @@ func newNetwork(t *testing.T, id uint64) *peer.Network {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}}
+	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}, fed: make(chan *raftpb.Message, 1<<10)}
 	r.trio = append(r.trio, r.play(2), r.play(3))
 	r.disk = storetest.Found(t, store.Retention{}, r.trio...)
 	var err error
@@ -66,12 +68,14 @@ func (r *rig) play(id uint64) state.Member {
 	heard, network := make(chan *raftpb.Message, 1<<14), newNetwork(r.t, id)
 	r.heard[id] = heard
 	network.Handle(peer.Raft, func(_ context.Context, conn *peer.Conn) {
-		_, err := peer.ReadJSON[greeting](conn)
+		hello, err := peer.ReadJSON[greeting](conn)
 		if err != nil || peer.WriteJSON(conn, verdictWelcome) != nil {
 			return
 		}
 		for frame, err := conn.ReadFrame(); err == nil; frame, err = conn.ReadFrame() {
-			if m, _, _ := decodeFrame(frame); m != nil {
+			if m, _, _ := decodeFrame(frame); m != nil && hello.Feed {
+				r.fed <- m
+			} else if m != nil {
 				heard <- m
 			}
 		}

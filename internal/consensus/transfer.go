@@ -12,7 +12,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -31,6 +30,8 @@ const (
 	// A failed fetch is tried again after a pause that grows between these.
 	minFetchPause = 50 * time.Millisecond
 	maxFetchPause = 2 * time.Second
+	// helperPauses is how many redials a fetch waits before it settles for the leader.
+	helperPauses = 6
 )
 
 // offer is the leader's note that it told a follower to fetch a file.
@@ -133,10 +134,7 @@ func (n *Node) takeOffer(m *raftpb.Message) {
 
 // fetch tries one donor after another. It returns nil only if ctx ends.
 func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
-	// After a partition, the leader's link may be back a few redials before the followers'.
-	for redials := 0; redials < 6 && len(n.followingDonors()) == 0 && wait.Sleep(ctx, redialPause); {
-		redials++
-	}
+	n.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
 	start := rand.IntN(1 << 16)
 	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
 		if donor, ok := n.pickDonor(start, attempt); ok {
@@ -154,21 +152,23 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 	}
 }
 
+// awaitHelper pauses a few times for a follower to report. After a partition,
+// the leader's link may be back a few redials before the followers'.
+func (n *Node) awaitHelper(pause func() bool) {
+	for pauses := 0; pauses < helperPauses && len(n.Helpers()) == 0 && pause(); {
+		pauses++
+	}
+}
+
 // pickDonor goes through the followers that are up to date, and then the
 // leader, whose disk and link every write depends on.
 func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
-	followers := n.followingDonors()
+	followers := n.Helpers()
 	if attempt%(len(followers)+1) < len(followers) {
 		return followers[(start+attempt)%len(followers)], true
 	}
 	way, _ := n.Routes.Get()
 	return way.Upstream, way.Upstream.URL != ""
-}
-
-// followingDonors is Helpers without the leader, which may have been listed while it was not known to lead.
-func (n *Node) followingDonors() []peer.Address {
-	way, _ := n.Routes.Get()
-	return slices.DeleteFunc(slices.Clone(n.Helpers()), func(a peer.Address) bool { return a.Member == way.Leader })
 }
 
 func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
@@ -231,6 +231,7 @@ func (n *Node) beginSwap(m *raftpb.Message) {
 	t.staged.append = m
 	t.accepted, t.staged, t.swapping = t.staged, nil, true
 	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
+	n.storage.handed.Store(t.accepted.Mark().Index)
 	n.abandonRequests()
 	// The new commit index must not reach the disk beside the old log, whose
 	// last entries may be ones that lost.

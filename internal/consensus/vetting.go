@@ -28,6 +28,8 @@ type greeting struct {
 	// Since is an index at which the sender was a member.
 	Since    uint64
 	PeerURLs []string
+	// Feed marks a second link, which carries old entries for a while. Its end says nothing about the sender.
+	Feed bool `json:",omitempty"`
 }
 
 // verdict is the answer to a greeting. The sender acts on it, so one on a
@@ -66,8 +68,12 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 	return verdictRemoved
 }
 
+func (n *Node) greeting() greeting {
+	return greeting{Boot: n.peers.boot, Counter: n.peers.bootCounter, Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs}
+}
+
 // greet opens a link, and stops the node if the peer's verdict calls for that.
-func (n *Node) greet(ctx context.Context, to peer.Address) (*peer.Conn, error) {
+func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
 	conn, err := n.Network.Dial(ctx, to, peer.Raft)
@@ -76,7 +82,6 @@ func (n *Node) greet(ctx context.Context, to peer.Address) (*peer.Conn, error) {
 	}
 	deadline, _ := ctx.Deadline()
 	_ = conn.SetDeadline(deadline)
-	hello := greeting{Boot: n.peers.boot, Counter: n.peers.bootCounter, Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs}
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)

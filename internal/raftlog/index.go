@@ -14,8 +14,9 @@ const (
 	// spans, and a lookup reads about this much more than it needs.
 	spanBytes = 32 << 10
 
-	// tailBytes of synced entries stay in memory. That is over half a second of
-	// 6,000 1 KB writes a second, so healthy followers never cause a read.
+	// tailBytes of committed entries stay in memory, and all later ones. That is
+	// over half a second of 6,000 1 KB writes a second, so healthy followers
+	// never cause a read.
 	tailBytes = 4 << 20
 
 	// entryMemory is what an entry takes in memory besides its data.
@@ -136,16 +137,23 @@ func (t *tail) cut(index uint64) {
 }
 
 // shrink drops the entries up to done, and those up to stable that do not fit.
-func (t *tail) shrink(done, stable uint64) {
-	for t.has(done) || t.has(stable) && t.bytes > tailBytes {
+// Those after commit take no room: raft bounds them, and has yet to use them.
+func (t *tail) shrink(done, stable, commit uint64) {
+	room := tailBytes + memoryOf(t.from(commit+1))
+	for t.has(done) || t.has(stable) && t.bytes > room {
 		t.drop(t.entries[:1])
 		t.entries = t.entries[1:]
 	}
 }
 
 func (t *tail) drop(gone []*raftpb.Entry) {
-	for _, e := range gone {
-		t.bytes -= entryMemory + len(e.GetData())
-	}
+	t.bytes -= memoryOf(gone)
 	clear(gone)
+}
+
+func memoryOf(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += entryMemory + len(e.GetData())
+	}
+	return bytes
 }

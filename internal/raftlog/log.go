@@ -109,6 +109,20 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return out.entries, nil
 }
 
+// Recent is Entries without the disk. It returns nothing if entry lo is only there.
+func (l *Log) Recent(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	out := page{room: maxSize}
+	_, err := l.locate(lo, hi, &out)
+	return out.entries, err
+}
+
+// OnDiskOnly reports whether the log has this entry, but not in memory.
+func (l *Log) OnDiskOnly(index uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.trimmed < index && index <= l.last && !l.tail.has(index)
+}
+
 // locate returns the span that holds entry lo. If that entry is in memory, it
 // fills out instead and returns the zero span.
 func (l *Log) locate(lo, hi uint64, out *page) (span, error) {
@@ -199,7 +213,7 @@ func (l *Log) releaseLocked() {
 		return // until the reset is durable, a restart needs the old segments
 	}
 	done := min(l.trimmed, l.stable)
-	l.tail.shrink(done, l.stable)
+	l.tail.shrink(done, l.stable, min(l.state.commit, l.last))
 	l.terms.forget(done)
 	l.spans.forget(done)
 	oldest := l.newest

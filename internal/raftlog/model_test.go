@@ -168,7 +168,7 @@ func (m *machine) trim(t *rapid.T) {
 
 // forgetTail makes reads go to disk, as they do once the tail has moved on.
 func (m *machine) forgetTail(*rapid.T) {
-	m.log.tail.shrink(m.log.stable, m.log.stable)
+	m.log.tail.shrink(m.log.stable, m.log.stable, m.log.stable)
 }
 
 func (m *machine) reopen(t *rapid.T) {

@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+// backlogEnd is the last index of a log of which the first half has left memory.
+const backlogEnd = 61
+
+// takeBacklog has member 2, in term 1, send the node entries that each fill an append of a feed.
+func (r *rig) takeBacklog(commit uint64) {
+	command, err := state.Internal(&pb.DeleteRangeRequest{Key: make([]byte, 1), RangeEnd: make([]byte, feedBytes*2/3)})
+	must(r.t, err)
+	m := entriesAfter(1, 1, 1, backlogEnd-1, commit)
+	for _, e := range m.Entries {
+		e.Data = command
+	}
+	r.hear(raftpb.MsgApp, 2, 1, m)
+	r.sync()
+}
+
+// leadWithBacklog makes the node lead in term 2, and learn that member 3 has only the first entry.
+func (r *rig) leadWithBacklog() {
+	r.takeBacklog(backlogEnd)
+	r.await(func() bool { return r.raft.BasicStatus().Applied == backlogEnd })
+	r.stand()
+	r.sync()
+	r.hear(raftpb.MsgVoteResp, 2, 2, &raftpb.Message{})
+	r.expectSent(3, raftpb.MsgApp, "term 2, index 61")
+	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(backlogEnd)), Reject: new(true), RejectHint: new(uint64(1)), LogTerm: new(uint64(1))})
+	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(1))})
+}
+
+// expectFed takes a feed's appends until it falls back to nudging, and returns the last index in them.
+func (r *rig) expectFed(after uint64) uint64 {
+	for m := <-r.fed; len(m.GetEntries()) > 0 || m.GetIndex() > after; m = <-r.fed {
+		storetest.Equal(r.t, "the index that an append follows", m.GetIndex(), after)
+		after += uint64(len(m.GetEntries()))
+	}
+	return after
+}
+
+func TestOldEntriesTravelApartAndWithinAWindow(t *testing.T) {
+	r := newRig(t)
+	r.leadWithBacklog()
+	storetest.Equal(t, "fed before any acknowledgement", r.expectFed(1), 1+feedWindow)
+	r.links.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(3))})
+	for m := <-r.heard[3]; m.GetType() != raftpb.MsgTimeoutNow; m = <-r.heard[3] {
+		storetest.Equal(t, "entries on the link", len(m.GetEntries()), 0)
+	}
+
+	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(2))})
+	m := <-r.fed
+	for len(m.GetEntries()) == 0 {
+		m = <-r.fed
+	}
+	storetest.Equal(t, "the entry that one acknowledgement frees", m.GetEntries()[0].GetIndex(), 2+feedWindow)
+
+	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(backlogEnd - 1))})
+	r.expectSent(3, raftpb.MsgApp, "term 2, index 60")
+	r.drive(func() { storetest.Equal(t, "feeds once raft can send", len(r.feeds), 0) })
+}
+
+func TestADeposedLeaderFeedsNothing(t *testing.T) {
+	r := newRig(t)
+	r.leadWithBacklog()
+	var f *feed
+	r.drive(func() { f = r.feeds[3] })
+	r.hear(raftpb.MsgHeartbeat, 2, 3, &raftpb.Message{})
+	storetest.Equal(t, "an append after the term has moved", r.feedAppend(f, 1, nil), nil)
+}
+
+func TestTheApplierReadsItsBacklogAhead(t *testing.T) {
+	r := newRig(t)
+	r.takeBacklog(backlogEnd)
+	r.await(func() bool { return r.raft.BasicStatus().Applied == backlogEnd })
+
+	r.storage.handed.Store(1)
+	entries, err := r.storage.forApplier(2, backlogEnd)
+	must(t, err)
+	storetest.Equal(t, "entries read inside drive", len(entries), 1)
+	r.storage.readAhead()
+	entries, err = r.storage.forApplier(2, 5)
+	must(t, err)
+	storetest.Equal(t, "entries read ahead", len(entries), 3)
+}
