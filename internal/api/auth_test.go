@@ -8,12 +8,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -21,6 +23,7 @@ import (
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 const password = "correct horse"
@@ -259,21 +262,65 @@ func TestAReplicaThatIsBehindRenewsByTodaysPermissions(t *testing.T) {
 	must(machine.Get(h.ctx, "mine/a")) // so the node has applied all that
 	must(machine.KeepAliveOnce(h.ctx, lost))
 
-	// It comes back on links so slow that the file cannot arrive during the test.
 	h.Partition(cluster.Reset, lagging)
 	must(root.RoleRevokePermission(h.ctx, "machine", "lent", ""))
+	h.returnFarBehind(root, lagging)
+
+	h.expect("renew a permitted lease", cluster.Poll(h.ctx, func() error { return second(machine.KeepAliveOnce(h.ctx, kept)) }), nil)
+	h.expect("renew after the revocation", second(machine.KeepAliveOnce(h.ctx, lost)), rpctypes.ErrPermissionDenied)
+	h.expectNoInstall(lagging)
+}
+
+func TestAReplicaThatHasNotHeardOfAuthRenewsForNoStranger(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	lagging, leader := h.follower(), must(h.Leader(h.ctx))
+	open := h.client(leader)
+	id := must(open.Grant(h.ctx, 600)).ID
+	must(open.Put(h.ctx, "mine/a", "v", clientv3.WithLease(id)))
+	must(h.client(lagging).Get(h.ctx, "mine/a")) // so the node has applied all that
+
+	h.Partition(cluster.Reset, lagging)
+	h.enableAuth(open)
+	holder := metadata.AppendToOutgoingContext(h.ctx, rpctypes.TokenFieldNameGRPC, must(open.Authenticate(h.ctx, "machine", password)).Token)
+	h.returnFarBehind(h.login("root", leader), lagging)
+
+	leases := pb.NewLeaseClient(lagging.Conn())
+	h.expect("renew as its holder", cluster.Poll(h.ctx, func() error { return second(torture.Renew(holder, leases, int64(id))) }), nil)
+	h.expect("renew as nobody", second(torture.Renew(h.ctx, leases, int64(id))), rpctypes.ErrUserEmpty)
+	h.expectNoInstall(lagging)
+}
+
+func TestAReadReplicaThatHasNotHeardOfAuthRenewsForNoStranger(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Proxy: true})
+	open, late := h.client(h.Node(0)), must(h.AddReadReplica())
+	id := int64(must(open.Grant(h.ctx, 600)).ID)
+	h.expect("wait for the read replica", late.WaitHealthy(h.ctx), nil)
+	leases := pb.NewLeaseClient(late.Conn())
+	must(torture.Renew(h.ctx, leases, id))
+
+	h.SetLink(h.Node(0), late, cluster.Link{Delay: 150 * time.Millisecond})
+	h.enableAuth(open)
+	if _, err := torture.Renew(h.ctx, leases, id); err == nil {
+		t.Error("a client with no credential renewed a lease after authentication was turned on")
+	}
+}
+
+// returnFarBehind ends a partition with links so slow that no file can arrive during a test.
+func (h harness) returnFarBehind(root *clientv3.Client, lagging *cluster.Node) {
 	noise := make([]byte, 1<<20)
 	for i := range 16 {
 		_, _ = rand.Read(noise)
 		must(root.Put(h.ctx, "ballast/"+strconv.Itoa(i), string(noise)))
 	}
 	h.outrunLog(root)
-	h.SetLinks(h.Others(lagging), []*cluster.Node{lagging}, cluster.Link{BytesPerSecond: 256 << 10})
-	h.SetLinks([]*cluster.Node{lagging}, h.Others(lagging), cluster.Link{})
+	behind, others := []*cluster.Node{lagging}, h.Others(lagging)
+	h.SetLinks(others, behind, cluster.Link{BytesPerSecond: 256 << 10})
+	h.SetLinks(behind, others, cluster.Link{})
+}
 
-	h.expect("renew a permitted lease", cluster.Poll(h.ctx, func() error { return second(machine.KeepAliveOnce(h.ctx, kept)) }), nil)
-	h.expect("renew after the revocation", second(machine.KeepAliveOnce(h.ctx, lost)), rpctypes.ErrPermissionDenied)
-	if installs := must(lagging.Metric(h.ctx, "swapline_snapshot_installs_total")); installs != 0 {
-		t.Fatal("the replica caught up, so the test shows nothing")
+func (h harness) expectNoInstall(n *cluster.Node) {
+	h.t.Helper()
+	if installs := must(n.Metric(h.ctx, "swapline_snapshot_installs_total")); installs != 0 {
+		h.t.Fatalf("%s caught up, so the test shows nothing", n.Name)
 	}
 }

@@ -79,24 +79,31 @@ func (s leaseService) renew(stream pb.Lease_LeaseKeepAliveServer, credential sta
 		return err
 	}
 	pace := paceOf(rpc.StreamOf(ctx))
+	if s.authIsOff() {
+		// The log has the last word, since this replica may be behind.
+		if err := s.renewUnder(stream, pace, state.AuthOff, ids); !errors.Is(err, state.ErrAuthIsOn) {
+			return err
+		}
+	}
 	ids, refusal := s.renewable(ctx, pace, credential, ids)
 	if len(ids) == 0 {
 		return refusal
 	}
-	ttls, revision, err := s.replica.Renewer().Await(pace, ids)
+	return cmp.Or(s.renewUnder(stream, pace, state.Authorised, ids), refusal)
+}
+
+func (s leaseService) renewUnder(stream pb.Lease_LeaseKeepAliveServer, pace batch.Pace, warrant state.Warrant, ids []int64) error {
+	ttls, revision, err := s.replica.Renewer().Await(pace, warrant, ids)
 	for i := 0; err == nil && i < len(ids); i++ {
 		err = stream.Send(&pb.LeaseKeepAliveResponse{Header: s.header(revision), ID: ids[i], TTL: ttls[i]})
 	}
-	return cmp.Or(err, refusal)
+	return err
 }
 
 // renewable returns the leases before the first that the client may not renew,
 // and why not. Renewals enter the log without their credentials, so this is the
 // only check. It is a linearizable read: this replica's file may lack a revocation.
 func (s leaseService) renewable(ctx context.Context, pace batch.Pace, credential state.Credential, ids []int64) ([]int64, error) {
-	if s.authIsOff() {
-		return ids, nil
-	}
 	round := s.replica.AwaitRound(pace)
 	for tries := 1; round.Err != nil && tries < renewalRounds; tries++ {
 		round = s.replica.AwaitRound(pace)
@@ -113,7 +120,7 @@ func (s leaseService) renewable(ctx context.Context, pace batch.Pace, credential
 	return ids, nil
 }
 
-// authIsOff is false for a blank file, which cannot say.
+// authIsOff says what this replica's file says. It is false for a blank file.
 func (s *server) authIsOff() bool {
 	view := s.replica.PinLocal()
 	defer view.Release()

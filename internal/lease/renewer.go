@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -31,14 +32,14 @@ const (
 	commitTimeout = 2 * time.Second
 )
 
-// ErrCannotRenew is the one error of a renewal. Clients reconnect on its code,
-// usually to another replica.
+// ErrCannotRenew is the one error of a renewal that a client sees. Clients
+// reconnect on its code, usually to another replica.
 var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica cannot renew leases now")
 
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
 	// Commit puts one renewal of these leases through the log.
-	Commit  func(ctx context.Context, ids []int64) (state.Result, error)
+	Commit  func(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -47,7 +48,7 @@ type RenewerOptions struct {
 // into few log entries.
 type Renewer struct {
 	opts       RenewerOptions
-	batches    *batch.Batcher[renewal]
+	batches    [state.AuthOff + 1]*batch.Batcher[renewal] // by warrant
 	running    context.Context
 	stop       context.CancelFunc
 	unanswered atomic.Int64 // leases
@@ -70,25 +71,29 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 		failed:  declare.Counter("swapline_lease_renewals_failed_total", "Keep-alives that this replica could not put through the log."),
 	}
 	r.running, r.stop = context.WithCancel(context.Background())
-	r.batches = batch.New(batch.Spacing{Prompt: batchSpacing, Relaxed: relaxedSpacing}, r.commit)
+	for w := range r.batches {
+		r.batches[w] = batch.New(batch.Spacing{Prompt: batchSpacing, Relaxed: relaxedSpacing},
+			func(renewals []renewal, info batch.Info) { r.commit(state.Warrant(w), renewals, info) })
+	}
 	return r
 }
 
 // Renew adds ids to the next batch. It calls done exactly once, with each lease's
-// TTL in seconds (0 if the lease is gone) or with ErrCannotRenew. done must not block.
-func (r *Renewer) Renew(pace batch.Pace, ids []int64, done func(ttls []int64, revision int64, err error)) {
+// TTL in seconds (0 if the lease is gone) or with ErrCannotRenew or state.ErrAuthIsOn.
+// done must not block.
+func (r *Renewer) Renew(pace batch.Pace, w state.Warrant, ids []int64, done func(ttls []int64, revision int64, err error)) {
 	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
-		r.fail(renewal{ids, done})
+		r.fail(ErrCannotRenew, renewal{ids, done})
 		return
 	}
 	r.unanswered.Add(int64(len(ids)))
-	r.batches.Add(pace, renewal{ids, done})
+	r.batches[w].Add(pace, renewal{ids, done})
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
-func (r *Renewer) Await(pace batch.Pace, ids []int64) (ttls []int64, revision int64, err error) {
+func (r *Renewer) Await(pace batch.Pace, w state.Warrant, ids []int64) (ttls []int64, revision int64, err error) {
 	finished := make(chan struct{})
-	r.Renew(pace, ids, func(gotTTLs []int64, gotRevision int64, gotErr error) {
+	r.Renew(pace, w, ids, func(gotTTLs []int64, gotRevision int64, gotErr error) {
 		ttls, revision, err = gotTTLs, gotRevision, gotErr
 		close(finished)
 	})
@@ -100,21 +105,27 @@ func (r *Renewer) Await(pace batch.Pace, ids []int64) (ttls []int64, revision in
 func (r *Renewer) Run(ctx context.Context) {
 	<-ctx.Done()
 	r.stop()
-	r.batches.Wait()
+	for _, batches := range r.batches {
+		batches.Wait()
+	}
 }
 
-func (r *Renewer) commit(renewals []renewal, info batch.Info) {
+func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
 	var ids []int64
 	for _, one := range renewals {
 		ids = append(ids, one.ids...)
 	}
 	defer r.unanswered.Add(-int64(len(ids)))
-	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), ids)
+	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), w, ids)
+	if errors.Is(err, state.ErrAuthIsOn) {
+		r.fail(state.ErrAuthIsOn, renewals...)
+		return
+	}
 	if err != nil {
 		if !r.failing.Swap(true) && r.running.Err() == nil {
 			r.opts.Logger.Warn("cannot renew leases; their clients will try another replica", "error", err)
 		}
-		r.fail(renewals...)
+		r.fail(ErrCannotRenew, renewals...)
 		return
 	}
 	r.failing.Store(false)
@@ -126,23 +137,23 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 }
 
 // commitWithRetries may commit twice, which only lengthens the leases.
-func (r *Renewer) commitWithRetries(ctx context.Context, ids []int64) (state.Result, error) {
+func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for began := time.Now(); ; time.Sleep(retryPause) {
-		result, err := r.opts.Commit(ctx, ids)
+		result, err := r.opts.Commit(ctx, w, ids)
 		if err == nil {
 			err = result.Err
 		}
-		if err == nil || r.failing.Load() || ctx.Err() != nil || time.Since(began) >= retryWindow {
+		if err == nil || errors.Is(err, state.ErrAuthIsOn) || r.failing.Load() || ctx.Err() != nil || time.Since(began) >= retryWindow {
 			return result, err
 		}
 	}
 }
 
-func (r *Renewer) fail(renewals ...renewal) {
+func (r *Renewer) fail(err error, renewals ...renewal) {
 	for _, one := range renewals {
 		r.failed.Add(float64(len(one.ids)))
-		one.done(nil, 0, ErrCannotRenew)
+		one.done(nil, 0, err)
 	}
 }

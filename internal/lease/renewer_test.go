@@ -21,7 +21,7 @@ import (
 func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRenewer(RenewerOptions{
-			Commit: func(ctx context.Context, ids []int64) (state.Result, error) {
+			Commit: func(ctx context.Context, _ state.Warrant, ids []int64) (state.Result, error) {
 				return state.Result{TTLs: ids, Revision: 7}, gate(ctx)
 			},
 			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
@@ -41,7 +41,7 @@ func TestRenewalsShareEntriesAndGetTheirOwnAnswers(t *testing.T) {
 		for id := range int64(1000) {
 			clients.Go(func() {
 				ids := []int64{id, -id}
-				if ttls, revision, err := r.Await(batch.Prompt, ids); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
+				if ttls, revision, err := r.Await(batch.Prompt, state.Authorised, ids); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
 					t.Errorf("renew %v = %v, %d, %v", ids, ttls, revision, err)
 				}
 			})
@@ -65,7 +65,7 @@ func TestRenewalRidesOutAnElectionButNotAnOutage(t *testing.T) {
 	withRenewer(t, gate, func(t *testing.T, r *Renewer) {
 		expect := func(when string, want error, wait time.Duration) {
 			began := time.Now()
-			if _, _, err := r.Await(batch.Prompt, []int64{1}); !errors.Is(err, want) || time.Since(began) > wait {
+			if _, _, err := r.Await(batch.Prompt, state.Authorised, []int64{1}); !errors.Is(err, want) || time.Since(began) > wait {
 				t.Errorf("%s: got %v after %v, want %v within %v", when, err, time.Since(began), want, wait)
 			}
 		}
@@ -84,8 +84,8 @@ func TestStuckCommitsAreBoundedInTimeAndNumber(t *testing.T) {
 	stuck := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
 	withRenewer(t, stuck, func(t *testing.T, r *Renewer) {
 		began, answered := time.Now(), make(chan error)
-		r.Renew(batch.Prompt, make([]int64, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
-		if _, _, err := r.Await(batch.Prompt, []int64{1}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
+		r.Renew(batch.Prompt, state.Authorised, make([]int64, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
+		if _, _, err := r.Await(batch.Prompt, state.Authorised, []int64{1}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
 			t.Errorf("one renewal too many got %v after %v", err, time.Since(began))
 		}
 		if err := <-answered; !errors.Is(err, ErrCannotRenew) || time.Since(began) != commitTimeout {

@@ -65,7 +65,7 @@ func interrupt(hook *func([]state.LeaseStamp), stamps []state.LeaseStamp) {
 
 func (f *fixture) grant(id, ttl int64) { f.Do(&pb.LeaseGrantRequest{ID: id, TTL: ttl}) }
 
-func (f *fixture) renew(id int64) { f.Apply(state.Renew([]int64{id})) }
+func (f *fixture) renew(id int64) { f.Apply(state.Renew(state.Authorised, []int64{id})) }
 
 func (f *fixture) leases() (count int) {
 	view := f.Pin()

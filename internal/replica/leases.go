@@ -16,14 +16,17 @@ import (
 
 // commitRenewals puts a batch of keep-alives into the log. A read replica hands
 // it to its upstream's renewer instead, so batches merge on the way up.
-func (r *Replica) commitRenewals(ctx context.Context, ids []int64) (result state.Result, err error) {
+func (r *Replica) commitRenewals(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
 	if r.node != nil {
-		result = r.commit(ctx, state.Renew(ids))
+		result = r.commit(ctx, state.Renew(w, ids))
 		return result, result.Err
 	}
 	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
 	if err != nil {
 		return result, err
+	}
+	if w == state.AuthOff {
+		body = append(body, byte(w)) // see serveRenew
 	}
 	err = r.run(ctx, errand{repeatable: true, there: func(ctx context.Context, to peer.Address) (err error) {
 		result, err = r.call(ctx, to, peer.CallRenew, body)

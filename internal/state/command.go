@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -116,9 +117,28 @@ func grows(req proto.Message) bool {
 	return false
 }
 
-// Renew encodes keep-alives, which the caller has authorised with [Query].
-func Renew(ids []int64) Command {
-	cmd := envelope{kind: kindRenew, credential: Server}.seal(9 * len(ids))
+// A Warrant is the reason for which keep-alives may be renewed. They enter the
+// log without their clients' credentials.
+type Warrant uint8
+
+const (
+	// Authorised keep-alives have each passed a linearizable [Query].
+	Authorised Warrant = iota
+	// AuthOff keep-alives were not checked, as their replica's file has
+	// authentication off. They end in [ErrAuthIsOn] if that file was out of date.
+	AuthOff
+)
+
+// ErrAuthIsOn refuses keep-alives whose warrant is [AuthOff].
+var ErrAuthIsOn = rpctypes.ErrGRPCInvalidAuthToken
+
+// Renew encodes keep-alives.
+func Renew(w Warrant, ids []int64) Command {
+	e := envelope{kind: kindRenew, credential: Server}
+	if w == AuthOff {
+		e.credential = Credential{Token: rejectedToken} // passes only while authentication is off
+	}
+	cmd := e.seal(9 * len(ids))
 	for _, id := range ids {
 		cmd = appendInt(cmd, id)
 	}
