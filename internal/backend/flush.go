@@ -11,7 +11,7 @@ func (g *generation) flush() error {
 	if changes != noChanges {
 		g.lastChange = time.Now()
 	}
-	removals, err := g.sweep(changes, mark)
+	removals, err := g.sweepInTurn(changes, mark)
 	if err != nil || g.ended() {
 		return err
 	}

@@ -26,6 +26,8 @@ type generation struct {
 	// The flusher's own.
 	base       *base // the file's last commit
 	sweeping   bool  // compaction may have more to remove
+	postponed  bool  // it gave way at the last flush
+	unswept    int64 // bytes flushed since it last finished
 	defrag     *defragmentation
 	lastChange time.Time // when a flush last had changes to write
 }
@@ -93,7 +95,9 @@ func (g *generation) run() {
 // takes at most half of its time. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) {
 	var due <-chan time.Time
-	if g.sweeping || g.defrag != nil {
+	if g.postponed && g.defrag == nil {
+		due = time.After(g.handle.limits.flushEvery)
+	} else if g.sweeping || g.defrag != nil {
 		if time.Since(g.lastChange) > g.handle.limits.flushEvery {
 			return
 		}

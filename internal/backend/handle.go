@@ -42,7 +42,7 @@ type limits struct {
 	// overlayBytes of waiting changes stop the applier. As many again may be in
 	// the flush that it waits for.
 	overlayBytes int
-	// sweepBytes bounds the work of compaction in one flush; see sweep.
+	// sweepBytes bounds the work of compaction in one flush; see sweepInTurn.
 	sweepBytes int
 	// sweepLeaves is how many pages compaction may rewrite in one commit.
 	sweepLeaves int
@@ -68,7 +68,7 @@ var defaultLimits = limits{
 	flushBytes:     12 << 20,
 	overlayBytes:   32 << 20,
 	sweepBytes:     512 << 10,
-	sweepLeaves:    512,
+	sweepLeaves:    1024,
 	copyBytes:      4 << 20,
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,
@@ -98,6 +98,8 @@ type Handle struct {
 	staged     map[*Staged]struct{}
 	files      map[*file]struct{} // all that are open
 	err        error              // why the handle stopped
+
+	sweepWaiters atomic.Int32 // calls of AwaitSwept
 
 	temporaries atomic.Uint64
 	closed      atomic.Bool
@@ -171,6 +173,8 @@ func (h *Handle) Flush(ctx context.Context) error {
 // AwaitSwept returns once the live file, whichever that is by then, holds
 // nothing that compaction to floor removes. The floor must have been published.
 func (h *Handle) AwaitSwept(ctx context.Context, floor int64) error {
+	h.sweepWaiters.Add(1)
+	defer h.sweepWaiters.Add(-1)
 	return h.await(ctx, func(g *generation) bool { return g.swept >= floor })
 }
 

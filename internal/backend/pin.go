@@ -81,6 +81,18 @@ func (f *file) limitPins(newest *base, l limits) {
 	}
 }
 
+// checkpointed reports whether a Checkpoint pins any commit of the file.
+func (f *file) checkpointed() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for b := range f.bases {
+		if b.checkpoints.Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // expirePins expires every base.
 func (f *file) expirePins() {
 	f.mu.Lock()

@@ -27,11 +27,9 @@ func (s *Sweep) Delete(b Bucket, key []byte) { s.upper.set(b, change{key: bytes.
 // maxSweepTime bounds steps that read much and remove little.
 const maxSweepTime = 100 * time.Millisecond
 
-// sweep runs steps of compaction and returns their writes. A larger flush
-// carries more of them, so that removal keeps up at any rate of writes.
-func (g *generation) sweep(changes *overlay, mark Mark) (*overlay, error) {
+// sweep runs steps of compaction, up to a budget of bytes, and returns their writes.
+func (g *generation) sweep(changes *overlay, mark Mark, budget int) (*overlay, error) {
 	s := &Sweep{layers{upper: noChanges.fork(), lower: changes, base: g.base, mark: mark}}
-	budget := g.handle.limits.sweepBytes + 2*changes.len()*entryOverhead
 	for began := time.Now(); ; {
 		var err error
 		g.sweeping, err = g.handle.opts.Sweep(s)
