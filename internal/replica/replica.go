@@ -78,8 +78,6 @@ type Replica struct {
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.
 	ready atomic.Bool
-	// fed is set while a peer is supplying the watchers' events.
-	fed atomic.Bool
 	// missed is the last index that the applier did not reach in time.
 	missed atomic.Uint64
 	// turn spreads forwarded reads over the helpers.
@@ -120,7 +118,7 @@ func (r *Replica) wire() error {
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
 	r.watches = watch.NewHub(watch.Options{
-		Pin: r.PinLocal, Ready: r.servesWatches, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
+		Pin: r.PinLocal, Ready: r.ready.Load, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity {

@@ -64,27 +64,45 @@ func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
 	return excerpt, cmp.Or(err, failed)
 }
 
-// Feed fetches and delivers what follows the head, and then what the earliest
-// parked watcher needs. It returns the new head, and whether the peer has more already.
-func (h *Hub) Feed(fetch func(Want) (*pb.WatchResponse, error)) (head int64, more bool, err error) {
-	for _, choose := range []func() (int64, bool){h.wantNext, h.wantParked} {
-		var want Want
+// A meal is what one call of feed achieved.
+type meal struct {
+	head int64
+	news bool // the peer had events
+	more bool // and has more already
+}
+
+// feed fetches and delivers what follows the head, and then what the earliest
+// parked watcher needs. If the peer has compacted that, the watchers below its
+// floor are cancelled unless spare says otherwise, and hold up nobody either way.
+func (h *Hub) feed(fetch func(Want) (*pb.WatchResponse, error), spare func(revision int64) bool) (m meal, err error) {
+	course := func(choose func() (int64, bool)) (want Want, floor int64) {
 		var wanted bool
 		h.await(func() {
 			want.From, wanted = choose()
 			want.PrevKV, want.AuthRevision = h.wantPrevKV > 0, h.checkedAuth
 		})
 		if !wanted {
-			break
+			return want, 0
 		}
-		excerpt, err := fetch(want)
-		if err != nil {
-			return 0, false, err
+		var excerpt *pb.WatchResponse
+		if excerpt, err = fetch(want); err != nil {
+			return want, 0
 		}
-		more = more || excerpt.Fragment
-		h.await(func() { h.take(want, excerpt); head = h.head })
+		m.news = m.news || len(excerpt.Events) > 0
+		m.more = m.more || excerpt.Fragment
+		h.await(func() { h.take(want, excerpt); m.head = h.head })
+		return want, excerpt.CompactRevision
 	}
-	return head, more, nil
+	if course(h.wantNext); err != nil {
+		return m, err
+	}
+	if want, floor := course(h.wantParked(0)); floor != 0 {
+		if !spare(want.From) {
+			h.await(func() { h.unpark(); h.cancelCompacted(want.From, floor) })
+		}
+		course(h.wantParked(floor))
+	}
+	return m, err
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.
@@ -112,12 +130,17 @@ func (h *Hub) wantNext() (from int64, ok bool) {
 	return from, true
 }
 
-func (h *Hub) wantParked() (from int64, ok bool) {
-	from = math.MaxInt64
-	for w := range h.parked {
-		from = min(from, w.next)
+// wantParked chooses the earliest parked cursor from least on.
+func (h *Hub) wantParked(least int64) func() (int64, bool) {
+	return func() (from int64, ok bool) {
+		from = math.MaxInt64
+		for w := range h.parked {
+			if w.next >= least {
+				from, ok = min(from, w.next), true
+			}
+		}
+		return from, ok
 	}
-	return from, len(h.parked) > 0
 }
 
 func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
@@ -127,8 +150,6 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 		h.skipTo(through)
 	case excerpt.CompactRevision != 0:
 		h.skipTo(excerpt.CompactRevision - 1)
-		h.unpark()
-		h.cancelCompacted(want.From, excerpt.CompactRevision)
 	case !want.PrevKV && h.wantPrevKV > 0: // such a watcher came meanwhile, so ask again
 	default:
 		events := make([]state.Event, len(excerpt.Events))

@@ -89,9 +89,11 @@ func (f *fixture) swap() {
 
 // feed gives the hub what a peer with the whole store would.
 func (f *fixture) feed() error {
-	_, _, err := f.hub.Feed(f.excerpt)
+	_, err := f.hub.feed(f.excerpt, spareNobody)
 	return err
 }
+
+func spareNobody(int64) bool { return false }
 
 func (f *fixture) excerpt(want Want) (*pb.WatchResponse, error) {
 	view := f.Pin()

@@ -2,7 +2,7 @@
 // revisions. One that is current hears of events as the applier publishes them.
 // One that is behind, because it began in the past, its client is slow or the
 // file was swapped, reads the same events from the file's history. While the
-// file itself is behind, they come from a peer's: see [Hub.Feed].
+// file itself is behind, they come from a peer's: see [Hub.Tend].
 //
 // Invariants:
 //
@@ -46,7 +46,7 @@ var (
 // Options connects a Hub to its replica.
 type Options struct {
 	Pin func() *backend.View
-	// Ready is false while nothing may be served from the file. Streams are refused meanwhile.
+	// Ready is false while nothing may be served from the file. Streams are refused meanwhile, unless a peer feeds them.
 	Ready func() bool
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
@@ -60,6 +60,7 @@ type Hub struct {
 	inbox       *inbox
 	metrics     metrics
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
+	fed         atomic.Bool  // a peer has been supplying the events
 	queuedBytes atomic.Int64 // in all outboxes
 	reported    atomic.Int64 // the newest revision that this replica has told a client of
 
@@ -232,7 +233,7 @@ func (h *Hub) all(yield func(*watcher) bool) {
 }
 
 func (h *Hub) admit(s *Stream) {
-	if !h.opts.Ready() {
+	if !h.Ready() {
 		// Not at once, or clients with no other endpoint would retry in a tight loop.
 		s.leave()
 		return

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -311,14 +312,45 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "2"))
 	c := f.connect(nobody)
-	_, _, err := f.hub.Feed(func(want Want) (*pb.WatchResponse, error) {
+	_, err := f.hub.feed(func(want Want) (*pb.WatchResponse, error) {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 		return f.excerpt(want)
-	})
+	}, spareNobody)
 	if err := errors.Join(err, f.feed()); err != nil {
 		t.Fatal(err)
 	}
 	c.expect("3 PUT a=2 was 1")
+}
+
+func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
+	f := newFixture(t, 0)
+	future, c := f.connect(nobody), f.connect(nobody)
+	future.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 3})
+	f.lag()
+	f.Do(put("a", "1"), put("a", "2"))
+	create := sync.OnceFunc(func() { c.watch(key("a")) })
+	_, err := f.hub.feed(func(want Want) (*pb.WatchResponse, error) {
+		create()
+		return f.excerpt(want)
+	}, spareNobody)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.expect("2 PUT a=1", "3 PUT a=2")
+}
+
+func TestParkedWatcherReadsASwappedFileThatNoWriteFollows(t *testing.T) {
+	f := newFixture(t, 0)
+	f.lag()
+	f.Do(put("a", "1"))
+	if err := f.feed(); err != nil {
+		t.Fatal(err)
+	}
+	c := f.connect(nobody)
+	c.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+	f.settle()
+	f.swap()
+	c.expect("2 PUT a=1")
 }
 
 func TestFeedStopsAtAChangeOfPermissions(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
 )
 
 // Random writes, compactions, swaps, feeds and watchers, with clients that read in
@@ -18,17 +21,13 @@ import (
 func TestWatchersFollowTheModel(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			m := &model{fixture: newFixture(t, 5*time.Millisecond), rng: rand.New(rand.NewPCG(seed, 0)), values: map[string][]byte{}}
-			for range 4 {
-				m.clients = append(m.clients, &checkedClient{client: m.connect(nobody), model: m})
-			}
+			f := newFixture(t, 5*time.Millisecond)
+			m := newModel(f, f, seed)
 			for range 600 {
 				m.step()
 			}
 			m.swap()
-			for m.Revision() < m.latestStart {
-				m.write()
-			}
+			m.passEveryStart()
 			for _, c := range m.clients {
 				c.readToTheEnd()
 			}
@@ -36,13 +35,42 @@ func TestWatchersFollowTheModel(t *testing.T) {
 	}
 }
 
+// A truth is where the model's writes go.
+type truth interface {
+	Do(...proto.Message) state.Result
+	Revision() int64
+}
+
 type model struct {
 	*fixture
+	truth              truth
 	rng                *rand.Rand
 	clients            []*checkedClient
 	values             map[string][]byte
 	events             []*mvccpb.Event
 	floor, latestStart int64
+}
+
+func newModel(f *fixture, truth truth, seed uint64) *model {
+	m := &model{fixture: f, truth: truth, rng: rand.New(rand.NewPCG(seed, 0)), values: map[string][]byte{}}
+	for range 4 {
+		m.clients = append(m.clients, &checkedClient{client: m.connect(nobody), model: m})
+	}
+	return m
+}
+
+// passEveryStart writes until no watcher starts in the future, since such a one holds back progress.
+func (m *model) passEveryStart() {
+	for m.truth.Revision() < m.latestStart {
+		m.write()
+	}
+}
+
+func (m *model) compact() {
+	if floor := m.truth.Revision() - m.rng.Int64N(100); floor > m.floor {
+		m.floor = floor
+		m.truth.Do(&pb.CompactionRequest{Revision: floor})
+	}
 }
 
 func (m *model) key() string { return string(rune('a' + m.rng.IntN(8))) }
@@ -57,10 +85,7 @@ func (m *model) step() {
 	case n < 63:
 		c.cancel(m.rng.Int64N(10))
 	case n < 64:
-		if floor := m.Revision() - m.rng.Int64N(100); floor > m.floor {
-			m.floor = floor
-			m.Do(&pb.CompactionRequest{Revision: floor})
-		}
+		m.compact()
 	case n < 66:
 		m.lag()
 	case n < 68:
@@ -77,7 +102,7 @@ func (m *model) step() {
 }
 
 func (m *model) write() {
-	revision := m.Revision() + 1
+	revision := m.truth.Revision() + 1
 	record := func(kind mvccpb.Event_EventType, key string, value []byte) {
 		event := &mvccpb.Event{Type: kind, Kv: &mvccpb.KeyValue{Key: []byte(key), Value: value, ModRevision: revision}}
 		if old, ok := m.values[key]; ok {
@@ -93,7 +118,7 @@ func (m *model) write() {
 				delete(m.values, key)
 			}
 		}
-		m.Do(&pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte{0}})
+		m.truth.Do(&pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte{0}})
 		return
 	}
 	var puts []*pb.PutRequest
@@ -102,7 +127,7 @@ func (m *model) write() {
 		record(mvccpb.Event_PUT, key, one.Value)
 		m.values[key], puts = one.Value, append(puts, one)
 	}
-	m.Do(txn(puts...))
+	m.truth.Do(txn(puts...))
 }
 
 // A checkedClient compares every response with the model. Watchers are indexed by ID.
@@ -124,12 +149,16 @@ func (c *checkedClient) create() {
 	request := &pb.WatchCreateRequest{Key: []byte(m.key()), PrevKv: m.rng.IntN(2) == 0, ProgressNotify: m.rng.IntN(4) == 0}
 	request.RangeEnd = [][]byte{nil, {0}, {request.Key[0] + 3}}[m.rng.IntN(3)]
 	if m.rng.IntN(3) > 0 {
-		request.StartRevision = max(1, m.Revision()+20-m.rng.Int64N(120))
-		m.latestStart = max(m.latestStart, request.StartRevision)
+		request.StartRevision = max(1, m.truth.Revision()+20-m.rng.Int64N(120))
 	}
 	if m.rng.IntN(4) == 0 {
 		request.Filters = []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_FilterType(m.rng.IntN(2))}
 	}
+	c.start(request)
+}
+
+func (c *checkedClient) start(request *pb.WatchCreateRequest) {
+	c.model.latestStart = max(c.model.latestStart, request.StartRevision)
 	c.watchers = append(c.watchers, &modelWatcher{WatchCreateRequest: request, next: request.StartRevision})
 	c.request(request)
 }
@@ -147,14 +176,19 @@ func (c *checkedClient) readSome(limit int) {
 
 func (c *checkedClient) readToTheEnd() {
 	c.t.Helper()
-	unfinished := func(w *modelWatcher) bool { return w.open && w.next <= c.model.Revision() }
-	for deadline := time.Now().Add(patience); c.created < len(c.watchers) || slices.ContainsFunc(c.watchers, unfinished); {
+	for deadline := time.Now().Add(patience); !c.finished(); {
 		if time.Now().After(deadline) {
 			c.t.Fatal("a watcher never caught up")
 		}
 		c.askProgress()
 		c.readSome(1000)
 	}
+}
+
+// finished reports whether every watcher has been told of everything, or has ended.
+func (c *checkedClient) finished() bool {
+	latest := c.model.truth.Revision()
+	return c.created == len(c.watchers) && !slices.ContainsFunc(c.watchers, func(w *modelWatcher) bool { return w.open && w.next <= latest })
 }
 
 func (c *checkedClient) check(response *pb.WatchResponse) {

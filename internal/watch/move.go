@@ -13,11 +13,9 @@ const MoveGrace = 200 * time.Millisecond
 // ErrResume has a client open a new stream, usually to another replica, and resume its watches there.
 var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot keep the watch up to date; resume it")
 
-// Ready reports whether a new stream would be served.
-func (h *Hub) Ready() bool { return h.opts.Ready() }
-
-// Listening reports whether there are any streams.
-func (h *Hub) Listening() bool { return h.listening.Load() }
+// Ready reports whether a new stream would be served. That need not wait for the
+// first catch-up if a peer vouches for the permissions and the head.
+func (h *Hub) Ready() bool { return h.opts.Ready() || h.fed.Load() }
 
 // MoveAll ends, within MoveGrace, every stream whose client will resume. It returns at once.
 func (h *Hub) MoveAll() {

@@ -1,0 +1,157 @@
+package watch
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
+	lagCheckInterval = 250 * time.Millisecond
+	watchLag         = 100 * time.Millisecond
+	// feedPause is the most that being fed adds to an event's delay, beyond the round trip.
+	feedPause = 10 * time.Millisecond
+	// askUpstreamEvery sends one in so many fruitless requests to the upstream,
+	// in case every other peer has stopped just short of it.
+	askUpstreamEvery = 3
+	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
+	moveAfter = time.Second
+	lastMove  = 30 * time.Second
+	// longestCheck is the most that one failed check counts towards a move. One
+	// that took longer probably spans a pause, in which no peer was really tried.
+	longestCheck = time.Second
+	// logPatience is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
+	logPatience = 3 * time.Second
+)
+
+// A Cluster is the replica and its peers, as far as watchers need them.
+type Cluster interface {
+	// Committed returns a log index that covers every acknowledged write.
+	Committed() (index uint64, err error)
+	// Applied reports whether the file reaches index within limit.
+	Applied(ctx context.Context, index uint64, limit time.Duration) bool
+	// Transferring reports whether another file is on its way.
+	Transferring() bool
+	// Fetch has a peer answer want with [Excerpt].
+	Fetch(ctx context.Context, from Peer, want Want) (*pb.WatchResponse, error)
+}
+
+// A Peer says whom to ask for an excerpt.
+type Peer struct {
+	Turn     uint64 // picks among the peers that are up to date
+	Upstream bool   // the leader, or the way to it, in place of those
+}
+
+// Tend keeps events flowing while the file is behind, by feeding the hub from a
+// peer. When that is impossible too, it ends the streams, so that clients try
+// another replica. It cannot tell whether any is better off, so it serves those
+// that come back, and moves them ever more rarely. It returns when ctx ends.
+func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Duration) {
+	t := tender{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
+	for t.served(); wait.Sleep(ctx, lagCheckInterval); {
+		// During a transfer, a watch that is yet to start should not start in the past.
+		needed := h.listening.Load() || !h.opts.Ready() || cluster.Transferring()
+		if !needed || t.keepCurrent(ctx) {
+			t.served()
+		} else {
+			t.failed()
+		}
+	}
+}
+
+// A tender is the state of Tend.
+type tender struct {
+	hub     *Hub
+	cluster Cluster
+
+	firstMove, patience time.Duration
+	unserved            time.Duration // since the watchers last had all that they could, or were moved
+	checked             time.Time
+
+	turn   uint64
+	head   int64 // the hub's, after the last meal
+	misses int   // fruitless requests in a row
+
+	// stuckAt is the earliest cursor that the peers have compacted past, and stuckSince when it got there.
+	stuckAt    int64
+	stuckSince time.Time
+}
+
+func (t *tender) served() { t.checked, t.unserved, t.patience = time.Now(), 0, t.firstMove }
+
+func (t *tender) failed() {
+	t.hub.fed.Store(false)
+	t.unserved += min(time.Since(t.checked), longestCheck)
+	if t.checked = time.Now(); t.unserved >= t.patience {
+		t.hub.MoveAll()
+		t.unserved, t.patience = 0, min(2*t.patience, lastMove)
+	}
+}
+
+// keepCurrent returns true once the file is up to date, and false if watchers may be missing events.
+// It feeds them even while the leader is too busy to say how far behind they are.
+func (t *tender) keepCurrent(ctx context.Context) bool {
+	index, unconfirmed := t.cluster.Committed()
+	if unconfirmed == nil && t.cluster.Applied(ctx, index, watchLag) {
+		return true
+	}
+	for lastNews := time.Now(); ; {
+		meal, ok := t.feed(ctx)
+		if !ok {
+			return false
+		}
+		if meal.news && t.hub.Ready() {
+			lastNews = time.Now()
+		} else if time.Since(lastNews) >= lagCheckInterval { // nothing is being written, or the peers are cut off too
+			if index, unconfirmed = t.cluster.Committed(); unconfirmed != nil {
+				return false
+			}
+			lastNews = time.Now()
+			t.served()
+		}
+		if unconfirmed == nil {
+			t.hub.fed.Store(true)
+		}
+		if !meal.more && t.hub.fileReaches(index, meal.head) {
+			return unconfirmed == nil
+		}
+	}
+}
+
+// feed feeds the hub once, and pauses unless there is more. It stays with a peer for as long as that has news.
+func (t *tender) feed(ctx context.Context) (meal, bool) {
+	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
+	meal, err := t.hub.feed(func(want Want) (*pb.WatchResponse, error) { return t.cluster.Fetch(ctx, peer, want) }, t.logMayBring)
+	if t.misses++; err == nil && meal.news {
+		t.misses = 0
+	} else if !peer.Upstream {
+		t.turn++
+	}
+	if err != nil {
+		t.hub.opts.Logger.Debug("cannot feed watchers from a peer", "error", err)
+		return meal, false
+	}
+	if meal.news || meal.head > t.head {
+		t.head = meal.head
+		t.served()
+	}
+	return meal, meal.more || wait.Sleep(ctx, feedPause)
+}
+
+// logMayBring reports whether a revision that a peer has compacted is still worth waiting for.
+func (t *tender) logMayBring(revision int64) bool {
+	if revision != t.stuckAt {
+		t.stuckAt, t.stuckSince = revision, time.Now()
+	}
+	return t.hub.opts.Ready() && !t.cluster.Transferring() && time.Since(t.stuckSince) < logPatience
+}
+
+func (h *Hub) fileReaches(index uint64, revision int64) bool {
+	view := h.opts.Pin()
+	defer view.Release()
+	return view.Mark().Index >= index && view.Mark().Revision >= revision
+}
