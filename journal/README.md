@@ -52,6 +52,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 |---|---|
 | [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
+| [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port |
 
 ## Measuring and checking
 

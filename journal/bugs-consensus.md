@@ -50,13 +50,6 @@ disk is allowed to conclude, and what grows while a disk stands still.
 
 ## Left as it is
 
-- **A restore keeps the backup's revision unless it is told to raise it.** Keeping revisions and history is what a
-  restore and an import are for, and how far to raise it is known only to the operator. Without the bump, a watch that
-  resumes misses the rollback and fencing tokens repeat. The manual's command has the bump.
-- **A peer port that is named and on loopback trusts local users.** Checking the other socket's owner would break
-  tunnels and sidecars, and would be needed when dialling too.
-- **A keep-alive is authorised by the receiving replica's own state.** One that is behind can honour a revoked right,
-  or refuse a new one, until it catches up. Deciding at apply would put a credential per lease into the log.
 - **A read replica deletes its old file once it follows a cluster that was founded again,** even if that file was the
   last copy. It is no backup, and keeping it would double every read replica's disk for good.
 - **Raft reads old entries from disk while it holds its lock.** A leader with a very slow disk and a cold cache, feeding

@@ -22,16 +22,16 @@ own file. One that was behind went on renewing for a user whose right had been r
 | **Make the check a linearizable read** | Exact. It joins a read round, and a replica that is behind forwards it like any other |
 
 Only the last was built. `TestAReplicaThatIsBehindRenewsByTodaysPermissions` failed before it. With auth off, nothing has changed:
-keep-alives should not depend on read rounds, which give up sooner under overload. That leaves one gap, which the manual states. A
-replica that has not yet heard that auth was turned on renews for anyone who knows a lease's ID. The cost with auth on, one
+keep-alives should not depend on read rounds, which give up sooner under overload. That left one gap,
+[since closed](unsafe-defaults.md): a replica that had not yet heard that auth was turned on renewed for anyone. The cost with auth on, one
 more reader in a round for each keep-alive, was not measured.
 
-## A default that stays: a restore keeps the revision
+## A default that stayed at first: a restore keeps the revision
 
 Clients that have seen later revisions then see them go back, and a fencing token can repeat. Raising it by default was
 rejected. The right amount depends on writes that the backup knows nothing of. A raise also has to compact, which drops
 history, and ends every watch in a move from etcd, where nothing went back. A restore without the raise now prints what it asks of
-clients, and the manual's example has it.
+clients, and the manual's example has it. The default was [changed later](unsafe-defaults.md).
 
 ## What was written twice
 

@@ -11,6 +11,7 @@ import (
 
 type acceptCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"The stopped member's data directory."`
+	revisionChoice
 }
 
 func (c acceptCommand) Help() string {
@@ -21,7 +22,7 @@ disk. Writes that were only on the lost disks are gone.`
 
 func (c acceptCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	mark, err := consensus.Accept(ctx, c.DataDir, logger)
+	mark, err := consensus.Accept(ctx, c.DataDir, c.KeepRevision, logger)
 	if err != nil {
 		return err
 	}
@@ -29,6 +30,7 @@ func (c acceptCommand) Run(ctx context.Context) error {
 		fmt.Printf("Accepted %s as empty: it will take the other members' data.\n", c.DataDir)
 	} else {
 		fmt.Printf("Accepted %s at revision %d (term %d, index %d).\n", c.DataDir, mark.Revision, mark.Term, mark.Index)
+		c.explain()
 	}
 	return nil
 }

@@ -24,10 +24,22 @@ type snapshotFile struct {
 	SkipHashCheck bool   `help:"Accept a file without a right checksum at its end, such as one copied from a data directory."`
 }
 
+// revisionChoice is for the commands that prepare a new cluster from an old one's data.
+type revisionChoice struct {
+	KeepRevision bool `xor:"revision" help:"Keep the revision and history, so that watches resume. Only for data that has every write that a client has seen."`
+}
+
+func (c revisionChoice) explain() {
+	if !c.KeepRevision {
+		fmt.Println("The cluster will start at a higher revision, with no history, so that clients read afresh. See --keep-revision.")
+	}
+}
+
 type snapshotRestoreCommand struct {
 	snapshotFile
 	config.Founder
-	BumpRevision  uint64 `placeholder:"N" help:"Raise the revision by N, so that clients never see it go back. Needs --mark-compacted."`
+	revisionChoice
+	BumpRevision  uint64 `placeholder:"N" xor:"revision" help:"Raise the revision by exactly N. Needs --mark-compacted."`
 	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 }
 
@@ -39,13 +51,15 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{SkipHashCheck: c.SkipHashCheck, BumpRevision: c.BumpRevision, Founders: founders})
+	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{
+		SkipHashCheck: c.SkipHashCheck, BumpRevision: c.BumpRevision, KeepRevision: c.KeepRevision, Founders: founders,
+	})
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
 	if c.BumpRevision == 0 {
-		fmt.Println("If clients have seen later revisions, restart them, or restore with --bump-revision and --mark-compacted.")
+		c.explain()
 	}
 	return nil
 }

@@ -86,8 +86,12 @@ func (a *Applier) Install(ctx context.Context, file *backend.Staged) error {
 }
 
 // Found writes a new cluster's first state. Nothing may have been enqueued.
-func (a *Applier) Found(cluster uint64, members []state.Member) error {
+// Unless revision is zero, the cluster starts there, with no history.
+func (a *Applier) Found(cluster uint64, members []state.Member, revision int64) error {
 	b := a.backend.Begin()
+	if revision != 0 {
+		state.SkipTo(b, revision)
+	}
 	if err := state.Found(b, cluster, members); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func foundFrom(t *testing.T, path string) {
 		for _, founder := range c.Nodes() {
 			founders = append(founders, founder.Name+"="+founder.PeerURL)
 		}
-		run(t, binary, "snapshot", "restore", path, "--name", n.Name, "--data-dir", n.DataDir,
+		run(t, binary, "snapshot", "restore", path, "--keep-revision", "--name", n.Name, "--data-dir", n.DataDir,
 			"--initial-cluster", strings.Join(founders, ","), "--initial-advertise-peer-urls", n.PeerURL)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -23,10 +23,12 @@ import (
 type Options struct {
 	// SkipHashCheck accepts a file whose final checksum is missing or wrong.
 	SkipHashCheck bool
-	// BumpRevision raises the revision by this much and compacts there, so that
+	// By default the founding raises the revision and compacts there, so that
 	// clients never see it go back, and their watches end instead of resuming
-	// over a history that has changed.
+	// over a history that has changed. BumpRevision raises it by just this much.
 	BumpRevision uint64
+	// KeepRevision is for a file that has every write that a client has seen.
+	KeepRevision bool
 	// Founders maps each voter's name to its peer URLs. If it is empty, the
 	// flags of `swapline serve` say.
 	Founders map[string][]string
@@ -110,7 +112,8 @@ func (s *source) restoreInto(ctx context.Context, dir *datadir.Dir, opts Options
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}
-	if mark, err = work.MakeSeed(ctx, opts.Founders); err != nil {
+	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision && opts.BumpRevision == 0}
+	if mark, err = work.MakeSeed(ctx, seed); err != nil {
 		return mark, err
 	}
 	if err := disk.Rename(stepRename, string(work), string(dir.Live())); err != nil {
@@ -175,9 +178,7 @@ func bump(h *backend.Handle, by uint64) error {
 	if by > highest || mark.Revision > highest-int64(by) {
 		return errors.New("--bump-revision is too large")
 	}
-	mark.Revision += int64(by)
-	mark.Floor = mark.Revision
-	b.SetMark(mark)
+	state.SkipTo(b, mark.Revision+int64(by))
 	b.Publish()
 	return nil
 }

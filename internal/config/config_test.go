@@ -183,6 +183,19 @@ func TestOnlyALoneReplicaWithoutAPeerURLExpectsNoPeers(t *testing.T) {
 	}
 }
 
+func TestLoopbackIsGuardedUnlessItsUsersAreTrusted(t *testing.T) {
+	for flags, want := range map[string]bool{
+		"":                                  true,
+		"--listen-peer-urls http://[::1]:2": true,
+		"--peer-trust-local-users":          false,
+		"--initial-advertise-peer-urls http://a:2 --listen-peer-urls http://0.0.0.0:2": false,
+	} {
+		if got := mustParse(t, flags, "").GuardsLoopback(); got != want {
+			t.Errorf("%q: got %t", flags, got)
+		}
+	}
+}
+
 func TestPeerExposure(t *testing.T) {
 	clients, peers := certstest.Authority(t, "clients"), certstest.Authority(t, "peers")
 	own := peers.Issue(t, "replica")

@@ -29,6 +29,7 @@ type Security struct {
 	PeerCRLFile             string   `name:"peer-crl-file" placeholder:"FILE" help:"Peer certificates that have been revoked."`
 	PeerCertAllowedCN       []string `name:"peer-cert-allowed-cn" placeholder:"NAME" help:"Admit only replicas whose certificate has one of these common names."`
 	PeerCertAllowedHostname []string `placeholder:"HOST" help:"Admit only replicas whose certificate is valid for one of these hosts."`
+	PeerTrustLocalUsers     bool     `help:"Let any user of this machine be a peer on loopback, and not only this one and root."`
 
 	TLSMinVersion string   `name:"tls-min-version" default:"TLS1.2" enum:"TLS1.2,TLS1.3" help:"Either TLS1.2 or TLS1.3."`
 	TLSMaxVersion string   `name:"tls-max-version" default:"TLS1.3" enum:"TLS1.2,TLS1.3" help:"Either TLS1.2 or TLS1.3."`
@@ -117,6 +118,12 @@ func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err er
 // that was never told to listen for others.
 func (s *Settings) ExpectsNoPeers() bool {
 	return s.PeerPortUnnamed && len(s.Voters) == 1 && s.InitialClusterState == "new"
+}
+
+// GuardsLoopback reports whether the peer port relies on loopback to keep
+// strangers out, and so has to refuse the machine's other users.
+func (s *Settings) GuardsLoopback() bool {
+	return !s.PeerTrustLocalUsers && slices.ContainsFunc(s.ListenPeerURLs, func(u URL) bool { return u.ip().IsLoopback() })
 }
 
 // PeerExposure explains how someone other than a replica could use the peer

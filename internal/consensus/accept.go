@@ -21,8 +21,9 @@ import (
 // advanced seed wins. An empty or damaged disk becomes a blank seed.
 //
 // The whole log is applied, since the disk may not have noted how much of it
-// was committed. A write whose outcome was unknown can so take effect.
-func Accept(ctx context.Context, path string, logger *slog.Logger) (backend.Mark, error) {
+// was committed. A write whose outcome was unknown can so take effect. Unless
+// keepRevision is set, the new cluster starts above the old one's revisions.
+func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Logger) (backend.Mark, error) {
 	dir, err := datadir.Open(path)
 	if err != nil {
 		return backend.Mark{}, err
@@ -40,7 +41,7 @@ func Accept(ctx context.Context, path string, logger *slog.Logger) (backend.Mark
 		}
 	}
 
-	mark, err := makeSeed(ctx, live, logger)
+	mark, err := makeSeed(ctx, live, datadir.Seed{Raise: !keepRevision}, logger)
 	if store.Doubted(err) {
 		logger.Warn("the storage file is damaged, so this member will take the others' data", "error", err)
 		return backend.Mark{}, store.SetAside(dir, &store.Doubt{Successor: &datadir.Identity{Seed: new(datadir.Seed)}})
@@ -63,7 +64,7 @@ func isBlank(d datadir.Disk) (bool, error) {
 	return image.Mark().Index == 0, image.Close()
 }
 
-func makeSeed(ctx context.Context, d datadir.Disk, logger *slog.Logger) (backend.Mark, error) {
+func makeSeed(ctx context.Context, d datadir.Disk, seed datadir.Seed, logger *slog.Logger) (backend.Mark, error) {
 	if err := disk.Mkdir("datadir.layout", d.State()); err != nil {
 		return backend.Mark{}, err
 	}
@@ -81,7 +82,7 @@ func makeSeed(ctx context.Context, d datadir.Disk, logger *slog.Logger) (backend
 	if err := disk.RemoveAll("rejoin.drop", d.Log()); err != nil {
 		return backend.Mark{}, err
 	}
-	return d.MakeSeed(ctx, nil)
+	return d.MakeSeed(ctx, seed)
 }
 
 // acceptQuota only sizes the file's mapping. No write is refused for it.

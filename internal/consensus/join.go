@@ -41,6 +41,7 @@ type standing struct {
 	MayFound bool
 	Charter  string
 	Contents datadir.Contents
+	Raise    bool // see datadir.Seed
 	// HasDoubted is set while it keeps a disk that was set aside.
 	HasDoubted bool
 }
@@ -57,7 +58,7 @@ func (n *Node) standing() standing {
 		s.Charter = fmt.Sprintf("token %q, members %s", n.Token, strings.Join(slices.Sorted(maps.Keys(n.founders())), ","))
 	}
 	if id.Seed != nil {
-		s.Contents = id.Seed.Contents
+		s.Contents, s.Raise = id.Seed.Contents, id.Seed.Raise
 	}
 	return s
 }
@@ -191,6 +192,9 @@ func (n *Node) tryFound(others []standing) error {
 	best := slices.MaxFunc(founders, func(a, b standing) int { return a.Contents.Compare(b.Contents) })
 	founding.Contents = best.Contents
 	outdone := func(s standing) bool { return s.Contents != best.Contents && s.Contents != datadir.Contents{} }
+	disagrees := func(s standing) bool {
+		return best.Contents.Index > 0 && s.Contents == best.Contents && s.Raise != best.Raise
+	}
 	switch {
 	case best.Contents.Index == 0 && slices.ContainsFunc(founders, func(s standing) bool { return s.HasDoubted }):
 		// An empty cluster would deny all that was saved, and then delete what is left of it.
@@ -198,10 +202,23 @@ func (n *Node) tryFound(others []standing) error {
 	case outdone(self):
 		blank := &datadir.Identity{Seed: &datadir.Seed{Peers: n.Store.Identity().Seed.Peers}}
 		return &store.Doubt{Reason: fmt.Sprintf("founder %q has newer data", best.Name), Successor: blank}
+	case slices.ContainsFunc(founders, disagrees):
+		return notYet{errors.New("some founders were restored or accepted with --keep-revision and some without: do it again, alike")}
 	case best.ID != n.id || slices.ContainsFunc(founders, outdone):
 		return notYetf("waiting for %q to found the cluster", best.Name)
 	}
+	if self.Raise && self.Contents.Index > 0 {
+		founding.Revision = raisedRevision(n.Store.Backend.Flushed().Revision, time.Now())
+	}
 	return n.becomeFounder(datadir.NewID(), &founding)
+}
+
+// raisedRevision is above any that the file's old cluster can have reached, and
+// any cluster founded from the same file before: none makes a revision every
+// microsecond. With a clock that is far behind, it is still leastRaise higher.
+func raisedRevision(kept int64, now time.Time) int64 {
+	const leastRaise = 1_000_000_000
+	return max(kept+leastRaise, now.UnixMicro())
 }
 
 // becomeFounder records the founding. A founder without the founding contents
@@ -226,7 +243,7 @@ func (n *Node) writeGenesis() error {
 	}
 	cluster, err := n.Store.FileCluster()
 	if err == nil && cluster != id.Cluster {
-		err = n.Store.Applier.Found(id.Cluster, id.Founding.Members)
+		err = n.Store.Applier.Found(id.Cluster, id.Founding.Members, id.Founding.Revision)
 	}
 	if err == nil {
 		err = n.Store.Backend.Flush(n.ctx)

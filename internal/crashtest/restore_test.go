@@ -18,6 +18,9 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// keepRevision lets the ledger go on counting one revision for each write.
+const keepRevision = "--keep-revision"
+
 // These scenarios have an operator in them, who repeats a command that fails.
 func restoreScenarios() []scenario {
 	return []scenario{
@@ -56,7 +59,7 @@ func restoreScenarios() []scenario {
 	}
 }
 
-func accept(r *rig) { r.must(r.command(r.victim, "accept")) }
+func accept(r *rig) { r.must(r.command(r.victim, "accept", keepRevision)) }
 
 // doubtSoleVoter leaves the only disk set aside, with a write that is in its log alone.
 func doubtSoleVoter(r *rig) func() {
@@ -67,7 +70,7 @@ func doubtSoleVoter(r *rig) func() {
 	r.copyDisk()
 	r.dieAfter("identity.write.syncdir", r.start)
 	r.set(fault.Plan{})
-	return func() { _ = r.command(r.victim, "accept") }
+	return func() { _ = r.command(r.victim, "accept", keepRevision) }
 }
 
 // restoreUnequalBackups gives the victim less than its fellow founders, so that
@@ -113,7 +116,7 @@ func (r *rig) wipeAll() {
 }
 
 func (r *rig) restore(n *cluster.Node, name string) error {
-	return r.command(n, "snapshot", "restore", r.backupPath(name))
+	return r.command(n, "snapshot", "restore", r.backupPath(name), keepRevision)
 }
 
 // command runs a subcommand on a node's data directory.

@@ -39,6 +39,8 @@ type Identity struct {
 type Founding struct {
 	Members  []state.Member
 	Contents Contents
+	// Revision, unless it is zero, is where the cluster starts, with no history.
+	Revision int64 `json:",omitempty"`
 }
 
 // Seed describes a restored backup or an accepted disk.
@@ -47,6 +49,9 @@ type Seed struct {
 	// Peers maps each founder's name to its peer URLs. When empty, the
 	// replica's flags say.
 	Peers map[string][]string `json:",omitempty"`
+	// Raise has the cluster start above any revision that clients have seen,
+	// as the file may lack writes that were acknowledged.
+	Raise bool `json:",omitempty"`
 }
 
 // Contents identifies what a storage file holds. It is zero for a blank file.

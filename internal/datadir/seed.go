@@ -10,8 +10,8 @@ import (
 
 // MakeSeed replaces the disk's identity with one that waits to found a cluster
 // from the storage file, and returns that file's mark. The disk must be closed,
-// and have no log. With no peers, the replica's flags name the founders.
-func (d Disk) MakeSeed(ctx context.Context, peers map[string][]string) (_ backend.Mark, err error) {
+// and have no log. It fills in the seed's Contents.
+func (d Disk) MakeSeed(ctx context.Context, seed Seed) (_ backend.Mark, err error) {
 	path, err := backend.NewestFile(d.State())
 	if err != nil {
 		return backend.Mark{}, err
@@ -26,5 +26,6 @@ func (d Disk) MakeSeed(ctx context.Context, peers map[string][]string) (_ backen
 	if err != nil {
 		return mark, err
 	}
-	return mark, d.SaveIdentity(Identity{Seed: &Seed{Contents: Contents{Term: mark.Term, Index: mark.Index, Hash: hash}, Peers: peers}})
+	seed.Contents = Contents{Term: mark.Term, Index: mark.Index, Hash: hash}
+	return mark, d.SaveIdentity(Identity{Seed: &seed})
 }

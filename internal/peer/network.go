@@ -32,6 +32,9 @@ type Options struct {
 	Identity  func() Identity    // this replica, now; called for every call, so it must be cheap
 	ServerTLS *tls.Config        // for listening on https URLs
 	ClientTLS func() *tls.Config // for dialling them; asked at each dial, as certificates change
+	// LocalUser says which users may be at the other end of a loopback
+	// connection without a certificate. If it is nil, all may.
+	LocalUser func(id uint32) bool
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
 }
@@ -165,11 +168,14 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) {
 	n.services[opening.Service](ctx, newConn(socket, opening, opening.From, n.metrics.with(opening.From.Member)))
 }
 
-// answer is the listener's half of the handshake. It answers a dialler that it
+// answer is the listener's half of the handshake. It answers a replica that it
 // refuses too, so that the dialler can say why.
 func (n *Network) answer(socket net.Conn) (hello, error) {
 	opening, err := readHello(socket)
 	if err != nil && !errors.Is(err, ErrVersion) {
+		return opening, err
+	}
+	if err := n.admitLocal(socket); err != nil {
 		return opening, err
 	}
 	reply := hello{From: n.options.Identity(), To: opening.From.Member}
@@ -215,7 +221,10 @@ func (n *Network) dial(ctx context.Context, peerURL string, opening hello) (*Con
 		if err = opening.admit(reply.From); err == nil && reply.Service != opening.Service {
 			err = ErrNoService
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return n.admitLocal(socket)
 	})
 	if err != nil {
 		return nil, err

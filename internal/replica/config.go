@@ -19,6 +19,8 @@ type Config struct {
 	// PeerServerTLS and PeerClientTLS serve and dial https peer URLs. Optional.
 	PeerServerTLS *tls.Config
 	PeerClientTLS func() *tls.Config
+	// PeerLocalUser says which users may be peers on loopback. Optional: all may.
+	PeerLocalUser func(id uint32) bool
 	// PeerExposure says how a stranger could use the peer port, or is nil if
 	// none could. Authentication would be no barrier then, and is refused.
 	PeerExposure error

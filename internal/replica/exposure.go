@@ -14,8 +14,8 @@ import (
 // Nobody is asked for a password on the peer port, so authentication is only
 // a barrier while strangers cannot use that port on any replica.
 
-// guardAuth refuses to hold protected data behind an open peer port. A port on
-// loopback is open to every local user, so it stays only if it was asked for.
+// guardAuth refuses to hold protected data behind an open peer port. One that
+// nobody asked for is closed.
 func (r *Replica) guardAuth() error {
 	view := r.PinLocal()
 	defer view.Release()

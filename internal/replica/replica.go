@@ -125,7 +125,7 @@ func (r *Replica) wire() error {
 			id := r.store.Identity()
 			return peer.Identity{Cluster: id.Cluster, Member: id.Member}
 		},
-		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Logger: c.Logger, Metrics: c.Metrics,
+		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, LocalUser: c.PeerLocalUser, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.servePeers()
 	if len(c.Follow) > 0 {

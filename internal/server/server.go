@@ -23,6 +23,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 )
@@ -143,6 +144,9 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		PeerExposure:          set.PeerExposure(s.Certificates),
 	}
 	c.SnapshotCount, c.SnapshotCatchupEntries = set.LogTrim()
+	if set.GuardsLoopback() {
+		c.PeerLocalUser = peer.OwnUser
+	}
 	if peers := s.Certificates.Peer; peers != nil {
 		c.PeerServerTLS, c.PeerClientTLS = peers.Server(), peers.Client
 	}

@@ -119,6 +119,14 @@ func Found(b *backend.Batch, clusterID uint64, members []Member) error {
 	return nil
 }
 
+// SkipTo raises the revision and compacts there. A client that comes with an
+// earlier one is then told to read afresh, whatever history it had seen.
+func SkipTo(b *backend.Batch, revision int64) {
+	mark := b.Mark()
+	mark.Revision, mark.Floor = revision, revision
+	b.SetMark(mark)
+}
+
 func (u *update) changeMembers(body []byte) ([]Member, error) {
 	var change MemberChange
 	if json.Unmarshal(body, &change) != nil {

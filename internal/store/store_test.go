@@ -85,7 +85,7 @@ func TestADiskThatLacksAPartIsDoubted(t *testing.T) {
 		"file":     func(d datadir.Disk) error { return os.RemoveAll(d.State()) },
 		"identity": func(d datadir.Disk) error { return os.Remove(string(d) + "/identity.json") },
 		"restored file, before its first start": func(d datadir.Disk) error {
-			_, err := d.MakeSeed(context.Background(), nil)
+			_, err := d.MakeSeed(context.Background(), datadir.Seed{})
 			return errors.Join(err, os.RemoveAll(d.Log()), os.RemoveAll(d.State()))
 		},
 	} {

@@ -62,7 +62,7 @@ func (nobody) Audited(*backend.View)                {}
 func Found(t *testing.T, retention store.Retention, members ...state.Member) Disk {
 	d, err := Open(t, t.TempDir(), retention)
 	Must(t, err)
-	Must(t, d.Applier.Found(Cluster, members))
+	Must(t, d.Applier.Found(Cluster, members, 0))
 	Must(t, d.Backend.Flush(t.Context()))
 	Must(t, d.AlignLog())
 	Must(t, d.UpdateIdentity(func(id *datadir.Identity) {

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+// One backup is restored twice, and then the disks are accepted. Each time, a
+// client comes back with the last revision that it saw.
+func TestNoRevisionRepeatsInANewCluster(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c := clustertest.Start(t, cluster.Options{Size: 3})
+	put := func() (revision int64) {
+		check(t, cluster.Poll(ctx, func() error {
+			reply, err := pb.NewKVClient(c.Node(0).Conn()).Put(ctx, &pb.PutRequest{Key: []byte("k")})
+			revision = reply.GetHeader().GetRevision()
+			return err
+		}))
+		return revision
+	}
+	put()
+	path := saveFrom(ctx, t, c.Node(0))
+	for _, command := range [][]string{{"snapshot", "restore", path}, {"snapshot", "restore", path}, {"accept"}} {
+		put()
+		seen := put()
+		c.KillAll()
+		for _, n := range c.Nodes() {
+			if command[0] != "accept" {
+				check(t, n.Wipe())
+			}
+			run(t, clustertest.Binary(t), append(command, "--data-dir", n.DataDir)...)
+		}
+		check(t, errors.Join(c.StartAll(), c.WaitHealthy(ctx)))
+		if next := put(); next <= seen {
+			t.Errorf("%s: revision %d came after %d", command, next, seen)
+		}
+		for _, n := range c.Nodes() {
+			wantWatchCompacted(ctx, t, n, seen+1)
+		}
+	}
+}
+
+func saveFrom(ctx context.Context, t *testing.T, n *cluster.Node) (path string) {
+	stream, err := pb.NewMaintenanceClient(n.Conn()).Snapshot(ctx, &pb.SnapshotRequest{})
+	check(t, err)
+	for data := []byte{}; ; {
+		piece, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return saved(t, data)
+		}
+		check(t, err)
+		data = append(data, piece.Blob...)
+	}
+}
+
+func wantWatchCompacted(ctx context.Context, t *testing.T, n *cluster.Node, from int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(n.Conn()).Watch(ctx)
+	check(t, err)
+	create := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: from}
+	check(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	for reply := (&pb.WatchResponse{}); reply.CompactRevision == 0; {
+		reply, err = stream.Recv()
+		if check(t, err); len(reply.Events) > 0 {
+			t.Fatalf("%s resumed a watch from revision %d of the old cluster", n.Name, from)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package peer
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/swapline/swapline/internal/loopback"
+)
+
+// rootUser can read the data directory anyway.
+const rootUser = 0
+
+// admitLocal refuses a loopback connection whose other end has shown no
+// certificate and is not a trusted user's. Both ends ask, since whoever listens
+// on the port of a stopped replica would be sent the log.
+func (n *Network) admitLocal(socket net.Conn) error {
+	if n.options.LocalUser == nil {
+		return nil
+	}
+	if far, _ := socket.RemoteAddr().(*net.TCPAddr); far == nil || !far.IP.IsLoopback() {
+		return nil
+	}
+	if secure, ok := socket.(*tls.Conn); ok && len(secure.ConnectionState().PeerCertificates) > 0 {
+		return nil
+	}
+	const cure = "use mutual TLS, or --peer-trust-local-users"
+	switch far, held := loopback.FarEnd(socket); {
+	case !held:
+		return errors.New("the other end has closed, unless the port is forwarded out of this machine: then " + cure)
+	case !n.options.LocalUser(far.Owner):
+		return fmt.Errorf("the other end belongs to user %d: run the replicas as one user, %s", far.Owner, cure)
+	}
+	return nil
+}
+
+// OwnUser is an Options.LocalUser that trusts this process's user, and root.
+func OwnUser(id uint32) bool { return id == rootUser || int(id) == os.Geteuid() }
