@@ -148,7 +148,7 @@ func (n *Node) receive(m *raftpb.Message) {
 }
 
 func (n *Node) tick() {
-	n.raft.Tick()
+	n.tickClocks()
 	n.feedsDue = n.feedsDue || len(n.feeds) > 0
 	n.settle()
 	status := n.raft.BasicStatus()

@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +28,7 @@ const (
 
 const (
 	linkTimeout = time.Second
+	// redialPause is the least time from one dial to the next.
 	redialPause = 50 * time.Millisecond
 	// silenceLimit is three missed reports. TCP alone would take minutes to
 	// give up on a black hole, and seconds to notice that it has healed.
@@ -165,7 +164,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 	n := ls.node
 	var lastErr string
 	for attempt := 0; ; attempt++ {
-		url := l.urls[attempt%len(l.urls)]
+		url, began := l.urls[attempt%len(l.urls)], time.Now()
 		conn, err := n.greet(ctx, peer.Address{URL: url, Member: l.id}, n.greeting())
 		if err == nil {
 			lastErr = ""
@@ -175,7 +174,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 			lastErr = err.Error()
 			n.Logger.Warn("cannot reach a peer", "peer", hexID(l.id), "url", url, "error", err)
 		}
-		if !wait.Sleep(ctx, redialPause) {
+		if !wait.Sleep(ctx, redialPause-time.Since(began)) || ctx.Err() != nil {
 			return
 		}
 	}
@@ -195,82 +194,10 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 // welcome brings a newly connected peer up to date without waiting for a tick.
 func (n *Node) welcome(l *link) {
 	l.send(n.report().frame())
+	if len(n.polls.waiting) > 0 {
+		n.ask(true)
+	}
 	if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		n.raft.ReadIndex(nil) // raft's only way to send heartbeats now; its answer is not used
 	}
-}
-
-// serveLink listens to one peer.
-func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
-	from := conn.Remote.Member
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	hello, ok := n.hearGreeting(conn)
-	if !ok {
-		return
-	}
-	n.links.introduce(from, hello)
-
-	switch err := n.listen(conn, hello); {
-	case hello.Feed:
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		n.links.redial(from)
-	default:
-		n.drive(func() { n.peerHungUp(from) })
-	}
-}
-
-var errBadFrame = errors.New("malformed frame on a raft link")
-
-func (n *Node) listen(conn *peer.Conn, hello greeting) error {
-	from := conn.Remote.Member
-	alive := func() { _ = conn.SetReadDeadline(time.Now().Add(silenceLimit)) }
-	alive()
-	conn.OnBytes(alive)
-	for {
-		frame, err := conn.ReadFrame()
-		if err != nil {
-			return err
-		}
-		if len(frame) > 0 && (frame[0] == frameQuestion || frame[0] == frameAnswer) {
-			if err := n.servePoll(from, frame[0], frame[1:]); err != nil {
-				return err
-			}
-			continue
-		}
-		m, r, err := decodeFrame(frame)
-		switch {
-		case err != nil:
-			return err
-		case m == nil:
-			n.hearReport(from, hello.Boot, r)
-			if n.listed(from, hello) != verdictWelcome {
-				return nil
-			}
-		case m.GetFrom() == from && m.GetTo() == n.id: // raft checks neither
-			n.drive(func() { n.receive(m) })
-		}
-	}
-}
-
-// decodeFrame returns the message in a frame, or else the report.
-func decodeFrame(frame []byte) (*raftpb.Message, report, error) {
-	if len(frame) > 0 && frame[0] == frameReport {
-		r, err := decodeReport(frame[1:])
-		return nil, r, err
-	}
-	m := new(raftpb.Message)
-	if len(frame) == 0 || frame[0] != frameMessage || proto.Unmarshal(frame[1:], m) != nil || !travels(m.GetType()) {
-		return nil, report{}, errBadFrame
-	}
-	return m, report{}, nil
-}
-
-// travels reports whether members send each other messages of this type.
-func travels(t raftpb.MessageType) bool {
-	switch t {
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
-		return true
-	}
-	return false
 }

@@ -72,6 +72,8 @@ type Node struct {
 	storage *storage
 	joined  chan struct{} // closed once the node knows its cluster
 	inTouch atomic.Bool
+	// inlets maps each peer's ID to the newest *inlet from it.
+	inlets sync.Map
 	// changingMembers lets one membership change be decided at a time.
 	changingMembers chan struct{}
 

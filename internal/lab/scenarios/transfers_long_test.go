@@ -230,3 +230,34 @@ func TestLeasesFollowTheInstalledFile(t *testing.T) {
 	s.must(s.ended(behind, revoked))
 	s.expect(leaseKey(kept), "held", s.Nodes()...)
 }
+
+// The entries are too old for the leader's memory, but its log still has them.
+func TestCatchUpFromALongLogSurvivesAChangeOfLeader(t *testing.T) {
+	s := start(t, 3)
+	s.underLoad(torture.Load{Rate: 500}, func() {
+		leader, followers := s.roles()
+		behind := followers[0]
+		s.caughtUp(behind)
+		s.Partition(cluster.Reset, behind)
+		s.fill(leader, "k/", fileBytes>>15, 1<<15)
+		before := s.status(behind).RaftIndex
+		s.SetLinks(s.Others(behind), []*node{behind}, slowLink)
+		s.SetLinks([]*node{behind}, s.Others(behind), cluster.Link{})
+		s.eventually("entries are arriving", func() error {
+			if got := s.status(behind).RaftIndex; got < before+100 {
+				return fmt.Errorf("index %d, from %d", got, before)
+			}
+			return nil
+		})
+		s.lead(followers[1])
+		term := s.status(followers[1]).RaftTerm
+		s.caughtUp(behind)
+		if got := s.metric(behind, installs); got != 0 {
+			t.Errorf("%v installs, want none", got)
+		}
+		if got := s.status(followers[1]).RaftTerm; got != term {
+			t.Errorf("the term went from %d to %d", term, got)
+		}
+	})
+	s.converged(s.Nodes()...)
+}
