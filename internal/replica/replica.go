@@ -74,6 +74,7 @@ type Replica struct {
 	// writeBytes is the weight of the writes that are not yet answered.
 	writeBytes  atomic.Int64
 	writeBudget int64
+	window      *window
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.
@@ -114,7 +115,7 @@ func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
 	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: readSpacing}, r.runReadRound)
-	r.writeBudget = memory.Budget(maxWriteBytes)
+	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
 	r.watches = watch.NewHub(watch.Options{

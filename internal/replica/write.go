@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -75,13 +76,15 @@ func (r *Replica) commit(ctx context.Context, command state.Command) state.Resul
 // and expiries are never refused for that: their own batching bounds them.
 func (r *Replica) submit(pace batch.Pace, writes ...write) {
 	r.writes.Add(pace, slices.DeleteFunc(writes, func(w write) bool {
-		if r.writeBytes.Add(w.weight()) <= r.writeBudget || w.command.KeepsLeases() {
+		if r.writeBytes.Add(w.weight()) <= r.writeBudget || w.keepsLeases() {
 			return false
 		}
 		r.finish(w, state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests})
 		return true
 	})...)
 }
+
+func (w write) keepsLeases() bool { return w.command.KeepsLeases() }
 
 func (w write) weight() int64 { return int64(len(w.command)) + writeOverhead }
 
@@ -96,6 +99,33 @@ func (r *Replica) runWrites(writes []write, info batch.Info) {
 		r.writes.Add(batch.Prompt, writes[n:]...)
 		writes = writes[:n]
 	}
+	// Keep-alives must not wait for the leader's window, nor share a reply with writes that do.
+	if !r.leading() || r.window.crowded() {
+		if leases, others := partLeases(writes); len(leases) > 0 && len(others) > 0 {
+			var apart sync.WaitGroup
+			defer apart.Wait()
+			apart.Go(func() { r.deliverWrites(leases, info) })
+			writes = others
+		}
+	}
+	r.deliverWrites(writes, info)
+}
+
+func partLeases(writes []write) (leases, others []write) {
+	if !slices.ContainsFunc(writes, write.keepsLeases) {
+		return nil, writes
+	}
+	for _, w := range writes {
+		if w.keepsLeases() {
+			leases = append(leases, w)
+		} else {
+			others = append(others, w)
+		}
+	}
+	return leases, others
+}
+
+func (r *Replica) deliverWrites(writes []write, info batch.Info) {
 	ctx, cancel := context.WithDeadline(r.life, info.Opened.Add(writeLimit+2*r.config.ElectionTimeout))
 	defer cancel()
 	attempt := func(send func([]state.Command) ([]state.Result, error)) (err error) {
@@ -105,6 +135,12 @@ func (r *Replica) runWrites(writes []write, info batch.Info) {
 	err := r.run(ctx, errand{
 		patience: 3 * r.config.ElectionTimeout,
 		here: func(ctx context.Context) error {
+			_, valid := r.routes.Get()
+			leave, err := r.window.enter(valid, writes, info.Opened)
+			if err != nil {
+				return err
+			}
+			defer leave()
 			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.propose(ctx, commands) })
 		},
 		there: func(ctx context.Context, to peer.Address) error {
