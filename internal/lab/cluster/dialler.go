@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
+	"sync"
 
 	local "github.com/swapline/swapline/internal/loopback"
 )
@@ -17,9 +19,11 @@ func findDialler(conn *net.TCPConn, nodes []*Node) (*Node, bool) {
 	if socket == "" {
 		return nil, false
 	}
-	for _, n := range nodes {
-		if pid := n.PID(); pid != 0 && holds(pid, socket) {
-			return n, true
+	for _, candidates := range []func(dir string) []string{likelyDescriptors, allDescriptors} {
+		for _, n := range nodes {
+			if pid := n.PID(); pid != 0 && holds(pid, socket, candidates) {
+				return n, true
+			}
 		}
 	}
 	return nil, farSocket(conn) == socket
@@ -33,13 +37,44 @@ func farSocket(conn *net.TCPConn) string {
 	return ""
 }
 
-func holds(pid int, socket string) bool {
+// holds reports whether a process has the socket under one of the candidate descriptors.
+func holds(pid int, socket string, candidates func(dir string) []string) bool {
 	dir := fmt.Sprintf("/proc/%d/fd/", pid)
-	descriptors, _ := os.ReadDir(dir) // a process that has just died holds nothing
-	for _, descriptor := range descriptors {
-		if target, _ := os.Readlink(dir + descriptor.Name()); target == socket {
+	for _, descriptor := range candidates(dir) {
+		if target, _ := os.Readlink(dir + descriptor); target == socket {
+			dialledWith.Store(descriptor, nil)
 			return true
 		}
 	}
 	return false
+}
+
+// dialledWith is the set of descriptors under which any node has dialled.
+var dialledWith sync.Map
+
+// likelyDescriptors spares most connections the search through all of a node's
+// descriptors, which takes tens of milliseconds with 8,000 clients. A new socket
+// takes the lowest free one: where a peer's connection was, or else the last.
+func likelyDescriptors(dir string) (descriptors []string) {
+	const first, last = 96, 32
+	for descriptor := range dialledWith.Range {
+		descriptors = append(descriptors, descriptor.(string))
+	}
+	for i := range first {
+		descriptors = append(descriptors, strconv.Itoa(i))
+	}
+	if info, err := os.Stat(dir); err == nil && info.Size() > first { // Linux 6.2 gives their count as the size
+		for i := range 2 * last {
+			descriptors = append(descriptors, strconv.Itoa(int(info.Size())-last+i))
+		}
+	}
+	return descriptors
+}
+
+func allDescriptors(dir string) (descriptors []string) {
+	entries, _ := os.ReadDir(dir) // a process that has just died holds nothing
+	for _, entry := range entries {
+		descriptors = append(descriptors, entry.Name())
+	}
+	return descriptors
 }
