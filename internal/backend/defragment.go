@@ -14,9 +14,8 @@ var ErrSuperseded = errors.New("the file was replaced by a snapshot during defra
 // is copied already. So the copy is exactly the file when the last piece is in,
 // no commit stays pinned, and there is no lock for a swap to wait for.
 type defragmentation struct {
-	began  time.Time
-	copy   *base    // the copy's last commit
-	copied position // every entry before this is in the copy
+	began time.Time
+	draft
 
 	done chan struct{}
 	err  error
@@ -67,7 +66,7 @@ func (g *generation) stepDefragmentation() {
 		err = g.beginCopy()
 	}
 	if err == nil {
-		err = g.copyPiece()
+		err = g.defrag.extend(g.base, g.handle.limits.copyBytes)
 	}
 	if err != nil {
 		g.endDefragmentation(err)
@@ -97,19 +96,8 @@ func (g *generation) beginCopy() error {
 	}
 	h.track(f)
 	g.defrag.copy = blank
+	g.defrag.setSyncing(false)
 	return nil
-}
-
-func (g *generation) copyPiece() error {
-	d, piece := g.defrag, noChanges.fork()
-	next, err := g.base.readFrom(d.copied, g.handle.limits.copyBytes, func(b Bucket, key, value []byte) {
-		piece.set(b, change{key, value})
-	})
-	if g.file.report(&err); err != nil {
-		return err
-	}
-	d.copied = next
-	return d.commit(g.base.header.Mark, piece)
 }
 
 // mirror repeats a flush on the copied part of a running defragmentation.
@@ -127,19 +115,10 @@ func (g *generation) mirror(mark Mark, flushed ...*overlay) {
 		}
 	}
 	if behind.bytes > 0 {
-		if err := d.commit(mark, behind); err != nil {
+		if err := d.advance(d.copy.file.commit(stepDefragWrite, d.copy, mark, behind)); err != nil {
 			g.endDefragmentation(err)
 		}
 	}
-}
-
-func (d *defragmentation) commit(mark Mark, changes *overlay) error {
-	next, err := d.copy.file.commit(stepDefragWrite, d.copy, mark, changes)
-	if err == nil {
-		d.copy.release()
-		d.copy = next
-	}
-	return err
 }
 
 // switchToCopy commits and publishes the finished copy. A snapshot that commits
@@ -150,6 +129,9 @@ func (g *generation) switchToCopy() error {
 	if d.copy.header != g.base.header {
 		err := damaged("the entries do not add up to the header's digest").error
 		g.file.report(&err)
+		return err
+	}
+	if err := d.finish(); err != nil {
 		return err
 	}
 	number, ok := g.numberForCopy()
@@ -205,6 +187,7 @@ func (g *generation) endDefragmentation(err error) {
 		h.opts.Logger.Warn("gave up a defragmentation", "error", err)
 	}
 	if d.copy != nil {
+		_ = d.awaitWriteBack() // only its descriptor matters now
 		d.copy.release()
 		h.workers.Go(func() { h.discard(d.copy.file) })
 	}

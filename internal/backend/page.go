@@ -55,6 +55,15 @@ func catchDamage(err *error, panicOnFault bool) {
 	}
 }
 
+// catchBolt is catchDamage for a call into bbolt, which panics with anything
+// at a broken page.
+func catchBolt(err *error, panicOnFault bool) {
+	debug.SetPanicOnFault(panicOnFault)
+	if cause := recover(); cause != nil {
+		*err = damaged("commit: %v", cause).error
+	}
+}
+
 // A node is a branch or a leaf, with its overflow pages.
 type node []byte
 

@@ -31,7 +31,7 @@ func (h *Handle) scrub() {
 		if err != nil {
 			return
 		}
-		at, err = b.readFrom(at, scrubStep, func(Bucket, []byte, []byte) {})
+		at, err = b.readFrom(at, scrubStep, func(*cursor) {})
 		b.file.report(&err)
 		b.release()
 		if at.atEnd() {

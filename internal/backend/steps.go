@@ -24,6 +24,7 @@ const (
 
 	stepDefragCreate  disk.Step = "defrag.create"
 	stepDefragWrite   disk.Step = "defrag.write"
+	stepDefragSync    disk.Step = "defrag.sync"
 	stepDefragRename  disk.Step = "defrag.rename"
 	stepDefragSyncDir disk.Step = "defrag.syncdir"
 

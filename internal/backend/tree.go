@@ -132,7 +132,7 @@ func (p position) passed(b Bucket, key []byte) bool {
 
 // readFrom visits about limit bytes of entries, and returns where to go on.
 // Long jobs take such steps, each on the newest commit, so as to pin none.
-func (t *tree) readFrom(from position, limit int, visit func(b Bucket, key, value []byte)) (next position, err error) {
+func (t *tree) readFrom(from position, limit int, visit func(*cursor)) (next position, err error) {
 	defer catchDamage(&err, debug.SetPanicOnFault(true))
 	for ; !from.atEnd(); from = (position{bucket: from.bucket + 1}) {
 		c := cursor{tree: t, bucket: from.bucket}
@@ -141,7 +141,7 @@ func (t *tree) readFrom(from position, limit int, visit func(b Bucket, key, valu
 				return position{c.bucket, bytes.Clone(c.key)}, nil
 			}
 			limit -= len(c.key) + len(c.value) + entryOverhead
-			visit(c.bucket, c.key, c.value)
+			visit(&c)
 		}
 	}
 	return from, nil

@@ -119,7 +119,7 @@ func swapScenarios() []scenario {
 		)},
 		{name: "recovery of an install", voters: 3, prepare: dieInInstall, points: at("open.syncdir", "open.remove", "log.write", "log.sync")},
 		{name: "defragmentation", voters: 1, prepare: defragment(0), points: slices.Concat(
-			passes(2, "defrag.create"), at("defrag.write", "defrag.rename", "defrag.syncdir", "retire.remove"),
+			passes(2, "defrag.create"), at("defrag.write", "defrag.sync", "defrag.rename", "defrag.syncdir", "retire.remove"),
 		)},
 		{name: "retiring a large file", voters: 1, prepare: retireLargeFile, points: at("retire.truncate")},
 	}
