@@ -3,7 +3,6 @@ package backend
 import (
 	"fmt"
 	"runtime/debug"
-	"slices"
 
 	"go.etcd.io/bbolt"
 
@@ -17,16 +16,16 @@ const (
 	insertFill = 0.75
 )
 
-// commit writes overlays, oldest first, and a mark to the file in one synced
-// transaction. from is the last commit; the new one is returned, pinned.
-func (f *file) commit(step disk.Step, from *base, mark Mark, changes ...*overlay) (*base, error) {
-	if err := disk.Do(step, func() error { return f.transact(from, mark, changes) }); err != nil {
+// commit makes writes and stores a mark in one synced transaction.
+// from is the last commit; the new one is returned, pinned.
+func (f *file) commit(step disk.Step, from *base, mark Mark, w *writes) (*base, error) {
+	if err := disk.Do(step, func() error { return f.transact(from, mark, w) }); err != nil {
 		return nil, fmt.Errorf("write %s: %w", f.path, err)
 	}
 	return f.newest()
 }
 
-func (f *file) transact(from *base, mark Mark, changes []*overlay) (err error) {
+func (f *file) transact(from *base, mark Mark, w *writes) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		// bbolt panics at a broken page, and so does the tree's reader.
@@ -48,19 +47,19 @@ func (f *file) transact(from *base, mark Mark, changes []*overlay) (err error) {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // does nothing after Commit
-	if err := store(tx, &from.tree, mark, changes); err != nil {
+	if err := store(tx, &from.tree, mark, w); err != nil {
 		return err
 	}
 	return tx.Commit()
 }
 
-// store puts overlays, oldest first, and a mark into a transaction on from.
+// store puts writes and a mark into a transaction on from.
 // bbolt takes writes from one goroutine, so others prepare them meanwhile.
-func store(tx *bbolt.Tx, from *tree, mark Mark, changes []*overlay) error {
+func store(tx *bbolt.Tx, from *tree, mark Mark, w *writes) error {
 	var plans [bucketCount]*plan
-	for b := range Bucket(bucketCount) {
-		if slices.ContainsFunc(changes, func(o *overlay) bool { return o.trees[b] != nil }) {
-			plans[b] = startPlan(from, b, changes)
+	for b, changes := range w {
+		if len(changes) > 0 {
+			plans[b] = startPlan(from, Bucket(b), changes)
 			defer plans[b].drain()
 		}
 	}

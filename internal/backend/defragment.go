@@ -101,20 +101,20 @@ func (g *generation) beginCopy() error {
 }
 
 // mirror repeats a flush on the copied part of a running defragmentation.
-func (g *generation) mirror(mark Mark, flushed ...*overlay) {
+func (g *generation) mirror(mark Mark, flushed *writes) {
 	d := g.defrag
 	if d == nil {
 		return
 	}
-	behind := noChanges.fork()
-	for _, o := range flushed {
-		for b, c := range o.all() {
-			if d.copied.passed(b, c.key) {
-				behind.set(b, c)
+	behind := new(writes)
+	for b, changes := range flushed {
+		for _, c := range changes {
+			if d.copied.passed(Bucket(b), c.key) {
+				behind[b] = append(behind[b], c)
 			}
 		}
 	}
-	if behind.bytes > 0 {
+	if !behind.empty() {
 		if err := d.advance(d.copy.file.commit(stepDefragWrite, d.copy, mark, behind)); err != nil {
 			g.endDefragmentation(err)
 		}

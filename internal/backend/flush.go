@@ -31,15 +31,19 @@ func (g *generation) commit(mark Mark, changes, removals *overlay) error {
 		return nil
 	}
 	began := time.Now()
-	next, err := g.file.commit(stepFlushCommit, g.base, mark, changes, removals)
+	w, err := g.base.arrange(changes, removals, g.handle.limits.minSpared)
+	if err != nil {
+		return err
+	}
+	next, err := g.file.commit(stepFlushCommit, g.base, mark, &w)
 	if err != nil {
 		return err
 	}
 	g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+	g.mirror(mark, &w)
 	g.base.release()
 	g.base = next
 	g.file.limitPins(next, g.handle.limits)
-	g.mirror(mark, changes, removals)
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/disk"
 )
 
-// A Bucket is a separate key space, from 0 to 15.
+// A Bucket is a separate key space, from 0 to 7.
 type Bucket uint8
 
 // A Mark says which state a view or a file holds. A blank file's is zero.
@@ -23,9 +23,13 @@ type Mark struct {
 const MaxKeySize = bbolt.MaxKeySize
 
 const (
-	formatVersion = 1
+	// formatVersion is what a commit writes. Format 1 is format 2 with nothing deferred.
+	formatVersion = 2
+	oldestFormat  = 1
 
-	bucketCount = 16
+	// Each of the caller's buckets has a twin; see deferral.go.
+	callerBuckets = 8
+	bucketCount   = 2 * callerBuckets
 	// headerBucket has one entry, the header, under headerKey.
 	headerBucket Bucket = bucketCount
 
@@ -74,12 +78,13 @@ func (h header) encode() []byte {
 }
 
 func decodeHeader(raw []byte) (h header, err error) {
-	if len(raw) >= 4 && order.Uint32(raw) != formatVersion {
-		return h, fmt.Errorf("%w: the state file has format %d, and this build reads format %d",
-			disk.ErrVersion, order.Uint32(raw), formatVersion)
+	if len(raw) >= 4 && (order.Uint32(raw) < oldestFormat || order.Uint32(raw) > formatVersion) {
+		return h, fmt.Errorf("%w: the state file has format %d, and this build reads formats %d to %d",
+			disk.ErrVersion, order.Uint32(raw), oldestFormat, formatVersion)
 	}
 	if _, err := binary.Decode(raw, order, &h); err != nil {
 		return h, damaged("the header is missing").error
 	}
+	h.Version = formatVersion
 	return h, nil
 }

@@ -42,6 +42,8 @@ type limits struct {
 	// overlayBytes of waiting changes stop the applier. As many again may be in
 	// the flush that it waits for.
 	overlayBytes int
+	// minSpared is how many leaves of a bucket a flush must spare to defer anything.
+	minSpared int
 	// sweepBytes bounds the work of compaction in one flush; see sweepInTurn.
 	sweepBytes int
 	// sweepLeaves is how many pages compaction may rewrite in one commit.
@@ -67,6 +69,7 @@ var defaultLimits = limits{
 	flushEvery:     time.Second,
 	flushBytes:     12 << 20,
 	overlayBytes:   32 << 20,
+	minSpared:      64,
 	sweepBytes:     512 << 10,
 	sweepLeaves:    1024,
 	copyBytes:      4 << 20,

@@ -24,7 +24,7 @@ func (m model) clone() (c model) {
 }
 
 // modelBucket keeps clear of the bucket that the toy compaction removes from.
-func modelBucket(b int) Bucket { return Bucket(13 + b) }
+func modelBucket(b int) Bucket { return Bucket(5 + b) }
 
 // A modelRun is one seeded history of a replica, and its model.
 type modelRun struct {
@@ -164,7 +164,7 @@ func TestBackendMatchesAModel(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &modelRun{
-				replica: newReplica(t, func(l *limits) { l.flushBytes, l.copyBytes = 200<<10, 256<<10 }),
+				replica: newReplica(t, func(l *limits) { l.flushBytes, l.copyBytes, l.minSpared = 200<<10, 256<<10, 1 }),
 				rng:     rand.New(rand.NewPCG(seed, 0)), state: model{}.clone(), pinned: map[*View]model{},
 			}
 			defer m.releaseViews()

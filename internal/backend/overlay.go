@@ -27,7 +27,7 @@ func newChangeTree() *changeTree {
 // An overlay holds changes that are not in the file. It is written by one
 // goroutine, and never again once it has been shared.
 type overlay struct {
-	trees   [bucketCount]*changeTree
+	trees   [callerBuckets]*changeTree
 	private uint16 // a bit for each tree that is no longer shared with the parent
 	bytes   int
 	filter  *filter // nil while there are no changes
@@ -116,6 +116,14 @@ func (o *overlay) len() (n int) {
 		}
 	}
 	return n
+}
+
+// list returns a bucket's changes in key order.
+func (o *overlay) list(b Bucket) []change {
+	if o.trees[b] == nil {
+		return nil
+	}
+	return o.trees[b].Items()
 }
 
 // all yields every change, by bucket and then by key.

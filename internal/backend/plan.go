@@ -3,7 +3,6 @@ package backend
 import (
 	"bytes"
 	"runtime/debug"
-	"slices"
 
 	"go.etcd.io/bbolt"
 )
@@ -11,8 +10,8 @@ import (
 // planChunk is how many writes are handed over at once.
 const planChunk = 256
 
-// A plan turns one bucket's changes into the writes that bbolt is to make: each
-// key once, with its checksum.
+// A plan turns one bucket's changes into the writes that bbolt is to make, each
+// with its checksum.
 type plan struct {
 	chunks chan []change
 	chunk  []change
@@ -20,39 +19,21 @@ type plan struct {
 
 	// These are final once chunks is closed.
 	digest  uint64 // to add to the header's
-	inserts bool   // a new key goes before an old one
+	inserts bool   // a put goes elsewhere than at the end
 	err     error
 }
 
-func startPlan(from *tree, b Bucket, changes []*overlay) *plan {
-	count := 0
-	for _, o := range changes {
-		count += o.len()
-	}
-	p := &plan{chunks: make(chan []change, count/planChunk+1), old: cursor{tree: from, bucket: b}}
+func startPlan(from *tree, b Bucket, changes []change) *plan {
+	p := &plan{chunks: make(chan []change, len(changes)/planChunk+1), old: cursor{tree: from, bucket: b}}
 	go func() {
 		defer close(p.chunks)
 		defer catchDamage(&p.err, debug.SetPanicOnFault(true))
-		for age, o := range changes {
-			p.addAll(o, changes[age+1:])
+		for _, c := range changes {
+			p.add(c)
 		}
 		p.chunks <- p.chunk
 	}()
 	return p
-}
-
-// addAll adds the changes that no newer overlay hides.
-func (p *plan) addAll(o *overlay, newer []*overlay) {
-	b := p.old.bucket
-	if o.trees[b] == nil {
-		return
-	}
-	o.trees[b].Scan(func(c change) bool {
-		if !slices.ContainsFunc(newer, func(o *overlay) bool { _, hides := o.get(b, c.key); return hides }) {
-			p.add(c)
-		}
-		return true
-	})
 }
 
 func (p *plan) add(c change) {
@@ -64,10 +45,9 @@ func (p *plan) add(c change) {
 		p.digest -= uint64(p.old.sum)
 	case c.value == nil:
 		return
-	case p.old.key != nil:
-		p.inserts = true
 	}
 	if c.value != nil {
+		p.inserts = p.inserts || p.old.key != nil
 		sum := checksum(p.old.bucket, c.key, c.value)
 		p.digest += uint64(sum)
 		c.value = order.AppendUint32(append(make([]byte, 0, len(c.value)+checksumSize), c.value...), sum)

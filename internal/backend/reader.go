@@ -43,7 +43,9 @@ func (l *layers) Get(b Bucket, key []byte) (value []byte, err error) {
 	}
 	defer l.base.file.report(&err)
 	defer catchDamage(&err, debug.SetPanicOnFault(true))
-	value, _ = l.base.get(b, key)
+	if value, _ = l.base.get(b.deferred(), key); value == nil {
+		value, _ = l.base.get(b, key)
+	}
 	return value, nil
 }
 
@@ -56,9 +58,11 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 	defer catchDamage(&err, debug.SetPanicOnFault(true))
 	upper, lower := l.upper.seek(b, from, true), l.lower.seek(b, from, true)
 	stored := cursor{tree: &l.base.tree, bucket: b}
+	deferred := cursor{tree: &l.base.tree, bucket: b.deferred()}
 	stored.seek(from)
+	deferred.seek(from)
 	for !l.expired() {
-		c := earlier(earlier(upper, lower), change{stored.key, stored.value})
+		c := earlier(earlier(upper, lower), earlier(change{deferred.key, deferred.value}, change{stored.key, stored.value}))
 		if c.key == nil || (to != nil && bytes.Compare(c.key, to) >= 0) {
 			return nil
 		}
@@ -70,6 +74,9 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 		}
 		if bytes.Equal(lower.key, c.key) {
 			lower = l.lower.seek(b, c.key, false)
+		}
+		if bytes.Equal(deferred.key, c.key) {
+			deferred.next()
 		}
 		if bytes.Equal(stored.key, c.key) {
 			stored.next()
