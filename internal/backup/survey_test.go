@@ -150,10 +150,10 @@ func (r restored) ask(req, reply proto.Message) error { return r.askAs(state.Ser
 func (r restored) events(from, _ int64) (events []*mvccpb.Event) {
 	v := r.Pin()
 	defer v.Release()
-	check(r.t, state.History(v, from, math.MaxInt64, func([]byte) bool { return true }, func(e state.Event) bool {
+	check(r.t, state.History(v, from, math.MaxInt64, func(e state.Event) bool {
 		previous, err := state.Previous(v, e)
 		check(r.t, err)
-		events = append(events, &mvccpb.Event{Type: e.Type, Kv: e.Kv, PrevKv: previous})
+		events = append(events, &mvccpb.Event{Type: e.Type, Kv: e.Clone().Kv, PrevKv: previous})
 		return true
 	}))
 	return events

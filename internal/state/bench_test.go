@@ -123,7 +123,7 @@ func (f *fleet) benchReplay(b *testing.B, previous bool) {
 	v, events := f.Pin(), 0
 	defer v.Release()
 	for b.Loop() {
-		f.check(History(v, v.Mark().Floor, math.MaxInt64, func([]byte) bool { return true }, func(e Event) bool {
+		f.check(History(v, v.Mark().Floor, math.MaxInt64, func(e Event) bool {
 			if events++; previous {
 				f.withPrevious(v, e)
 			}

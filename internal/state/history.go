@@ -3,12 +3,13 @@ package state
 import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
 )
 
-// An Event is one change of one key. It has no PrevKv (see [Previous]), does
-// not depend on any view, and must not be modified.
+// An Event is one change of one key. It has no PrevKv (see [Previous]) and must
+// not be modified. Unless [History] lent it, it does not depend on any view.
 type Event struct {
 	*mvccpb.Event
 	previous locator
@@ -20,29 +21,34 @@ func newEvent(v *version, previous locator) Event {
 		event mvccpb.Event
 		kv    mvccpb.KeyValue
 	})
-	v.describe(&both.kv)
 	both.event.Kv = &both.kv
-	if !v.live() {
-		both.event.Type = mvccpb.Event_DELETE
-	}
-	return Event{&both.event, previous}
+	e := Event{Event: &both.event}
+	e.describe(v, previous)
+	return e
 }
 
-// History visits the events of the revisions [from, end), in order, until visit
-// returns false. Each key is offered to match, which must not keep it, and only
-// if it matches is the event copied and visited.
+func (e *Event) describe(v *version, previous locator) {
+	e.Type, e.Kv.Value, e.previous = mvccpb.Event_PUT, nil, previous
+	if v.describe(e.Kv); !v.live() {
+		e.Type = mvccpb.Event_DELETE
+	}
+}
+
+// Clone returns a copy that shares nothing.
+func (e Event) Clone() Event { return Event{proto.CloneOf(e.Event), e.previous} }
+
+// History lends the events of the revisions [from, end) to visit, in order, until
+// it returns false. It must Clone an event to keep any part of it.
 // A start below the compaction floor gives rpctypes.ErrGRPCCompacted.
-func History(r backend.Reader, from, end int64, match func(key []byte) bool, visit func(Event) bool) error {
+func History(r backend.Reader, from, end int64, visit func(Event) bool) error {
 	k := keyspaceOf(r)
 	if from < k.floor {
 		return rpctypes.ErrGRPCCompacted
 	}
+	lent := newEvent(&version{}, locator{})
 	return k.records(locator{revision: max(from, 0)}, func(v *version) (bool, error) {
-		if v.at.revision >= end || !match(v.key) {
-			return v.at.revision < end, nil
-		}
-		v.own(make([]byte, v.size()))
-		return visit(newEvent(v, v.previous())), nil
+		lent.describe(v, v.previous())
+		return v.at.revision < end && visit(lent), nil
 	})
 }
 

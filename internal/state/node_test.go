@@ -126,7 +126,7 @@ func (n *node) entries(b backend.Bucket) int {
 // history replays events as a watcher that asks for previous values sees them.
 func (n *node) history(from int64) []*mvccpb.Event {
 	return read(n, func(r backend.Reader) (events []*mvccpb.Event, err error) {
-		err = History(r, from, math.MaxInt64, func([]byte) bool { return true }, func(e Event) bool {
+		err = History(r, from, math.MaxInt64, func(e Event) bool {
 			events = append(events, n.withPrevious(r, e))
 			return true
 		})
@@ -137,7 +137,7 @@ func (n *node) history(from int64) []*mvccpb.Event {
 func (n *node) withPrevious(r backend.Reader, e Event) *mvccpb.Event {
 	previous, err := Previous(r, e)
 	n.check(err)
-	return &mvccpb.Event{Type: e.Type, Kv: e.Kv, PrevKv: previous}
+	return &mvccpb.Event{Type: e.Type, Kv: e.Clone().Kv, PrevKv: previous}
 }
 
 func (n *node) applyCommand(cmd Command, wantReply bool) Result {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // countingSink takes one from pending for each response.
@@ -53,4 +54,51 @@ func liveHeap() float64 {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
+}
+
+// replaySink encodes each response, as the transport does, and says when it has had enough bytes.
+type replaySink struct {
+	left   int
+	wire   []byte
+	filled *sync.WaitGroup
+}
+
+func (s *replaySink) Send(response *pb.WatchResponse) (err error) {
+	s.wire, err = proto.MarshalOptions{}.MarshalAppend(s.wire[:0], response)
+	if s.left > 0 && s.left <= len(s.wire) {
+		s.filled.Done()
+	}
+	s.left -= len(s.wire)
+	return err
+}
+func (*replaySink) End(error)     {}
+func (*replaySink) Resumes() bool { return true }
+
+// BenchmarkReplay times watchers that each read 50,000 events of 1.4 KB from the file, from cursors of their own.
+func BenchmarkReplay(b *testing.B) {
+	const revisions, each, valueBytes = 500, 100, 1400
+	for _, watchers := range []int{1, 4} {
+		b.Run(fmt.Sprint("watchers=", watchers), func(b *testing.B) {
+			f := newFixture(b, 0)
+			for revision := range watchers * revisions {
+				var puts []*pb.PutRequest
+				for i := range each {
+					puts = append(puts, put(fmt.Sprintf("%d/%06d/%03d", revision/revisions, revision, i), strings.Repeat("v", valueBytes)))
+				}
+				f.Do(txn(puts...))
+			}
+			for b.Loop() {
+				var filled sync.WaitGroup
+				filled.Add(watchers)
+				for i := range watchers {
+					create := &pb.WatchCreateRequest{Key: fmt.Append(nil, i, "/"), RangeEnd: fmt.Append(nil, i, "0"), StartRevision: int64(2 + i*revisions)}
+					stream := f.hub.Open(nobody, &replaySink{left: revisions * each * valueBytes, filled: &filled})
+					stream.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+					go func() { filled.Wait(); stream.Close() }()
+				}
+				filled.Wait()
+			}
+			b.ReportMetric(float64(b.N*watchers*revisions*each)/b.Elapsed().Seconds(), "events/s")
+		})
+	}
 }

@@ -1,17 +1,23 @@
 package watch
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
 )
 
-// One pass over history ends at either limit, a few milliseconds' work, and
-// current watchers get their events before the next.
 const (
-	passEvents = 8192
-	passBytes  = 4 << 20
+	// A pass over history ends at passBytes delivered, or after looking at so many
+	// events for each watcher that is behind, within these bounds. That is a few
+	// milliseconds' work, and current watchers get their events before the next.
+	passBytes                   = 4 << 20
+	passEventsEach              = 4
+	leastPassEvents, passEvents = 2048, 8192
+	// gatherPasses is the longest that watchers wait for others to draw level.
+	gatherPasses = 256
 )
 
 // fallBehind has w read from the file, starting at revision next.
@@ -61,36 +67,42 @@ func (h *Hub) catchUp() {
 		return
 	}
 	end := min(from+passEvents, h.head+1, mark.Revision+1)
+	budget := min(max(passEventsEach*len(h.runnable), leastPassEvents), passEvents)
 	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
-		end, err = readRevisions(view, from, end, d.wanted, d.full, d.offer)
+		end, err = readRevisions(view, from, end, budget, d.full, d.offer)
 		d.fail(err)
 		return end
 	})
-	// Watchers further on have their turn before these have another.
+	// Watchers further on have their turn before these have another, and so do
+	// those further back, which may then join them. But newcomers must not keep them waiting for ever.
+	h.passes++
 	if h.sweep = end + 1; end > min(h.head, mark.Revision) {
 		h.sweep = 0
+	} else if h.passes%gatherPasses == 0 {
+		h.sweep = end
 	}
 	h.metrics.passes.Inc()
 }
 
-// pass serves all the watchers whose cursors lie in [from, end). They leave with
-// one cursor, so they share every later pass. replay offers the events, and
-// returns the first revision that it left out.
+// pass serves the watchers whose cursors lie in [from, end). Those that it
+// reaches leave with one cursor, so they share every later pass. replay offers
+// the events, and returns the first revision that it left out.
 func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery) int64) {
-	d := delivery{hub: h, reader: reader, to: &index{}}
+	var window []*watcher
 	for w := range h.runnable {
 		if from <= w.next && w.next < end {
-			d.behind = append(d.behind, w)
-			d.to.add(w)
+			window = append(window, w)
 		}
 	}
-	if len(d.behind) == 0 {
+	if len(window) == 0 {
 		return
 	}
+	slices.SortFunc(window, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
+	d := delivery{hub: h, reader: reader, to: &index{}, isPass: true, ahead: window}
 	end = replay(&d)
 	d.finish()
-	for _, w := range d.behind {
+	for _, w := range window {
 		if !d.serves(w) {
 			continue
 		}
@@ -116,28 +128,18 @@ func (h *Hub) nextWindow() (from int64, ok bool) {
 	return lowest, len(h.runnable) > 0
 }
 
-// readRevisions visits the matching events of [from, end). It stops between two
-// revisions after passEvents, or once enough says so, and returns the first revision that it left out.
-func readRevisions(r backend.Reader, from, end int64, match func(key []byte) bool, enough func() bool, visit func(state.Event)) (int64, error) {
-	var (
-		examined int
-		matched  bool
-		last     int64 // the revision of the last event looked into
-	)
-	look := func(key []byte) bool {
-		examined++
-		matched = match(key)
-		return matched || examined >= passEvents // only a whole event shows where a revision ends
-	}
-	err := state.History(r, from, end, look, func(event state.Event) bool {
+// readRevisions lends the events of [from, end) to visit. It stops between two revisions
+// once it has read budget events or enough says so, and returns the first revision that it left out.
+func readRevisions(r backend.Reader, from, end int64, budget int, enough func() bool, visit func(state.Event)) (int64, error) {
+	var last int64
+	err := state.History(r, from, end, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
-		if last != 0 && revision > last && (examined > passEvents || enough()) {
+		if last != 0 && revision > last && (budget <= 0 || enough()) {
 			end = revision
 			return false
 		}
-		if last = revision; matched {
-			visit(event)
-		}
+		last, budget = revision, budget-1
+		visit(event)
 		return true
 	})
 	return end, err

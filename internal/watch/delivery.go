@@ -19,36 +19,38 @@ type delivery struct {
 	hub    *Hub
 	reader backend.Reader // holds the events' previous versions; nil if the events do
 	to     *index
-	// behind lists the index's watchers in a pass over history. In any other
-	// delivery it is empty, and watchers that are behind are skipped.
-	behind []*watcher
+	// A pass serves watchers that are behind, which any other delivery skips.
+	// Each joins its index when the events reach its cursor.
+	isPass  bool
+	ahead   []*watcher // yet to join, in order of cursor
+	reading int        // have joined, and not run out of room
 
-	matched [][]*watcher // by the last call of wanted
+	matched [][]*watcher // by the latest event
+	whole   mvccpb.Event // the one being encoded
 	takers  []*watcher
-	stalled int // watchers that ran out of room
 	bytes   int // encoded so far
 	err     error
 }
 
-// wanted reports whether anyone watches key, and readies offer for an event on it.
-func (d *delivery) wanted(key []byte) bool {
-	d.matched = d.to.match(key, d.matched[:0])
-	return len(d.matched) > 0
-}
-
-// full reports whether a pass should stop.
-func (d *delivery) full() bool { return d.bytes >= passBytes || d.stalled == len(d.behind) }
+// full reports whether a pass should stop. The watchers ahead get one that starts where they are.
+func (d *delivery) full() bool { return d.bytes >= passBytes || d.reading == 0 }
 
 // offerAll offers the events from a revision on.
 func (d *delivery) offerAll(events []state.Event, from int64) {
 	for _, event := range events {
-		if event.Kv.ModRevision >= from && d.wanted(event.Kv.Key) {
+		if event.Kv.ModRevision >= from {
 			d.offer(event)
 		}
 	}
 }
 
+// offer keeps no part of the event.
 func (d *delivery) offer(event state.Event) {
+	for ; len(d.ahead) > 0 && d.ahead[0].next <= event.Kv.ModRevision; d.ahead = d.ahead[1:] {
+		d.to.add(d.ahead[0])
+		d.reading++
+	}
+	d.matched = d.to.match(event.Kv.Key, d.matched[:0])
 	var plain, withPrevious []byte // each encoded once, however many take it
 	for _, group := range d.matched {
 		for _, w := range group {
@@ -82,12 +84,12 @@ func (d *delivery) takes(w *watcher, event state.Event) bool {
 		return true
 	}
 	d.hub.stall(w, revision)
-	d.stalled++
+	d.reading--
 	return false
 }
 
 func (d *delivery) serves(w *watcher) bool {
-	if len(d.behind) == 0 {
+	if !d.isPass {
 		return !w.behind
 	}
 	_, runnable := d.hub.runnable[w]
@@ -122,12 +124,12 @@ func (d *delivery) previous(event state.Event) *mvccpb.KeyValue {
 
 // encode returns the event as it appears inside a WatchResponse.
 func (d *delivery) encode(event state.Event, previous *mvccpb.KeyValue) []byte {
-	whole := &mvccpb.Event{Type: event.Type, Kv: event.Kv, PrevKv: previous}
-	size := proto.Size(whole)
+	d.whole.Type, d.whole.Kv, d.whole.PrevKv = event.Type, event.Kv, previous
+	size := proto.Size(&d.whole)
 	encoded := make([]byte, 0, protowire.SizeTag(eventsField)+protowire.SizeBytes(size))
 	encoded = protowire.AppendTag(encoded, eventsField, protowire.BytesType)
 	encoded = protowire.AppendVarint(encoded, uint64(size))
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(encoded, whole)
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(encoded, &d.whole)
 	d.fail(err)
 	d.bytes += len(encoded)
 	return encoded

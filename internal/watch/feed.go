@@ -7,7 +7,6 @@ import (
 	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
@@ -49,11 +48,10 @@ func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
 	}
 	var size int
 	var failed error
-	everyKey := func([]byte) bool { return true }
-	end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), everyKey,
+	end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), passEvents,
 		func() bool { return size >= excerptBytes || failed != nil },
 		func(event state.Event) {
-			whole := &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+			whole := event.Clone().Event
 			if want.PrevKV && failed == nil {
 				whole.PrevKv, failed = state.Previous(r, event)
 			}

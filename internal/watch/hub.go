@@ -71,6 +71,7 @@ type Hub struct {
 	runnable map[*watcher]struct{} // behind, and not known to lack room
 	parked   map[*watcher]struct{} // behind, and ahead of the file
 	sweep    int64                 // where the next pass over history looks for cursors
+	passes   int
 
 	checkedAuth uint64 // the authRevision that every watcher has been checked against
 	wantPrevKV  int    // watchers

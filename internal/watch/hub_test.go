@@ -137,9 +137,52 @@ func TestLargeTransactionsEndAPassButAreNotSplit(t *testing.T) {
 		}
 		seen += len(events)
 	}
-	if want := revisions*width/passEvents + 1; responses != want {
+	if want := revisions*width/leastPassEvents + 1; responses != want {
 		t.Errorf("the replay took %d passes, want %d", responses, want)
 	}
+}
+
+// A pass that went on would copy events for nobody until it reached the second watcher.
+func TestPassEndsWhenItsWatchersAreFullThoughOthersLieAhead(t *testing.T) {
+	f := newFixture(t, 0)
+	for range 4 {
+		f.Do(put("a", strings.Repeat("v", streamBytes)))
+	}
+	f.connect(nobody).watch(key("quiet")) // so that the hub has a head
+	f.hub.await(func() {
+		full, ahead := f.connect(nobody), f.connect(nobody)
+		full.create(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+		ahead.create(&pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
+		if f.hub.catchUp(); !ahead.watchers[0].behind {
+			t.Error("the pass read on through revisions that no watcher could take")
+		}
+	})
+}
+
+func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
+	f := newFixture(t, 0)
+	puts := make([]*pb.PutRequest, 128)
+	for i := range puts {
+		puts[i] = put(fmt.Sprint(i), "v")
+	}
+	for range 2 * leastPassEvents / len(puts) {
+		f.Do(txn(puts...))
+	}
+	c := f.connect(nobody)
+	c.watch(key("quiet"))
+	f.hub.await(func() {
+		for passes := 0; passes == 0 || c.watchers[1].behind; passes++ {
+			if passes > gatherPasses {
+				t.Error("the first replay got no further")
+				return
+			}
+			c.create(&pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
+			f.hub.catchUp()
+			if newcomer := c.watchers[int64(passes+1)]; passes > 0 {
+				f.hub.remove(newcomer)
+			}
+		}
+	})
 }
 
 // The story is etcd's issue 17529: a full stream lost its "compacted" notices.

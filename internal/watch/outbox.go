@@ -1,7 +1,7 @@
 package watch
 
 import (
-	"slices"
+	"bytes"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -114,7 +114,7 @@ func (o *outbox) send(m message) error {
 		response.Fragment = n < len(events)
 		encoded := events[0]
 		if n > 1 {
-			encoded = slices.Concat(events[:n]...)
+			encoded = bytes.Join(events[:n], nil)
 		}
 		response.ProtoReflect().SetUnknown(encoded)
 		if err := o.sink.Send(response); err != nil {
