@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/backend"
@@ -99,8 +98,7 @@ func result(err error) string {
 // A sender is one transfer, on the donor.
 type sender struct {
 	*Donor
-	conn   net.Conn
-	packed []byte
+	conn net.Conn
 
 	mu     sync.Mutex
 	broken error
@@ -143,7 +141,7 @@ func (s *sender) sendFile(ctx context.Context, minIndex uint64) error {
 	if err := s.write(encode(offerFrame, offer{Mark: image.Mark(), DonorTerm: s.opts.Term(), Size: image.Size()})); err != nil {
 		return err
 	}
-	if err := image.Pieces(ctx, s.sendPiece); err != nil {
+	if err := s.sendPieces(ctx, image); err != nil {
 		return err
 	}
 	if err := s.write(frame{kind: endFrame}); err != nil {
@@ -154,11 +152,13 @@ func (s *sender) sendFile(ctx context.Context, minIndex uint64) error {
 	return nil
 }
 
-func (s *sender) sendPiece(offset int64, piece []byte) error {
-	if s.packed = s2.Encode(s.packed[:cap(s.packed)], piece); len(s.packed) < len(piece) {
-		return s.write(frame{kind: packedFrame, offset: offset, body: s.packed})
+func (s *sender) sendPieces(ctx context.Context, image *backend.Checkpoint) error {
+	read := func(ctx context.Context, pass func(frame) error) error {
+		return image.Pieces(ctx, func(offset int64, piece []byte) error {
+			return pass(frame{kind: rawFrame, offset: offset, body: piece})
+		})
 	}
-	return s.write(frame{kind: rawFrame, offset: offset, body: piece})
+	return relay{source: read, convert: pack, sink: s.write}.run(ctx)
 }
 
 // reassure tells the receiver that the donor is alive whenever it has nothing

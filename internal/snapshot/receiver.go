@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/backend"
@@ -111,10 +110,9 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 // A transfer is one Fetch.
 type transfer struct {
 	*Receiver
-	from     *watchedConn
-	buffer   []byte
-	unpacked []byte
-	waits    int
+	from   *watchedConn
+	buffer []byte
+	waits  int
 }
 
 func (t *transfer) run(ctx context.Context, minIndex uint64) (File, error) {
@@ -129,7 +127,7 @@ func (t *transfer) run(ctx context.Context, minIndex uint64) (File, error) {
 	defer staging.Discard()
 	t.opts.Logger.Info("swap: receive", "index", offered.Mark.Index, "bytes", offered.Size)
 	t.update(func(p *Progress) { p.Phase, p.Index, p.Total = PhaseReceiving, offered.Mark.Index, offered.Size })
-	if err := t.receive(staging, offered.Size); err != nil {
+	if err := t.receive(ctx, staging, offered.Size); err != nil {
 		return File{}, err
 	}
 	t.update(func(p *Progress) { p.Phase, p.Received = PhaseVerifying, p.Total })
@@ -161,41 +159,35 @@ func (t *transfer) ask(minIndex uint64) (offer, error) {
 }
 
 // receive writes pieces to the file until the donor says that it is complete.
-func (t *transfer) receive(staging *backend.Staging, size int64) error {
-	for offset := int64(0); ; {
-		f, err := t.next()
-		if err != nil {
-			return err
-		}
-		if f.kind == endFrame {
-			return staging.Skip(size - offset)
-		}
-		piece, err := t.unpack(f)
-		if err != nil {
-			return err
-		}
+func (t *transfer) receive(ctx context.Context, staging *backend.Staging, size int64) error {
+	var offset int64
+	write := func(f frame) error {
 		if err := staging.Skip(f.offset - offset); err != nil {
 			return err
 		}
-		if _, err := staging.Write(piece); err != nil {
+		if _, err := staging.Write(f.body); err != nil {
 			return err
 		}
-		offset = f.offset + int64(len(piece))
+		offset = f.offset + int64(len(f.body))
 		t.update(func(p *Progress) { p.Received = offset })
+		return nil
 	}
+	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
+		return err
+	}
+	return staging.Skip(size - offset)
 }
 
-// unpack returns the bytes of the file that a frame carries.
-func (t *transfer) unpack(f frame) ([]byte, error) {
-	if f.kind == rawFrame && len(f.body) > 0 {
-		return f.body, nil
-	}
-	if size, err := s2.DecodedLen(f.body); f.kind == packedFrame && err == nil && size > 0 && size <= backend.MaxPiece {
-		if t.unpacked, err = s2.Decode(t.unpacked[:cap(t.unpacked)], f.body); err == nil {
-			return t.unpacked, nil
+func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
+	for {
+		f, err := t.next()
+		if err != nil || f.kind == endFrame {
+			return err
+		}
+		if err := pass(f); err != nil {
+			return err
 		}
 	}
-	return nil, fmt.Errorf("%w: a frame of kind %d is not a piece of the file", ErrCorrupt, f.kind)
 }
 
 // next returns the donor's next frame that is neither a wait nor a refusal.
