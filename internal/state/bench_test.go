@@ -238,3 +238,15 @@ func BenchmarkMayRead(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkDeepPast reads 100 keys at random revisions of their long histories.
+func BenchmarkDeepPast(b *testing.B) {
+	const keys = 100
+	f := newFleet(b, keys)
+	f.fill(*benchKeys, func(i int) *pb.PutRequest { return f.put(i % keys) })
+	f.flush()
+	f.hash() // maps every page
+	f.benchQueries(b, func(r *pb.RangeRequest) {
+		r.Key, r.Revision = fleetKey(f.random.IntN(keys)), 1+f.random.Int64N(f.mark().Revision)
+	})
+}

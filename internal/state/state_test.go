@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -112,6 +113,10 @@ func TestPastReadOfAHotKeyTakesFewHops(t *testing.T) {
 	const versions, floor = 30_000, 1000
 	n := newNode(t)
 	n.fill(versions, func(i int) *pb.PutRequest { return put("hot", fmt.Sprint(i+2)) })
+	for range 500 { // a lock that is taken and released
+		n.do(del("hot", ""))
+		n.do(put("hot", "again"))
+	}
 	n.do(compact(floor))
 	n.awaitSweep()
 	v := n.Pin()
@@ -121,7 +126,7 @@ func TestPastReadOfAHotKeyTakesFewHops(t *testing.T) {
 		reply, err := Query(t.Context(), r, Server, &pb.RangeRequest{Key: []byte("hot"), Revision: revision})
 		n.check(err)
 		same(t, "value", string(reply.(*pb.RangeResponse).Kvs[0].Value), fmt.Sprint(revision))
-		if r.gets > 150 {
+		if r.gets > bits.Len(versions)+4 {
 			t.Fatalf("reading revision %d took %d lookups", revision, r.gets)
 		}
 	}

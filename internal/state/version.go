@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
@@ -27,24 +26,19 @@ func decodeLocator(b []byte) locator {
 	return locator{int64(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])}
 }
 
-// The versions of a key form a skip list, newest first. One version in eight
-// reaches each next level, so a past read of a key with 250,000 retained
-// versions takes about 45 hops. A new version's links follow from those of the
-// one before, so a write reads no history.
+// The versions of a key form a perfect skip list, newest first: every second one
+// reaches level 1, every fourth level 2, and so on. A past read takes about one
+// hop for each 1 in the binary number of versions that it goes back. A new
+// version's links follow from those of the one before, so a write reads no history.
+//
+// A reader needs only that the first link is the previous version and that none
+// is newer than the one before it. Older files have other levels.
 const (
-	levelBits = 3
-	maxLinks  = 7
+	// maxLinks keeps reads logarithmic up to eight million versions.
+	maxLinks = 24
 	// maxLinkBytes is the room for maxLinks pairs of varints.
 	maxLinkBytes = maxLinks * (binary.MaxVarintLen64 + binary.MaxVarintLen32)
 )
-
-// level mixes the revision, so that keys written in rotation get all levels.
-func (l locator) level() int {
-	const golden = 0x9e3779b97f4a7c15
-	h := uint64(l.revision) * golden
-	h = (h ^ h>>32) * golden
-	return min(bits.LeadingZeros64(h)/levelBits, maxLinks-1)
-}
 
 // A version is a key as one change left it. Its slices are borrowed.
 type version struct {
@@ -88,6 +82,21 @@ func (v *version) furthestAfter(revision int64) (link locator, ok bool) {
 	return link, ok
 }
 
+// level is the highest that v reaches. Its links count the versions before it in
+// binary, across deletions too: bit n is set if links n and n+1 differ. The level
+// is how far adding one carries.
+func (v *version) level() (level int) {
+	var below locator
+	for d := (decoder{rest: v.links}); len(d.rest) > 0; level++ {
+		link := v.nextLink(&d)
+		if link == below {
+			return level - 1
+		}
+		below = link
+	}
+	return min(level, maxLinks-1)
+}
+
 // appendSuccessorLinks encodes the links of the version that follows v at the
 // given revision. Jumps to the floor or below are dropped: no read takes them.
 func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
@@ -95,7 +104,7 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 		return b
 	}
 	d := decoder{rest: v.links}
-	for level, top := 0, v.at.level(); level <= top || len(d.rest) > 0; level++ {
+	for level, top := 0, v.level(); level <= top || len(d.rest) > 0; level++ {
 		var link locator
 		if len(d.rest) > 0 {
 			link = v.nextLink(&d)
