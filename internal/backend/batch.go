@@ -37,6 +37,15 @@ func (h *Handle) dropBatch() {
 // Reader returned.
 func (b *Batch) Put(bucket Bucket, key, value []byte) { b.write(bucket, put(key, value)) }
 
+// Spare is the capacity that PutWithSpare needs after a value.
+const Spare = checksumSize
+
+// PutWithSpare is Put for a value that also gives up the Spare bytes after it.
+// The flush then has no need to copy it.
+func (b *Batch) PutWithSpare(bucket Bucket, key, value []byte) {
+	b.write(bucket, change{key, value[: len(value) : len(value)+Spare]})
+}
+
 // Delete removes a key, if it exists. The batch keeps the slice, as Put does.
 func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: key}) }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidwall/btree"
@@ -13,7 +14,8 @@ import (
 // entryOverhead is about what an entry costs in memory beyond its own bytes.
 const entryOverhead = 96
 
-// A change sets a key, or deletes it if value is nil.
+// A change sets a key, or deletes it if value is nil. Any capacity beyond the
+// value's length is the flusher's, for the checksum.
 type change struct{ key, value []byte }
 
 type changeTree = btree.BTreeG[change]
@@ -105,7 +107,7 @@ func put(key, value []byte) change {
 	if value == nil {
 		value = []byte{}
 	}
-	return change{key, value}
+	return change{key, slices.Clip(value)}
 }
 
 // len returns the number of changes.

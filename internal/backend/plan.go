@@ -50,7 +50,10 @@ func (p *plan) add(c change) {
 		p.inserts = p.inserts || p.old.key != nil
 		sum := checksum(p.old.bucket, c.key, c.value)
 		p.digest += uint64(sum)
-		c.value = order.AppendUint32(append(make([]byte, 0, len(c.value)+checksumSize), c.value...), sum)
+		if cap(c.value) < len(c.value)+checksumSize {
+			c.value = append(make([]byte, 0, len(c.value)+checksumSize), c.value...)
+		}
+		c.value = order.AppendUint32(c.value, sum)
 	}
 	if p.chunk = append(p.chunk, c); len(p.chunk) == planChunk {
 		p.chunks <- p.chunk

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"runtime/debug"
+	"slices"
 )
 
 // A Reader reads one state. The bytes that it returns must not be changed, and
@@ -36,10 +37,10 @@ func (l *layers) Get(b Bucket, key []byte) (value []byte, err error) {
 		return nil, ErrPinExpired
 	}
 	if c, ok := l.upper.get(b, key); ok {
-		return c.value, nil
+		return slices.Clip(c.value), nil
 	}
 	if c, ok := l.lower.get(b, key); ok {
-		return c.value, nil
+		return slices.Clip(c.value), nil
 	}
 	defer l.base.file.report(&err)
 	defer catchDamage(&err, debug.SetPanicOnFault(true))
@@ -66,7 +67,7 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 		if c.key == nil || (to != nil && bytes.Compare(c.key, to) >= 0) {
 			return nil
 		}
-		if c.value != nil && !visit(c.key, c.value) {
+		if c.value != nil && !visit(c.key, slices.Clip(c.value)) {
 			return nil
 		}
 		if bytes.Equal(upper.key, c.key) {

@@ -94,7 +94,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 }
 
 func (u *update) request(e envelope) (proto.Message, error) {
-	req, err := e.request()
+	req, err := e.borrowedRequest()
 	if err != nil {
 		return nil, err
 	}

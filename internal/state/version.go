@@ -1,9 +1,13 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/swapline/swapline/internal/backend"
 )
 
 // A locator names one change: its revision, and its place among the changes of
@@ -122,7 +126,7 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 
 // encode lays v out as locator, header, key, value in one new buffer, and
 // returns the two stored values, which overlap: the index entry is locator and
-// header, and the record is all but the locator. It points v's key, value and
+// header, and the record is all but the locator, with backend.Spare after it. It points v's key, value and
 // record key into the buffer.
 func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
@@ -135,11 +139,10 @@ func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	head = appendInt(head, int64(len(v.key)))
 
 	keyEnd := len(head) + len(v.key)
-	b := make([]byte, keyEnd+len(v.value))
-	copy(b, head)
-	copy(b[len(head):], v.key)
-	copy(b[keyEnd:], v.value)
-	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], b[keyEnd:]
+	var spare [backend.Spare]byte
+	b := bytes.Join([][]byte{head, v.key, v.value, spare[:]}, nil) // which clears no memory first
+	b = b[:len(b)-len(spare)]
+	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], slices.Clip(b[keyEnd:])
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
 }
 

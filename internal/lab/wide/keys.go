@@ -108,6 +108,7 @@ func increment(ctx context.Context, c *clientv3.Client, key string) error {
 func largeValues(ctx context.Context, s *session) (Outcome, error) {
 	const inFlight, valueBytes = 10, 1_000_000
 	count := s.scaled(200)
+	dataset.Text(0, 1) // builds the corpus, which the first server to run must not pay for
 	t, err := s.parallel(ctx, inFlight, count, func(ctx context.Context, c *clientv3.Client, i int) error {
 		value := dataset.Text(rand.NewPCG(uint64(i), 0).Uint64(), valueBytes)
 		if _, err := c.Put(ctx, numbered(i), string(value)); err != nil {
