@@ -132,8 +132,8 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	})
 }
 
-// blobBytes stays far below the 4 MiB that gRPC clients accept by default.
-const blobBytes = 256 << 10
+// blobBytes keeps a message within the buffers that both the server and grpc-go reuse.
+const blobBytes = 31 << 10
 
 type blobWriter struct {
 	stream    pb.Maintenance_SnapshotServer
