@@ -96,9 +96,11 @@ func (n *Node) append(m *raftpb.Message) {
 	n.writer.append(m.GetEntries(), hardState(m))
 	var promises []*raftpb.Message
 	for _, response := range m.GetResponses() {
-		if response.GetType() == raftpb.MsgStorageAppendResp {
+		switch {
+		case response.GetType() == raftpb.MsgStorageAppendResp:
 			n.step(response)
-		} else {
+		case n.needlessAck && response.GetType() == raftpb.MsgAppResp && !response.GetReject():
+		default:
 			promises = append(promises, response)
 		}
 	}
@@ -117,7 +119,7 @@ func hardState(m *raftpb.Message) *raftpb.HardState {
 func (n *Node) send(m *raftpb.Message) {
 	if m.GetTo() == n.id {
 		n.step(m)
-	} else if !n.links.sendMessage(m) {
+	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m) {
 		n.raft.ReportUnreachable(m.GetTo())
 	}
 }
@@ -141,42 +143,31 @@ func (n *Node) receive(m *raftpb.Message) {
 		n.takeOffer(m)
 	case m.GetType() == raftpb.MsgApp && n.transfer.swapping:
 		// It would pile up behind a slow disk. The leader sends it again.
+	case n.onlyCommits(m):
+		n.needlessAck = true
+		n.step(m)
+		n.settle()
+		n.needlessAck = false
+	case m.GetType() == raftpb.MsgHeartbeat:
+		n.step(m)
+		if n.raft.BasicStatus().Lead == m.GetFrom() {
+			n.tickWithLeader()
+		}
 	default:
 		n.step(m)
 		n.feedsDue = n.feedsDue || n.feeds[m.GetFrom()] != nil
 	}
 }
 
-func (n *Node) tick() {
-	n.tickClocks()
-	n.feedsDue = n.feedsDue || len(n.feeds) > 0
-	n.settle()
+// onlyCommits reports whether m is the leader's news that entries which this
+// node has acknowledged are committed. That needs no reply. If the first
+// acknowledgement was lost, the leader asks again, and then it is no news.
+func (n *Node) onlyCommits(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0 {
+		return false
+	}
 	status := n.raft.BasicStatus()
-	n.inTouch.Store(n.heardFromCluster(status))
-	if status.RaftState == raft.StateLeader {
-		n.expireOffers()
-		n.promoteLearners(status)
-		n.handOverIfStalled()
-	}
-	n.steerTransfer(status)
-	n.trim()
-	n.publishRoute()
-	n.announce()
-	if n.peers.saveNote() {
-		n.writer.syncSoon()
-	}
-	n.metrics.observe(status, len(n.proposals), n.isLearner())
-}
-
-func (n *Node) trim() {
-	if n.transfer.swapping {
-		return
-	}
-	hold := min(n.peers.hold(), n.Hold())
-	for _, o := range n.offers {
-		hold = min(hold, o.index)
-	}
-	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), hold)
+	return m.GetTerm() == status.GetTerm() && status.GetCommit() < min(m.GetCommit(), m.GetIndex())
 }
 
 func (n *Node) publishRoute() {

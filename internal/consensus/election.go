@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/swapline/swapline/internal/wait"
@@ -20,32 +19,6 @@ const (
 	campaignStagger = 50 * time.Millisecond
 	campaignRounds  = 3
 )
-
-// tickClocks moves raft's clocks on, but takes no silence for a peer's that is
-// this node's own. In a process that is short of processors, timers fire on
-// time while the goroutines that read sockets wait behind thousands of others.
-func (n *Node) tickClocks() {
-	status := n.raft.BasicStatus()
-	unheard := func(id uint64) bool {
-		return time.Since(n.lastHeard[id]) > 2*n.HeartbeatInterval && n.inlet(id).backlogged()
-	}
-	// A response without a context tells raft only that its sender is alive.
-	alive := func(from, to uint64) *raftpb.Message {
-		return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &to, Term: new(status.GetTerm())}
-	}
-	switch {
-	case status.RaftState == raft.StateLeader:
-		for _, id := range n.voters {
-			if id != n.id && unheard(id) {
-				n.step(alive(id, n.id))
-			}
-		}
-	case status.Lead != raft.None && unheard(status.Lead):
-		n.send(alive(n.id, status.Lead))
-		return
-	}
-	n.raft.Tick()
-}
 
 // peerHungUp starts an election early if the leader's process has ended. If it
 // has not, the other voters still hear it and refuse the pre-vote.

@@ -104,7 +104,8 @@ func (n *Node) connectFeed(ctx context.Context, f *feed) error {
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
 	n.tasks.Go(conn.AwaitClose)
-	return n.runFeed(ctx, f, func(m *raftpb.Message) bool { return sendOn(outbox, m) })
+	var encoded encoder
+	return n.runFeed(ctx, f, func(m *raftpb.Message) bool { return encoded.send(outbox, m) })
 }
 
 // runFeed sends appends until one is refused or ctx ends. Its error is the disk's.

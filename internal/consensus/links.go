@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/state"
@@ -115,19 +114,17 @@ func (ls *links) address(id uint64) (peer.Address, bool) {
 	return peer.Address{URL: *l.url.Load(), Member: id}, true
 }
 
-// sendMessage reports whether the message was sent. It never blocks.
-func (ls *links) sendMessage(m *raftpb.Message) bool {
-	l := ls.get(m.GetTo())
-	return l != nil && sendOn(l.outbox.Load(), m)
+// outbox returns nil unless the peer is connected.
+func (ls *links) outbox(to uint64) *peer.Outbox {
+	if l := ls.get(to); l != nil {
+		return l.outbox.Load()
+	}
+	return nil
 }
 
-// sendOn reports whether an outbox, which may be nil, took a message.
-func sendOn(outbox *peer.Outbox, m *raftpb.Message) bool {
-	if outbox == nil {
-		return false
-	}
-	frame, err := proto.MarshalOptions{}.MarshalAppend([]byte{frameMessage}, m)
-	return err == nil && outbox.Send(frame)
+// sendMessage reports whether the message was sent. It never blocks.
+func (ls *links) sendMessage(m *raftpb.Message) bool {
+	return new(encoder).send(ls.outbox(m.GetTo()), m)
 }
 
 // send sends a frame that may be lost.
@@ -147,10 +144,8 @@ func (ls *links) broadcast(frame []byte) {
 
 // redial drops the connection to a peer, so that a new one is made.
 func (ls *links) redial(id uint64) {
-	if l := ls.get(id); l != nil {
-		if outbox := l.outbox.Load(); outbox != nil {
-			outbox.Close()
-		}
+	if outbox := ls.outbox(id); outbox != nil {
+		outbox.Close()
 	}
 }
 

@@ -66,12 +66,13 @@ type Node struct {
 	stop  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
-	links   *links
-	peers   *peers
-	writer  *writer
-	storage *storage
-	joined  chan struct{} // closed once the node knows its cluster
-	inTouch atomic.Bool
+	links    *links
+	peers    *peers
+	writer   *writer
+	storage  *storage
+	joined   chan struct{} // closed once the node knows its cluster
+	inTouch  atomic.Bool
+	nextTick *time.Timer
 	// inlets maps each peer's ID to the newest *inlet from it.
 	inlets sync.Map
 	// changingMembers lets one membership change be decided at a time.
@@ -99,11 +100,16 @@ type Node struct {
 	offers   map[uint64]offer
 	transfer transfer
 	// feeds serve the followers that need old entries. feedsDue is set when that may have changed.
-	feeds    map[uint64]*feed
-	feedsDue bool
+	feeds      map[uint64]*feed
+	feedsDue   bool
+	lastUpkeep time.Time
 	// stuckTicks counts the ticks for which the applier has stood at lastApplied with work to do.
 	lastApplied uint64
 	stuckTicks  int
+	// needlessAck is set while raft handles an append that only moves the commit index.
+	needlessAck bool
+	// encoded spares the leader encoding the same entries for each follower.
+	encoded encoder
 	// deferred holds the appends that wait behind a swap.
 	deferred []*raftpb.Message
 }
@@ -114,6 +120,7 @@ func New(o Options) (*Node, error) {
 		Options:         o,
 		id:              o.Store.Identity().Member,
 		metrics:         newMetrics(o.Metrics),
+		nextTick:        time.NewTimer(o.HeartbeatInterval),
 		joined:          make(chan struct{}),
 		changingMembers: make(chan struct{}, 1),
 		proposals:       map[uint64]proposal{},
@@ -173,18 +180,8 @@ func (n *Node) run() error {
 	if err := n.startRaft(); err != nil {
 		return err
 	}
-	// A ticker drops the ticks that a paused process missed, so a pause does
-	// not end in an election.
-	ticker := time.NewTicker(n.HeartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			n.drive(n.tick)
-		case <-n.ctx.Done():
-			return nil
-		}
-	}
+	n.keepTime()
+	return nil
 }
 
 // Limits on what raft keeps in flight.

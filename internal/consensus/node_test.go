@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/store"
@@ -170,4 +171,32 @@ func TestAFollowerThatIsBeingFedLeavesItsPollToTheLeader(t *testing.T) {
 	defer cancel()
 	_, err := r.ReadIndex(ctx)
 	storetest.Equal(t, "outcome", err, ErrAskLeader)
+}
+
+func TestNewsOfACommitIsAcknowledgedOnlyIfRepeated(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 2, 1))
+	r.sync()
+	r.expectSent(2, raftpb.MsgAppResp, "term 2, index 3")
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(3, 2, 2, 0, 9))
+	storetest.Equal(t, "committed", r.Status().Committed, 3)
+	r.expectSent(2, raftpb.MsgAppResp)
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(3, 2, 2, 0, 10))
+	r.expectSent(2, raftpb.MsgAppResp, "term 2, index 3")
+}
+
+func TestEachFollowerGetsTheEntriesMeantForIt(t *testing.T) {
+	r := newRig(t)
+	entries := entriesAfter(1, 1, 2, 3, 1).Entries
+	for _, sent := range [][]*raftpb.Entry{entries, entries, entries[1:], entries[1:2], nil} {
+		m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(2)), Entries: sent}
+		r.drive(func() { r.send(m) })
+		got := <-r.heard[2]
+		for got.GetType() != raftpb.MsgApp { // the node may have stood for election
+			got = <-r.heard[2]
+		}
+		if !proto.Equal(got, m) {
+			t.Errorf("sent %v, got %v", m, got)
+		}
+	}
 }

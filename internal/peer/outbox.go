@@ -69,8 +69,11 @@ func NewOutbox(conn *Conn, limitBytes int) *Outbox {
 // Send copies and sends all of the frames, in one write if it can, or none of
 // them. It never blocks. False means that the queue is full, the connection is
 // closed or a frame is over MaxFrame.
-func (o *Outbox) Send(frames ...[]byte) bool {
-	if o.offer(o.limit, nil, frames) {
+func (o *Outbox) Send(frames ...[]byte) bool { return o.SendAfter(nil, frames...) }
+
+// SendAfter is Send for frames that each start with head.
+func (o *Outbox) SendAfter(head []byte, bodies ...[]byte) bool {
+	if o.offer(o.limit, head, bodies) {
 		return true
 	}
 	o.conn.traffic.sendFailures.Inc()

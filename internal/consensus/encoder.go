@@ -1,0 +1,42 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/peer"
+)
+
+// encoder sends messages, and remembers the encoding of the last entries: a
+// leader sends the same ones to each follower in turn. Two encodings of a
+// protobuf type, end to end, decode as one message with the fields of both.
+type encoder struct {
+	head, body []byte
+	// first and last are the entries in body. Entries never change, and the
+	// last one of a run decides all those before it.
+	first, last *raftpb.Entry
+}
+
+// send reports whether an outbox, which may be nil, took the message.
+func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message) bool {
+	if outbox == nil {
+		return false
+	}
+	entries := m.GetEntries()
+	m.Entries = nil
+	e.head = appendMessage(append(e.head[:0], frameMessage), m)
+	m.Entries = entries
+	if len(entries) == 0 {
+		return outbox.Send(e.head)
+	}
+	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
+		e.first, e.last = first, last
+		e.body = appendMessage(e.body[:0], &raftpb.Message{Entries: entries})
+	}
+	return outbox.SendAfter(e.head, e.body)
+}
+
+func appendMessage(to []byte, m *raftpb.Message) []byte {
+	to, _ = proto.MarshalOptions{}.MarshalAppend(to, m) // it has no required field and no string
+	return to
+}
