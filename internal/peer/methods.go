@@ -16,4 +16,5 @@ const (
 	CallEvents        Method = 15 // history, for the watchers of a replica that is behind
 	CallReport        Method = 20 // your row of the status table
 	CallExposure      Method = 21 // could a stranger use your peer port?
+	CallReadKeys      Method = 22 // CallRead for many one-key reads
 )

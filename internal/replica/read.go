@@ -22,8 +22,8 @@ const (
 	hopLimit = 120 * time.Millisecond
 	// maxHops is how many helpers a read is offered to before it pauses.
 	maxHops = 3
-	// maxForwarding bounds the reads that are out with helpers: a tenth of a
-	// second's worth at 40,000 a second. Past it, clients do better to go there themselves.
+	// maxForwarding bounds the calls that are out with helpers, each of which holds
+	// a goroutine. Past it, clients do better to go there themselves.
 	maxForwarding = 4096
 )
 
@@ -95,27 +95,47 @@ func (r *Replica) query(ctx context.Context, c state.Credential, req proto.Messa
 // forwardRead has another replica answer at the round's index. It takes the
 // index along, so the helper needs no round of its own.
 func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
-	defer r.forwarding.Add(-1)
-	if r.forwarding.Add(1) > maxForwarding {
-		r.metrics.refusedReads.Inc()
-		return nil, ErrBehind
-	}
 	command, err := state.Request(c, req)
 	if err != nil {
 		return nil, err
 	}
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), round.Index), command...)
-	deadline, turn := round.opened.Add(forwardLimit), r.turn.Add(1)
 	r.metrics.forwardedReads.Inc()
+	var result state.Result
+	answered := r.askHelpers(ctx, round, isOneKey(req), func(ctx context.Context, helper peer.Address) bool {
+		result, err = r.call(ctx, helper, peer.CallRead, body)
+		return err == nil
+	})
+	switch {
+	case answered:
+		return result.Reply, result.Err
+	case r.store.Applier.Applied() >= round.Index:
+		return r.query(ctx, c, req)
+	}
+	r.metrics.refusedReads.Inc()
+	return nil, ErrBehind
+}
+
+// askHelpers calls ask with one helper after another until it returns true. It
+// gives up when time runs out, or once this replica can answer by itself.
+// Unless the read is small, a helper is waited for as long as it lives.
+func (r *Replica) askHelpers(ctx context.Context, round Round, small bool, ask func(context.Context, peer.Address) bool) bool {
+	defer r.forwarding.Add(-1)
+	if r.forwarding.Add(1) > maxForwarding {
+		return false
+	}
+	deadline, turn := round.opened.Add(forwardLimit), r.turn.Add(1)
+	try := func(helper peer.Address) bool {
+		if !small {
+			return ask(ctx, helper)
+		}
+		ctx, cancel := context.WithTimeout(ctx, min(hopLimit, time.Until(deadline)))
+		defer cancel()
+		return ask(ctx, helper)
+	}
 	for hop := 0; ctx.Err() == nil && time.Now().Before(deadline); hop++ {
-		if helper, ok := r.pickHelper(turn, hop%maxHops); ok {
-			limit := time.Duration(0)
-			if isOneKey(req) {
-				limit = min(hopLimit, time.Until(deadline))
-			}
-			if result, err := r.callWithin(ctx, limit, helper, body); err == nil {
-				return result.Reply, result.Err
-			}
+		if helper, ok := r.pickHelper(turn, hop%maxHops); ok && try(helper) {
+			return true
 		}
 		// When all have failed, perhaps all are behind, as just after a large
 		// write. Or the connections to them are only now coming back.
@@ -124,24 +144,10 @@ func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credenti
 			r.awaitApplied(ctx, round.Index, retryPause)
 		}
 		if (exhausted || !round.Cold) && r.store.Applier.Applied() >= round.Index {
-			return r.query(ctx, c, req)
+			break
 		}
 	}
-	if r.store.Applier.Applied() >= round.Index {
-		return r.query(ctx, c, req)
-	}
-	r.metrics.refusedReads.Inc()
-	return nil, ErrBehind
-}
-
-// callWithin forwards a read. Without a limit it waits for as long as the helper lives.
-func (r *Replica) callWithin(ctx context.Context, limit time.Duration, helper peer.Address, body []byte) (state.Result, error) {
-	if limit != 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, limit)
-		defer cancel()
-	}
-	return r.call(ctx, helper, peer.CallRead, body)
+	return false
 }
 
 // pickHelper takes the helpers in turn, and the upstream as the last resort.

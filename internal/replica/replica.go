@@ -83,7 +83,7 @@ type Replica struct {
 	missed atomic.Uint64
 	// turn spreads forwarded reads over the helpers.
 	turn atomic.Uint64
-	// forwarding counts the reads that are out with helpers.
+	// forwarding counts the calls that are out with helpers.
 	forwarding atomic.Int64
 }
 

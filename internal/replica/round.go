@@ -29,9 +29,9 @@ const (
 // longer than an election takes. Its clients are then better off elsewhere.
 const cutOffPatience = 20 * time.Millisecond
 
-// readersInTurn is how many of a round's readers share a goroutine. Each may
-// look a key up, perhaps on disk, and write to a socket.
-const readersInTurn = 32
+// keysInTurn is how many of a round's reads share a goroutine, and a call to a
+// helper. Each looks a key up, perhaps on disk, and writes to a socket.
+const keysInTurn = 64
 
 // Round is what one read round found out. Every write acknowledged before any
 // of its reads arrived is at or below Index.
@@ -46,24 +46,19 @@ type Round struct {
 	opened time.Time
 }
 
-// reader is one who waits for a round.
+// reader is one who waits for a round: a key, or else a goroutine for its outcome.
 type reader struct {
-	done func(Round)
-	// indexOnly spares the reader the wait for this replica to reach the index.
+	key     KeyRead
+	outcome chan<- Round
+	// indexOnly spares the goroutine the wait for this replica to reach the index.
 	indexOnly bool
-}
-
-// AfterRound calls done with the outcome of a round that starts after this
-// call. The readers of a round are called in turn, so done must be quick.
-func (r *Replica) AfterRound(pace batch.Pace, done func(Round)) {
-	r.reads.Add(pace, reader{done: done})
 }
 
 // GatherReads calls burst, and keeps the reads that it starts in one round.
 func (r *Replica) GatherReads(burst func()) { r.reads.Gather(burst) }
 
-// AwaitRound is AfterRound for a caller that can wait. It needs no context,
-// since a round always ends in time.
+// AwaitRound returns the outcome of a round that starts after this call. It
+// needs no context, since a round always ends in time.
 func (r *Replica) AwaitRound(pace batch.Pace) Round { return r.await(pace, false) }
 
 // awaitIndex is AwaitRound for a caller that wants only the round's Index or Err.
@@ -71,7 +66,7 @@ func (r *Replica) awaitIndex(pace batch.Pace) Round { return r.await(pace, true)
 
 func (r *Replica) await(pace batch.Pace, indexOnly bool) Round {
 	outcome := make(chan Round, 1)
-	r.reads.Add(pace, reader{func(round Round) { outcome <- round }, indexOnly})
+	r.reads.Add(pace, reader{outcome: outcome, indexOnly: indexOnly})
 	return <-outcome
 }
 
@@ -79,34 +74,36 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	round := Round{opened: info.Opened}
 	round.Index, round.Err = r.readIndex(info)
 	r.metrics.readRounds.Inc()
-	local := readers[:0]
+	keys, waiting := make([]KeyRead, 0, len(readers)), readers[:0]
 	for _, reader := range readers {
-		if reader.indexOnly {
-			reader.done(round)
-		} else {
-			local = append(local, reader)
+		switch {
+		case reader.key != nil:
+			keys = append(keys, reader.key)
+		case reader.indexOnly:
+			reader.outcome <- round
+		default:
+			waiting = append(waiting, reader)
 		}
 	}
-	if len(local) == 0 {
+	if len(keys)+len(waiting) == 0 {
 		return
 	}
 	if round.Here = round.Err == nil && r.reach(round.Index) && r.sound(); round.Here {
 		r.ready.Store(true)
 		round.Cold = r.store.Backend.DiskBound()
 	}
+	for _, reader := range waiting {
+		reader.outcome <- round
+	}
 	var helpers sync.WaitGroup
-	for ; len(local) > readersInTurn; local = local[readersInTurn:] {
-		share := local[:readersInTurn]
-		helpers.Go(func() { round.tell(share) })
+	for ; len(keys) > keysInTurn; keys = keys[keysInTurn:] {
+		share := keys[:keysInTurn]
+		helpers.Go(func() { r.answerKeys(round, share) })
 	}
-	round.tell(local)
+	if len(keys) > 0 {
+		r.answerKeys(round, keys)
+	}
 	helpers.Wait()
-}
-
-func (round Round) tell(readers []reader) {
-	for _, reader := range readers {
-		reader.done(round)
-	}
 }
 
 func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {

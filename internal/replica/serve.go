@@ -20,6 +20,7 @@ type callHandler func(ctx context.Context, body []byte) ([]byte, error)
 func (r *Replica) servePeers() {
 	for method, handler := range map[peer.Method]callHandler{
 		peer.CallRead:          r.serveRead,
+		peer.CallReadKeys:      r.serveKeyReads,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallEvents:        r.serveExcerpt,
@@ -72,23 +73,32 @@ func (r *Replica) serveReadIndex(ctx context.Context, _ []byte) ([]byte, error) 
 
 // serveRead answers from this replica's own file or not at all.
 func (r *Replica) serveRead(ctx context.Context, body []byte) ([]byte, error) {
-	var index uint64
-	n, err := binary.Decode(body, binary.BigEndian, &index)
+	command, err := r.reachIndexIn(ctx, body)
 	if err != nil {
 		return nil, err
 	}
-	c, req, err := state.Command(body[n:]).Decode()
+	c, req, err := state.Command(command).Decode()
 	if err != nil {
 		return nil, err
-	}
-	if r.store.Applier.Applied() < index && !r.awaitApplied(ctx, index, helperLimit) {
-		return nil, ErrBehind
 	}
 	reply, err := r.query(ctx, c, req)
 	if interrupted(err) || !r.sound() {
 		return nil, ErrBehind
 	}
 	return state.Result{Reply: reply, Err: err}.AppendBinary(nil)
+}
+
+// reachIndexIn waits for the index that a forwarded read starts with, and returns what follows it.
+func (r *Replica) reachIndexIn(ctx context.Context, body []byte) ([]byte, error) {
+	var index uint64
+	n, err := binary.Decode(body, binary.BigEndian, &index)
+	if err != nil {
+		return nil, err
+	}
+	if r.store.Applier.Applied() < index && !r.awaitApplied(ctx, index, helperLimit) {
+		return nil, ErrBehind
+	}
+	return body[n:], nil
 }
 
 func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) {

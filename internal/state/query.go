@@ -55,11 +55,7 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 	if login, ok := req.(*pb.InternalAuthenticateRequest); ok {
 		return orNil(k.authenticate(login))
 	}
-	caller, err := identify(r, c)
-	if err != nil {
-		return nil, err
-	}
-	if err := caller.authorize(r, req); err != nil {
+	if err := mayQuery(r, c, req); err != nil {
 		return nil, err
 	}
 	if one, ok := req.(*pb.RangeRequest); ok && len(one.RangeEnd) == 0 {
@@ -71,6 +67,15 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 		budget.handOver(ctx, int64(q.replyBytes))
 	}
 	return reply, err
+}
+
+// mayQuery returns why the caller may not make a query, if it may not.
+func mayQuery(r backend.Reader, c Credential, req proto.Message) error {
+	caller, err := identify(r, c)
+	if err != nil {
+		return err
+	}
+	return caller.authorize(r, req)
 }
 
 // orNil keeps a failed request's nil pointer out of a non-nil interface.

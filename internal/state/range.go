@@ -22,42 +22,6 @@ const (
 	sortSlack = 4096
 )
 
-// rangeOne answers a range over a single key, the most frequent request, with
-// two allocations.
-func (k keyspace) rangeOne(req *pb.RangeRequest) (*pb.RangeResponse, error) {
-	revision, err := k.resolve(req.Revision)
-	if err != nil {
-		return nil, err
-	}
-	v, err := k.get(req.Key, revision)
-	if err != nil {
-		return nil, err
-	}
-	all := new(struct {
-		reply  pb.RangeResponse
-		header pb.ResponseHeader
-		kv     mvccpb.KeyValue
-		kvs    [1]*mvccpb.KeyValue
-	})
-	reply := &all.reply
-	reply.Header, all.header.Revision = &all.header, k.revision
-	if !v.live() {
-		return reply, nil
-	}
-	reply.Count = 1
-	if req.CountOnly || !passesFilters(req, &v) {
-		return reply, nil
-	}
-	if err := k.project(req, &v); err != nil {
-		return nil, err
-	}
-	v.own(make([]byte, v.size()))
-	v.describe(&all.kv)
-	all.kvs[0] = &all.kv
-	reply.Kvs = all.kvs[:]
-	return reply, nil
-}
-
 // project leaves in v the fields that req is to get.
 func (k keyspace) project(req *pb.RangeRequest, v *version) error {
 	if !req.KeysOnly {

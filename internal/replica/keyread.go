@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// keyRepliesBytes is where a helper stops adding answers to one reply. It is
+// asked again for the rest.
+const keyRepliesBytes = 1 << 20
+
+// A KeyRead is the commonest call, a linearizable read of one key. It is all
+// waiting and hardly any work, so it has no goroutine: its round answers it, or
+// forwards it together with others.
+type KeyRead interface {
+	Request() (state.Credential, *pb.RangeRequest)
+	// Answer is called once, and must not block. The reply is only lent.
+	Answer(*pb.RangeResponse, error)
+}
+
+// ReadKey answers a read after a round that starts after this call.
+func (r *Replica) ReadKey(pace batch.Pace, read KeyRead) { r.reads.Add(pace, reader{key: read}) }
+
+var keyReplies = sync.Pool{New: func() any { return new(state.KeyReply) }}
+
+// answerKeys answers some of a round's reads.
+func (r *Replica) answerKeys(round Round, reads []KeyRead) {
+	if round.Err != nil {
+		r.refuseKeys(reads, round.Err)
+		return
+	}
+	if !round.Here || round.Cold {
+		if reads = r.forwardKeys(round, reads); len(reads) == 0 {
+			return
+		}
+	}
+	if r.store.Applier.Applied() < round.Index || r.auditor.diverged.Load() {
+		r.refuseKeys(reads, ErrBehind)
+		return
+	}
+	view, scratch := r.PinLocal(), keyReplies.Get().(*state.KeyReply)
+	defer keyReplies.Put(scratch)
+	defer view.Release()
+	for _, read := range reads {
+		c, request := read.Request()
+		read.Answer(scratch.Query(view, c, request))
+	}
+}
+
+func (r *Replica) refuseKeys(reads []KeyRead, why error) {
+	r.metrics.refusedReads.Add(float64(len(reads)))
+	for _, read := range reads {
+		read.Answer(nil, why)
+	}
+}
+
+// forwardKeys has helpers answer reads, and returns those that none did.
+func (r *Replica) forwardKeys(round Round, reads []KeyRead) []KeyRead {
+	r.metrics.forwardedReads.Add(float64(len(reads)))
+	r.askHelpers(r.life, round, true, func(ctx context.Context, helper peer.Address) bool {
+		for answered := 1; answered > 0 && len(reads) > 0; reads = reads[answered:] {
+			answered = r.offerKeys(ctx, helper, round.Index, reads)
+		}
+		return len(reads) == 0
+	})
+	return reads
+}
+
+// offerKeys makes one call to a helper, and returns how many of the first reads that answered.
+func (r *Replica) offerKeys(ctx context.Context, helper peer.Address, index uint64, reads []KeyRead) int {
+	commands := make([]state.Command, len(reads))
+	for i, read := range reads {
+		var err error
+		if commands[i], err = state.Request(read.Request()); err != nil {
+			return 0
+		}
+	}
+	header := binary.BigEndian.AppendUint64(nil, index)
+	reply, err := r.network.Call(ctx, helper, peer.CallReadKeys, appendList(header, commands))
+	if errors.Is(err, peer.ErrNotSent) {
+		// A helper of an earlier version takes only one read at a time.
+		reply, err = r.network.Call(ctx, helper, peer.CallRead, append(header, commands[0]...))
+		reply = appendList(nil, [][]byte{reply})
+	}
+	if err != nil {
+		return 0
+	}
+	results, err := splitList[[]byte](reply)
+	if err != nil || len(results) > len(reads) {
+		return 0
+	}
+	for i, encoded := range results {
+		var result state.Result
+		err := result.UnmarshalBinary(encoded)
+		answer, ok := result.Reply.(*pb.RangeResponse)
+		if err != nil || !ok && result.Err == nil {
+			return i
+		}
+		reads[i].Answer(answer, result.Err)
+	}
+	return len(results)
+}
+
+// serveKeyReads is serveRead for a list of reads. It answers at least the first.
+func (r *Replica) serveKeyReads(ctx context.Context, body []byte) ([]byte, error) {
+	list, err := r.reachIndexIn(ctx, body)
+	if err != nil {
+		return nil, err
+	}
+	commands, err := splitList[state.Command](list)
+	if err != nil {
+		return nil, err
+	}
+	view := r.PinLocal()
+	defer view.Release()
+	replies, err := answerList(view, commands)
+	if !r.sound() {
+		return nil, ErrBehind
+	}
+	return replies, err
+}
+
+var errNotKeyRead = errors.New("not a read of one key")
+
+func answerList(view *backend.View, commands []state.Command) ([]byte, error) {
+	scratch := keyReplies.Get().(*state.KeyReply)
+	defer keyReplies.Put(scratch)
+	var results [][]byte
+	for size := 0; size < keyRepliesBytes && len(results) < len(commands); {
+		c, request, err := commands[len(results)].Decode()
+		one, ok := request.(*pb.RangeRequest)
+		if err != nil || !ok || len(one.RangeEnd) > 0 {
+			return nil, errNotKeyRead
+		}
+		var result state.Result
+		if reply, err := scratch.Query(view, c, one); err == nil {
+			result.Reply = reply
+		} else {
+			result.Err = AsStatus(err)
+		}
+		encoded, err := result.AppendBinary(nil)
+		if err != nil {
+			return nil, err
+		}
+		results, size = append(results, encoded), size+len(encoded)
+	}
+	return appendList(nil, results), nil
+}
