@@ -24,6 +24,7 @@ type Conn struct {
 
 	opening hello // what the dialler asked for
 	traffic traffic
+	source  io.Reader // of reader
 	reader  *bufio.Reader
 	header  frameHeader
 	heard   atomic.Bool // set whenever bytes arrive
@@ -34,7 +35,7 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, opening hello, remote Identity, t traffic) *Conn {
-	c := &Conn{Conn: socket, Remote: remote, opening: opening, traffic: t, done: make(chan struct{})}
+	c := &Conn{Conn: socket, Remote: remote, opening: opening, traffic: t, source: quietly(socket), done: make(chan struct{})}
 	c.reader = bufio.NewReaderSize(readerFunc(c.readSocket), readBuffer)
 	return c
 }
@@ -44,7 +45,7 @@ type readerFunc func([]byte) (int, error)
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func (c *Conn) readSocket(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.source.Read(p)
 	if n > 0 {
 		c.heard.Store(true)
 		c.traffic.received.Add(float64(n))

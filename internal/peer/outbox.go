@@ -57,8 +57,7 @@ func NewOutbox(conn *Conn, limitBytes int) *Outbox {
 		wake: make(chan bool, 1), stopped: make(chan struct{}),
 	}
 	o.tryWrite = func(fd uintptr) bool {
-		n, _ := unix.Write(int(fd), o.batch) // the writer goroutine meets any error again
-		o.written = max(n, 0)
+		o.written, _ = quietCall(unix.SYS_WRITE, fd, o.batch) // the writer goroutine meets any error again
 		return true
 	}
 	conn.tune(unix.TCP_USER_TIMEOUT, int(stuckLimit.Milliseconds()))
