@@ -30,6 +30,10 @@ const (
 
 // Loop is one thread's sockets and timers.
 type Loop struct {
+	// OnLap, if set before Run, hears of each visit to all the ready sockets.
+	// A reply lies unread for up to that long, and its latency includes the wait.
+	OnLap func(began, ended time.Time)
+
 	epoll, wakeup int
 	conns         map[int32]*leanConn
 	unflushed     []*leanConn
@@ -93,9 +97,15 @@ func (l *Loop) After(wait time.Duration, run func()) {
 func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) {
 	defer l.close()
 	ready := make([]unix.EpollEvent, readyBatch)
-	busy := false
+	busy, visits, lapBegan := false, 0, time.Now()
 	for ctx.Err() == nil {
 		now := time.Now()
+		if !busy || visits >= len(l.conns) {
+			if l.OnLap != nil && visits > 0 {
+				l.OnLap(lapBegan, now)
+			}
+			visits, lapBegan = 0, now
+		}
 		l.expireCalls(now)
 		l.runTimers(now)
 		wait := min(pace(now), longestWait)
@@ -105,12 +115,13 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 		}
 		if !busy && wait > 0 {
 			l.sleep(wait)
+			lapBegan = time.Now()
 		}
 		count, _ := unix.EpollWait(l.epoll, ready, 0) // with valid arguments it can only be interrupted
 		for _, event := range ready[:max(count, 0)] {
 			l.serve(event)
 		}
-		busy = count == len(ready)
+		busy, visits = count == len(ready), visits+count
 	}
 }
 

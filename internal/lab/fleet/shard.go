@@ -75,6 +75,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 	}
 	s.keys = make([]keyState, len(s.machines)*config.Data.KeysPerMachine)
 	s.renewals = s.renewalSource()
+	loop.OnLap = func(began, ended time.Time) { s.record.Observe(record.Lap, began, ended, nil) }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { loop.Run(s.ctx, s.sendDue) })
 	return s, nil

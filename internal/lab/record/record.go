@@ -50,13 +50,15 @@ const (
 	VictimWait Kind = "same, swapping replica"
 	// Lag is how long after its due time the load generator sent a request.
 	Lag Kind = "load generator lag"
+	// Lap is how long the load generator took to get round the replies that it had.
+	Lap Kind = "load generator lap"
 )
 
 // Requests lists the kinds that are requests to a server.
 var Requests = []Kind{Read, Serializable, Write, KeepAlive, Scan}
 
 // Kinds lists every kind, in the order in which reports show them.
-var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Event, Broadcast, Reconnect, Wait, VictimWait, Lag}
+var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Event, Broadcast, Reconnect, Wait, VictimWait, Lag, Lap}
 
 // Slot sums up the requests of one kind that were due in one stretch of time.
 type Slot struct {
