@@ -64,7 +64,7 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: s.httpHandler(opts.HTTP), Check: s.checkLeader, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Budget: int(memory.Budget(rpc.DefaultBudget)),
-		Burst: s.replica.GatherReads, Logger: opts.Logger, Metrics: opts.Metrics,
+		Burst: s.replica.GatherReads, OnLap: s.replica.NoteSocketDelay, Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err

@@ -32,5 +32,7 @@ func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) {
 }
 
 func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
-	k.call.Reply(signed[*pb.RangeResponse](k.server, reply, err))
+	k.call.Hold(signed[*pb.RangeResponse](k.server, reply, err))
 }
+
+func (k *keyRead) Deliver() { k.call.Deliver() }

@@ -25,6 +25,14 @@ type KeyRead interface {
 	Request() (state.Credential, *pb.RangeRequest)
 	// Answer is called once, and must not block. The reply is only lent.
 	Answer(*pb.RangeResponse, error)
+	// Deliver follows once the reads near it have their answers too.
+	Deliver()
+}
+
+func deliver(reads []KeyRead) {
+	for _, read := range reads {
+		read.Deliver()
+	}
 }
 
 // ReadKey answers a read after a round that starts after this call.
@@ -48,12 +56,13 @@ func (r *Replica) answerKeys(round Round, reads []KeyRead) {
 		return
 	}
 	view, scratch := r.PinLocal(), keyReplies.Get().(*state.KeyReply)
-	defer keyReplies.Put(scratch)
-	defer view.Release()
 	for _, read := range reads {
 		c, request := read.Request()
 		read.Answer(scratch.Query(view, c, request))
 	}
+	view.Release()
+	keyReplies.Put(scratch)
+	deliver(reads)
 }
 
 func (r *Replica) refuseKeys(reads []KeyRead, why error) {
@@ -61,6 +70,7 @@ func (r *Replica) refuseKeys(reads []KeyRead, why error) {
 	for _, read := range reads {
 		read.Answer(nil, why)
 	}
+	deliver(reads)
 }
 
 // forwardKeys has helpers answer reads, and returns those that none did.
@@ -69,6 +79,7 @@ func (r *Replica) forwardKeys(round Round, reads []KeyRead) []KeyRead {
 	r.askHelpers(r.life, round, true, func(ctx context.Context, helper peer.Address) bool {
 		for answered := 1; answered > 0 && len(reads) > 0; reads = reads[answered:] {
 			answered = r.offerKeys(ctx, helper, round.Index, reads)
+			deliver(reads[:answered])
 		}
 		return len(reads) == 0
 	})

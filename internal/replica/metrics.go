@@ -8,7 +8,7 @@ import (
 
 type metrics struct {
 	readRounds, refusedReads, forwardedReads, forwardedWrites prometheus.Counter
-	audits, disputedAudits                                    prometheus.Counter
+	audits, disputedAudits, throttledWrites                   prometheus.Counter
 }
 
 func newMetrics(r *Replica) metrics {
@@ -21,6 +21,7 @@ func newMetrics(r *Replica) metrics {
 	return metrics{
 		readRounds:      declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refusedReads:    declare.Counter("swapline_refused_reads_total", "Linearizable reads refused for want of a leader or of a replica that is up to date."),
+		throttledWrites: declare.Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor."),
 		audits:          declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
 		disputedAudits:  declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from the majority's."),
 		forwardedReads:  forwarded.WithLabelValues("read"),

@@ -75,6 +75,7 @@ type Replica struct {
 	writeBytes  atomic.Int64
 	writeBudget int64
 	window      *window
+	throttle    throttle
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.

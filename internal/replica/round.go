@@ -88,6 +88,7 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	if len(keys)+len(waiting) == 0 {
 		return
 	}
+	indexed := time.Now()
 	if round.Here = round.Err == nil && r.reach(round.Index) && r.sound(); round.Here {
 		r.ready.Store(true)
 		round.Cold = r.store.Backend.DiskBound()
@@ -104,6 +105,9 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 		r.answerKeys(round, keys)
 	}
 	helpers.Wait()
+	if len(keys) > 0 && round.Err == nil {
+		r.throttle.note(afterIndex, time.Since(indexed), time.Now())
+	}
 }
 
 func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {

@@ -51,6 +51,13 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 	if err != nil {
 		return nil, err
 	}
+	if command.Grows() {
+		if !r.throttle.begin(time.Now()) {
+			r.metrics.throttledWrites.Inc()
+			return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		defer r.throttle.end()
+	}
 	result := r.commit(ctx, command)
 	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {
 		if r.store.Backend.AwaitSwept(ctx, compact.Revision) != nil {

@@ -116,15 +116,15 @@ func (s *Server) greetPlain(accepted *countedConn) error {
 	return s.http1.take(accepted)
 }
 
-// adopt moves an HTTP/2 connection from the runtime's poller to one of ours.
+// adopt moves an HTTP/2 connection from the runtime's poller to ours.
 func (s *Server) adopt(accepted *countedConn, secure *tls.Conn) error {
-	p := s.pollers[s.adopted.Add(1)%uint64(len(s.pollers))]
+	p := s.poller
 	remote, local := accepted.RemoteAddr(), accepted.LocalAddr()
 	fd, err := detach(accepted.Conn)
 	if err != nil {
 		return err
 	}
-	c := newConn(s, &p.parser, &polledFD{poller: p, fd: fd}, remote, local)
+	c := newConn(s, &polledFD{poller: p, fd: fd}, remote, local)
 	if secure == nil {
 		c.preface = c.preface[sniffSize:]
 	} else {

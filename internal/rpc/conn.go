@@ -27,7 +27,6 @@ const (
 // conn is one HTTP/2 connection. Its methods need mu unless they say otherwise.
 type conn struct {
 	server *Server
-	parser *parser   // shared by the poller's connections
 	tls    *tls.Conn // over sock, or nil
 
 	mu         sync.Mutex
@@ -37,9 +36,10 @@ type conn struct {
 	phaseStart time.Time
 
 	// Input.
-	preface    string // what is still to come of it
-	greeted    bool   // the client's first SETTINGS has arrived
-	partial    []byte // the start of a frame
+	parser     *parser // lent for a turn
+	preface    string  // what is still to come of it
+	greeted    bool    // the client's first SETTINGS has arrived
+	partial    []byte  // the start of a frame
 	block      *headerBlock
 	decoder    *hpack.Decoder
 	metadata   *metadataSet // of the last call, for the next to share
@@ -61,7 +61,7 @@ type conn struct {
 	window       int
 	streamWindow int
 	inTurn       bool // the poller will flush when its turn ends
-	flushDue     bool // a worker will flush
+	flushDue     bool // a worker, or whoever holds a reply, will flush
 	lastWrite    time.Time
 	ping         pingState
 
@@ -72,21 +72,21 @@ type conn struct {
 	wasCharged  bool // at the last sweep
 }
 
-func newConn(s *Server, p *parser, fd descriptor, remote, local net.Addr) *conn {
+func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 	now := time.Now()
 	c := &conn{
-		server: s, parser: p,
-		sock: socket{fd: fd, remote: remote, local: local},
+		server: s,
+		sock:   socket{fd: fd, remote: remote, local: local},
 		// A new socket is writable, which earns it a first turn to send the
 		// settings and to read whatever TLS has already buffered.
 		awaited:    unix.EPOLLIN | unix.EPOLLOUT,
 		phaseStart: now, lastRead: now,
 		preface: http2.ClientPreface,
-		decoder: hpack.NewDecoder(defaultTableSize, p.addField),
 		streams: map[uint32]*Stream{},
 		window:  defaultWindow, streamWindow: defaultWindow,
 		flushDue: true,
 	}
+	c.decoder = hpack.NewDecoder(defaultTableSize, func(f hpack.HeaderField) { c.parser.addField(f) })
 	c.decoder.SetMaxStringLength(maxHeaderSize)
 	c.writeFrame(http2.FrameSettings, 0, 0, ourSettings)
 	c.writeWindowUpdate(0, connWindow-defaultWindow)

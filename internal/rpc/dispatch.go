@@ -41,7 +41,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // thousands of connections, so it must not block or take long. The encoded
 // request is only lent.
 //
-// If it returns true, it must call call.Reply exactly once: now, or later
+// If it returns true, it must call call.Reply or call.Hold exactly once: now, or later
 // from any goroutine. If it returns false, the generated handler takes the call.
 type InlineHandler func(call *Stream, request []byte) bool
 
@@ -153,7 +153,8 @@ func (t *handlerTask) Run() {
 	request := s.request
 	s.request = nil
 	decode := func(value any) error { return s.decode(request, value) }
-	s.reply(s.method.unary(s.method.service, s.Context(), decode, nil))
+	reply, err := s.method.unary(s.method.service, s.Context(), decode, nil)
+	s.reply(reply, err, false)
 }
 
 func (s *Stream) runStream() {

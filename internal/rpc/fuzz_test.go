@@ -91,9 +91,9 @@ func FuzzConn(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, perRead, perSend uint8) {
 		fd := &memoryFD{input: input, perRead: int(perRead) + 1, perSend: int(perSend)*16 + 1}
 		server.conns.used.Add(1)
-		c := newConn(server.Server, &p, fd, &net.TCPAddr{}, &net.TCPAddr{})
+		c := newConn(server.Server, fd, &net.TCPAddr{}, &net.TCPAddr{})
 		for range len(input)/fd.perRead + 10 {
-			c.takeTurn()
+			c.takeTurn(&p)
 		}
 		c.mu.Lock()
 		c.close()

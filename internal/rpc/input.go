@@ -13,12 +13,17 @@ import (
 // readSize is the most that one connection reads before others get a turn.
 const readSize = 64 << 10
 
-// parser is the working memory for input. A poller has one, which its
-// connections use in turn, so that none needs its own.
+// pass is one visit to the sockets that are ready.
+type pass struct {
+	now      time.Time // when it began
+	refusing bool      // it takes no unary calls
+	sawEager bool      // it has found a client that cannot afford pacing
+}
+
+// parser is the working memory for input. The poller lends one to each
+// connection for its turn, so that none needs its own.
 type parser struct {
-	now       time.Time // when this pass over the ready sockets began
-	refusing  bool      // this pass takes no unary calls
-	lastEager time.Time // when a client last could not afford pacing
+	pass
 
 	plain      []byte
 	ciphertext []byte
@@ -38,13 +43,13 @@ func (p *parser) init() {
 }
 
 // takeTurn reads what has arrived and writes what it can. It takes the lock.
-func (c *conn) takeTurn() {
+func (c *conn) takeTurn(p *parser) {
 	c.mu.Lock()
 	defer c.unlock()
 	if c.phase == closed {
 		return
 	}
-	c.inTurn = true
+	c.parser, c.inTurn = p, true
 	err := c.read()
 	c.inTurn = false
 	if err != nil {
@@ -52,7 +57,7 @@ func (c *conn) takeTurn() {
 		return
 	}
 	if c.greeted && len(c.waiting) > 0 {
-		c.parser.lastEager = c.parser.now // a large reply is waiting on the poller
+		p.sawEager = true // a large reply is waiting on the poller
 	}
 	c.flush()
 }
@@ -223,7 +228,7 @@ func (c *conn) noteData(s *Stream) {
 	c.lastData = now
 	eager := c.streak == eagerStreak
 	if eager {
-		c.parser.lastEager = now
+		c.parser.sawEager = true
 	}
 	if s != nil {
 		s.eager.Store(eager)

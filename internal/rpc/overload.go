@@ -42,12 +42,14 @@ func (l *lapTimer) beginPass(now time.Time) bool {
 
 // endPass ends the lap too, if the pass took every ready socket or the lap has
 // made as many visits as there are sockets. A busy one is always ready again.
-func (l *lapTimer) endPass(now time.Time, visits, sockets int, more bool) {
+func (l *lapTimer) endPass(now time.Time, visits, sockets int, more bool) (lap time.Duration, over bool) {
 	if l.visits += visits; more && l.visits < sockets {
-		return
+		return 0, false
 	}
-	if l.slow++; now.Sub(l.began) <= slowLap {
+	lap = now.Sub(l.began)
+	if l.slow++; lap <= slowLap {
 		l.slow = 0
 	}
 	l.began, l.visits = time.Time{}, 0
+	return lap, true
 }

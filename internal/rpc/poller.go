@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // Waking a thread costs more than serving a small call. So while requests
@@ -28,60 +30,88 @@ const (
 // longPass is how long a poller may work before it lets the handlers have a turn.
 const longPass = time.Millisecond
 
-// poller reads from its share of the connections, on one goroutine.
+// A pass over many ready sockets is shared among goroutines: one for each
+// leastShare of them, and for each processorsPerShare processors.
+const (
+	leastShare         = 64
+	processorsPerShare = 4
+	maxShares          = 8
+	mostShare          = 256
+)
+
+// poller reads from every connection. There is only one, since each pass costs
+// wake-ups and a read round however little it finds.
 type poller struct {
-	*gate  // its sockets are level-triggered
-	events [256]unix.EpollEvent
-	parser parser
-	laps   lapTimer
+	*gate   // its sockets are level-triggered
+	events  []unix.EpollEvent
+	shares  []share
+	sharing sync.WaitGroup
+	workers *workers.Pool
+	laps    lapTimer
 
 	mu    sync.Mutex
 	conns map[int]*conn
 }
 
-func newPoller() (*poller, error) {
+// share is one goroutine's part of a pass.
+type share struct {
+	poller *poller
+	events []unix.EpollEvent
+	parser parser
+}
+
+func newPoller(pool *workers.Pool) (*poller, error) {
 	g, err := newGate()
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{gate: g, conns: map[int]*conn{}}
-	p.parser.init()
-	return p, nil
+	shares := min(max(runtime.GOMAXPROCS(0)/processorsPerShare, 1), maxShares)
+	return &poller{
+		gate: g, workers: pool, conns: map[int]*conn{},
+		events: make([]unix.EpollEvent, shares*mostShare), shares: make([]share, shares),
+	}, nil
 }
 
 // run serves until the gate is interrupted.
-func (p *poller) run(burst func(read func())) {
+func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 	var (
-		n             int
-		lastPass, due time.Time
+		n                        int
+		terms                    pass
+		lastPass, due, lastEager time.Time
 	)
 	ready := func(uintptr) bool {
 		if p.muted && time.Now().Before(due) {
 			return false
 		}
-		if n = p.collect(p.events[:]); n == 0 {
+		if n = p.collect(p.events); n == 0 {
 			p.unmute()
 		}
 		return n > 0
 	}
-	serve := func() { p.serve(p.events[:n]) }
+	serve := func() {
+		if p.serve(p.events[:n], terms) {
+			lastEager = terms.now
+		}
+	}
 	for p.await(ready) {
 		now := time.Now()
 		more := n == len(p.events)
-		p.parser.now, p.parser.refusing = now, p.laps.beginPass(now)
+		terms = pass{now: now, refusing: p.laps.beginPass(now)}
 		if p.muted {
 			burst(serve)
 		} else {
 			serve()
 		}
-		if !p.parser.refusing && (more || time.Since(now) > longPass) {
+		if !terms.refusing && (more || time.Since(now) > longPass) {
 			runtime.Gosched() // let the handlers keep up
 		}
-		p.laps.endPass(time.Now(), n, p.count(), more)
+		if took, over := p.laps.endPass(time.Now(), n, p.count(), more); over {
+			onLap(took)
+		}
 
 		busy := now.Sub(lastPass) < 2*pacePeriod
 		lastPass, due = now, now.Add(pacePeriod)
-		if busy && !more && now.Sub(p.parser.lastEager) > paceRest {
+		if busy && !more && now.Sub(lastEager) > paceRest {
 			p.muteFor(time.Until(due))
 		} else {
 			p.unmute()
@@ -95,15 +125,42 @@ func (p *poller) count() int {
 	return len(p.conns)
 }
 
-func (p *poller) serve(events []unix.EpollEvent) {
-	for _, event := range events {
+// serve gives each ready connection a turn, and reports whether any was eager.
+func (p *poller) serve(events []unix.EpollEvent, terms pass) (eager bool) {
+	shares := p.shares[:min(max(len(events)/leastShare, 1), len(p.shares))]
+	p.sharing.Add(len(shares))
+	for i := len(shares) - 1; i >= 0; i-- {
+		s := &shares[i]
+		s.poller, s.parser.pass = p, terms
+		s.events = events[i*len(events)/len(shares) : (i+1)*len(events)/len(shares)]
+		if i > 0 {
+			p.workers.Start(s)
+		} else {
+			s.Run()
+		}
+	}
+	p.sharing.Wait()
+	for i := range shares {
+		eager = eager || shares[i].parser.sawEager
+	}
+	return eager
+}
+
+// Run implements workers.Task.
+func (s *share) Run() {
+	p := s.poller
+	defer p.sharing.Done()
+	if s.parser.framer == nil {
+		s.parser.init()
+	}
+	for _, event := range s.events {
 		p.mu.Lock()
 		c := p.conns[int(event.Fd)]
 		p.mu.Unlock()
 		// An event may outlive its connection and reach the next one with that
 		// descriptor, which then finds nothing to read.
 		if c != nil {
-			c.takeTurn()
+			c.takeTurn(&s.parser)
 		}
 	}
 }

@@ -28,6 +28,9 @@ type Options struct {
 	// Burst, if set, wraps the reading of requests that a poller has let
 	// gather, so that what inline handlers start can be done in one batch.
 	Burst func(read func())
+	// OnLap, if set, hears how long each visit to all the ready sockets took.
+	// That is about how long a request waits to be read.
+	OnLap func(time.Duration)
 	// MaxRequest bounds one received message, in bytes. Default 4 MiB.
 	MaxRequest int
 	// MaxCalls bounds the unary calls in progress. Default 32,768.
@@ -51,7 +54,7 @@ type Server struct {
 	opts    Options
 	methods map[string]*method
 	metrics *metrics
-	pollers []*poller
+	poller  *poller
 	workers *workers.Pool
 	http1   *http1Server
 	refusal encodedStatus
@@ -62,7 +65,6 @@ type Server struct {
 	conns             gauge
 	queued            atomic.Int64 // bytes counted against the budget
 	received, sent    atomic.Uint64
-	adopted           atomic.Uint64 // deals connections to pollers
 
 	mu        sync.Mutex // orders the start of a shutdown with additions to accepting
 	draining  context.Context
@@ -70,7 +72,7 @@ type Server struct {
 	accepting sync.WaitGroup // accept loops and greetings
 	open      sync.WaitGroup // HTTP/2 connections
 	stop      context.CancelFunc
-	running   sync.WaitGroup // pollers, the sweeper and the HTTP/1 server
+	running   sync.WaitGroup // the poller, the sweeper and the HTTP/1 server
 }
 
 // NewServer starts a server with no listeners. End it with Shutdown.
@@ -79,14 +81,9 @@ func NewServer(opts Options) (*Server, error) {
 	s := &Server{opts: opts, methods: map[string]*method{}, workers: workers.NewPool()}
 	s.calls.limit = int64(opts.MaxCalls)
 	s.plainCalls.limit = maxPlainCalls
-	// Fewer pollers find more work per wake-up; one feeds about a dozen cores.
-	for range min(max(runtime.GOMAXPROCS(0)/12, 1), 4) {
-		p, err := newPoller()
-		if err != nil {
-			s.closePollers()
-			return nil, fmt.Errorf("create poller: %w", err)
-		}
-		s.pollers = append(s.pollers, p)
+	var err error
+	if s.poller, err = newPoller(s.workers); err != nil {
+		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	s.handshakes = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	s.refusal = newEncodedStatus(opts.Refusal)
@@ -95,9 +92,7 @@ func NewServer(opts Options) (*Server, error) {
 	s.draining, s.drain = context.WithCancel(context.Background())
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	for _, p := range s.pollers {
-		s.running.Go(func() { p.run(opts.Burst) })
-	}
+	s.running.Go(func() { s.poller.run(opts.Burst, s.noteLap) })
 	s.running.Go(func() { s.sweepUntil(ctx) })
 	s.running.Go(s.http1.run)
 	return s, nil
@@ -111,9 +106,17 @@ func (o *Options) setDefaults() {
 	if o.Burst == nil {
 		o.Burst = func(read func()) { read() }
 	}
+	if o.OnLap == nil {
+		o.OnLap = func(time.Duration) {}
+	}
 	if o.HTTP == nil {
 		o.HTTP = http.NotFoundHandler()
 	}
+}
+
+func (s *Server) noteLap(took time.Duration) {
+	s.metrics.laps.Observe(took.Seconds())
+	s.opts.OnLap(took)
 }
 
 // Received returns the bytes of gRPC messages received so far.
@@ -147,28 +150,18 @@ func (s *Server) Shutdown(ctx context.Context) {
 	closing.Wait()
 
 	s.stop()
-	for _, p := range s.pollers {
-		p.interrupt()
-	}
+	s.poller.interrupt()
 	s.running.Wait()
-	s.closePollers()
+	s.poller.close()
 	s.workers.Close()
-}
-
-func (s *Server) closePollers() {
-	for _, p := range s.pollers {
-		p.close()
-	}
 }
 
 // eachConn calls visit on every HTTP/2 connection, with its lock held.
 func (s *Server) eachConn(visit func(*conn)) {
-	for _, p := range s.pollers {
-		for _, c := range p.snapshot() {
-			c.mu.Lock()
-			visit(c)
-			c.unlock()
-		}
+	for _, c := range s.poller.snapshot() {
+		c.mu.Lock()
+		visit(c)
+		c.unlock()
 	}
 }
 

@@ -99,9 +99,23 @@ func (s *Stream) TLS() (tls.ConnectionState, bool) {
 
 // Reply finishes a call that an InlineHandler took, with a reply or an error.
 // It does not block.
-func (s *Stream) Reply(reply proto.Message, err error) { s.reply(reply, err) }
+func (s *Stream) Reply(reply proto.Message, err error) { s.reply(reply, err, false) }
 
-func (s *Stream) reply(reply any, err error) {
+// Hold is Reply, except that nothing need leave until Deliver is called. Replies
+// that are held together share a write if they share a connection.
+func (s *Stream) Hold(reply proto.Message, err error) { s.reply(reply, err, true) }
+
+// Deliver sends a reply that was held.
+func (s *Stream) Deliver() {
+	c := s.conn
+	c.mu.Lock()
+	defer c.unlock()
+	if c.flushDue {
+		c.flush()
+	}
+}
+
+func (s *Stream) reply(reply any, err error, hold bool) {
 	var b *buffer
 	if err == nil {
 		b, err = encode(reply)
@@ -113,6 +127,9 @@ func (s *Stream) reply(reply any, err error) {
 	}
 	s.end(err)
 	s.release()
+	if c := s.conn; hold && c.out != nil && len(c.out.bytes) < writeSize {
+		c.flushDue = true
+	}
 }
 
 // End ends a streaming call with this error, or with OK, unless it has already ended.

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+// A write costs every replica several times what a read costs one, and refusing
+// a read costs nearly as much as answering it. So when reads queue for a
+// processor, it is writes that give way.
+const (
+	// A queue stands once every delay for standingTime has been over slowDelay.
+	// A collection or a burst delays some reads, but not all for that long.
+	slowDelay    = 50 * time.Millisecond
+	standingTime = 100 * time.Millisecond
+	// leastWrites may be in progress whatever the reads do: 1,200 a second at 50 ms each.
+	leastWrites = 64
+	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
+	mostWrites = 8192
+)
+
+// A queue is a place where reads wait for a processor.
+type queue int
+
+const (
+	inSockets  queue = iota // before the front end has read them
+	afterIndex              // for the applier, a helper or their turn to be answered
+	queues
+)
+
+// throttle bounds the writes of this replica's own clients while a queue stands.
+// Its zero value has no limit.
+type throttle struct {
+	mu        sync.Mutex
+	writes    int // in progress
+	limit     int // zero for none
+	changed   time.Time
+	slowSince [queues]time.Time // zero if the last delay was short
+}
+
+// NoteSocketDelay takes how long requests have just waited to be read.
+func (r *Replica) NoteSocketDelay(delay time.Duration) { r.throttle.note(inSockets, delay, time.Now()) }
+
+func (t *throttle) note(q queue, delay time.Duration, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch since := &t.slowSince[q]; {
+	case delay <= slowDelay:
+		*since = time.Time{}
+	case since.IsZero():
+		*since = now
+	case now.Sub(*since) >= standingTime:
+		t.limit, t.changed, *since = max(min(t.writes, cmp.Or(t.limit, mostWrites))/2, leastWrites), now, now
+
+	}
+}
+
+// begin counts a write until end, or reports that it must be refused.
+func (t *throttle) begin(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// The wait is twice as long after a cut, so that a queue that still stands cuts again first.
+	for t.limit > 0 && now.Sub(t.changed) >= 2*standingTime {
+		t.changed = t.changed.Add(standingTime)
+		if t.limit += t.limit / 4; t.limit > mostWrites {
+			t.limit = 0
+		}
+	}
+	if t.limit > 0 && t.writes >= t.limit {
+		return false
+	}
+	t.writes++
+	return true
+}
+
+func (t *throttle) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.writes--
+}
