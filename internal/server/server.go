@@ -23,6 +23,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -45,6 +46,7 @@ func (s Server) Run(ctx context.Context) error {
 	if _, err := memlimit.Set(memlimit.WithRatio(heapShare)); err != nil {
 		s.Logger.Debug("cannot read this process's memory limit", "error", err)
 	}
+	memory.PaceCollector(ctx)
 	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
 		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
 	for ctx.Err() == nil {
