@@ -71,13 +71,14 @@ func (n *Node) listen(in *inlet) error {
 	in.conn.OnBytes(alive)
 	for {
 		alive() // the time that the last frame took here is not the peer's silence
-		frame, err := in.conn.ReadFrame()
+		frame, err := in.conn.BorrowFrame()
 		if err != nil {
 			return err
 		}
 		in.handling.Store(true)
 		err = n.hearFrame(in, frame)
 		in.handling.Store(false)
+		peer.Return(frame)
 		if err != nil {
 			return err
 		}

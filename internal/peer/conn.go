@@ -76,7 +76,15 @@ func (c *Conn) Write(p []byte) (int, error) {
 // ReadFrame returns the next frame in a fresh slice. Any error, a timeout too,
 // closes the connection.
 func (c *Conn) ReadFrame() ([]byte, error) {
-	frame, err := readFrame(c.reader, &c.header, MaxFrame)
+	return c.closeOnError(readFrame(c.reader, &c.header, MaxFrame))
+}
+
+// BorrowFrame is ReadFrame for a caller that will Return the frame.
+func (c *Conn) BorrowFrame() ([]byte, error) {
+	return c.closeOnError(readFrameInto(Borrow, c.reader, &c.header, MaxFrame))
+}
+
+func (c *Conn) closeOnError(frame []byte, err error) ([]byte, error) {
 	if err != nil {
 		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 			c.traffic.receiveFailures.Inc()

@@ -36,6 +36,10 @@ func appendFrame(to, head, body []byte) []byte {
 
 // readFrame returns the next payload in a fresh slice. header is scratch space.
 func readFrame(r io.Reader, header *frameHeader, limit int) ([]byte, error) {
+	return readFrameInto(func(size int) []byte { return make([]byte, size) }, r, header, limit)
+}
+
+func readFrameInto(room func(size int) []byte, r io.Reader, header *frameHeader, limit int) ([]byte, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
@@ -43,7 +47,7 @@ func readFrame(r io.Reader, header *frameHeader, limit int) ([]byte, error) {
 	if size > limit {
 		return nil, tooLarge(size, limit)
 	}
-	payload := make([]byte, size)
+	payload := room(size)[:size]
 	if _, err := io.ReadFull(r, payload); err != nil {
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF

@@ -134,7 +134,7 @@ func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 		return false
 	}
 	for _, body := range bodies {
-		o.queue = appendFrame(o.queue, head, body)
+		o.queue = appendFrame(grow(o.queue, len(frameHeader{})+len(head)+len(body)), head, body)
 	}
 	mine := !o.writing
 	burst := mine && time.Since(o.rested) < burstGap
@@ -172,6 +172,7 @@ func (o *Outbox) next() (more bool) {
 func (o *Outbox) takeLocked() {
 	spare := o.batch[:0]
 	if cap(spare) > keptBuffer {
+		Return(spare)
 		spare = nil
 	}
 	o.batch, o.queue, o.written = o.queue, spare, 0
