@@ -29,6 +29,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage |
 | [applying-before-the-sync](applying-before-the-sync.md) | Keeping one slow disk from stalling its replica's reads |
 | [read-rounds](read-rounds.md) | Four ways to find a read index, and why a one-round-trip poll won |
+| [catching-up-from-the-log](catching-up-from-the-log.md) | Feeding a follower old entries without holding up anybody else |
+| [write-window](write-window.md) | Why writes wait outside the log under overload |
 | [failover](failover.md) | Quick elections without a short timeout |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |

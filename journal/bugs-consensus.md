@@ -52,10 +52,21 @@ disk is allowed to conclude, and what grows while a disk stands still.
 
 - **A read replica deletes its old file once it follows a cluster that was founded again,** even if that file was the
   last copy. It is no backup, and keeping it would double every read replica's disk for good.
-- **Raft reads old entries from disk while it holds its lock.** A leader with a very slow disk and a cold cache, feeding
-  a follower from far back, can delay heartbeats and its own read rounds. Raft's storage has no way to say "later".
 
 **The leader could be the first donor after a partition.** `TestKubernetes` failed once: the file came from the leader
 over a 1 MiB/s link, and the receiver refused reads, whose index must cross that same link. Its first choice was made
 before the followers had reported, or from a list drawn up while it knew no leader. It now leaves the leader out, and
 waits up to 300 ms for a follower. A leader that is the only donor, on so slow a link, can still cause such refusals.
+
+The list was then filtered twice, since it went stale when the leader changed. It is now drawn up again at each change
+(`TestAPeerIsNoHelperOnceItIsKnownToLead`, `TestAFetchWaitsForAFollowerToReport`).
+
+## Found under load
+
+| Bug | Fix | Test |
+|---|---|---|
+| Raft read old entries from disk while it held its lock, and the leader's reads waited up to 156 ms | [Feeds](catching-up-from-the-log.md) | `TestOldEntriesTravelApartAndWithinAWindow` |
+| A flood of writes went into the log ahead of the appliers, so writes and keep-alives timed out | [A window](write-window.md) | `TestAFullWindowHoldsBackOnlyOrdinaryWrites` |
+| After a pause, a replica waited 50 ms before it dialled its broken links, and could send no poll meanwhile. Found by reading | The pause runs from the last dial | None |
+| The end of an old link from the leader, noticed after its new link was up, made a follower forget the leader until the next heartbeat. Found by reading | Only the newest link's end counts | None |
+| The first change to the log's memory sliced past its end after a reset, when the commit index is still the old one. It never reached main | The index is capped | `TestLogMatchesModel` found it |

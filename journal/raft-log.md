@@ -30,7 +30,7 @@ One write and one `fdatasync`, median of 150-400, in two runs:
 
 `fallocate`, which etcd uses, gains nothing once a batch reaches a new block: the extent still has to
 be marked written. Zeros halve the time. `O_DIRECT` adds about a tenth, but a follower that is catching
-up would then be fed from the disk and not the page cache, on the raft loop. We chose zeros.
+up would then be fed from the disk and not the page cache. We chose zeros.
 
 Zeros double what is written, so a background goroutine writes them at no more than 40 MB/s. If the
 next segment is not ready, the writer appends past the end of the present one. That one rule also
@@ -85,4 +85,4 @@ this, but damage would then be found later, in the middle of feeding a follower.
 250 MB/s, a cold start pays 2 s for this choice.
 
 Memory holds the start of each term, one 32-byte span for every 32 KB of log (0.5 MB for 512 MB), and
-the newest 4 MB of entries. An offset for each entry would take 40 MB with 100-byte entries.
+the newest 4 MB of committed entries, with all later ones. An offset for each entry would take 40 MB with 100-byte entries.
