@@ -82,6 +82,9 @@ func (g *generation) rebase(swept bool) {
 		return
 	}
 	v := h.view.Load()
+	if v.lower != noChanges && v.upper.bytes < h.limits.flushBytes/4 {
+		g.replaying.Store(false)
+	}
 	h.publish(g, layers{upper: v.upper, lower: noChanges, base: g.base, mark: v.mark})
 	g.flushesDone = g.flushesBegun
 	if swept {

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/wait"
@@ -18,6 +19,8 @@ type generation struct {
 	end    context.CancelFunc
 	dirty  wait.Signal // changes are waiting
 	urgent wait.Signal // someone is waiting for the flusher
+	// replaying is set by Install, until the flusher has got ahead of the applier.
+	replaying atomic.Bool
 
 	// Under Handle.mu.
 	progress

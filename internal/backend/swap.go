@@ -108,7 +108,9 @@ func (h *Handle) Install(s *Staged) {
 	}
 	delete(h.staged, s)
 	h.installs--
-	h.startGeneration(s.base, noChanges, s.Mark()).lineage = old.generation.lineage + 1
+	g := h.startGeneration(s.base, noChanges, s.Mark())
+	g.lineage = old.generation.lineage + 1
+	g.replaying.Store(true)
 	h.mu.Unlock()
 
 	s.event.Publish = time.Since(began)

@@ -52,3 +52,28 @@ func TestSweepThatIsOverdueDoesNotWaitForACheckpoint(t *testing.T) {
 	r.applyTo(10_000)
 	waittest.Until(t, "the sweep goes on", func() bool { return !r.hasRevision(3999) })
 }
+
+func TestReplayAfterASwapGetsOneFlushOfRoom(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.flushBytes, l.overlayBytes = 100<<10, 10<<20 })
+	// roomBehindAFlush writes several flushes' worth while one is held up.
+	roomBehindAFlush := func() bool {
+		index := r.mark().Index
+		awaitPause, resume := r.pauseFlusher(func(s *Sweep) bool { return s.Mark().Index > index })
+		r.sweepWaiters.Add(1) // or the sweep, and the pause in it, would be put off
+		defer r.sweepWaiters.Add(-1)
+		r.applyTo(index + 1000)
+		awaitPause()
+		r.applyTo(index + 2000)
+		room := r.Room() == alwaysRoom
+		resume()
+		r.flush()
+		return room
+	}
+	r.install(r.stage(snapshotAt(t, 1000, 0)))
+	if roomBehindAFlush() {
+		t.Error("a replay may fill the whole overlay")
+	}
+	if !roomBehindAFlush() {
+		t.Error("the overlay has no slack, though the replay is over")
+	}
+}

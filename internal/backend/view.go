@@ -57,7 +57,7 @@ func (v *View) Expired() <-chan struct{} { return v.base.life.Done() }
 // publish replaces the published view. The caller holds h.mu.
 func (h *Handle) publish(g *generation, l layers) {
 	old := h.view.Swap(newView(g, l))
-	if full := l.upper.bytes >= h.limits.overlayBytes; full && h.room == alwaysRoom {
+	if full := l.upper.bytes >= g.overlayLimit(); full && h.room == alwaysRoom {
 		h.room = make(chan struct{})
 	} else if !full && h.room != alwaysRoom {
 		close(h.room)
@@ -66,6 +66,16 @@ func (h *Handle) publish(g *generation, l layers) {
 	if old != nil {
 		old.Release()
 	}
+}
+
+// overlayLimit is how many bytes of waiting changes stop the applier. The slack
+// past one flush rides out a slow disk. The replay after a swap would fill it at
+// once, and double the process's memory for no gain.
+func (g *generation) overlayLimit() int {
+	if g.replaying.Load() {
+		return min(g.handle.limits.flushBytes, g.handle.limits.overlayBytes)
+	}
+	return g.handle.limits.overlayBytes
 }
 
 // publishExpired lets go of the live file, leaving a view that refuses every
