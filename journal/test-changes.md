@@ -57,3 +57,16 @@ lists it.
 
 The torture runs under `go test` have always dropped one verdict, *a replica does not freeze*, because other tests can
 starve a replica. `swapline torture` keeps it.
+
+## The last changes, checked a second time
+
+These had had no second reviewer. A model that had not written them checked each.
+
+| Change | Finding | Now |
+|---|---|---|
+| `e14d67e`: a torture watch draws its start before it checks that the run is not over | As strict. A server broken so that watchers stop catching up after revision 1,500 still fails `TestTransferSurvivesInterruption` | Unchanged |
+| `e14d67e`: the overload scenario runs alone | Same flood and assertions, but more CPU for the servers, and nothing required that they were overloaded at all. They are: 16,000-79,000 writes were refused in four runs on two and six cores | It fails if no write is refused |
+| `e14d67e`, `fc44ae3`: CI runs steps and packages one at a time | No test, limit or load changed. Tests no longer starve each other, which none relied on | Unchanged |
+| `c88681f`: a halved file is cut at half of its written part | Cutting more is easier to notice, not harder. The old cut could take only the last pages, and no other test did | The backend's damage tests have a file that is one byte short of its last page |
+| `00b0f74`: the merged benchmark's replica is cut off as well as paused | As strict. `TestPauseForcesAnInstallWithTLSAuthAndAReadReplica` keeps the plain pause | Unchanged |
+| `39ac21a`: a closing check with no answer fails a gate, and is no longer a wrong answer | **Weaker.** `bench step` looked only at wrong answers to call a load held steadily. And the watchers were then not checked at all | `step` requires the answer, and a skipped event is reported either way |

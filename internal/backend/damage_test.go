@@ -72,6 +72,7 @@ var fileHarms = map[string]harm{
 		order.PutUint32(stored[len(value):], checksum(historyBucket, n.key(3), value))
 	}),
 	"both meta pages zeroed": func(file []byte, _ *tree) []byte { clear(file[:2*pageSize]); return file },
+	"one byte short":         func(file []byte, t *tree) []byte { return file[:t.meta.size()-1] },
 	"empty":                  func(file []byte, _ *tree) []byte { return file[:1] },
 }
 

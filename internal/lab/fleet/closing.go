@@ -28,12 +28,12 @@ func (s *shard) stop() *record.Record {
 	unanswered := s.await(func() int { return s.inFlight })
 	if unanswered == 0 {
 		s.awaitEvents()
-		s.do(s.judgeWatchers)
 	}
 
 	finished := record.New()
 	s.do(func() {
 		s.record.Unchecked = unanswered > 0
+		s.judgeWatchers()
 		finished, s.record = s.record, finished
 	})
 	return finished
@@ -109,6 +109,7 @@ func (s *shard) judgeWatchers() {
 		switch stream := d.machine.watches; {
 		case d.skipped():
 			s.record.WrongAnswer(fmt.Errorf("the watcher of %s was told that it had everything through revision %d, but skipped the write at %d", d.key, d.told, d.revision))
+		case s.record.Unchecked: // it was not waited for
 		case stream == nil:
 			s.record.LateEvents["no stream"]++
 		default:

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,17 +131,24 @@ func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	term := s.status(s.Node(0)).RaftTerm
 	flood, value := s.within(8*time.Second), bytes.Repeat([]byte{1}, 32<<10)
 	var writers sync.WaitGroup
+	var refused atomic.Int64
 	for _, n := range s.Nodes() {
 		kv := pb.NewKVClient(s.ownConn(n))
 		for i := range writersPerNode {
 			writers.Go(func() {
 				for flood.Err() == nil {
-					_, _ = kv.Put(flood, &pb.PutRequest{Key: fmt.Append(nil, i), Value: value})
+					_, err := kv.Put(flood, &pb.PutRequest{Key: fmt.Append(nil, i), Value: value})
+					if status.Code(err) == codes.ResourceExhausted {
+						refused.Add(1)
+					}
 				}
 			})
 		}
 	}
 	writers.Wait()
+	if refused.Load() == 0 {
+		t.Error("no write was refused, so the cluster was never overloaded")
+	}
 	s.expect(leaseKey(live), "held", s.Nodes()...)
 	if got := s.status(s.Node(0)).RaftTerm; got != term {
 		t.Errorf("the term went from %d to %d", term, got)
