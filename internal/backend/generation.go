@@ -94,6 +94,9 @@ func (g *generation) run() {
 	}
 }
 
+// quietAfter is how long after the last write background work stops resting.
+const quietAfter = 50 * time.Millisecond
+
 // rest waits until the flusher has work. While writes arrive, background work
 // takes at most half of its time. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) {
@@ -101,7 +104,7 @@ func (g *generation) rest(worked time.Duration) {
 	if g.postponed && g.defrag == nil {
 		due = time.After(g.handle.limits.flushEvery)
 	} else if g.sweeping || g.defrag != nil {
-		if time.Since(g.lastChange) > g.handle.limits.flushEvery {
+		if time.Since(g.lastChange) > worked+quietAfter {
 			return
 		}
 		due = time.After(min(worked, g.handle.limits.flushEvery))
