@@ -167,7 +167,10 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	s.Store.Log.Append(entries, nil)
+	// The log keeps in memory whatever it does not know to be committed.
+	hard := s.Store.Log.HardState()
+	hard.Commit = new(received + uint64(len(entries)))
+	s.Store.Log.Append(entries, hard)
 	s.received.Add(uint64(len(entries)))
 	s.appended.Raise()
 	s.Store.Applier.Enqueue(unpacked, func([]state.Member) { <-s.applying })
