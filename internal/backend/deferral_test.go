@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 )
@@ -11,6 +12,7 @@ import (
 type scattered struct {
 	*replica
 	rng  *rand.Rand
+	pick func() int // the next key to change
 	want [][]byte
 }
 
@@ -18,8 +20,9 @@ const scatteredKeys = 200_000
 
 func scatteredKey(i int) []byte { return fmt.Appendf(nil, "/fleet/machines/%024d", i) }
 
-func newScattered(t *testing.T, tune ...func(*limits)) *scattered {
-	s := &scattered{replica: newReplica(t, tune...), rng: rand.New(rand.NewPCG(1, 2)), want: make([][]byte, scatteredKeys)}
+func newScattered(t testing.TB, keys int, tune ...func(*limits)) *scattered {
+	s := &scattered{replica: newReplica(t, tune...), rng: rand.New(rand.NewPCG(1, 2)), want: make([][]byte, keys)}
+	s.pick = func() int { return s.rng.IntN(keys) }
 	b := s.Begin()
 	for i := range s.want {
 		s.want[i] = make([]byte, 20)
@@ -34,7 +37,7 @@ func newScattered(t *testing.T, tune ...func(*limits)) *scattered {
 func (s *scattered) update(count, deleteOneIn int) {
 	b := s.Begin()
 	for range count {
-		i := s.rng.IntN(len(s.want))
+		i := s.pick()
 		if s.want[i] = fmt.Appendf(nil, "%020d", s.rng.Uint64()); s.rng.IntN(deleteOneIn) == 0 {
 			s.want[i] = nil
 			b.Delete(keysBucket, scatteredKey(i))
@@ -85,7 +88,7 @@ func (s *scattered) pagesWritten() int64 {
 }
 
 func TestDeferredChangesSurviveRestartsSwapsAndDefragmentation(t *testing.T) {
-	s := newScattered(t, func(l *limits) { l.copyBytes = 1 << 20 })
+	s := newScattered(t, scatteredKeys, func(l *limits) { l.copyBytes = 1 << 20 })
 	for range 30 {
 		s.update(300, 50)
 	}
@@ -107,7 +110,7 @@ func TestDeferredChangesSurviveRestartsSwapsAndDefragmentation(t *testing.T) {
 
 func TestScatteredChangesRewriteFewPagesAndDoNotPileUp(t *testing.T) {
 	const flushes, changes = 120, 200
-	s := newScattered(t)
+	s := newScattered(t, scatteredKeys)
 	before := s.pagesWritten()
 	for range flushes {
 		s.update(changes, 1<<30)
@@ -135,5 +138,35 @@ func TestSweepRemovesADeferredEntryWithTheOneThatItHides(t *testing.T) {
 	check(t, r.AwaitSwept(patient(t), 10))
 	if r.hasRevision(5) {
 		t.Fatal("the entry is still there")
+	}
+}
+
+// BenchmarkScatteredFlushes counts the pages that a second of the Tidewater
+// writes dirties in an index, with and without deferral, by flush period.
+func BenchmarkScatteredFlushes(b *testing.B) {
+	const keys, perSecond, seconds = 4_000_000, 6000, 48
+	for _, skewed := range []bool{true, false} {
+		for _, minSpared := range []int{math.MaxInt, defaultLimits.minSpared} {
+			for _, period := range []float64{0.25, 1, 4} {
+				b.Run(fmt.Sprintf("skewed=%t/deferring=%t/period=%gs", skewed, minSpared != math.MaxInt, period), func(b *testing.B) {
+					s := newScattered(b, keys, func(l *limits) { l.minSpared = minSpared })
+					if zipf := rand.NewZipf(s.rng, 1.01, 1, keys-1); skewed {
+						s.pick = func() int { return int(zipf.Uint64() * 2654435761 % keys) }
+					}
+					play := func() {
+						for range int(seconds / period) {
+							s.update(int(perSecond*period), math.MaxInt)
+						}
+					}
+					play() // until the twin has its lasting size
+					before := s.pagesWritten()
+					for b.Loop() {
+						play()
+					}
+					b.ReportMetric(float64(s.pagesWritten()-before)/float64(b.N*seconds), "pages/s")
+					b.ReportMetric(float64(s.deferredEntries()), "deferred")
+				})
+			}
+		}
 	}
 }
