@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ type generation struct {
 	urgent wait.Signal // someone is waiting for the flusher
 	// replaying is set by Install, until the flusher has got ahead of the applier.
 	replaying atomic.Bool
+	// flushPercent scales the limits that start the next flush.
+	flushPercent atomic.Int64
 
 	// Under Handle.mu.
 	progress
@@ -50,6 +53,7 @@ func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *gene
 		handle: h, file: first.file, base: first, sweeping: true,
 		dirty: wait.NewSignal(), urgent: wait.NewSignal(),
 	}
+	g.drawNextFlush()
 	g.life, g.end = context.WithCancel(h.life)
 	g.file.onDamage = func(err error) {
 		if !g.ended() { // damage to a retired file harms only its readers
@@ -74,6 +78,7 @@ func (g *generation) run() {
 	h := g.handle
 	for !g.ended() && h.stopped() == nil {
 		began := time.Now()
+		g.drawNextFlush()
 		if err := g.flush(); err != nil {
 			if !g.ended() {
 				h.fail(err)
@@ -97,6 +102,19 @@ func (g *generation) run() {
 // quietAfter is how long after the last write background work stops resting.
 const quietAfter = 50 * time.Millisecond
 
+// Each flush comes at between these percentages of its limits. Replicas apply
+// the same writes, so otherwise they all flush at the same moment, and no
+// majority is left whose log has its disk to itself.
+const earliestFlush, latestFlush = 50, 125
+
+func (g *generation) drawNextFlush() {
+	g.flushPercent.Store(earliestFlush + rand.Int64N(latestFlush-earliestFlush+1))
+}
+
+func staggered[T int | time.Duration](g *generation, limit T) T {
+	return T(float64(limit) * float64(g.flushPercent.Load()) / 100)
+}
+
 // rest waits until the flusher has work. While writes arrive, background work
 // takes at most half of its time. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) {
@@ -113,7 +131,7 @@ func (g *generation) rest(worked time.Duration) {
 		select {
 		case <-g.dirty:
 			if due == nil {
-				due = time.After(g.handle.limits.flushEvery)
+				due = time.After(staggered(g, g.handle.limits.flushEvery))
 			}
 			continue
 		case <-due:
