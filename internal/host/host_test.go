@@ -83,3 +83,31 @@ func TestAReplicaThatExitsIsStartedAgainWithItsFlags(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestReplicasShareTheHostsCoresAndMemory(t *testing.T) {
+	for _, c := range []struct {
+		resources
+		replicas int
+		want     string
+	}{
+		{resources{cores: 8, memory: 4 << 30}, 1, "GOMAXPROCS=8 GOMEMLIMIT=2147483648"},
+		{resources{cores: 16, memory: 4 << 30}, 8, "GOMAXPROCS=4 GOMEMLIMIT=536870912"},
+		{resources{cores: 1, memory: 4 << 30}, 100, "GOMAXPROCS=1 GOMEMLIMIT=134217728"},
+		{resources{cores: 8}, 100, "GOMAXPROCS=2"},
+	} {
+		if got := strings.Join(c.share(c.replicas), " "); got != c.want {
+			t.Errorf("one of %d replicas on %+v gets %s, want %s", c.replicas, c.resources, got, c.want)
+		}
+	}
+}
+
+func TestAnOperatorsMemoryLimitIsLeftAlone(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "")
+	if hostResources().memory == 0 {
+		t.Error("the host's memory is unknown")
+	}
+	t.Setenv("GOMEMLIMIT", "1GiB")
+	if env := hostResources().share(10); len(env) != 1 {
+		t.Errorf("a replica gets %v, want no memory limit but the inherited one", env)
+	}
+}

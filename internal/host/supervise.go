@@ -56,21 +56,21 @@ func (s Share) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	for _, r := range here {
 		flags := append(s.flags(r, all, cmp.Or(s.Listen, s.Hosts[s.Index])), "--data-dir="+filepath.Join(s.Dir, r.Name))
-		running.Go(func() { s.supervise(ctx, r, flags, len(here)) })
+		running.Go(func() { s.supervise(ctx, r, flags, hostResources().share(len(here))) })
 	}
 	<-ctx.Done()
 	running.Wait()
 	return nil
 }
 
-func (s Share) supervise(ctx context.Context, r Replica, flags []string, neighbours int) {
+func (s Share) supervise(ctx context.Context, r Replica, flags, env []string) {
 	// The kernel ties a child's death signal to the thread that started it.
 	runtime.LockOSThread()
 	logPath := filepath.Join(s.Dir, r.Name+".log")
 	for pause := minRestartPause; ; pause = min(2*pause, maxRestartPause) {
 		s.Logger.Info("starting a replica", "name", r.Name, "url", r.ClientURL, "log", logPath)
 		started := time.Now()
-		err := s.runOnce(ctx, flags, logPath, neighbours)
+		err := s.runOnce(ctx, flags, env, logPath)
 		if ctx.Err() != nil {
 			return
 		}
@@ -84,7 +84,7 @@ func (s Share) supervise(ctx context.Context, r Replica, flags []string, neighbo
 	}
 }
 
-func (s Share) runOnce(ctx context.Context, flags []string, logPath string, neighbours int) error {
+func (s Share) runOnce(ctx context.Context, flags, env []string, logPath string) error {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -92,9 +92,7 @@ func (s Share) runOnce(ctx context.Context, flags []string, logPath string, neig
 	defer log.Close()
 	cmd := exec.CommandContext(ctx, s.Command[0], slices.Concat(s.Command[1:], flags)...)
 	cmd.Stdout, cmd.Stderr = log, log
-	// Twice a fair share of the cores lets a busy replica borrow from idle ones.
-	cores := runtime.GOMAXPROCS(0)
-	cmd.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, 2*cores/neighbours))))
+	cmd.Env = append(os.Environ(), env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = stopTimeout
