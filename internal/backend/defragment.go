@@ -60,6 +60,9 @@ const freeReserve = 256 << 20
 func (g *generation) stepDefragmentation() {
 	var err error
 	if g.defrag == nil {
+		if g.spared {
+			return // the sweep hurries, so that the copy gets no garbage
+		}
 		if g.defrag = g.takeQueuedDefrag(); g.defrag == nil {
 			return
 		}

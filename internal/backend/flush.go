@@ -5,7 +5,7 @@ import "time"
 // flush commits the waiting changes, and some steps of compaction with them.
 func (g *generation) flush() error {
 	changes, mark, live := g.freeze()
-	if !live || (changes == noChanges && !g.sweeping) {
+	if !live || (changes == noChanges && !g.sweeping && !g.spared) {
 		return nil
 	}
 	if changes != noChanges {
@@ -20,7 +20,7 @@ func (g *generation) flush() error {
 		err = g.commit(mark, changes, parts[i])
 		changes = noChanges
 		if err == nil {
-			g.rebase(i == len(parts)-1 && !g.sweeping)
+			g.rebase(i == len(parts)-1 && !g.sweeping && !g.spared)
 		}
 	}
 	return err

@@ -32,6 +32,8 @@ type generation struct {
 	// The flusher's own.
 	base       *base // the file's last commit
 	sweeping   bool  // compaction may have more to remove
+	spared     bool  // it may have left garbage for later
+	writes     rate  // of revisions
 	postponed  bool  // it gave way at the last flush
 	unswept    int64 // bytes flushed since it last finished
 	defrag     *defragmentation
@@ -50,7 +52,7 @@ type progress struct {
 // to first. The caller holds h.mu.
 func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *generation {
 	g := &generation{
-		handle: h, file: first.file, base: first, sweeping: true,
+		handle: h, file: first.file, base: first, sweeping: true, spared: true, writes: rate{count: mark.Revision},
 		dirty: wait.NewSignal(), urgent: wait.NewSignal(),
 	}
 	g.drawNextFlush()
@@ -126,6 +128,8 @@ func (g *generation) rest(worked time.Duration) {
 			return
 		}
 		due = time.After(min(worked, g.handle.limits.flushEvery))
+	} else if g.spared {
+		due = time.After(staggered(g, g.handle.limits.flushEvery))
 	}
 	for {
 		select {

@@ -48,6 +48,8 @@ type limits struct {
 	sweepBytes int
 	// sweepLeaves is how many pages compaction may rewrite in one commit.
 	sweepLeaves int
+	// busyRate is the revisions a second from which compaction spares garbage.
+	busyRate float64
 	// copyBytes is one step of a defragmentation, which delays a flush.
 	copyBytes int
 	// pinTime is how long a superseded commit stays readable: enough to send
@@ -72,6 +74,7 @@ var defaultLimits = limits{
 	minSpared:      64,
 	sweepBytes:     512 << 10,
 	sweepLeaves:    1024,
+	busyRate:       500,
 	copyBytes:      4 << 20,
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,

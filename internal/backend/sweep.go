@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"math"
 	"runtime/debug"
 	"time"
 )
@@ -14,7 +15,22 @@ import (
 // Its deletions may reach the file in several commits, in the order of buckets
 // and keys, and its puts go with the last of them. So a cursor that it puts never
 // gets ahead of its removals, but after a crash they may be half done.
-type Sweep struct{ layers }
+type Sweep struct {
+	layers
+	busy, unfinished bool
+}
+
+// Busy reports that writes are arriving fast and nobody needs the garbage gone,
+// so that it may be spared; see Thin. It is the same for all steps of one flush.
+func (s *Sweep) Busy() bool { return s.busy }
+
+// Unfinished says that spared garbage may remain after this step. Another step
+// then follows within a second, or at once if someone is waiting, even if this
+// one reports no more to do. The file does not count as swept.
+func (s *Sweep) Unfinished() { s.unfinished = true }
+
+// Committed returns the file as a crash would leave it, without this flush.
+func (s *Sweep) Committed() Reader { return s.base.reader() }
 
 // Put sets a key in the file. It copies both slices.
 func (s *Sweep) Put(b Bucket, key, value []byte) {
@@ -24,19 +40,55 @@ func (s *Sweep) Put(b Bucket, key, value []byte) {
 // Delete removes a key from the file. It copies the slice.
 func (s *Sweep) Delete(b Bucket, key []byte) { s.upper.set(b, change{key: bytes.Clone(key)}) }
 
-// maxSweepTime bounds steps that read much and remove little.
-const maxSweepTime = 100 * time.Millisecond
+const (
+	// maxSweepTime bounds steps that read much and remove little.
+	maxSweepTime = 100 * time.Millisecond
+	// sparingQuotaPercent is where sparing ends, so that garbage can neither raise
+	// the space alarm nor keep it from clearing.
+	sparingQuotaPercent = 90
+)
 
 // sweep runs steps of compaction, up to a budget of bytes, and returns their writes.
 func (g *generation) sweep(changes *overlay, mark Mark, budget int) (*overlay, error) {
-	s := &Sweep{layers{upper: noChanges.fork(), lower: changes, base: g.base, mark: mark}}
+	h := g.handle
+	thorough := g.sweepAwaited() || g.defrag != nil || g.base.inUse >= h.opts.Quota/100*sparingQuotaPercent
+	s := &Sweep{
+		layers: layers{upper: noChanges.fork(), lower: changes, base: g.base, mark: mark},
+		busy:   g.writes.update(mark.Revision) >= h.limits.busyRate && !thorough,
+	}
 	for began := time.Now(); ; {
-		var err error
-		g.sweeping, err = g.handle.opts.Sweep(s)
+		s.unfinished = false
+		more, err := h.opts.Sweep(s)
+		g.spared, g.sweeping = s.unfinished, more || (s.unfinished && thorough)
 		if err != nil || !g.sweeping || s.upper.bytes >= budget || time.Since(began) > maxSweepTime || g.ended() {
 			return s.upper, err
 		}
 	}
+}
+
+// sweepAwaited reports whether someone needs all garbage gone.
+func (g *generation) sweepAwaited() bool {
+	h := g.handle
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.sweepWaiters.Load() > 0 || (g.spared && g.queuedDefrag != nil)
+}
+
+// A rate is how fast a count has been rising, each second.
+type rate struct {
+	count     int64
+	at        time.Time
+	perSecond float64
+}
+
+// rateMemory is how long it takes a rate to fall to about a third. An election or
+// a short partition is not yet a quiet store.
+const rateMemory = 10 * time.Second
+
+func (r *rate) update(count int64) (perSecond float64) {
+	kept := math.Exp(-time.Since(r.at).Seconds() / rateMemory.Seconds())
+	*r = rate{count, time.Now(), r.perSecond*kept + float64(count-r.count)/rateMemory.Seconds()}
+	return r.perSecond
 }
 
 // split divides a sweep's writes among commits that each rewrite at most limit

@@ -15,7 +15,7 @@ func (g *generation) sweepInTurn(changes *overlay, mark Mark) (*overlay, error) 
 	g.unswept += int64(changes.bytes)
 	overdue := g.unswept >= min(g.base.inUse/unsweptShare, h.opts.Quota-g.base.inUse)
 	pressed := changes.bytes >= h.limits.flushBytes*3/2 || g.replaying.Load() && changes != noChanges || g.file.checkpointed()
-	if g.postponed = pressed && !overdue && h.sweepWaiters.Load() == 0; g.postponed {
+	if g.postponed = pressed && !overdue && !g.sweepAwaited(); g.postponed {
 		g.sweeping = true
 		return noChanges, nil
 	}

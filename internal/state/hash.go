@@ -77,8 +77,8 @@ func (h *hasher) addHistory(revision int64) error {
 		if v.at.revision > revision {
 			return false, nil
 		}
-		if v.at.revision < h.floor && !cursor.done() {
-			if atFloor, err := h.get(v.key, h.floor); err != nil || !atFloor.live() || atFloor.at != v.at {
+		if !cursor.done() || cursor.lap.owed() {
+			if compacted, err := h.compacted(v); err != nil || compacted {
 				return true, cmp.Or(err, h.step())
 			}
 		}
