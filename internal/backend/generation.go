@@ -33,6 +33,7 @@ type generation struct {
 	base       *base // the file's last commit
 	sweeping   bool  // compaction may have more to remove
 	spared     bool  // it may have left garbage for later
+	tally      tally // of that garbage
 	writes     rate  // of revisions
 	postponed  bool  // it gave way at the last flush
 	unswept    int64 // bytes flushed since it last finished

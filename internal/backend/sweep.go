@@ -17,6 +17,7 @@ import (
 // gets ahead of its removals, but after a crash they may be half done.
 type Sweep struct {
 	layers
+	tally            *tally
 	busy, unfinished bool
 }
 
@@ -54,7 +55,7 @@ func (g *generation) sweep(changes *overlay, mark Mark, budget int) (*overlay, e
 	thorough := g.sweepAwaited() || g.defrag != nil || g.base.inUse >= h.opts.Quota/100*sparingQuotaPercent
 	s := &Sweep{
 		layers: layers{upper: noChanges.fork(), lower: changes, base: g.base, mark: mark},
-		busy:   g.writes.update(mark.Revision) >= h.limits.busyRate && !thorough,
+		tally:  &g.tally, busy: g.writes.update(mark.Revision) >= h.limits.busyRate && !thorough,
 	}
 	for began := time.Now(); ; {
 		s.unfinished = false

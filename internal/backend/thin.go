@@ -10,34 +10,44 @@ import (
 const (
 	// mergeSize is the size up to which bbolt merges a leaf with its sibling.
 	mergeSize = int(pageSize * appendFill / 2)
-	// surveyEvery is how many bytes of new garbage pay for one survey of a leaf,
-	// on average. Without it, each small entry would cost a test of its hundred
-	// neighbours.
-	surveyEvery = pageSize / 16
+	// recountEvery is how many bytes of new garbage pay for one count of a leaf
+	// that does not look ready. It makes up for the tally that a restart loses.
+	recountEvery = pageSize
 )
 
+// A tally is the garbage in each leaf, in bytes. It only says where to look, so
+// it may be wrong either way.
+type tally []int32
+
+func (t *tally) of(leaf node) *int32 {
+	id := int(order.Uint64(leaf))
+	if id >= len(*t) {
+		*t = append(*t, make(tally, id+1-len(*t))...)
+	}
+	return &(*t)[id]
+}
+
 // Thin deletes garbage from a bucket that only grows at its end, but only where
-// that frees or merges a page: to delete one entry from a leaf that stays over
-// half full rewrites the leaf and gains no room. It looks at the leaves that hold
-// the known garbage, and asks isGarbage about their other entries.
+// that frees a page: to delete one entry from a leaf otherwise rewrites the leaf
+// and gains no room. It looks at the leaves that hold the known garbage, which
+// it sorts, and asks isGarbage about their other entries and their siblings'.
 //
-// Thin keeps no record of what it spares. The caller must call Unfinished until
-// it has found that again and deleted it.
+// The file keeps no record of what is spared. The caller must report Unfinished
+// until it has found that again and deleted it.
 func (s *Sweep) Thin(b Bucket, known [][]byte, isGarbage func(key, value []byte) (bool, error)) (err error) {
 	defer s.base.file.report(&err)
 	defer catchDamage(&err, debug.SetPanicOnFault(true))
 	slices.SortFunc(known, bytes.Compare)
 	t := thinning{Sweep: s, bucket: b, known: known, isGarbage: isGarbage}
 	for rest := known; len(rest) > 0 && err == nil; {
-		if _, unwritten := s.lower.get(b, rest[0]); unwritten {
-			s.Delete(b, rest[0])
-			rest = rest[1:]
-			continue
+		leaf, end := s.base.leafFor(s.base.roots[b], rest[0])
+		found := 0
+		for ; len(rest) > 0 && (end == nil || bytes.Compare(rest[0], end) < 0); rest = rest[1:] {
+			found += t.weigh(leaf, rest[0])
 		}
-		leaf, _ := s.base.leafFor(s.base.roots[b], rest[0])
-		var found int
-		if found, rest = t.weigh(leaf, rest); found > rand.IntN(surveyEvery) {
-			err = t.thin(leaf)
+		if found > 0 {
+			*s.tally.of(leaf) += int32(found)
+			err = t.thin(leaf, found > rand.IntN(recountEvery))
 		}
 	}
 	return err
@@ -46,77 +56,95 @@ func (s *Sweep) Thin(b Bucket, known [][]byte, isGarbage func(key, value []byte)
 type thinning struct {
 	*Sweep
 	bucket    Bucket
-	known     [][]byte // in order
+	known     [][]byte
 	isGarbage func(key, value []byte) (bool, error)
 }
 
-// weigh returns the room that the first of keys, and any others that belong in
-// its leaf, take there, and the keys after those.
-func (t *thinning) weigh(leaf node, keys [][]byte) (size int, rest [][]byte) {
-	for taken, key := range keys {
-		i := leaf.after(key) - 1
-		if i >= 0 && bytes.Equal(leaf.key(i), key) {
-			size += leaf.entrySize(i)
-		} else if taken > 0 && i == leaf.count()-1 {
-			return size, keys[taken:]
-		}
+// weigh returns the room that a key takes in its leaf. If it is still on its way
+// there, it is deleted, which costs nothing.
+func (t *thinning) weigh(leaf node, key []byte) int {
+	_, unwritten := t.lower.get(t.bucket, key)
+	if deferred, _ := t.base.get(t.bucket.deferred(), key); unwritten || deferred != nil {
+		t.Delete(t.bucket, key)
 	}
-	return size, nil
+	if i := leaf.after(key) - 1; i >= 0 && bytes.Equal(leaf.key(i), key) && !t.deleted(key) {
+		return leaf.entrySize(i)
+	}
+	return 0
 }
 
-// thin deletes all of a leaf's garbage or none of it. If the leaf will be
-// merged, its sibling is rewritten too, so that one's garbage goes as well.
-func (t *thinning) thin(leaf node) error {
-	limit := max(mergeSize, len(leaf)-pageSize) // or it loses an overflow page
-	own, err := t.survey(leaf, limit)
-	if err != nil || own.live > limit {
+func (t *thinning) deleted(key []byte) bool {
+	c, ok := t.upper.get(t.bucket, key)
+	return ok && c.value == nil
+}
+
+// thin deletes all the garbage of a leaf, and of the sibling that it will merge
+// with, or none. It checks the tally one leaf at a time, since that is dear.
+func (t *thinning) thin(leaf node, recount bool) error {
+	if !recount && t.plan(leaf) == nil {
+		return nil
+	}
+	garbage, err := t.count(leaf, nil)
+	if leaves := t.plan(leaf); err == nil && len(leaves) == 2 {
+		garbage, err = t.count(leaves[1], garbage)
+	}
+	leaves := t.plan(leaf)
+	if err != nil || leaves == nil {
 		return err
 	}
-	var other survey
-	if sibling := t.base.sibling(t.base.roots[t.bucket], leaf.key(0)); sibling != nil && own.merges() {
-		if other, err = t.survey(sibling, len(sibling)); err != nil {
-			return err
-		}
-		if len(leaf) == pageSize && own.live+other.live > pageSize {
-			return nil
-		}
-	}
-	for _, key := range append(own.garbage, other.garbage...) {
+	for _, key := range garbage {
 		t.Delete(t.bucket, key)
+	}
+	for _, leaf := range leaves {
+		*t.tally.of(leaf) = 0 // for the page's next use
 	}
 	return nil
 }
 
-// A survey divides a leaf into what must stay and what can go.
-type survey struct {
-	live, dead int // bytes; live includes the page's header
-	garbage    [][]byte
-}
-
-func (s survey) merges() bool { return s.live > pageHeaderSize && s.live <= mergeSize }
-
-// survey stops once over limit bytes are live.
-func (t *thinning) survey(leaf node, limit int) (s survey, err error) {
-	s.live = pageHeaderSize
-	for i := 0; i < leaf.count() && s.live <= limit; i++ {
-		key := leaf.key(i)
-		if _, deleted := t.upper.get(t.bucket, key); deleted {
-			continue
-		}
-		_, garbage := slices.BinarySearchFunc(t.known, key, bytes.Compare)
-		if !garbage {
-			_, value, _ := leaf.entry(t.bucket, i)
-			if garbage, err = t.isGarbage(key, value); err != nil {
-				return s, err
-			}
-		}
-		if garbage {
-			s.garbage, s.dead = append(s.garbage, key), s.dead+leaf.entrySize(i)
-		} else {
-			s.live += leaf.entrySize(i)
+// plan returns the leaves to clear of garbage, if by the tally that frees a page:
+// the leaf itself, and then any sibling that it will merge with.
+func (t *thinning) plan(leaf node) []node {
+	live := t.live(leaf)
+	if live <= 0 {
+		return []node{leaf}
+	}
+	leaves, room := []node{leaf}, len(leaf)
+	if pageHeaderSize+live <= mergeSize {
+		if sibling := t.base.sibling(t.base.roots[t.bucket], leaf.key(0)); sibling != nil {
+			leaves, room, live = append(leaves, sibling), room+len(sibling), live+t.live(sibling)
 		}
 	}
-	return s, nil
+	if pageHeaderSize+live > room-pageSize {
+		return nil
+	}
+	return leaves
+}
+
+// live returns the bytes of a leaf's entries that are not tallied as garbage.
+func (t *thinning) live(leaf node) int {
+	last := leaf.count() - 1
+	size := last*elementSize + leaf.field(last, 4) + len(leaf.key(last)) + len(leaf.value(last))
+	return size - int(*t.tally.of(leaf))
+}
+
+// count corrects a leaf's tally, and appends the keys of its garbage.
+func (t *thinning) count(leaf node, garbage [][]byte) (_ [][]byte, err error) {
+	size := 0
+	for i := range leaf.count() {
+		key := leaf.key(i)
+		_, dead := slices.BinarySearchFunc(t.known, key, bytes.Compare)
+		if dead = dead || t.deleted(key); !dead {
+			_, value, _ := leaf.entry(t.bucket, i)
+			if dead, err = t.isGarbage(key, value); err != nil {
+				return nil, err
+			}
+		}
+		if dead {
+			garbage, size = append(garbage, key), size+leaf.entrySize(i)
+		}
+	}
+	*t.tally.of(leaf) = int32(size)
+	return garbage, nil
 }
 
 func (n node) entrySize(i int) int { return elementSize + len(n.key(i)) + len(n.value(i)) }

@@ -17,7 +17,7 @@ func thinned(t *testing.T, known, garbage func(revision uint64) bool) (deleted i
 	r.flush()
 	v := r.Pin()
 	defer v.Release()
-	s := &Sweep{layers: layers{upper: noChanges.fork(), lower: noChanges, base: v.base}}
+	s := &Sweep{layers: layers{upper: noChanges.fork(), lower: noChanges, base: v.base}, tally: new(tally)}
 	var keys [][]byte
 	for revision := uint64(1); revision <= 2000; revision++ {
 		if known(revision) {
