@@ -17,7 +17,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [swap-backend](swap-backend.md) | One view and one writer a file, so that the three classic failures cannot arise |
 | [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
 | [transfer](transfer.md) | Compression, skipping free pages, and pacing |
-| [large-file-swap](large-file-swap.md) | The swap with a 6.7 GB file on one machine: an open miss |
+| [large-file-swap](large-file-swap.md) | Why the swap failed with a large file: compaction, not the transfer |
+| [deferring-scattered-changes](deferring-scattered-changes.md) | Writing a third of the index's pages, and the flush period |
 | [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file |
 | [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
 | [lagging-watchers](lagging-watchers.md) | Feeding watchers from a peer, against moving them or waiting |

@@ -1,37 +1,83 @@
-# The swap with a large file: an open miss
+# The swap with a large file, and what compaction had to do with it
 
-## What happened
+## The problem
 
-With a 2 GB file the full Tidewater load passes every gate through a swap. With a 6.7 GB file (`--data 5GB`), five
-replicas on one 32-core virtual machine and one disk, it did not, in any of four tries.
+With a 2 GB file the full Tidewater load passed every gate through a swap. With a 6.7 GB file (`--data 5GB`), five
+replicas on one 32-core virtual machine and one disk, it failed five times in a row.
 
 | Commit | Transfer | Outcome |
 |---|---|---|
 | `15eceee` | Not seen | No report within 170 s |
-| `cabdda0` | 98 s, 68 MB/s | The sender's file grew to 11 GB under its pin. Two elections. The log had been trimmed past the file, so a second install followed. 35.7 late-read seconds, and reads of up to 22 s |
-| `2f1da35` | 102 s | One install, but not caught up within the run's 60 s. No report. The machine's processors waited 1,196 s for their host in a run of 262 s |
-| `921e385` | 37 s | On memory that had been touched before, and a quiet host. The file was staged, but there was no report within 195 s |
+| `cabdda0` | 98 s, 68 MB/s | The sender's file grew to 11 GB under its pin. Two elections and a second install. 35.7 late-read seconds, reads of up to 22 s, and 383 writes that had not reached their watchers |
+| `2f1da35` | 102 s | One install, but not caught up within 60 s. The machine's processors waited 1,196 s for their host in 262 s |
+| `921e385` | 37 s | On memory that had been touched before, and a quiet host. No report within 195 s |
+| `80e89cc` | 60 s | Sampled every 2 s. No write was applied for most of the last half minute |
 
-In the second run the benchmark also reported about 100 acknowledged writes for each of four workers that had not
-reached their watchers when it ended. That check cannot tell a late event from a skipped one. The swapping replica had
-not caught up by then, which would explain it, but that has not been shown.
+## Three wrong guesses
 
-## Attempts
+All three blamed the transfer, because its time was the first figure that looked wrong.
 
-1. **I blamed the staging pacer,** whose floor of 100 MiB/s is near the rate seen, and bounded its effect to 16 s a file
-   (`2f1da35`). The next transfer took as long, so the guess was wrong. The bound stays, since that floor would have
-   become the limit next.
-2. **The log was held for only 2 s after a replica's last report,** and the run had stalls longer than that. It is now
-   15 s, in the same commit. The next run needed one install, which is one run's evidence.
-3. **The transfer alone,** with no load and both files in memory: 6.4 GB in 15.5 s, verified in 1.6 s more and published
-   in 0.1 ms. The sender spent 68% of one core in compression, and the receiver 55% in decompression. So nothing in the
-   transfer grows faster than the file, and the other 85 s come from the disk, the load or the host.
+1. **The staging pacer,** whose floor of 100 MiB/s was near the rate seen. `2f1da35` bounded its effect, and the next
+   transfer took as long.
+2. **The host.** First use of memory is slow on this machine, and touching it beforehand did shorten the transfer. The
+   run failed all the same.
+3. **Something that grows faster than the file.** Alone and in memory, 6.4 GB went across in 15.5 s.
 
-## What to try next
+## The cause
 
-The runs with the large file were also the ones in which the virtual machine waited longest for its host. They are the
-first to touch 40 GB of its memory, and five replicas' flushes share the disk with the transfer. Touching the memory
-first, in the last run, went with a transfer of 37 s, so the host probably explains much of the 100 s. It does not
-explain that run's failure to end: the replicas and the load used 20 cores on average, and what follows the install is
-the next suspect. Run it on separate machines, and profile the receiver while it replays the log. Then compress on more than one
-core: at about 400 MB/s the sender is the next limit.
+Sampling every replica's metrics through the run showed that the trouble began on replicas that had no part in the
+swap. About 30 s in, compaction's sweep reached the first scattered garbage, and every flusher went from 40% busy to 100%.
+
+| The donor | Before the sweep | 10 s into it | 20 s into it |
+|---|---|---|---|
+| Share of the time in commits | 0.3-0.6 | 0.9-1.0 | 1.0 |
+| Overlay | 4-17 MB | 21-42 MB | 33-67 MB: full |
+| Entries applied a second | 6,250 | 6,250 | 0 to 9,800, up to 60,000 behind |
+
+A single replica with no reads and no swap did the same, with write stalls of 3 s. So the store could not sustain its
+main load at this size at all. The runs at 2 GB had ended about when their sweep began.
+
+Two things combined:
+
+- **Feedback.** A flush carried a share of the sweep in proportion to its own size, 3.5 removals for each write, and new
+  changes waited until all of it was committed. A late flush was larger, so it carried more, so the next was later.
+- **Write amplification.** 9 MB of writes a second became 105 MB/s of scattered pages for the index, and 220 MB/s with
+  the sweep. Each commit also sorts and writes bbolt's whole list of free pages, which is long under a pin.
+
+## Options
+
+One replica, 4,200,000 keys, 6,000 writes/s for 70 s, one run each, on a machine busy with other work. The first three
+ran side by side, and so did the last two.
+
+| | Written before / during the sweep | Write p99 | Anonymous memory |
+|---|---|---|---|
+| 16 KB pages, `80e89cc` | 105 / 215 MB/s | 2.6 s | 1.1 GB |
+| 8 KB pages (one constant changed) | 73 / 140 MB/s | 3.7 s | 1.1 GB |
+| 4 KB pages | 59 / 90 MB/s | Over 5 s; 9% failed | 945 MB |
+| The sweep gives way, `2a574c5` | 105 / 190 MB/s | 33 ms | 525 MB |
+| And the index defers its changes, `091f19d` | 42 / 130 MB/s | 32 ms | 349 MB |
+
+I expected small pages to cure it, and they were worse. They cut the bytes but not the number of scattered writes,
+added branch pages, and made the file 7 to 11% larger. What helped was to write fewer pages:
+
+- **The sweep gives way** (`turns.go`) when changes pile up, during the replay after a swap, and while a checkpoint
+  pins the file, where it frees nothing and doubles the growth. It must finish before a quarter of the file has been
+  written again, or the quota is near, so no rate of writes starves it.
+- [Deferring scattered changes](deferring-scattered-changes.md) spares most of the index's leaves.
+- [Sparing sparse leaves](sparing-sparse-leaves.md) does the same for the sweep.
+
+With the first two, and [compression on several cores](transfer.md), an 8.6 GB swap passed every gate at its first try
+(`dfc6f64`). The undelivered events had [a cause of their own](lagging-watchers.md), which the stalled appliers set off.
+
+## Memory during the replay
+
+After the install, the log that built up meanwhile is applied as fast as the flusher allows, which filled both overlays
+to their limit. Holding the overlay to one flush until the flusher is ahead (`1061cc7`) took the peak from 284 MB to 265
+and 204 MB in two runs, against 110 MB when steady, and the catch-up was no longer: 21.7 against 22.1 s (three replicas in
+memory, 4 GB, a 100 MB/s link). I expected more. The rest is spread over bbolt's dirty pages, the log's read-ahead and
+frames from the leader, and doubled by the collector.
+
+## The lesson
+
+A benchmark that ends 30 s after loading measures a store that has never compacted. The long runs in
+[docs/performance.md](../docs/performance.md) are there for that reason.
