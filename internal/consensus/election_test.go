@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"testing"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/store/storetest"
 )
 
@@ -49,4 +51,41 @@ func TestALeaderThatIsBehindWithItsFollowersMessagesStays(t *testing.T) {
 	storetest.Equal(t, "role while behind with a follower", r.timeOut(), raft.StateLeader)
 	r.inlets.Clear()
 	storetest.Equal(t, "leads once all are silent", r.timeOut() == raft.StateLeader, false)
+}
+
+// link opens a link to the node as a member would, and returns what closes it and waits for the node to notice.
+func (r *rig) link(from uint64, hello greeting) (hangUp func()) {
+	network, served := newNetwork(r.t, r.id), make(chan struct{})
+	network.Handle(peer.Raft, func(ctx context.Context, conn *peer.Conn) {
+		defer close(served)
+		r.serveLink(ctx, conn)
+	})
+	listener, err := network.Listen("http://127.0.0.1:0")
+	must(r.t, err)
+	go func() { _ = network.Serve(r.t.Context(), listener) }()
+	before := r.inlet(from)
+	conn, err := newNetwork(r.t, from).Dial(r.t.Context(), peer.Address{URL: "http://" + listener.Addr().String()}, peer.Raft)
+	must(r.t, err)
+	must(r.t, peer.WriteJSON(conn, hello))
+	_, err = peer.ReadJSON[verdict](conn)
+	must(r.t, err)
+	r.await(func() bool { return hello.Feed || r.inlet(from) != before })
+	return func() {
+		_ = conn.Close()
+		<-served
+	}
+}
+
+func TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone(t *testing.T) {
+	r := newRig(t)
+	close(r.joined)
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	leader := func() uint64 { way, _ := r.Routes.Get(); return way.Leader }
+	endOld, endNew, endFeed := r.link(2, greeting{}), r.link(2, greeting{}), r.link(2, greeting{Feed: true})
+	endOld()
+	storetest.Equal(t, "leader after the old link", leader(), 2)
+	endFeed()
+	storetest.Equal(t, "leader after a feed", leader(), 2)
+	endNew()
+	storetest.Equal(t, "leader after the newest link", leader(), raft.None)
 }

@@ -80,7 +80,7 @@ func (n *Node) startFeed(to, term, match uint64) {
 	n.tasks.Go(func() {
 		defer cancel()
 		for ctx.Err() == nil {
-			if err := n.connectFeed(ctx, f); err != nil {
+			if err := n.connectFeed(ctx, f); err != nil && ctx.Err() == nil { // a former leader's log may be gone
 				n.stop(fmt.Errorf("read the log: %w", err))
 			}
 			wait.Sleep(ctx, redialPause)

@@ -42,8 +42,9 @@ func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
 	n.inlets.Store(from, in)
 
 	err := n.listen(in)
+	n.inlets.CompareAndDelete(from, in)
 	switch {
-	case !n.inlets.CompareAndDelete(from, in): // the peer has a newer link, so it is alive
+	case n.inlet(from) != nil: // the peer has a newer link, so it is alive
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		n.links.redial(from)
 	default:

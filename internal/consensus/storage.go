@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// readAheadBytes is what the applier takes at a time from a backlog on disk.
-// Each turn also hands it to the applier inside drive, so it is kept short.
+// readAheadBytes is what the applier takes at a time from a backlog on disk:
+// about 10 ms of its work.
 const readAheadBytes = 1 << 20
 
 // storage shows the log to raft, which reads it inside drive. Entries that have
