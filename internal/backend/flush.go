@@ -2,14 +2,14 @@ package backend
 
 import "time"
 
-// flush commits the waiting changes, and some steps of compaction with them.
-func (g *generation) flush() error {
-	changes, mark, live := g.freeze()
+// flush commits some steps of compaction, and the waiting changes if asked to.
+func (g *generation) flush(withChanges bool) error {
+	changes, mark, live := noChanges, g.base.header.Mark, true
+	if withChanges {
+		changes, mark, live = g.freeze()
+	}
 	if !live || (changes == noChanges && !g.sweeping && !g.spared) {
 		return nil
-	}
-	if changes != noChanges {
-		g.lastChange = time.Now()
 	}
 	removals, err := g.sweepInTurn(changes, mark)
 	if err != nil || g.ended() {

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +37,9 @@ type generation struct {
 	postponed  bool  // it gave way at the last flush
 	unswept    int64 // bytes flushed since it last finished
 	defrag     *defragmentation
-	lastChange time.Time // when a flush last had changes to write
+	flushDue   <-chan time.Time // nil while no flush is planned
+	lastIndex  uint64           // the published index, at the last rest
+	lastChange time.Time        // when that was last found to have moved
 }
 
 // progress is what a defragmented file inherits from the one that it replaces.
@@ -79,17 +80,16 @@ func (g *generation) ended() bool { return g.life.Err() != nil }
 // run is the flusher. It ends by closing the file, or by retiring it.
 func (g *generation) run() {
 	h := g.handle
-	for !g.ended() && h.stopped() == nil {
+	for withChanges := true; !g.ended() && h.stopped() == nil; {
 		began := time.Now()
-		g.drawNextFlush()
-		if err := g.flush(); err != nil {
+		if err := g.flush(withChanges); err != nil {
 			if !g.ended() {
 				h.fail(err)
 			}
 			break
 		}
 		g.stepDefragmentation()
-		g.rest(time.Since(began))
+		withChanges = g.rest(time.Since(began))
 	}
 	g.abandonDefragmentations()
 	<-g.life.Done()
@@ -99,50 +99,5 @@ func (g *generation) run() {
 		h.retire(g.file, index)
 	} else if err := h.closeFile(g.file); err != nil {
 		h.opts.Logger.Warn("could not close the state file", "error", err)
-	}
-}
-
-// quietAfter is how long after the last write background work stops resting.
-const quietAfter = 50 * time.Millisecond
-
-// Each flush comes at between these percentages of its limits. Replicas apply
-// the same writes, so otherwise they all flush at the same moment, and no
-// majority is left whose log has its disk to itself.
-const earliestFlush, latestFlush = 50, 125
-
-func (g *generation) drawNextFlush() {
-	g.flushPercent.Store(earliestFlush + rand.Int64N(latestFlush-earliestFlush+1))
-}
-
-func staggered[T int | time.Duration](g *generation, limit T) T {
-	return T(float64(limit) * float64(g.flushPercent.Load()) / 100)
-}
-
-// rest waits until the flusher has work. While writes arrive, background work
-// takes at most half of its time. An idle flusher has no timer running.
-func (g *generation) rest(worked time.Duration) {
-	var due <-chan time.Time
-	if g.postponed && g.defrag == nil {
-		due = time.After(g.handle.limits.flushEvery)
-	} else if g.sweeping || g.defrag != nil {
-		if time.Since(g.lastChange) > worked+quietAfter {
-			return
-		}
-		due = time.After(min(worked, g.handle.limits.flushEvery))
-	} else if g.spared {
-		due = time.After(staggered(g, g.handle.limits.flushEvery))
-	}
-	for {
-		select {
-		case <-g.dirty:
-			if due == nil {
-				due = time.After(staggered(g, g.handle.limits.flushEvery))
-			}
-			continue
-		case <-due:
-		case <-g.urgent:
-		case <-g.life.Done():
-		}
-		return
 	}
 }
