@@ -77,12 +77,18 @@ func (r *Replica) refuseKeys(reads []KeyRead, why error) {
 func (r *Replica) forwardKeys(round Round, reads []KeyRead) []KeyRead {
 	r.metrics.forwardedReads.Add(float64(len(reads)))
 	r.askHelpers(r.life, round, true, func(ctx context.Context, helper peer.Address) bool {
-		for answered := 1; answered > 0 && len(reads) > 0; reads = reads[answered:] {
-			answered = r.offerKeys(ctx, helper, round.Index, reads)
-			deliver(reads[:answered])
-		}
+		reads = r.passKeys(ctx, helper, round.Index, reads)
 		return len(reads) == 0
 	})
+	return reads
+}
+
+// passKeys offers reads to one helper for as long as it answers, and returns the rest.
+func (r *Replica) passKeys(ctx context.Context, helper peer.Address, index uint64, reads []KeyRead) []KeyRead {
+	for answered := 1; answered > 0 && len(reads) > 0; reads = reads[answered:] {
+		answered = r.offerKeys(ctx, helper, index, reads)
+		deliver(reads[:answered])
+	}
 	return reads
 }
 

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -23,7 +24,6 @@ import (
 
 	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/config"
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -46,7 +46,12 @@ func (s Server) Run(ctx context.Context) error {
 	if _, err := memlimit.Set(memlimit.WithRatio(heapShare)); err != nil {
 		s.Logger.Debug("cannot read this process's memory limit", "error", err)
 	}
-	memory.PaceCollector(ctx)
+	tuning, stopTuning := context.WithCancel(ctx)
+	var tuners sync.WaitGroup
+	defer tuners.Wait()
+	defer stopTuning()
+	paceCollector(tuning)
+	tuners.Go(func() { fitProcessors(tuning) })
 	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
 		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
 	for ctx.Err() == nil {

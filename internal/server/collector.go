@@ -1,4 +1,4 @@
-package memory
+package server
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 const (
@@ -18,12 +20,12 @@ const (
 	usualPercent = 100
 )
 
-// PaceCollector keeps a small heap from being collected many times a second,
+// paceCollector keeps a small heap from being collected many times a second,
 // until ctx ends. Each collection marks every idle connection, takes every free
 // processor and stops the world twice, so a busy replica lets garbage gather up
 // to a fixed size. An idle one, or a large heap, is collected as usual. It does
 // nothing if GOGC is set.
-func PaceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -57,7 +59,7 @@ func (p *pacer) collected(ctx context.Context) {
 	elapsed, window := now.Sub(p.last).Seconds(), collectionGap.Seconds()
 	p.rate = (p.rate*max(window-elapsed, 0) + float64(allocated-p.allocated)) / max(window, elapsed)
 	p.allocated, p.last = allocated, now
-	if percent := percentFor(float64(live), p.rate, float64(Budget(pacedHeap))); percent != p.percent {
+	if percent := percentFor(float64(live), p.rate, float64(memory.Budget(pacedHeap))); percent != p.percent {
 		p.percent = percent
 		debug.SetGCPercent(percent)
 	}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+type testRead struct {
+	request *pb.RangeRequest
+	reply   *pb.RangeResponse
+	err     error
+	answers int
+}
+
+func (r *testRead) Request() (state.Credential, *pb.RangeRequest) { return state.Server, r.request }
+func (r *testRead) Deliver()                                      {}
+
+func (r *testRead) Answer(reply *pb.RangeResponse, err error) {
+	r.reply, r.err, r.answers = proto.CloneOf(reply), err, r.answers+1
+}
+
+func testNetwork(t *testing.T) *peer.Network {
+	n := peer.New(peer.Options{
+		Identity: func() peer.Identity { return peer.Identity{Cluster: storetest.Cluster} },
+		Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	t.Cleanup(n.Close)
+	return n
+}
+
+// largeValue is the value of key i. Three of them fill a helper's reply.
+func largeValue(i int) []byte { return bytes.Repeat([]byte{byte(i)}, keyRepliesBytes/3+100-i) }
+
+// startHelper serves a file with that many keys by one method, and counts its calls.
+func startHelper(t *testing.T, keys int, method peer.Method) (peer.Address, *atomic.Int64) {
+	r := &Replica{store: storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store, life: t.Context(), auditor: newAuditor(), budget: state.NewBudget()}
+	batch := r.store.Backend.Begin()
+	for i := range keys {
+		put, err := state.Internal(&pb.PutRequest{Key: fmt.Append(nil, i), Value: largeValue(i)})
+		storetest.Must(t, err)
+		_, err = state.Apply(batch, uint64(2+i), 1, put, false, new(state.Effects))
+		storetest.Must(t, err)
+	}
+	batch.Publish()
+
+	network, calls := testNetwork(t), new(atomic.Int64)
+	handler := map[peer.Method]callHandler{peer.CallRead: r.serveRead, peer.CallReadKeys: r.serveKeyReads}[method]
+	network.HandleCall(method, func(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+		calls.Add(1)
+		return handler(ctx, body)
+	})
+	listener, err := network.Listen("http://127.0.0.1:0")
+	storetest.Must(t, err)
+	served := make(chan error)
+	go func() { served <- network.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { storetest.Must(t, <-served) })
+	return peer.Address{URL: "http://" + listener.Addr().String()}, calls
+}
+
+func TestForwardedKeysEachGetTheirOwnAnswer(t *testing.T) {
+	const keys = 7
+	for name, c := range map[string]struct {
+		method peer.Method
+		calls  int64
+	}{
+		"together, as many as fit":   {peer.CallReadKeys, 3},
+		"singly, to an older helper": {peer.CallRead, keys + 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			helper, calls := startHelper(t, keys, c.method)
+			absent := &testRead{request: &pb.RangeRequest{Key: []byte("absent")}}
+			failing := &testRead{request: &pb.RangeRequest{Key: []byte("0"), Revision: 1000}}
+			reads := []KeyRead{failing}
+			for i := range keys {
+				reads = append(reads, &testRead{request: &pb.RangeRequest{Key: fmt.Append(nil, i)}})
+			}
+			asker := &Replica{network: testNetwork(t)}
+			storetest.Equal(t, "reads left", len(asker.passKeys(t.Context(), helper, 1, append(reads, absent))), 0)
+			storetest.Equal(t, "calls", calls.Load(), c.calls)
+			storetest.Equal(t, "error", rpctypes.Error(failing.err), rpctypes.ErrFutureRev)
+			storetest.Equal(t, "absent key", absent.answers == 1 && absent.err == nil && len(absent.reply.Kvs) == 0, true)
+			for i, read := range reads[1:] {
+				got := read.(*testRead)
+				storetest.Must(t, got.err)
+				storetest.Equal(t, fmt.Sprint("one right answer for key ", i), got.answers == 1 && bytes.Equal(got.reply.Kvs[0].Value, largeValue(i)), true)
+			}
+		})
+	}
+}
+
+func TestAHelperThatIsBehindAnswersNoKey(t *testing.T) {
+	helper, _ := startHelper(t, 1, peer.CallReadKeys)
+	read := &testRead{request: &pb.RangeRequest{Key: []byte("0")}}
+	asker := &Replica{network: testNetwork(t)}
+	storetest.Equal(t, "reads left", len(asker.passKeys(t.Context(), helper, 1000, []KeyRead{read})), 1)
+	storetest.Equal(t, "answers", read.answers, 0)
+}

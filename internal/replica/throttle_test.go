@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+func TestWritesGiveWayOnlyWhileAQueueStands(t *testing.T) {
+	const slow, quick, inProgress = 2 * slowDelay, slowDelay / 2, 1000
+	var th throttle
+	now := time.Now()
+	// room counts the writes that could be in progress.
+	room := func() int {
+		before := th.writes
+		defer func() { th.writes = before }()
+		th.writes = 0
+		for th.writes < 2*mostWrites && th.begin(now) {
+			continue
+		}
+		return th.writes
+	}
+	delays := func(q queue, each ...time.Duration) {
+		for _, delay := range each {
+			now = now.Add(standingTime / 2)
+			th.note(q, delay, now)
+		}
+	}
+	for range inProgress {
+		th.begin(now)
+	}
+	delays(afterIndex, time.Minute, quick, slow, slow, quick, slow, slow, quick)
+	storetest.Equal(t, "room after a pause and some bursts", room(), 2*mostWrites)
+
+	delays(afterIndex, slow, slow)
+	th.note(inSockets, quick, now) // says nothing of the other queue
+	delays(afterIndex, slow)
+	storetest.Equal(t, "room once a queue stands", room(), inProgress/2)
+	delays(afterIndex, slow, slow)
+	storetest.Equal(t, "room while it still stands", room(), inProgress/4)
+	delays(afterIndex, slow, slow, slow, slow, slow, slow, slow, slow)
+	storetest.Equal(t, "least room", room(), leastWrites)
+
+	now = now.Add(2 * standingTime)
+	storetest.Equal(t, "room just after", room(), leastWrites+leastWrites/4)
+	now = now.Add(3 * time.Second)
+	storetest.Equal(t, "room in the end", room(), 2*mostWrites)
+}

@@ -1,0 +1,67 @@
+package rpc
+
+import (
+	"runtime"
+	"strconv"
+	"sync"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	testpb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/protobuf/proto"
+)
+
+func TestASharedPassKeepsConnectionsApart(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4 * processorsPerShare))
+	var stalled sync.Mutex // holds the poller up, so that its next pass is large
+	f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
+		stalled.Lock()
+		name := call.Metadata("name")
+		stalled.Unlock()
+		call.Reply(&testpb.SimpleResponse{Username: name}, nil)
+		return true
+	}})
+	clients := make([]*rawClient, 5*leastShare)
+	for i := range clients {
+		clients[i] = f.raw()
+		clients[i].sync()
+	}
+	stalled.Lock()
+	for i, c := range clients {
+		id := c.open(unaryPath, hpack.HeaderField{Name: "name", Value: strconv.Itoa(i)})
+		_ = c.framer.WriteData(id, true, must(encode(asking(0))).bytes)
+	}
+	stalled.Unlock()
+	for i, c := range clients {
+		var reply testpb.SimpleResponse
+		err := proto.Unmarshal(await[*http2.DataFrame](c, nil).Data()[prefixSize:], &reply)
+		if err != nil || reply.Username != strconv.Itoa(i) {
+			t.Fatalf("client %d got the reply for %q: %v", i, reply.Username, err)
+		}
+	}
+}
+
+func TestHeldRepliesLeaveWithTheFirstDelivery(t *testing.T) {
+	const count = 3
+	taken := make(chan *Stream, count)
+	c := start(t, setup{inline: func(call *Stream, _ []byte) bool {
+		taken <- call
+		return true
+	}}).raw()
+	for range count {
+		c.call(unaryPath, asking(0))
+	}
+	c.sync()
+	var call *Stream
+	for range count {
+		call = <-taken
+		call.Hold(&testpb.SimpleResponse{}, nil)
+	}
+	call.Deliver()
+	for range count {
+		if code := c.awaitStatus(); code != "0" {
+			t.Errorf("got status %s", code)
+		}
+	}
+}

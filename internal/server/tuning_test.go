@@ -1,0 +1,43 @@
+package server
+
+import "testing"
+
+func TestOnlyASmallBusyHeapIsCollectedLessOften(t *testing.T) {
+	const mb, most = 1 << 20, 256 << 20
+	for name, c := range map[string]struct {
+		live, rate, most float64
+		percent          int
+	}{
+		"idle":                  {10 * mb, 0.1 * mb, most, 100},
+		"lightly used":          {10 * mb, 6 * mb, most, 300},
+		"busy":                  {64 * mb, 500 * mb, most, 300},
+		"large":                 {200 * mb, 500 * mb, most, 100},
+		"larger than the bound": {2000 * mb, 500 * mb, most, 100},
+		"in little memory":      {20 * mb, 500 * mb, most / 8, 100},
+		"empty":                 {0, 500 * mb, most, 6400},
+	} {
+		if got := percentFor(c.live, c.rate, c.most); got != c.percent {
+			t.Errorf("%s: GOGC is %d, want %d", name, got, c.percent)
+		}
+	}
+}
+
+func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
+	fit := fitter{count: 32, most: 32}
+	for i, step := range []struct {
+		busy          float64
+		periods, want int
+	}{
+		{2, calmPeriods - 1, 32}, {12, 1, 32}, {2, calmPeriods - 1, 32}, {2, 1, 16},
+		{2, 10 * calmPeriods, leastProcessors},
+		{5.5, 1, 12}, {5.5, 10 * calmPeriods, 12},
+		{11, 1, 24}, {23, 1, 32}, {32, 1, 32},
+	} {
+		for range step.periods {
+			fit.note(step.busy)
+		}
+		if fit.count != step.want {
+			t.Errorf("step %d: %d processors, want %d", i, fit.count, step.want)
+		}
+	}
+}
