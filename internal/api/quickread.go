@@ -15,15 +15,15 @@ type keyRead struct {
 	request pb.RangeRequest
 }
 
-// quickRead takes a linearizable Range of one key's current value, without a goroutine.
+// quickRead takes a Range of one key's current value, without a goroutine.
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 	read := &keyRead{server: s, call: call}
 	request := &read.request
 	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil ||
-		request.Serializable || len(request.RangeEnd) > 0 || request.Revision > 0 {
+		len(request.RangeEnd) > 0 || request.Revision > 0 {
 		return false
 	}
-	s.replica.ReadKey(paceOf(call), read)
+	s.replica.ReadKey(paceOf(call), consistencyOf(request.Serializable), read)
 	return true
 }
 

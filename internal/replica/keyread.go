@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -14,13 +16,18 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// keyRepliesBytes is where a helper stops adding answers to one reply. It is
-// asked again for the rest.
-const keyRepliesBytes = 1 << 20
+const (
+	// keysInTurn is how many of a round's reads share a goroutine, and a call to a
+	// helper. Each looks a key up, perhaps on disk, and writes to a socket.
+	keysInTurn = 64
+	// keyRepliesBytes is where a helper stops adding answers to one reply. It is
+	// asked again for the rest.
+	keyRepliesBytes = 1 << 20
+)
 
-// A KeyRead is the commonest call, a linearizable read of one key. It is all
-// waiting and hardly any work, so it has no goroutine: its round answers it, or
-// forwards it together with others.
+// A KeyRead is the commonest call, a read of one key. It is all waiting and
+// hardly any work, so it has no goroutine: its round answers it, or forwards it
+// together with others.
 type KeyRead interface {
 	Request() (state.Credential, *pb.RangeRequest)
 	// Answer is called once, and must not block. The reply is only lent.
@@ -35,34 +42,67 @@ func deliver(reads []KeyRead) {
 	}
 }
 
-// ReadKey answers a read after a round that starts after this call.
-func (r *Replica) ReadKey(pace batch.Pace, read KeyRead) { r.reads.Add(pace, reader{key: read}) }
+// ReadKey answers a read: a linearizable one after a round that starts after this call.
+func (r *Replica) ReadKey(pace batch.Pace, consistency Consistency, read KeyRead) {
+	if consistency == Linearizable {
+		r.reads.Add(pace, reader{key: read})
+	} else {
+		r.localReads.Add(pace, read)
+	}
+}
+
+// GatherReads calls burst, and keeps the reads that it starts together.
+func (r *Replica) GatherReads(burst func()) {
+	r.localReads.Gather(func() { r.reads.Gather(burst) })
+}
+
+// runLocalReads answers serializable reads, whose round is over at once.
+func (r *Replica) runLocalReads(reads []KeyRead, info batch.Info) {
+	round := Round{Here: r.ready.Load(), opened: info.Opened}
+	if !round.Here {
+		round.Err = ErrBehind
+	}
+	r.answerKeys(round, reads)
+}
+
+// answerKeys answers a round's reads, and returns when all have been delivered.
+func (r *Replica) answerKeys(round Round, reads []KeyRead) {
+	var others sync.WaitGroup
+	for ; len(reads) > keysInTurn; reads = reads[keysInTurn:] {
+		share := reads[:keysInTurn]
+		others.Go(func() { r.answerInTurn(round, share) })
+	}
+	r.answerInTurn(round, reads)
+	others.Wait()
+}
+
+func (r *Replica) answerInTurn(round Round, reads []KeyRead) {
+	if len(reads) > 0 && round.Err == nil && (!round.Here || round.Cold) {
+		reads = r.forwardKeys(round, reads)
+	}
+	if len(reads) > 0 && round.Err == nil && r.store.Applier.Applied() >= round.Index && !r.auditor.diverged.Load() {
+		reads = r.lookUp(reads, round.opened.Add(forwardLimit))
+	}
+	if len(reads) > 0 {
+		r.refuseKeys(reads, cmp.Or(round.Err, ErrBehind))
+	}
+}
 
 var keyReplies = sync.Pool{New: func() any { return new(state.KeyReply) }}
 
-// answerKeys answers some of a round's reads.
-func (r *Replica) answerKeys(round Round, reads []KeyRead) {
-	if round.Err != nil {
-		r.refuseKeys(reads, round.Err)
-		return
-	}
-	if !round.Here || round.Cold {
-		if reads = r.forwardKeys(round, reads); len(reads) == 0 {
-			return
-		}
-	}
-	if r.store.Applier.Applied() < round.Index || r.auditor.diverged.Load() {
-		r.refuseKeys(reads, ErrBehind)
-		return
-	}
+// lookUp answers reads from this replica's file. It returns those that a slow
+// disk has kept waiting past the deadline.
+func (r *Replica) lookUp(reads []KeyRead, deadline time.Time) []KeyRead {
 	view, scratch := r.PinLocal(), keyReplies.Get().(*state.KeyReply)
-	for _, read := range reads {
-		c, request := read.Request()
-		read.Answer(scratch.Query(view, c, request))
+	n := 0
+	for ; n < len(reads) && (time.Until(deadline) > 0 || !r.store.Backend.DiskBound()); n++ {
+		c, request := reads[n].Request()
+		reads[n].Answer(scratch.Query(view, c, request))
 	}
 	view.Release()
 	keyReplies.Put(scratch)
-	deliver(reads)
+	deliver(reads[:n])
+	return reads[n:]
 }
 
 func (r *Replica) refuseKeys(reads []KeyRead, why error) {
@@ -139,7 +179,7 @@ func (r *Replica) serveKeyReads(ctx context.Context, body []byte) ([]byte, error
 	}
 	view := r.PinLocal()
 	defer view.Release()
-	replies, err := answerList(view, commands)
+	replies, err := answerList(ctx, view, commands)
 	if !r.sound() {
 		return nil, ErrBehind
 	}
@@ -148,11 +188,14 @@ func (r *Replica) serveKeyReads(ctx context.Context, body []byte) ([]byte, error
 
 var errNotKeyRead = errors.New("not a read of one key")
 
-func answerList(view *backend.View, commands []state.Command) ([]byte, error) {
+func answerList(ctx context.Context, view *backend.View, commands []state.Command) ([]byte, error) {
 	scratch := keyReplies.Get().(*state.KeyReply)
 	defer keyReplies.Put(scratch)
 	var results [][]byte
 	for size := 0; size < keyRepliesBytes && len(results) < len(commands); {
+		if ctx.Err() != nil { // the disk is slow, and the asker has moved on
+			return nil, ErrBehind
+		}
 		c, request, err := commands[len(results)].Decode()
 		one, ok := request.(*pb.RangeRequest)
 		if err != nil || !ok || len(one.RangeEnd) > 0 {

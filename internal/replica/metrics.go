@@ -20,7 +20,7 @@ func newMetrics(r *Replica) metrics {
 	forwarded := declare.Counters("swapline_forwarded_requests_total", "Requests that this replica passed to another.", "kind")
 	return metrics{
 		readRounds:      declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
-		refusedReads:    declare.Counter("swapline_refused_reads_total", "Linearizable reads refused for want of a leader or of a replica that is up to date."),
+		refusedReads:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		throttledWrites: declare.Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor."),
 		audits:          declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
 		disputedAudits:  declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from the majority's."),

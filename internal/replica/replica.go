@@ -69,8 +69,9 @@ type Replica struct {
 	peerPort      context.Context
 	closePeerPort context.CancelFunc
 
-	reads  *batch.Batcher[reader]
-	writes *batch.Batcher[write]
+	reads      *batch.Batcher[reader]
+	localReads *batch.Batcher[KeyRead]
+	writes     *batch.Batcher[write]
 	// writeBytes is the weight of the writes that are not yet answered.
 	writeBytes  atomic.Int64
 	writeBudget int64
@@ -117,6 +118,7 @@ func (r *Replica) wire() error {
 	r.metrics = newMetrics(r)
 	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: readSpacing}, r.runReadRound)
 	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
+	r.localReads = batch.New(batch.Spacing{}, r.runLocalReads)
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
 	r.watches = watch.NewHub(watch.Options{
@@ -222,6 +224,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	tasks.Wait()
 	r.auditor.drain()
 	r.reads.Wait()
+	r.localReads.Wait()
 	r.writes.Wait()
 	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {
 		return r.close(cause)

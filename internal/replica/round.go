@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -29,10 +28,6 @@ const (
 // longer than an election takes. Its clients are then better off elsewhere.
 const cutOffPatience = 20 * time.Millisecond
 
-// keysInTurn is how many of a round's reads share a goroutine, and a call to a
-// helper. Each looks a key up, perhaps on disk, and writes to a socket.
-const keysInTurn = 64
-
 // Round is what one read round found out. Every write acknowledged before any
 // of its reads arrived is at or below Index.
 type Round struct {
@@ -53,9 +48,6 @@ type reader struct {
 	// indexOnly spares the goroutine the wait for this replica to reach the index.
 	indexOnly bool
 }
-
-// GatherReads calls burst, and keeps the reads that it starts in one round.
-func (r *Replica) GatherReads(burst func()) { r.reads.Gather(burst) }
 
 // AwaitRound returns the outcome of a round that starts after this call. It
 // needs no context, since a round always ends in time.
@@ -96,15 +88,7 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	for _, reader := range waiting {
 		reader.outcome <- round
 	}
-	var helpers sync.WaitGroup
-	for ; len(keys) > keysInTurn; keys = keys[keysInTurn:] {
-		share := keys[:keysInTurn]
-		helpers.Go(func() { r.answerKeys(round, share) })
-	}
-	if len(keys) > 0 {
-		r.answerKeys(round, keys)
-	}
-	helpers.Wait()
+	r.answerKeys(round, keys)
 	if len(keys) > 0 && round.Err == nil {
 		r.throttle.note(afterIndex, time.Since(indexed), time.Now())
 	}
