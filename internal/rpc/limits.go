@@ -51,6 +51,8 @@ const (
 	streamCost = 512
 	// writeSize is how much output is gathered for one write.
 	writeSize = 64 << 10
+	// nearlySent is the rest of a message that other streams wait for.
+	nearlySent = 48 << 10
 	// turnSize is how much one connection writes before others get a turn.
 	turnSize = 256 << 10
 	// maxUnsent is the backlog at which we stop reading a client's requests.

@@ -128,16 +128,20 @@ func (s *Stream) joinQueue() {
 	}
 }
 
-// fill adds queued data to the next write, a frame from each stream in turn.
+// fill adds queued data to the next write, a frame from each stream in turn. A
+// message that is nearly sent keeps its turn: when the client's window is the
+// limit, sharing it would only make every such message late.
 func (c *conn) fill() {
 	for len(c.waiting) > 0 && c.hasRoom() {
 		s := c.waiting[0]
-		c.waiting[0], c.waiting = nil, c.waiting[1:]
-		s.inQueue = false
-		if s.window <= 0 {
+		if s.window > 0 {
+			s.unsent = s.unsent[s.writeData(s.unsent):]
+		}
+		if left := len(s.unsent); left > 0 && left <= nearlySent && s.window > 0 {
 			continue
 		}
-		if s.unsent = s.unsent[s.writeData(s.unsent):]; len(s.unsent) > 0 {
+		c.waiting[0], c.waiting = nil, c.waiting[1:]
+		if s.inQueue = false; len(s.unsent) > 0 {
 			s.joinQueue()
 		} else {
 			s.onSent()

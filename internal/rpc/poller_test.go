@@ -65,3 +65,27 @@ func TestHeldRepliesLeaveWithTheFirstDelivery(t *testing.T) {
 		}
 	}
 }
+
+func TestMiddlingRepliesShareANarrowWindowInOrder(t *testing.T) {
+	const replies = 6
+	c := start(t, setup{inline: func(call *Stream, _ []byte) bool {
+		call.Reply(&testpb.SimpleResponse{Payload: &testpb.Payload{Body: make([]byte, nearlySent)}}, nil)
+		return true
+	}}).raw()
+	for range replies {
+		c.call(unaryPath, asking(0))
+	}
+	c.sync()
+	_ = c.framer.WriteWindowUpdate(0, replies*nearlySent)
+	var last uint32
+	await(c, func(f http2.Frame) bool {
+		if data, ok := f.(*http2.DataFrame); ok {
+			if data.StreamID < last {
+				t.Fatalf("stream %d was left unfinished for stream %d", data.StreamID, last)
+			}
+			last = data.StreamID
+		}
+		trailers, ok := f.(*http2.MetaHeadersFrame)
+		return ok && trailers.StreamEnded() && trailers.StreamID == 2*replies-1
+	})
+}
