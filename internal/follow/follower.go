@@ -132,9 +132,6 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			return nil, &store.Doubt{Reason: "the cluster was founded again, and this file is from before"}
 		}
 		takesFile = takesFile || s.tooOld
-		if s.busy { // waiting in a crowd is no reason to trouble the leader
-			hopeful = time.Now()
-		}
 		if time.Since(began) > upstreamSilence {
 			f.Routes.Set(route.Route{Term: way.Term})
 		}
@@ -142,7 +139,10 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			warned = true
 			f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked))
 		}
-		wait.Sleep(ctx, about(pause))
+		wait.Sleep(ctx, max(about(pause), s.turn))
+		if s.busy { // waiting in a crowd is no reason to trouble the leader
+			hopeful = time.Now()
+		}
 	}
 	return nil, nil
 }

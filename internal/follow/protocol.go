@@ -39,6 +39,11 @@ const (
 	ackInterval       = time.Second
 	downstreamSilence = 3 * time.Second
 
+	// Replicas that wait for a file are given turns this far apart, so a crowd of
+	// a thousand asks a voter no more often than one of forty.
+	turnGap = 10 * time.Millisecond
+	maxTurn = 10 * time.Second
+
 	handshakeTimeout = 500 * time.Millisecond
 	maxFrameBytes    = 1 << 20
 )
@@ -65,6 +70,8 @@ type answer struct {
 	TooOld bool
 	// Busy adds that the answerer is sending its file to another, so sources are on their way.
 	Busy bool
+	// Turn is how long a replica that wants a file should wait before it asks again.
+	Turn time.Duration
 	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
 	Beside, Below []string
 }

@@ -26,6 +26,8 @@ type search struct {
 	tooOld bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
+	// turn is the longest wait that any asked for.
+	turn time.Duration
 	// ownVoters and strangers count who answered at the top of the tree: voters
 	// of this replica's cluster, and replicas of another.
 	ownVoters, strangers int
@@ -61,6 +63,7 @@ func (s *search) run(ctx context.Context, level []string) *feed {
 				s.ownVoters++
 			}
 			s.tooOld, s.busy = s.tooOld || f.answer.TooOld, s.busy || f.answer.Busy
+			s.turn = max(s.turn, min(f.answer.Turn, maxTurn))
 			level, below = append(level, f.answer.Beside...), append(below, f.answer.Below...)
 		}
 		level = below

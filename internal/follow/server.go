@@ -31,6 +31,7 @@ type Server struct {
 
 	mu    sync.Mutex
 	below []*downstream
+	turns turns
 
 	// latest is the last frame made. The downstreams that keep up all want it.
 	latestMu sync.Mutex
@@ -51,6 +52,16 @@ type downstream struct {
 	hold uint64
 	// fetching is set until it has its file.
 	fetching bool
+}
+
+// turns spaces out the replicas that will ask for a file again.
+type turns struct{ last time.Time }
+
+// next gives out the first free turn, as the wait until then.
+func (t *turns) next(now time.Time) time.Duration {
+	wait := min(max(t.last.Sub(now), 0)+turnGap, maxTurn)
+	t.last = now.Add(wait)
+	return wait
 }
 
 // NewServer registers the feed service with the network.
@@ -147,6 +158,9 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	path := reply.Beat.Path
 	if spared || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
 		reply.Busy || reply.TooOld && !req.TakesFile {
+		if reply.TooOld && req.TakesFile {
+			reply.Turn = s.turns.next(time.Now())
+		}
 		return nil, reply
 	}
 	d := &downstream{id: id, url: req.URL, hold: max(req.After, oldest), fetching: reply.TooOld}
