@@ -40,8 +40,13 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) with(member uint64) traffic {
-	label := m.label(member)
+// with returns the series of a connection. Feeds share theirs: every read replica
+// asks every voter for room, and they would leave no label for a later member.
+func (m *metrics) with(member uint64, s Service) traffic {
+	label := "feeds"
+	if s != Feed {
+		label = m.label(member)
+	}
 	return traffic{
 		sent:            m.sent.WithLabelValues(label),
 		received:        m.received.WithLabelValues(label),

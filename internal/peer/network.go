@@ -165,7 +165,7 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) {
 		}
 		return
 	}
-	n.services[opening.Service](ctx, newConn(socket, opening, opening.From, n.metrics.with(opening.From.Member)))
+	n.services[opening.Service](ctx, newConn(socket, opening, opening.From, n.metrics.with(opening.From.Member, opening.Service)))
 }
 
 // answer is the listener's half of the handshake. It answers a replica that it
@@ -196,7 +196,7 @@ func (n *Network) Dial(ctx context.Context, to Address, s Service) (*Conn, error
 	conn, err := n.dial(ctx, to.URL, hello{Service: s, From: n.options.Identity(), To: to.Member})
 	if err != nil {
 		if ctx.Err() == nil && to.Member != 0 {
-			n.metrics.with(to.Member).sendFailures.Inc()
+			n.metrics.with(to.Member, s).sendFailures.Inc()
 		}
 		return nil, fmt.Errorf("dial %s: %w", to.URL, err)
 	}
@@ -229,7 +229,7 @@ func (n *Network) dial(ctx context.Context, peerURL string, opening hello) (*Con
 	if err != nil {
 		return nil, err
 	}
-	conn := newConn(socket, opening, reply.From, n.metrics.with(reply.From.Member))
+	conn := newConn(socket, opening, reply.From, n.metrics.with(reply.From.Member, opening.Service))
 	conn.traffic.roundTrip.Observe(time.Since(asked).Seconds())
 	return conn, nil
 }

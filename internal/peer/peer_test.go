@@ -275,7 +275,7 @@ func TestRawBytesMayFollowFrames(t *testing.T) {
 func TestMetricLabelsAreBounded(t *testing.T) {
 	m := newMetrics(prometheus.NewRegistry())
 	for member := range uint64(10 * maxLabels) {
-		m.with(member)
+		m.with(member, Calls)
 	}
 	if series := testutil.CollectAndCount(m.sent); series != maxLabels+1 {
 		t.Errorf("%d series", series)
