@@ -66,9 +66,23 @@ plan was a jump from version v to v & (v - 1). That has two faults: computing th
 path, which may have been swept, and version numbers restart when a key is deleted, so a lock that is taken and released
 all day stays linear.
 
-Each version instead gets a level from a hash of its revision, and keeps a link to the newest earlier version of each
-level. A new version's links are a function of its predecessor's index entry, so a write reads no history. The hottest key
-takes about 25 lookups, and `TestPastReadOfAHotKeyTakesFewHops` bounds it. A key written once has no links.
+Each version instead has a level, and keeps a link to the newest earlier version of each level. A new version's links are
+a function of its predecessor's index entry, so a write reads no history. A key written once has no links.
+
+At first the level came from a hash of the revision, with one version in eight reaching the next. With 10,000 versions of
+each key that lost to etcd. The profile was all cache misses in the tree, 2.2 us a lookup, so the cure was fewer lookups.
+
+| Levels | Lookups at 10,000 versions | `BenchmarkDeepPast -keys 1000000`, busy machine |
+|---|---|---|
+| Random, one in eight | 27 | 62 and 68 us |
+| Random, one in two | about 14, by arithmetic | not built |
+| **Every second version** (75ad385) | 9 | 19 us |
+
+A perfect skip list needs a counter, which version numbers could not be. But the links are one: bit n of the count is set
+exactly when links n and n+1 differ. So the level is read off the predecessor's links, and survives deletions. The price is a
+link of 2 to 4 bytes for each doubling of a key's retained versions; a put's time did not change measurably. Readers and
+hashes never depended on the levels, so the format is the same. A history written half by each version read back right at
+all 2,100 revisions. A cache of links in memory was the other idea, and would have helped only the upper levels.
 
 ## What the sweep spares
 

@@ -84,4 +84,5 @@ benchmark's largest live heap fell from 376 to 185 MB. The table above is from b
 it was on a machine with a load over 100 and decides nothing: 8,000 against 13,500 skewed, and 5,100 against 4,600 uniform.
 
 Background work rests as long as it has worked, which made defragmenting an idle 190 MB file take 3.9 and 4.2 s.
-Resting only while writes arrive made it 2.0 and 1.8 s (a busy shared machine).
+Resting only while writes arrive made it 2.0 and 1.8 s (a busy shared machine). The later steps are in
+[every-feature-beside-etcd.md](every-feature-beside-etcd.md).
