@@ -242,7 +242,10 @@ func TestProgressShowsAndCancelEndsATransfer(t *testing.T) {
 	var midway Progress
 	_, err := r.fetchFromScript(ctx, func(conn net.Conn) {
 		_, _ = conn.Write(joinFrames(frames[:4]...))
-		midway = r.receiver.Progress()
+		// Pieces are written a moment after they are read. If none is, the fetch stalls and ends.
+		for midway = r.receiver.Progress(); midway.Active && midway.Received == 0; midway = r.receiver.Progress() {
+			time.Sleep(time.Millisecond)
+		}
 		cancel()
 	})
 	expectError(t, err, context.Canceled)
