@@ -153,7 +153,7 @@ func (r restored) events(from, _ int64) (events []*mvccpb.Event) {
 	check(r.t, state.History(v, from, math.MaxInt64, func(e state.Event) bool {
 		previous, err := state.Previous(v, e)
 		check(r.t, err)
-		events = append(events, &mvccpb.Event{Type: e.Type, Kv: e.Clone().Kv, PrevKv: previous})
+		events = append(events, &mvccpb.Event{Type: e.Type, Kv: proto.CloneOf(e.Kv), PrevKv: previous})
 		return true
 	}))
 	return events

@@ -5,9 +5,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/watch"
@@ -34,7 +31,7 @@ func (c watchCluster) Applied(ctx context.Context, index uint64, limit time.Dura
 
 func (c watchCluster) Transferring() bool { return c.store.Receiver.Progress().Active }
 
-func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) (*pb.WatchResponse, error) {
+func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
 	hop := 0
 	if from.Upstream {
 		hop = maxHops - 1
@@ -46,12 +43,7 @@ func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Wan
 	}
 	ctx, cancel := context.WithTimeout(ctx, feedLimit)
 	defer cancel()
-	reply, err := c.network.Call(ctx, helper, peer.CallEvents, body)
-	if err != nil {
-		return nil, err
-	}
-	excerpt := &pb.WatchResponse{}
-	return excerpt, proto.Unmarshal(reply, excerpt)
+	return c.network.Call(ctx, helper, peer.CallEvents, body)
 }
 
 func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
@@ -68,5 +60,5 @@ func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
 	if !r.ready.Load() || !r.sound() {
 		return nil, ErrBehind
 	}
-	return proto.Marshal(excerpt)
+	return excerpt, nil
 }

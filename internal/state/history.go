@@ -3,7 +3,6 @@ package state
 import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
 )
@@ -34,11 +33,8 @@ func (e *Event) describe(v *version, previous locator) {
 	}
 }
 
-// Clone returns a copy that shares nothing.
-func (e Event) Clone() Event { return Event{proto.CloneOf(e.Event), e.previous} }
-
 // History lends the events of the revisions [from, end) to visit, in order, until
-// it returns false. It must Clone an event to keep any part of it.
+// it returns false. It must copy whatever it keeps of one.
 // A start below the compaction floor gives rpctypes.ErrGRPCCompacted.
 func History(r backend.Reader, from, end int64, visit func(Event) bool) error {
 	k := keyspaceOf(r)

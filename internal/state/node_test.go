@@ -137,7 +137,7 @@ func (n *node) history(from int64) []*mvccpb.Event {
 func (n *node) withPrevious(r backend.Reader, e Event) *mvccpb.Event {
 	previous, err := Previous(r, e)
 	n.check(err)
-	return &mvccpb.Event{Type: e.Type, Kv: e.Clone().Kv, PrevKv: previous}
+	return &mvccpb.Event{Type: e.Type, Kv: proto.CloneOf(e.Kv), PrevKv: previous}
 }
 
 func (n *node) applyCommand(cmd Command, wantReply bool) Result {

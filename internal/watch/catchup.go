@@ -99,7 +99,7 @@ func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery
 		return
 	}
 	slices.SortFunc(window, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
-	d := delivery{hub: h, reader: reader, to: &index{}, isPass: true, ahead: window}
+	d := delivery{hub: h, encoder: encoder{reader: reader}, to: &index{}, isPass: true, ahead: window}
 	end = replay(&d)
 	d.finish()
 	for _, w := range window {

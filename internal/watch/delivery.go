@@ -2,23 +2,17 @@ package watch
 
 import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
 )
-
-// eventsField is the number of WatchResponse.events on the wire.
-const eventsField = 11
 
 // A delivery offers a run of events, in order, to an index of watchers, and ends
 // with one response for each watcher that took any. The applier's batches, the
 // file's history and a peer's excerpts all arrive this way.
 type delivery struct {
-	hub    *Hub
-	reader backend.Reader // holds the events' previous versions; nil if the events do
-	to     *index
+	encoder
+	hub *Hub
+	to  *index
 	// A pass serves watchers that are behind, which any other delivery skips.
 	// Each joins its index when the events reach its cursor.
 	isPass  bool
@@ -26,10 +20,8 @@ type delivery struct {
 	reading int        // have joined, and not run out of room
 
 	matched [][]*watcher // by the latest event
-	whole   mvccpb.Event // the one being encoded
 	takers  []*watcher
 	bytes   int // encoded so far
-	err     error
 }
 
 // full reports whether a pass should stop. The watchers ahead get one that starts where they are.
@@ -58,12 +50,12 @@ func (d *delivery) offer(event state.Event) {
 			case !d.takes(w, event):
 			case w.prevKV:
 				if withPrevious == nil {
-					withPrevious = d.encode(event, d.previous(event))
+					withPrevious = d.encode(event, true)
 				}
 				d.give(w, event, withPrevious)
 			default:
 				if plain == nil {
-					plain = d.encode(event, nil)
+					plain = d.encode(event, false)
 				}
 				d.give(w, event, plain)
 			}
@@ -113,32 +105,10 @@ func (d *delivery) give(w *watcher, event state.Event, encoded []byte) {
 	w.stream.out.charge(len(encoded))
 }
 
-func (d *delivery) previous(event state.Event) *mvccpb.KeyValue {
-	if d.reader == nil {
-		return event.PrevKv
-	}
-	previous, err := state.Previous(d.reader, event)
-	d.fail(err)
-	return previous
-}
-
-// encode returns the event as it appears inside a WatchResponse.
-func (d *delivery) encode(event state.Event, previous *mvccpb.KeyValue) []byte {
-	d.whole.Type, d.whole.Kv, d.whole.PrevKv = event.Type, event.Kv, previous
-	size := proto.Size(&d.whole)
-	encoded := make([]byte, 0, protowire.SizeTag(eventsField)+protowire.SizeBytes(size))
-	encoded = protowire.AppendTag(encoded, eventsField, protowire.BytesType)
-	encoded = protowire.AppendVarint(encoded, uint64(size))
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(encoded, &d.whole)
-	d.fail(err)
+func (d *delivery) encode(event state.Event, withPrevious bool) []byte {
+	encoded := d.append(nil, event, withPrevious)
 	d.bytes += len(encoded)
 	return encoded
-}
-
-func (d *delivery) fail(err error) {
-	if d.err == nil {
-		d.err = err
-	}
 }
 
 // finish queues the responses. After a failure they may be incomplete, so every stream ends first.

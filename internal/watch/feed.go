@@ -7,6 +7,7 @@ import (
 	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
@@ -16,8 +17,13 @@ import (
 // head then runs ahead of the file, and a cursor between the two is parked
 // until an excerpt or the file reaches it. Streams notice nothing.
 
-// excerptBytes crosses even a slow link that is busy with the file in good time.
-const excerptBytes = 512 << 10
+const (
+	// excerptBytes crosses even a slow link that is busy with the file in good time.
+	excerptBytes = 512 << 10
+	// excerptsAhead are fetched one after another without waiting for the hub,
+	// which takes as long to deliver one as a peer does to send it.
+	excerptsAhead = 8
+)
 
 // A Want says which excerpt a hub needs.
 type Want struct {
@@ -31,76 +37,85 @@ type Want struct {
 // ErrOtherPermissions is that refusal.
 var ErrOtherPermissions = errors.New("permissions have changed since the watchers were checked")
 
-// Excerpt answers a Want with whole revisions. The header says through which,
-// Fragment that there are more, and CompactRevision that From is gone.
-func Excerpt(r backend.Reader, want Want) (*pb.WatchResponse, error) {
+// Excerpt answers a Want with whole revisions, as an encoded WatchResponse. Its header
+// says through which, Fragment that there are more, and CompactRevision that From is gone.
+func Excerpt(r backend.Reader, want Want) ([]byte, error) {
 	if now := authRevision(r); now != want.AuthRevision || now == unknownAuth {
 		return nil, ErrOtherPermissions
 	}
 	mark := r.Mark()
 	excerpt := newResponse(noWatchID, mark.Revision)
 	if want.From > mark.Revision {
-		return excerpt, nil
+		return proto.Marshal(excerpt)
 	}
 	if want.From < mark.Floor {
 		excerpt.CompactRevision = mark.Floor
-		return excerpt, nil
+		return proto.Marshal(excerpt)
 	}
-	var size int
-	var failed error
-	end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), passEvents,
-		func() bool { return size >= excerptBytes || failed != nil },
-		func(event state.Event) {
-			whole := event.Clone().Event
-			if want.PrevKV && failed == nil {
-				whole.PrevKv, failed = state.Previous(r, event)
-			}
-			size += len(event.Kv.Key) + len(event.Kv.Value) + len(whole.PrevKv.GetValue())
-			excerpt.Events = append(excerpt.Events, whole)
-		})
+	const usualEventBytes = 2 << 10 // a guess, which spares a long excerpt most of its regrowth
+	end := min(want.From+passEvents, mark.Revision+1)
+	events := make([]byte, 0, min(end-want.From, excerptBytes/usualEventBytes+16)*usualEventBytes)
+	e := encoder{reader: r}
+	end, err := readRevisions(r, want.From, end, passEvents,
+		func() bool { return len(events) >= excerptBytes || e.err != nil },
+		func(event state.Event) { events = e.append(events, event, want.PrevKV) })
+	if err = cmp.Or(err, e.err); err != nil {
+		return nil, err
+	}
 	excerpt.Header.Revision, excerpt.Fragment = end-1, end <= mark.Revision
-	return excerpt, cmp.Or(err, failed)
+	return proto.MarshalOptions{}.MarshalAppend(events, excerpt)
 }
 
-// A meal is what one call of feed achieved.
+// A meal is one round of feeding.
 type meal struct {
-	head int64
-	news bool // the peer had events
-	more bool // and has more already
+	hub   *Hub
+	fetch func(Want) ([]byte, error)
+	err   error
+
+	head int64 // the hub's, afterwards
+	news bool  // the peer had events
+	more bool  // and has more already
 }
 
 // feed fetches and delivers what follows the head, and then what the earliest
 // parked watcher needs. If the peer has compacted that, the watchers below its
 // floor are cancelled unless spare says otherwise, and hold up nobody either way.
-func (h *Hub) feed(fetch func(Want) (*pb.WatchResponse, error), spare func(revision int64) bool) (m meal, err error) {
-	course := func(choose func() (int64, bool)) (want Want, floor int64) {
-		var wanted bool
-		h.await(func() {
-			want.From, wanted = choose()
-			want.PrevKV, want.AuthRevision = h.wantPrevKV > 0, h.checkedAuth
-		})
-		if !wanted {
-			return want, 0
+func (h *Hub) feed(fetch func(Want) ([]byte, error), spare func(revision int64) bool) (meal, error) {
+	m := meal{hub: h, fetch: fetch}
+	m.serve(h.wantNext, excerptsAhead)
+	if from, floor := m.serve(h.wantParked(0), 1); floor != 0 {
+		if !spare(from) {
+			h.await(func() { h.unpark(); h.cancelCompacted(from, floor) })
 		}
-		var excerpt *pb.WatchResponse
-		if excerpt, err = fetch(want); err != nil {
-			return want, 0
+		m.serve(h.wantParked(floor), 1)
+	}
+	h.await(func() { m.head = h.head })
+	return m, m.err
+}
+
+// serve gives the hub up to so many consecutive excerpts, from where choose says.
+// If the peer has compacted one, it returns where that was to start, and the peer's floor.
+func (m *meal) serve(choose func() (int64, bool), excerpts int) (from, floor int64) {
+	h := m.hub
+	var next Want
+	var wanted bool
+	h.await(func() {
+		next.From, wanted = choose()
+		next.PrevKV, next.AuthRevision = h.wantPrevKV > 0, h.checkedAuth
+	})
+	for ; wanted && m.err == nil && excerpts > 0; excerpts-- {
+		want, excerpt := next, &pb.WatchResponse{}
+		encoded, err := m.fetch(want)
+		if m.err = cmp.Or(err, proto.Unmarshal(encoded, excerpt)); m.err != nil {
+			break
 		}
+		h.inbox.post(func() { h.take(want, excerpt) })
 		m.news = m.news || len(excerpt.Events) > 0
-		m.more = m.more || excerpt.Fragment
-		h.await(func() { h.take(want, excerpt); m.head = h.head })
-		return want, excerpt.CompactRevision
+		wanted, next.From = excerpt.Fragment, excerpt.Header.GetRevision()+1
+		from, floor = want.From, excerpt.CompactRevision
 	}
-	if course(h.wantNext); err != nil {
-		return m, err
-	}
-	if want, floor := course(h.wantParked(0)); floor != 0 {
-		if !spare(want.From) {
-			h.await(func() { h.unpark(); h.cancelCompacted(want.From, floor) })
-		}
-		course(h.wantParked(floor))
-	}
-	return m, err
+	m.more = m.more || wanted
+	return from, floor
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.
@@ -131,6 +146,9 @@ func (h *Hub) wantNext() (from int64, ok bool) {
 // wantParked chooses the earliest parked cursor from least on.
 func (h *Hub) wantParked(least int64) func() (int64, bool) {
 	return func() (from int64, ok bool) {
+		view := h.opts.Pin()
+		defer view.Release()
+		h.parkBeyond(view.Mark().Revision) // the last excerpt may only just have been taken
 		from = math.MaxInt64
 		for w := range h.parked {
 			if w.next >= least {

@@ -95,7 +95,7 @@ func (f *fixture) feed() error {
 
 func spareNobody(int64) bool { return false }
 
-func (f *fixture) excerpt(want Want) (*pb.WatchResponse, error) {
+func (f *fixture) excerpt(want Want) ([]byte, error) {
 	view := f.Pin()
 	defer view.Release()
 	return Excerpt(view, want)

@@ -172,7 +172,7 @@ func (h *Hub) advance(b batch) {
 
 // deliver moves the head over events that start no later than just after it.
 func (h *Hub) deliver(reader backend.Reader, events []state.Event, through int64) {
-	d := delivery{hub: h, reader: reader, to: &h.watchers}
+	d := delivery{hub: h, encoder: encoder{reader: reader}, to: &h.watchers}
 	d.offerAll(events, h.head+1)
 	h.head = max(h.head, through)
 	d.finish()

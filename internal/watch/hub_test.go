@@ -355,7 +355,7 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "2"))
 	c := f.connect(nobody)
-	_, err := f.hub.feed(func(want Want) (*pb.WatchResponse, error) {
+	_, err := f.hub.feed(func(want Want) ([]byte, error) {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 		return f.excerpt(want)
 	}, spareNobody)
@@ -372,7 +372,7 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "1"), put("a", "2"))
 	create := sync.OnceFunc(func() { c.watch(key("a")) })
-	_, err := f.hub.feed(func(want Want) (*pb.WatchResponse, error) {
+	_, err := f.hub.feed(func(want Want) ([]byte, error) {
 		create()
 		return f.excerpt(want)
 	}, spareNobody)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -13,6 +11,8 @@ const (
 	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
 	lagCheckInterval = 250 * time.Millisecond
 	watchLag         = 100 * time.Millisecond
+	// farBehind is more entries than a replica applies within watchLag, so it is fed without that wait.
+	farBehind = 10_000
 	// feedPause is the most that being fed adds to an event's delay, beyond the round trip.
 	feedPause = 10 * time.Millisecond
 	// askUpstreamEvery sends one in so many fruitless requests to the upstream,
@@ -37,7 +37,7 @@ type Cluster interface {
 	// Transferring reports whether another file is on its way.
 	Transferring() bool
 	// Fetch has a peer answer want with [Excerpt].
-	Fetch(ctx context.Context, from Peer, want Want) (*pb.WatchResponse, error)
+	Fetch(ctx context.Context, from Peer, want Want) ([]byte, error)
 }
 
 // A Peer says whom to ask for an excerpt.
@@ -96,7 +96,7 @@ func (t *tender) failed() {
 // It feeds them even while the leader is too busy to say how far behind they are.
 func (t *tender) keepCurrent(ctx context.Context) bool {
 	index, unconfirmed := t.cluster.Committed()
-	if unconfirmed == nil && t.cluster.Applied(ctx, index, watchLag) {
+	if unconfirmed == nil && t.hub.fileReaches(index-min(index, farBehind), 0) && t.cluster.Applied(ctx, index, watchLag) {
 		return true
 	}
 	for lastNews := time.Now(); ; {
@@ -125,7 +125,7 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 // feed feeds the hub once, and pauses unless there is more. It stays with a peer for as long as that has news.
 func (t *tender) feed(ctx context.Context) (meal, bool) {
 	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
-	meal, err := t.hub.feed(func(want Want) (*pb.WatchResponse, error) { return t.cluster.Fetch(ctx, peer, want) }, t.logMayBring)
+	meal, err := t.hub.feed(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) }, t.logMayBring)
 	if t.misses++; err == nil && meal.news {
 		t.misses = 0
 	} else if !peer.Upstream {

@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
@@ -113,7 +112,7 @@ func (w *world) Applied(_ context.Context, index uint64, limit time.Duration) bo
 
 func (w *world) Transferring() bool { return w.transferring.Load() }
 
-func (w *world) Fetch(_ context.Context, from Peer, want Want) (*pb.WatchResponse, error) {
+func (w *world) Fetch(_ context.Context, from Peer, want Want) ([]byte, error) {
 	peer := w.helpers[from.Turn%uint64(len(w.helpers))]
 	if from.Upstream {
 		peer = w.leader
