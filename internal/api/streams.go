@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A stream that asked for a leader ends after leaderlessChecks in a row have found none, as in etcd.
@@ -91,14 +92,7 @@ func (s *streams) close(err error) {
 
 // endWhenLeaderless enforces require-leader on open streams until ctx ends.
 func (s *streams) endWhenLeaderless(ctx context.Context) {
-	ticker := time.NewTicker(leaderCheckInterval)
-	defer ticker.Stop()
-	for missed := 0; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for missed := 0; wait.Beat(ctx, leaderCheckInterval); {
 		if missed++; s.hasLeader() {
 			missed = 0
 		}

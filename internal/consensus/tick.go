@@ -29,8 +29,8 @@ func (n *Node) keepTime() {
 // tickWithLeader lets a heartbeat stand in for a follower's tick, which halves
 // its wake-ups while it is idle.
 func (n *Node) tickWithLeader() {
+	n.nextTick.Reset(n.HeartbeatInterval * 3 / 2)
 	if time.Since(n.lastUpkeep) > n.HeartbeatInterval/2 {
-		n.nextTick.Reset(n.HeartbeatInterval * 3 / 2)
 		n.upkeep()
 	}
 }

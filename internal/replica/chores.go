@@ -18,7 +18,7 @@ type chore func(context.Context) error
 
 func (r *Replica) keepHouse(ctx context.Context) {
 	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits()}
-	for pause := catchUpPause; wait.Sleep(ctx, pause); {
+	for pause := catchUpPause; wait.Beat(ctx, pause); {
 		if !r.ready.Load() {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )
 
@@ -169,15 +170,8 @@ func (s *Server) overBudget() bool { return s.queued.Load() > int64(s.opts.Budge
 
 // sweepUntil runs every connection's timers from one ticker.
 func (s *Server) sweepUntil(ctx context.Context) {
-	ticker := time.NewTicker(sweepPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.sweep(time.Now())
-		}
+	for wait.Beat(ctx, sweepPeriod) {
+		s.sweep(time.Now())
 	}
 }
 

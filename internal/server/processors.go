@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
 	// leastProcessors leaves room for a scan, a flush and a collection beside the requests.
 	leastProcessors = 6
 	// fitPeriod is how long a sudden load waits for each doubling.
-	fitPeriod = 200 * time.Millisecond
+	fitPeriod = 250 * time.Millisecond
 	// Processors double when they are over busyShare in use. They halve after
 	// calmPeriods in which that would have left them under calmShare.
 	busyShare   = 0.7
@@ -32,14 +34,7 @@ func fitProcessors(ctx context.Context) {
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	fit := fitter{count: most, most: most}
-	ticker := time.NewTicker(fitPeriod)
-	defer ticker.Stop()
-	for last, used := time.Now(), processTime(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
 		now, total := time.Now(), processTime()
 		changed := fit.note(float64(total-used) / float64(now.Sub(last)))
 		last, used = now, total

@@ -52,7 +52,7 @@ type Peer struct {
 // that come back, and moves them ever more rarely. It returns when ctx ends.
 func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Duration) {
 	t := tender{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
-	for t.served(); wait.Sleep(ctx, lagCheckInterval); {
+	for t.served(); wait.Beat(ctx, lagCheckInterval); {
 		// During a transfer, a watch that is yet to start should not start in the past.
 		needed := h.listening.Load() || !h.opts.Ready() || cluster.Transferring()
 		if !needed || t.keepCurrent(ctx) {
