@@ -25,38 +25,40 @@ type tortureCommand struct {
 }
 
 type tortureLoad struct {
-	Duration    time.Duration `default:"30s" help:"How long the load runs."`
-	Seed        uint64        `help:"Fixes the choice of requests and faults. Default: a random one."`
-	Rate        int           `default:"1000" help:"Checked reads and writes a second."`
-	BallastMiB  int64         `name:"ballast-mib" help:"MiB of other data to load first, to make the file large."`
-	BallastRate int           `help:"Values of that other data to rewrite each second."`
+	Duration     time.Duration `default:"30s" help:"How long the load runs."`
+	Seed         uint64        `help:"Fixes the choice of requests and faults. Default: a random one."`
+	Rate         int           `default:"1000" help:"Checked reads and writes a second."`
+	BallastMiB   int64         `name:"ballast-mib" help:"MiB of other data to load first, to make the file large."`
+	BallastRate  int           `help:"Values of that other data to rewrite each second. A quarter as many are read back."`
+	BallastValue uint16        `default:"3072" help:"Bytes in each of those values. Small ones make the index large."`
 }
 
 func (l tortureLoad) load() torture.Load {
 	if l.Seed == 0 {
 		l.Seed = rand.Uint64N(1e9)
 	}
-	return torture.Load{Seed: l.Seed, Rate: l.Rate, Ballast: l.BallastMiB << 20, BallastRate: l.BallastRate}
+	return torture.Load{Seed: l.Seed, Rate: l.Rate, Ballast: l.BallastMiB << 20, BallastRate: l.BallastRate, BallastValue: int(l.BallastValue)}
 }
 
 type tortureRun struct {
 	tortureLoad
 	tortureOutput
-	Voters       int      `default:"5" enum:"3,5,7" help:"Voters in each cluster: 3, 5 or 7."`
-	ReadReplicas int      `help:"Read replicas in each cluster."`
-	Secure       bool     `help:"Use TLS for clients and peers, and turn authentication on."`
-	Faults       []string `help:"Kinds of fault to use. Default: all. An unknown name lists them."`
-	Runs         int      `default:"1" help:"How many clusters to run, each with the next seed."`
-	Parallel     int      `default:"1" help:"How many of them run at once."`
-	Server       []string `sep:" " help:"The server's command, such as 'etcd'. Default: this program's serve."`
-	Dir          string   `type:"existingdir" help:"Where to make each run's directory. Default: the temporary directory."`
-	Keep         bool     `help:"Keep the history, logs and data of runs that pass, too."`
+	Voters       int           `default:"5" enum:"3,5,7" help:"Voters in each cluster: 3, 5 or 7."`
+	ReadReplicas int           `help:"Read replicas in each cluster."`
+	Secure       bool          `help:"Use TLS for clients and peers, and turn authentication on."`
+	Faults       []string      `help:"Kinds of fault to use. Default: all. An unknown name lists them."`
+	Rest         time.Duration `help:"Pause up to this much longer between faults, so that replicas also reach a steady state."`
+	Runs         int           `default:"1" help:"How many clusters to run, each with the next seed."`
+	Parallel     int           `default:"1" help:"How many of them run at once."`
+	Server       []string      `sep:" " help:"The server's command, such as 'etcd'. Default: this program's serve."`
+	Dir          string        `type:"existingdir" help:"Where to make each run's directory. Default: the temporary directory."`
+	Keep         bool          `help:"Keep the history, logs and data of runs that pass, too."`
 }
 
 func (c *tortureRun) Run(ctx context.Context) error {
 	options := torture.Options{
 		Load: c.load(), Command: c.Server, Voters: c.Voters, ReadReplicas: c.ReadReplicas,
-		Secure: c.Secure, Faults: c.Faults, Duration: c.Duration,
+		Secure: c.Secure, Faults: c.Faults, Duration: c.Duration, Rest: c.Rest,
 	}
 	if len(c.Server) == 0 {
 		self, err := os.Executable()

@@ -28,6 +28,7 @@ func Check(h *History) *Report {
 	c.checkRealTime()
 	c.checkNeverBack()
 	c.checkPastReads()
+	c.checkBallast()
 	c.checkLatency()
 	c.checkWatches()
 	c.checkLeases()

@@ -112,6 +112,9 @@ func rightStory() *story {
 	s.add("expiry", 3500, 3500, Record{Revision: 7, Watch: &Watch{ID: 1, Events: events(c7)}})
 	s.add("late renewal", 3600, 3610, Record{Revision: 7, Lease: &Lease{Verb: Renew, ID: 7}})
 	s.add("hash", 4000, 4010, Record{Hash: &Hash{Revision: 7, Floor: 4, Sum: 99}})
+	s.add("ballast put", 4000, 4010, Record{Revision: 7, Ballast: &Ballast{Key: 1, Put: true, Sum: 11}})
+	s.add("ballast read", 4020, 4030, Record{Revision: 7, Ballast: &Ballast{Key: 1, Mod: 7, Sum: 11}})
+	s.add("past ballast read", 4020, 4030, Record{Revision: 7, Ballast: &Ballast{Key: 1, At: 6, Mod: 1, Sum: 10}})
 	s.add("other hash", 4000, 4010, Record{Node: 1, Hash: &Hash{Revision: 7, Floor: 4, Sum: 99}})
 	return s
 }
@@ -165,6 +168,13 @@ var doctorings = []doctoring{
 	{"a past read gives the present", OneState, func(s *story) { s.named["past read"].Txn = get(Span{Key: "k/a"}, 2, a3) }},
 	{"a local read is newer than its revision", OneState, func(s *story) { s.named["local read"].Revision = 2 }},
 	{"a comparison goes the wrong way", OneState, func(s *story) { s.named["swap"].Txn.If[0].Mod = 1 }},
+
+	{"a put of ballast is lost", NoLostWrite, func(s *story) { s.named["ballast read"].Ballast.Mod = 1 }},
+	{"a key of ballast is gone", NoLostWrite, func(s *story) { *s.named["ballast read"].Ballast = Ballast{Key: 1} }},
+	{"ballast is corrupt", OneState, func(s *story) { s.named["ballast read"].Ballast.Sum++ }},
+	{"ballast is read without its value", "", func(s *story) { s.named["ballast read"].Ballast.Sum = 0 }},
+	{"a past read of ballast gives the present", OneState, func(s *story) { s.named["past ballast read"].Ballast.Mod = 7 }},
+	{"a read of ballast is stale", Linearizable, func(s *story) { s.named["past ballast read"].Revision = 6 }},
 
 	{"a replica goes back", NeverBack, func(s *story) { s.move("stale local read", 66, 67) }},
 	{"a read is compacted before any compaction", TrueCompaction, func(s *story) { s.refuse("past read", rpctypes.ErrCompacted) }},

@@ -48,17 +48,18 @@ type Record struct {
 	Error    string  `json:",omitzero"`
 	Revision int64   `json:",omitzero"` // from the reply's header
 
-	Txn      *Txn   `json:",omitzero"`
-	Watch    *Watch `json:",omitzero"`
-	Lease    *Lease `json:",omitzero"`
-	Hash     *Hash  `json:",omitzero"`
-	Fault    *Fault `json:",omitzero"`
-	Compact  int64  `json:",omitzero"` // the revision asked for
-	Applied  uint64 `json:",omitzero"` // the applied index in a status reply
-	Installs int    `json:",omitzero"` // snapshots installed since the node was last asked
-	Down     []int  `json:",omitzero"` // nodes whose process was stopped or paused on purpose
-	Silent   bool   `json:",omitzero"` // the node was slow to answer even a ping
-	Stuck    string `json:",omitzero"` // what failed to happen once all faults were healed
+	Txn      *Txn     `json:",omitzero"`
+	Ballast  *Ballast `json:",omitzero"`
+	Watch    *Watch   `json:",omitzero"`
+	Lease    *Lease   `json:",omitzero"`
+	Hash     *Hash    `json:",omitzero"`
+	Fault    *Fault   `json:",omitzero"`
+	Compact  int64    `json:",omitzero"` // the revision asked for
+	Applied  uint64   `json:",omitzero"` // the applied index in a status reply
+	Installs int      `json:",omitzero"` // snapshots installed since the node was last asked
+	Down     []int    `json:",omitzero"` // nodes whose process was stopped or paused on purpose
+	Silent   bool     `json:",omitzero"` // the node was slow to answer even a ping
+	Stuck    string   `json:",omitzero"` // what failed to happen once all faults were healed
 }
 
 // Txn is any key-value request. A plain read, put or delete is a Txn of one Op.

@@ -58,6 +58,8 @@ const (
 	UnknownWrites   = "writes of unknown outcome"
 	UnknownApplied  = "writes of unknown outcome that applied"
 	Reads           = "reads"
+	BallastWrites   = "acknowledged writes of ballast"
+	BallastReads    = "reads of ballast"
 	Refusals        = "refused or unanswered reads"
 	SilentReads     = "reads over 500 ms at a silent replica"
 	WatchEvents     = "watch events"

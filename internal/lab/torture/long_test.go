@@ -25,15 +25,21 @@ func (d tearingDisks) Env(node int) []string   { return []string{d[node].Env()} 
 func (d tearingDisks) PowerCut(node int) error { return d[node].TornPowerCut(rand.Uint64()) }
 func (d tearingDisks) Settle(node int) error   { return d[node].Settle() }
 
-func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
-	t.Parallel()
-	dir := t.ArtifactDir()
-	var disks tearingDisks
+func dataDir(dir string, node int) string { return filepath.Join(dir, fmt.Sprint("replica-", node+1)) }
+
+func threeTearingDisks(t *testing.T, dir string) (disks tearingDisks) {
 	for node := range 3 {
-		disk, err := fault.NewDisk(t.TempDir(), filepath.Join(dir, fmt.Sprint("replica-", node+1)))
+		disk, err := fault.NewDisk(t.TempDir(), dataDir(dir, node))
 		must(t, err)
 		disks = append(disks, disk)
 	}
+	return disks
+}
+
+func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
+	t.Parallel()
+	dir := t.ArtifactDir()
+	disks := threeTearingDisks(t, dir)
 	holds(t, torture.Options{
 		Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}, Dir: dir, Disks: disks,
 		Voters: len(disks), Duration: time.Minute, Faults: []string{"kill", "kill-all", "broken-install", "defragment", "wipe", "broken-rejoin", "member"},

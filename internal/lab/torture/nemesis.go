@@ -40,7 +40,7 @@ func newNemesis(c *cluster.Cluster, w *Workload, faults []fault, hardware Disks)
 }
 
 // strike makes faults for a time, and returns with all of them healed.
-func (n *nemesis) strike(ctx context.Context, duration time.Duration) error {
+func (n *nemesis) strike(ctx context.Context, duration, rest time.Duration) error {
 	var lanes errgroup.Group
 	striking, stop := context.WithTimeout(ctx, duration)
 	defer stop()
@@ -49,7 +49,7 @@ func (n *nemesis) strike(ctx context.Context, duration time.Duration) error {
 		random := n.newRandom()
 		lanes.Go(func() error {
 			defer stop()
-			for sleep(striking, between(random, 200*time.Millisecond, 1500*time.Millisecond)) {
+			for sleep(striking, between(random, 200*time.Millisecond, 1500*time.Millisecond+rest)) {
 				if err := errors.Join(n.strikeOnce(ctx, striking, random), n.findCrash()); err != nil {
 					return err
 				}

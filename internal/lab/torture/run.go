@@ -28,7 +28,9 @@ type Options struct {
 	Secure       bool     // TLS everywhere, and authentication
 	Faults       []string // from FaultNames; empty means all
 	Duration     time.Duration
-	Disks        Disks // nil for plain directories
+	// Rest lengthens the longest pause between faults, so that replicas also get into a steady state.
+	Rest  time.Duration
+	Disks Disks // nil for plain directories
 }
 
 // Disks simulates the hardware under each node, for a server that is built for it.
@@ -75,7 +77,7 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 		return nil, err
 	}
 	n := newNemesis(c, w, faults, options.Disks)
-	err = n.strike(ctx, options.Duration)
+	err = n.strike(ctx, options.Duration, options.Rest)
 	w.wind(ctx)
 	n.takeStock(ctx)
 	err = errors.Join(err, w.log.Close(), ctx.Err())

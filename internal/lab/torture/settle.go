@@ -31,6 +31,9 @@ func (w *Workload) settle(ctx context.Context) {
 	w.everywhere(func(r *replica) {
 		w.await(ctx, r.index, "serve at the end", wait, func(ctx context.Context) error { return w.readAll(ctx, r) })
 	})
+	if w.churnsBallast() {
+		w.await(ctx, history.Recorder, "list the ballast", wait, w.listBallast)
+	}
 	revision := w.newest.Load()
 	w.everywhere(func(r *replica) {
 		w.await(ctx, r.index, "hash its keys", wait, func(context.Context) error {

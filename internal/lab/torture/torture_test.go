@@ -21,7 +21,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 
 // holds runs a light load with a new seed, and requires a clean report on real work.
 func holds(t *testing.T, options torture.Options) {
-	options.Load = torture.Load{Seed: rand.Uint64N(1e9), Rate: 300}
+	options.Seed, options.Rate = rand.Uint64N(1e9), 300
 	report, err := torture.Run(t.Context(), options)
 	if err != nil {
 		t.Fatalf("seed %d: %v", options.Seed, err)

@@ -47,6 +47,9 @@ type Load struct {
 	// BallastRate how many of its values are rewritten each second.
 	Ballast     int64
 	BallastRate int
+	// BallastValue is the size of one such value, or zero for 3 KiB. Small ones
+	// give a small file a large index.
+	BallastValue int
 
 	// User and Password are set if the cluster requires them. The user needs the root role.
 	User, Password string
@@ -68,6 +71,8 @@ type Workload struct {
 	final     atomic.Int64  // the revision that watchers must reach; 0 until the end
 	streams   atomic.Uint64 // numbers the streams of random numbers
 	failed    atomic.Bool   // something is on record as stuck
+
+	rewritten [recentBallast]atomic.Int64 // keys of the ballast that were put lately
 
 	clients, watchers, observers crew
 }
@@ -132,6 +137,7 @@ func (w *Workload) startCrews(ctx context.Context) {
 	w.employ(&w.clients, w.raceExpiries)
 	w.employ(&w.clients, w.compact)
 	w.employ(&w.clients, w.churnBallast)
+	w.employ(&w.clients, w.readBallast)
 	w.clients.Go(w.compareKeyHashes)
 }
 
