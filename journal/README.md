@@ -20,6 +20,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [large-file-swap](large-file-swap.md) | Why the swap failed with a large file: compaction, not the transfer |
 | [deferring-scattered-changes](deferring-scattered-changes.md) | Writing a third of the index's pages, and the flush period |
 | [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file |
+| [sparing-sparse-leaves](sparing-sparse-leaves.md) | Compaction leaves garbage whose removal frees no page: half the disk writes, for a longer transfer |
 | [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
 | [lagging-watchers](lagging-watchers.md) | Feeding watchers from a peer, against moving them or waiting |
 

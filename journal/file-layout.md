@@ -84,7 +84,7 @@ link of 2 to 4 bytes for each doubling of a key's retained versions; a put's tim
 hashes never depended on the levels, so the format is the same. A history written half by each version read back right at
 all 2,100 revisions. A cache of links in memory was the other idea, and would have helped only the upper levels.
 
-## What the sweep spares
+## What the sweep keeps at the floor
 
 The simplest sweep handles only revisions below the floor. But the usual cure for a full store is to delete, compact at the
 current revision and defragment, and that sweep would free nothing. So it also removes what the changes at the floor
