@@ -82,7 +82,7 @@ func (b *Batch) Publish() {
 	if now.upper == noChanges {
 		now.generation.dirty.Raise()
 	}
-	if next.upper.bytes >= staggered(now.generation, h.limits.flushBytes) {
+	if next.upper.bytes >= min(staggered(now.generation, h.limits.flushBytes), now.generation.overlayLimit()) {
 		now.generation.urgent.Raise()
 	}
 }

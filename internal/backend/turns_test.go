@@ -77,3 +77,16 @@ func TestReplayAfterASwapGetsOneFlushOfRoom(t *testing.T) {
 		t.Error("the overlay has no slack, though the replay is over")
 	}
 }
+
+func TestFullOverlayIsFlushedHoweverLateTheFlushWasDrawn(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.flushBytes = 100 << 10 })
+	r.install(r.stage(snapshotAt(t, 1000, 0)))
+	check(t, r.AwaitSwept(patient(t), 0))
+	for range 50 { // each flush draws anew
+		r.view.Load().generation.replaying.Store(true)
+		for r.Room() == alwaysRoom && r.view.Load().upper.bytes < r.limits.flushBytes {
+			r.applyTo(r.mark().Index + 1)
+		}
+		receive(t, "room in the overlay", r.Room())
+	}
+}
