@@ -80,6 +80,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [bugs-consensus](bugs-consensus.md) | Consensus, the store and read replicas, found by reading |
 | [bugs-read-replicas](bugs-read-replicas.md) | The tree of read replicas, found by runs |
 | [bugs-api](bugs-api.md) | The client API, watches and leases |
+| [bugs-watch](bugs-watch.md) | Watchers left silent, moved without need, and a slow replay |
 | [bugs-rpc](bugs-rpc.md) | The gRPC server |
 | [bugs-operations](bugs-operations.md) | Settings, status, packaging and outside clients |
 | [bugs-disk](bugs-disk.md) | Found by crash points |

@@ -81,6 +81,11 @@ not running. Scenarios share a process, and one of them floods from 6,000 gorout
 pings took up to 194 ms in one of two runs; in two runs without that overlap, none took over 25 ms. That did not repeat the
 whole 1.7 s stall, so the cause is likely and not proven. The flood now runs alone.
 
+That failure was of the read limit alone: no lease was lost. Fifteen more runs tried to repeat it, and all passed. Four
+shared two cores with six busy loops. Eleven had the flood in the recorder's process during the expiry, five of them on
+two cores with four busy loops and 32 threads. In those eleven a second process also read from each replica, 38,000 times
+in all, and never waited over 275 ms. So nothing points at the server, and the recorder's stall remains likely and unproven.
+
 **Halving a file did not always damage it.** `TestEachBadDiskHealsByItself` waited in vain for an install. The
 file had 3.8 MB of pages, and grows 4 MiB at a time, so just after growing its second half is unused. The replica
 rightly went on. The scenario now cuts at half of what has been written.

@@ -80,10 +80,7 @@ versions they tie.
 
 - **Defragmentation** takes 1.7 times as long as etcd's at size 1, and about as long at size 10. It is online: the
   longest read meanwhile was 7-10 ms, where etcd's reads wait for all of it (0.8-10 s).
-- **Several bulk replays on one replica** share the one goroutine that reads history, about 130,000 events/s in all.
-  Allocation is 43% of its time and walking the file with checksums 21%, so there is no one thing to remove. Passes
-  would have to run in parallel. The run that did not finish had a load average near 90 and only its time limit to go
-  by; two more at that size and 25 small ones all finished.
+- **Several bulk replays on one replica** were slower than etcd's. [bugs-watch.md](bugs-watch.md) has the cause and the fix.
 - **Past reads of keys with 10,000 versions** were slower than etcd's in the one run.
 - **A swap under 20,000 concurrent reads** misses both of its goals. The longest read was over 500 ms in two runs of
   three, and 895 ms in one more on a shared machine. A replica's peak anonymous memory rose by 8%, 36% and 50% (from

@@ -76,3 +76,21 @@ reconnecting fleet in the middle of a swap, and it works for all of the clients 
   doubles the time between moves, up to 30 s.
 - The first move came after 1 s in the runs above. It is now 1 s and two election timeouts, 3 s by default, as a slow election would
   otherwise move every stream in the cluster. The runs were not repeated.
+
+## The backlog after a pause
+
+Under the full write rate, a returning replica's watchers had a delay of about 1.3 s at p99.9. We suspected the time to
+notice. A trace showed 100 ms of that, and 1.2 s spent on the 54,000 events of the pause, in 140 excerpts. Each took 3-4 ms
+to fetch, 1 ms of it at the peer, and 3-4.5 ms to deliver, and the two took turns.
+
+Three replicas on five cores of a busy shared machine, 6,000 writes/s, alternating; the longest delay in each run:
+
+| Attempt | Before | After |
+|---|---|---|
+| No wait when far behind, and the peer encodes straight from its file | 0.97, 0.73, 1.15 s | 1.00, 1.05, 1.39 s |
+| Also fetch the next excerpt while the last is delivered | 1.07, 0.96, 1.03 s | 1.03, 0.77, 0.64 s |
+
+The first is lost in the noise, and stays because it is less work. Several fetches at once, or larger excerpts, were not
+tried: they would queue ahead of the forwarded reads, at the moment when those matter most.
+
+[bugs-watch.md](bugs-watch.md) has the faults that were later found in the feed.

@@ -43,3 +43,15 @@ the last of 40,000 leases was 1.23 s late, and 58.3 s late on etcd 3.7.4 (one ru
 
 A keep-alive is authorised against the receiving replica's own file, as the log entry holds only IDs. A replica that is behind can
 therefore still renew for a user whose permission has just been revoked, until it catches up. One with a blank file refuses.
+
+## Ten times the fleet
+
+Five replicas and the load on 6 cores of a busy shared machine, one run each:
+
+| | Swapline | etcd 3.7.4 | Swapline, size 10 |
+|---|---|---|---|
+| `lease-churn` | 2.68 s | 51.5 s | 33.6 s |
+| `lease-expiry`, how late the last key goes | 1.40 s | 70.6 s | 15.9 s |
+
+etcd was not run at size 10, since it takes longer over a tenth of the work. Expiry runs at about 25,000 leases a second at both
+sizes, which is the pace that spares renewals, so nothing was changed.
