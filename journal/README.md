@@ -33,6 +33,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [read-rounds](read-rounds.md) | Four ways to find a read index, and why a one-round-trip poll won |
 | [catching-up-from-the-log](catching-up-from-the-log.md) | Feeding a follower old entries without holding up anybody else |
 | [write-window](write-window.md) | Why writes wait outside the log under overload |
+| [write-latency](write-latency.md) | Where a write's time goes, staggered flushes, and what did not help |
+| [idle-cost](idle-cost.md) | What wakes an idle replica |
 | [failover](failover.md) | Quick elections without a short timeout |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |

@@ -80,5 +80,9 @@ When a partition healed under the full load, reads on the returning replica stal
 that run's 0.16 late-read seconds. I found a cause by reading: a read whose three helpers all failed to connect spent
 the rest of its time waiting for a file that was still on its way. Since `7d72105` it tries the helpers again every
 10 ms, and a replica that has had no leader for an election timeout refuses after 20 ms so that its clients move. The
-next run had the same stall and the same 0.16, so that was not the cause, or not the only one. Writes stall with the
-reads, which points at the benchmark's partition proxy being slow to pass new connections. That has not been shown.
+next run had the same stall and the same 0.16, so that was not the cause.
+
+The cause was the benchmark's partition proxy. To learn which replica had dialled, it read every descriptor of every
+replica, 40,000 in all, for each new connection. It now tries the likely ones first (`0870242`). With one and the same
+server at a quarter of the rates, two runs each, the longest read after the heal went from 312 and 298 ms to 53 and 48 ms,
+and the longest write from 334 and 207 ms to 50 and 47 ms. What is left is the 50 ms between two dials.
