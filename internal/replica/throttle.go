@@ -14,8 +14,10 @@ const (
 	// A collection or a burst delays some reads, but not all for that long.
 	slowDelay    = 50 * time.Millisecond
 	standingTime = 100 * time.Millisecond
-	// leastWrites may be in progress whatever the reads do: 1,200 a second at 50 ms each.
-	leastWrites = 64
+	// A queue that is barely slow leaves room for mildWrites in progress: 1,200 a
+	// second at 50 ms each. A longer one leaves less, down to leastWrites.
+	mildWrites  = 64
+	leastWrites = 8
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
 	mostWrites = 8192
 )
@@ -51,7 +53,9 @@ func (t *throttle) note(q queue, delay time.Duration, now time.Time) {
 	case since.IsZero():
 		*since = now
 	case now.Sub(*since) >= standingTime:
-		t.limit, t.changed, *since = max(min(t.writes, cmp.Or(t.limit, mostWrites))/2, leastWrites), now, now
+		half := min(t.writes, cmp.Or(t.limit, mostWrites)) / 2
+		t.limit = max(half, int(mildWrites*slowDelay/delay), leastWrites)
+		t.changed, *since = now, now
 
 	}
 }

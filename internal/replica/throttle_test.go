@@ -40,10 +40,12 @@ func TestWritesGiveWayOnlyWhileAQueueStands(t *testing.T) {
 	delays(afterIndex, slow, slow)
 	storetest.Equal(t, "room while it still stands", room(), inProgress/4)
 	delays(afterIndex, slow, slow, slow, slow, slow, slow, slow, slow)
+	storetest.Equal(t, "room if it stands for long", room(), mildWrites/2)
+	delays(afterIndex, time.Second, time.Second, time.Second, time.Second)
 	storetest.Equal(t, "least room", room(), leastWrites)
 
 	now = now.Add(2 * standingTime)
 	storetest.Equal(t, "room just after", room(), leastWrites+leastWrites/4)
-	now = now.Add(3 * time.Second)
+	now = now.Add(4 * time.Second)
 	storetest.Equal(t, "room in the end", room(), 2*mostWrites)
 }

@@ -3,37 +3,42 @@ package rpc
 import "time"
 
 // When calls arrive faster than they can be served, they wait unread in the
-// sockets, and so do the lease renewals behind them. A poller sees this as slow
+// sockets, and so do the lease renewals behind them. The poller sees this as slow
 // laps: a lap is one visit to every ready socket, plus the time that its
 // handlers then keep it off the processor.
 const (
 	// slowLaps in a row, each over slowLap, mean overload. A pause of the
 	// process makes one slow lap, and its backlog another.
-	slowLap  = 250 * time.Millisecond
+	slowLap  = 200 * time.Millisecond
 	slowLaps = 3
-	// In overload each lap takes calls for admitTime, and refuses the rest.
-	// Streams are never refused for this.
-	admitTime = 100 * time.Millisecond
+	// In overload each lap takes calls for a while, and refuses the rest. That while
+	// shrinks to keep laps near aimedLap, down to leastAdmit. Streams are never refused for this.
+	aimedLap   = 150 * time.Millisecond
+	leastAdmit = 5 * time.Millisecond
 	// Overload is over after calmTime without a lap that had to refuse.
-	calmTime = time.Second
+	calmTime = 3 * time.Second
 )
 
-// lapTimer decides when a poller refuses calls.
+// lapTimer decides when the poller refuses calls.
 type lapTimer struct {
 	began       time.Time // zero between laps
 	visits      int       // in this lap
 	slow        int       // laps in a row before this one
+	admit       time.Duration
 	lastRefusal time.Time
 }
+
+func (l *lapTimer) overloaded() bool { return l.began.Sub(l.lastRefusal) < calmTime }
 
 // beginPass reports whether the pass that begins now must refuse calls.
 func (l *lapTimer) beginPass(now time.Time) bool {
 	if l.began.IsZero() {
 		l.began = now
 	}
-	age := now.Sub(l.began)
-	overloaded := l.began.Sub(l.lastRefusal) < calmTime
-	if overloaded && age > admitTime || l.slow >= slowLaps-1 && age > slowLap {
+	if !l.overloaded() {
+		l.admit = slowLap
+	}
+	if now.Sub(l.began) > l.admit && (l.overloaded() || l.slow >= slowLaps-1) {
 		l.lastRefusal = now
 		return true
 	}
@@ -49,6 +54,11 @@ func (l *lapTimer) endPass(now time.Time, visits, sockets int, more bool) (lap t
 	lap = now.Sub(l.began)
 	if l.slow++; lap <= slowLap {
 		l.slow = 0
+	}
+	if lap > aimedLap {
+		l.admit = max(time.Duration(float64(l.admit)*float64(aimedLap)/float64(lap)), leastAdmit)
+	} else {
+		l.admit = min(l.admit+lap/8, slowLap)
 	}
 	l.began, l.visits = time.Time{}, 0
 	return lap, true

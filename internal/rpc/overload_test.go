@@ -21,18 +21,21 @@ func TestOnlyLastingOverloadIsRefused(t *testing.T) {
 	}
 	const ms = time.Millisecond
 	for i, step := range []struct {
-		length time.Duration
-		want   int
+		length     time.Duration
+		laps, want int // of the last
 	}{
-		{time.Minute, 0}, {900 * ms, 0}, {10 * ms, 0}, // a pause, and its backlog
-		{200 * ms, 0}, {200 * ms, 0}, {200 * ms, 0}, // busy
-		{500 * ms, 0}, {500 * ms, 0}, {500 * ms, 4}, {200 * ms, 4}, // overloaded
-		{100 * ms, 0}, {100 * ms, 0}, {100 * ms, 0}, {100 * ms, 0}, {100 * ms, 0},
-		{100 * ms, 0}, {100 * ms, 0}, {100 * ms, 0}, {100 * ms, 0}, {100 * ms, 0},
-		{200 * ms, 0}, // only busy again
+		{time.Minute, 1, 0}, {900 * ms, 1, 0}, {10 * ms, 1, 0}, // a pause, and its backlog
+		{200 * ms, 10, 0},                                    // busy
+		{500 * ms, 2, 0}, {500 * ms, 1, 5}, {500 * ms, 1, 8}, // overloaded, and more is refused
+		{500 * ms, 1, 9}, {120 * ms, 1, 9}, {120 * ms, 3, 5}, // until laps are short
+		{120 * ms, 30, 0}, {200 * ms, 10, 0}, // only busy again
 	} {
-		if got := lap(step.length); got != step.want {
-			t.Errorf("lap %d, of %v: %d passes refused, want %d", i, step.length, got, step.want)
+		var got int
+		for range step.laps {
+			got = lap(step.length)
+		}
+		if got != step.want {
+			t.Errorf("step %d, laps of %v: %d passes refused, want %d", i, step.length, got, step.want)
 		}
 	}
 }
