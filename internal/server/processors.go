@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,10 @@ const (
 	busyShare   = 0.7
 	calmShare   = 0.6
 	calmPeriods = 10
+	// They also double when over queuedShare of the goroutines wait longWait for one.
+	// On a machine that is short of cores, a processor is taken without being in use.
+	longWait    = 2 * time.Millisecond
+	queuedShare = 0.25
 )
 
 // fitProcessors keeps GOMAXPROCS near what the replica uses, until ctx ends.
@@ -34,9 +39,10 @@ func fitProcessors(ctx context.Context) {
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	fit := fitter{count: most, most: most}
+	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
 	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
 		now, total := time.Now(), processTime()
-		changed := fit.note(float64(total-used) / float64(now.Sub(last)))
+		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing())
 		last, used = now, total
 		if changed && fit.count < fit.most {
 			runtime.GOMAXPROCS(fit.count)
@@ -53,10 +59,10 @@ type fitter struct {
 }
 
 // note takes the cores that were busy in one period, and reports whether count has changed.
-func (f *fitter) note(busy float64) bool {
+func (f *fitter) note(busy float64, queueing bool) bool {
 	was, half := f.count, max(f.count/2, min(leastProcessors, f.most))
 	switch {
-	case busy > busyShare*float64(f.count):
+	case queueing || busy > busyShare*float64(f.count):
 		f.count, f.calm = min(2*f.count, f.most), 0
 	case busy > calmShare*float64(half):
 		f.calm = 0
@@ -66,6 +72,27 @@ func (f *fitter) note(busy float64) bool {
 		}
 	}
 	return f.count != was
+}
+
+// waitMeter follows how long goroutines wait for a processor.
+type waitMeter struct {
+	sample    []metrics.Sample
+	all, long uint64 // waits so far
+}
+
+// queueing reports whether many waits were long since the last call.
+func (m *waitMeter) queueing() bool {
+	const fewest = 10 // the runtime samples one wait in eight, so an idle replica has too few to judge
+	metrics.Read(m.sample)
+	waits, before := m.sample[0].Value.Float64Histogram(), *m
+	m.all, m.long = 0, 0
+	for i, count := range waits.Counts {
+		if m.all += count; waits.Buckets[i] >= longWait.Seconds() {
+			m.long += count
+		}
+	}
+	long := m.long - before.long
+	return long >= fewest && float64(long) > queuedShare*float64(m.all-before.all)
 }
 
 func processTime() time.Duration {

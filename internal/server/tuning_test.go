@@ -1,6 +1,12 @@
 package server
 
-import "testing"
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"testing"
+	"time"
+)
 
 func TestOnlyASmallBusyHeapIsCollectedLessOften(t *testing.T) {
 	const mb, most = 1 << 20, 256 << 20
@@ -34,10 +40,29 @@ func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
 		{11, 1, 24}, {23, 1, 32}, {32, 1, 32},
 	} {
 		for range step.periods {
-			fit.note(step.busy)
+			fit.note(step.busy, false)
 		}
 		if fit.count != step.want {
 			t.Errorf("step %d: %d processors, want %d", i, fit.count, step.want)
 		}
+	}
+}
+
+func TestProcessorsGrowWhenGoroutinesQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	waits.queueing()
+	var crowd sync.WaitGroup
+	for range 400 {
+		crowd.Go(func() {
+			for began := time.Now(); time.Since(began) < longWait/4; {
+				continue
+			}
+		})
+	}
+	crowd.Wait()
+	fit := fitter{count: leastProcessors, most: 32}
+	if !fit.note(1, waits.queueing()) {
+		t.Errorf("still %d processors after %d long waits of %d", fit.count, waits.long, waits.all)
 	}
 }
