@@ -1,7 +1,10 @@
 // Package memory fits the large queues to the memory that the process is given.
 package memory
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"sync"
+)
 
 const (
 	// ample is the limit under which budgets shrink. At full size they add up to
@@ -11,9 +14,11 @@ const (
 	least = ample / 8
 )
 
-// Budget returns bytes, or a share of it if Go's memory limit is low. The
-// server sets that limit from its cgroup, unless GOMEMLIMIT does.
-func Budget(bytes int64) int64 {
-	limit := debug.SetMemoryLimit(-1) // a negative limit only reads
-	return bytes * min(max(limit, least), ample) / ample
-}
+// Limit returns Go's memory limit as it was at the first call. By then the server
+// has set it from its cgroup, unless GOMEMLIMIT did. Pacing the collector moves it later.
+var Limit = sync.OnceValue(func() int64 { return debug.SetMemoryLimit(-1) }) // a negative limit only reads
+
+// Budget returns bytes, or a share of it if Limit is low.
+func Budget(bytes int64) int64 { return budgetWithin(Limit(), bytes) }
+
+func budgetWithin(limit, bytes int64) int64 { return bytes * min(max(limit, least), ample) / ample }

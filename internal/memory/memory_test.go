@@ -2,15 +2,12 @@ package memory
 
 import (
 	"math"
-	"runtime/debug"
 	"testing"
 )
 
 func TestBudgetFollowsTheLimit(t *testing.T) {
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	for limit, want := range map[int64]int64{math.MaxInt64: 256 << 20, 1 << 30: 256 << 20, 256 << 20: 64 << 20, 32 << 20: 32 << 20} {
-		debug.SetMemoryLimit(limit)
-		if got := Budget(256 << 20); got != want {
+		if got := budgetWithin(limit, 256<<20); got != want {
 			t.Errorf("under a limit of %d: got %d, want %d", limit, got, want)
 		}
 	}

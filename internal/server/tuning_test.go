@@ -2,6 +2,7 @@ package server
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"testing"
@@ -24,6 +25,21 @@ func TestOnlyASmallBusyHeapIsCollectedLessOften(t *testing.T) {
 	} {
 		if got := percentFor(c.live, c.rate, c.most); got != c.percent {
 			t.Errorf("%s: GOGC is %d, want %d", name, got, c.percent)
+		}
+	}
+}
+
+func TestAHighGOGCComesWithAMemoryLimit(t *testing.T) {
+	const given = 2 << 30
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	p := pacer{percent: usualPercent, givenLimit: given}
+	for _, c := range []struct {
+		percent     int
+		held, limit int64
+	}{{1000, 0, pacedMemory}, {900, 1 << 30, 1 << 30}, {800, 3 << 30, given}, {700, 0, pacedMemory}, {usualPercent, 0, given}} {
+		p.set(c.percent, c.held)
+		if got := debug.SetMemoryLimit(-1); got != c.limit {
+			t.Errorf("GOGC %d with %d bytes held: the limit is %d, want %d", c.percent, c.held, got, c.limit)
 		}
 	}
 }
