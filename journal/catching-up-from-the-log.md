@@ -43,3 +43,4 @@ until it has applied everything. Times are p99 / longest in ms.
 | With the feed, two runs | 9 / 15, 9 / 30 | 15 / 24, 17 / 45 | 66 / 79, 31 / 42 | 3.4, 3.2 s |
 
 The applier sets the pace in all of them. Writes still wait, presumably for the one disk that all three logs share.
+A third run, with both followers still on `80e89cc`, gave 7 / 12, 12 / 32 and 44 / 68 ms, and equal hashes at the end.
