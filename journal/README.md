@@ -47,6 +47,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [grpc-front-end](grpc-front-end.md) | Tuned grpc-go against a small server of our own |
 | [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
+| [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator |
+| [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
 | [auth-tokens](auth-tokens.md) | Tokens and permissions that need nothing rebuilt after a swap |

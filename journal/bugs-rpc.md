@@ -7,3 +7,7 @@
 | An overloaded benchmark run | Keep-alives waited 9 s behind unread calls, and retries fed the overload. | See `overload.md`. |
 | A reconnect storm with TLS | 8,000 handshakes held up connected clients for over a second. | Only a few compute at once. |
 | A busy test run | `TestClientThatDoesNotReadIsNotReadFrom` failed once at 7 MB. It read memory while its own flood was still allocating. | The flood ends first. The limit is the same. |
+| `--readers 20000` | A replica that was behind forwarded each read with a goroutine and a call of its own, and held reads for up to 1.58 s. | A round's reads go together. See `crowds-of-readers.md`. |
+| A trace of the slowest reads in that load | Replies of 30-48 KB shared a client's 64 KB window frame by frame, so all were late. | A reply that is nearly sent keeps its turn. |
+| Read rounds counted in a profile | With 24 processors there were two pollers, each starting 500 rounds a second. | One poller. |
+| `TestReadersThatStopReadingAreBounded`, on a busy machine | 574 MiB against a limit of 512. The collector's pacer sets a GOGC of up to 1,300 for a small heap, and hears late that the heap has grown. That cause is from the code and a trace of a passing run; the failure was seen once. | A soft memory limit goes with any raised GOGC. The test is unchanged. |

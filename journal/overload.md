@@ -32,3 +32,46 @@ One run each.
 
 A refusal still needs a read and a write, so it is not much cheaper than a one-key read. Reads waited up to
 5 s in both runs: the 500 ms limit does not hold on a replica that is this far short of processors.
+
+## Writes give way first
+
+Twice the full load still collapsed, with an election, and the first design had three faults.
+
+- It refused reads and writes alike. A read costs one replica about 45 µs, and refusing it saves little. A write is applied,
+  flushed and matched against watchers on all five.
+- It saw only the sockets. In a profile at twice the load the pollers waited for input half the time, while reads were
+  being forwarded because the applier was 15 ms behind. Forwarding to helpers that are behind too makes more work, and ends
+  in `Unavailable` and a retry.
+- Its 100 ms of admissions was fixed. Taking a call is cheap for the poller and the work comes later, so a replica whose laps
+  took 600 ms still took about three calls in four.
+
+| Option | Verdict |
+|---|---|
+| Refuse a share of writes when reads are slow | Not built. Closed-loop readers keep reads slow whatever the writes do, and would starve a trickle of writes |
+| Watch a read's whole latency | Not built. A distant leader or an election would look like overload |
+| Watch the kernel's CPU pressure | Not built. A busy neighbour would cause refusals while nothing was late |
+| Bound the writes in progress while a queue stands | Chosen (`c5e3229`). A trickle never meets the bound, and the rate that it allows falls as latency rises |
+
+A queue stands when every delay for 100 ms is over 50 ms, either in the sockets or between a round's index and its last answer. The
+first floor was 64 writes a replica. Writes were then refused hardly more often than reads (16% against 14%), so the floor now
+falls with the delay, to 8. The admission time shrinks too, to keep laps near 150 ms (`015fb41`).
+
+**A squeeze.** Five replicas on four cores of a busy shared machine, a quarter of the rates on 5,000 connections. For 8 s
+all five were moved onto one core. One run each; the figures are for the squeeze.
+
+| | `80e89cc` | `d5046be` |
+|---|---|---|
+| Linearizable reads answered a second, of 13,500 | 294-1,868 after the first second | 12,657-13,758 |
+| Writes answered a second, of 1,500 | 243-1,557 | 528-1,518 |
+| Longest keep-alive | 6.1 s, and 82 unanswered | 1.3 s |
+| Longest read, with its retries | 6.5 s | 3.2 s |
+| Back to normal after it | Within 1 s | Within 1 s |
+
+**Through a swap,** on a 32-core VM that ran nothing else, with 40,000 connections. One run each, no election in any.
+
+| Commit | Load, replicas' cores | Answered in the swap | Longest read | Read, write p99 | Catch-up |
+|---|---|---|---|---|---|
+| `dd9010c` | 1.5 times, 24 | All | 131 ms | 19, 34 ms | 9.4 s |
+| `dd9010c` | Twice, 24, contended host | All | 250 ms | 63, 80 ms | 26.5 s |
+| `dd9010c` | Three times, 20 | 201,000 of 210,000/s | **1.85 s** | 573, 401 ms | **Not in 30 s** |
+| `dd9010c` | Twice, 8, 300 MB | 105,000 of 140,000/s | **617 ms** | 328, 328 ms | 16.0 s |

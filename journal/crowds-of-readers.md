@@ -1,0 +1,54 @@
+# 20,000 reads in flight
+
+## The problem
+
+With 20,000 closed-loop readers and scans, the longest read of a swap was 462-683 ms against a promise of 500, and a
+replica's anonymous memory rose by 8-50% against a goal of 10%. Neither had been profiled. At 350,000 reads a second the
+mean wait is 57 ms whatever the server does, so only the tail can be won.
+
+Unless it says otherwise, a figure is from five replicas on 24 cores of a 32-core VM that ran nothing else, with the load on the other 8:
+`--readers 20000 --data 300MB --machines 5000 --reads 0 --writes 1000 --keep-alives 100`.
+
+## Where the time went
+
+**Forwarding.** Closed-loop readers gather on the slowest replica. One that was behind spent a goroutine, a timer and a
+peer call on each read, and so did its helper. On a busy shared machine, with 1,000 connections, the swapping replica's
+p99 went from 352 to 655 ms and its longest read to 1.58 s. 61,026 reads met the bound of 4,096 forwarded reads or a
+time limit, and were refused.
+
+Since `048c55e` up to 64 of a round's reads go in one call, and answers reuse one buffer. No read has been refused in this
+load since. A helper stops at 1 MB of answers and is asked again. One that lacks the new call is asked a read at a
+time, so the protocol's version did not change. A read-only transaction would have needed no new call, but has only one
+credential.
+
+**The load generator.** After that the steady stretch was as slow as the swap. I suspected Go's scheduler and the
+collector, and a trace did show 10 ms stops of the world on the busy machine. But the server's own histogram had 85% of
+reads under 8 ms and none over 128 ms, while clients saw a median of 70 ms and a longest of 783. The workers' loops were the limit, and
+nothing reported it: "lag" covers only sending. The report now has the generator's lap (`9d9313d`). It is 95-117 ms at the
+median in this load, and up to 274 ms.
+
+**The client's window.** That left a few reads at three or four laps. In three traced runs no replica had a lap over 60 ms or a
+call over 100 ms, while the longest reads were 384, 431 and 502 ms. The slowest were replies of 30-48 KB with no
+retransmission, which I had expected to find, on connections with 10-30 streams. When a hot key's value is large, several such replies meet on one
+connection, and the lean client opens its 64 KB window once a lap. The server shared that window frame by frame.
+Since `dd9010c` a reply with at most 48 KB left keeps its turn.
+
+A client that grew its windows, as grpc-go does, should shorten that tail further. It was left as it is, so that the
+benchmark did not get easier.
+
+## Measured
+
+| Commit | Run | Longest read | Requests/s in the swap | Anonymous memory, steady and swap |
+|---|---|---|---|---|
+| `7c2d0f2` | `bench wide crowded-swap`, 20 cores | 600, 462, 642 ms | 354,000-369,000 | Up 8, 36, 50% from 120-145 MB |
+| `a4a84f5`, traced | The load above | 384, 366, 503 ms | 322,000-392,000 | 313-318 and 320-323 MB |
+| `dd9010c` | `bench wide crowded-swap`, nothing pinned | 251, 207 ms | 365,000, 357,000 | 312 and 327 MB; 312 and 319 MB |
+| `dd9010c` | 16 workers on 16 cores, replicas on 16, contended host | 361 ms | 363,000 | 320 and 327 MB |
+| `dd9010c` | The load above with `GOGC=100` | 374 ms | 270,000 | 115 and 139 MB |
+
+## Memory
+
+The rise is now 1-5%, but mostly because the level is higher: a busy replica collects at 256 MiB, whatever is live below half
+of that (`tuning-the-runtime.md`). With that turned off, the last row, the largest replica still rose by 21%, and the swapping one
+by 5%, from 97 to 102 MB. So the swapping replica no longer grows, and what does is another replica, perhaps the donor or
+one that answers its scans. That was not profiled.
