@@ -13,3 +13,17 @@
 | Defragmenting an idle file rested half the time. | Timing it beside etcd | It rests only while writes arrive |
 
 `FuzzFetch` ran 42,868 inputs in 40 s and found nothing.
+
+## Found with the large file
+
+- **The replay after a swap stood still for seconds.** Two changes met: one held the overlay to a flush's worth during
+  the replay, and the other drew each flush's trigger at up to 125% of that. The applier then waited for bytes that it
+  was not allowed to add, until the timer. Catch-up took 11-12 s where the transfer took 3-5 s. It showed as an idle
+  flusher beside a full overlay in samples taken each second. Fixed in `547bbf6`.
+- **Automatic defragmentation ran under a pin.** `TestReadersThatStopReadingAreBounded` failed once: its stalled backup
+  was never cut off. Pages that the pin held counted as free, so the file was copied, which freed nothing and left the
+  old file pinned for half an hour. My first guess, that pages free before the pin had slowed the growth, was wrong: the
+  file grew by 37 MB in every round. With the check made every 2 s it failed on a disk at the first try. Such pages no
+  longer count, and the test is unchanged.
+- **A flood of writes outran defragmentation.** Seen in the same runs: a step copied 4 MB while a flush appended 12. A step
+  now also copies what the flushes before it put ahead.

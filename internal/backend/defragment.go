@@ -16,6 +16,9 @@ var ErrSuperseded = errors.New("the file was replaced by a snapshot during defra
 type defragmentation struct {
 	began time.Time
 	draft
+	// grown is what flushes have put ahead of the copy since its last piece. The
+	// next is larger by that much, so that no rate of writes can outrun it.
+	grown int
 
 	done chan struct{}
 	err  error
@@ -49,9 +52,10 @@ func (h *Handle) Defragment(ctx context.Context) error {
 //
 // The reserve is what a file needs to take writes during a snapshot send
 // without growing. Removing it would only have the next send put it back.
+// Pages that an old pin holds do not count: a copy would not free them.
 func (h *Handle) Fragmented() bool {
-	size, inUse := h.Size()
-	return size-inUse > inUse+freeReserve
+	b := h.view.Load().base
+	return b.meta.size()-b.inUse-b.held > b.inUse+freeReserve
 }
 
 const freeReserve = 256 << 20
@@ -69,7 +73,8 @@ func (g *generation) stepDefragmentation() {
 		err = g.beginCopy()
 	}
 	if err == nil {
-		err = g.defrag.extend(g.base, g.handle.limits.copyBytes)
+		err = g.defrag.extend(g.base, g.handle.limits.copyBytes+g.defrag.grown)
+		g.defrag.grown = 0
 	}
 	if err != nil {
 		g.endDefragmentation(err)
@@ -114,6 +119,8 @@ func (g *generation) mirror(mark Mark, flushed *writes) {
 		for _, c := range changes {
 			if d.copied.passed(Bucket(b), c.key) {
 				behind[b] = append(behind[b], c)
+			} else if c.value != nil {
+				d.grown += len(c.key) + len(c.value) + entryOverhead
 			}
 		}
 	}

@@ -145,6 +145,7 @@ func (f *file) newest() (*base, error) {
 	}
 	stats := f.db.Stats()
 	b.inUse = m.size() - int64(stats.FreePageN+stats.PendingPageN)*pageSize
+	b.held = int64(stats.PendingPageN) * pageSize
 	if b.tx, err = f.db.Begin(false); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type base struct {
 	file  *file
 	tx    *bbolt.Tx
 	inUse int64 // bytes in pages that are not free
+	held  int64 // bytes in free pages that older commits' readers may still need
 	refs  atomic.Int64
 
 	// A base that was superseded but stays pinned makes the file grow, or keeps

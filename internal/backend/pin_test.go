@@ -276,3 +276,46 @@ func TestReaderThatOutlivesCloseDeletesNothing(t *testing.T) {
 	_, err := os.Stat(path)
 	check(t, err)
 }
+
+func TestPagesThatAPinHoldsAreNoReasonToDefragment(t *testing.T) {
+	r := newReplica(t)
+	rewrite := func() {
+		b := r.Begin()
+		b.Put(keysBucket, []byte("large"), make([]byte, freeReserve/8))
+		b.Publish()
+		r.flush()
+	}
+	rewrite()
+	image, err := r.Checkpoint(patient(t))
+	check(t, err)
+	defer image.Release()
+	for range 12 {
+		rewrite()
+	}
+	if size, inUse := r.Size(); size < 2*inUse+freeReserve || r.Fragmented() {
+		t.Fatalf("under a pin, %d of %d bytes are in use, and Fragmented is %t", inUse, size, r.Fragmented())
+	}
+	image.Release()
+	waittest.Until(t, "the file counts as fragmented", func() bool {
+		r.applyTo(r.mark().Index + 1)
+		r.flush()
+		return r.Fragmented()
+	})
+}
+
+func TestDefragmentationOutrunsWrites(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.copyBytes, l.flushBytes, l.overlayBytes = 4<<10, 1, 1 })
+	r.applyTo(100)
+	r.flush()
+	done := inBackground(func() error { return r.Defragment(patient(t)) })
+	for { // each flush appends as much as twenty steps copy
+		select {
+		case err := <-done:
+			check(t, err)
+			r.expect(r.mark().Index)
+			return
+		case <-r.Room():
+			r.applyTo(r.mark().Index + 100)
+		}
+	}
+}
