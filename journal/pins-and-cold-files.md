@@ -63,10 +63,14 @@ The second row is the first attempt: it delayed the replica's report of having c
 after one slow peer. Most of what remains is there when warm too, as 3,000 clients reconnect at once. Serializable reads
 are never forwarded and still wait for the disk.
 
+Since `a4a84f5` a one-key read of either kind that has waited 300 ms is refused while the file is disk-bound, and not looked up. That
+has not been timed on a slow disk. On a fast one (three replicas on four cores of a busy machine, a 680 MB file dropped from the
+cache, one run each) the longest read of a restart was 122 ms, and 106 ms before.
+
 ## 20,000 reads in flight
 
 No valid figure came of this. On 8-core VMs the load generator was the limit. On the shared machine, at a load of 45 to
 130, three runs with scans of 50,000 keys gave no wrong answer in 33 million, but reads took over 500 ms, in two of the
 runs before the swap as well. The swapping replica's anonymous memory rose from 354 to 533 MB in the calmest run. A
 transfer's buffers are under 1 MB and reads of the backend allocate nothing, so forwarded reads are the suspect; no heap
-profile was taken.
+profile was taken. [crowds-of-readers.md](crowds-of-readers.md) takes it from there.

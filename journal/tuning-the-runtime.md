@@ -46,7 +46,7 @@ other work on the write path and the file too, so only that pair and the pairs o
 heap of 256 MiB or five seconds of allocation, whichever is less. An idle replica stays small, and one with over 128 MiB live is
 collected as before. The price is about 100 MB at a quarter of the load, and 200 MB with few connections.
 
-- The first pacer aimed at 2 s and used the last cycle's rate. One scan allocates 45 MB at once, so GOGC swung up and down,
+- The first pacer aimed at 2 s and used the last cycle's rate. One scan allocates some 30 MB at once, so GOGC swung up and down,
   and the collector's share stayed at 10%.
 - The pacer hears of a collection through a cleanup, which runs only when the sweep reaches it. Until then the old GOGC
   applies to the new live heap. A fault test saw 574 MiB. A raised GOGC now comes with a soft limit of 384 MiB (`d5046be`).
