@@ -54,29 +54,29 @@ and has not been measured on a real one.
 The pacer's first version had no floor. A wait that pacing cannot cure, for a processor for instance, would have slowed
 it by 15% a step without end. That was found by reading it after a slow run, and was not shown to be that run's cause.
 
-## Limits
+## On several cores
 
-The transfer is one goroutine at each end, and competes with requests for processors. With 20,000 reads in flight on a
-shared machine at a load of 45 to 130, it ran at 140 MB/s once and 35 MB/s once, and another catch-up took 61 s.
+The transfer began as one goroutine at each end. Alone and in memory it moved 6.4 GB in 15.5 s, with the sender's core
+busy compressing: a third of what the disk could take. `dfc6f64` passes the pieces through a short ordered relay at both
+ends, so that up to four are packed or unpacked while another is written. The wire format is the same. In memory, and
+under 6,000 writes a second, 6.6 GB then took 7.6 s. s2's own concurrent stream writer would have changed the protocol,
+and has no place for the offsets of skipped pages.
 
-With a 6.7 GB file at the full Tidewater load, the transfer took 98 s (cabdda0) and 102 s (2f1da35, on a badly
-contended host), and the replica did not catch up in the time allowed. We suspected the pacer, but 2f1da35 bounds it
-and was no faster. The cause is not known. [docs/performance.md](../docs/performance.md#a-large-file) has both runs.
+The transfer was also blamed, wrongly, for the failed swaps of a large file: see [large-file-swap](large-file-swap.md).
 
 ## The pacer, on and off
 
-The full load on a 32-core machine, one run each. "Off" is 7d72105 with `stallAfter` set to 10 s.
+The full load, five replicas on one disk of a 32-core machine. "Off" has `stallAfter` set to 10 s. The first pair is
+7d72105; the others are e707de3, alternating, and their catch-up times held [a stall](bugs-backend.md) that had
+nothing to do with the pacer, so the transfer's time is given.
 
-| Pacer | Late-read seconds | Catch-up |
-|---|---|---|
-| On | 0.018 | 11.8 s |
-| Off | 0.059 | 4.1 s |
+| On / off | Transfer | Late-read seconds | Write p99 through the swap |
+|---|---|---|---|
+| 2 GB, 7d72105 | 11.8 / 4.1 s (catch-up) | 0.018 / 0.059 | |
+| 1.6 GB | 5.5 / 3.1 s | 0 / 0.0038 | 33 / 72 ms |
+| 1.6 GB | 2.7 / 2.3 s | 0 / 0 | 32 / 31 ms |
+| 8 GB | 19.2 / 16.4 s | 0.0018 / 0.0096 | 197 / 573 ms |
 
-It stays, because late reads are the goal. Later runs with it on ranged from 0.0007 to 0.127, so one pair is weak
-evidence.
-
-With `--fault partition` and no pacer the figure was 0.156: reads on the returning replica stalled for about 300 ms
-when the network healed. We suspect the slow first connections of the lab's proxy, but have not shown it.
-
-A heap profile just after the swap showed the extra memory to be bbolt's dirty nodes and the overlay's records, from
-the flush that follows the catch-up.
+It stays: it costs a few seconds, and the foreground was never clearly worse with it. The evidence is not strong. The
+second "off" run had a contended host, and the last had a write p99 of 401 ms before its swap began. On a disk that
+other programs saturate, the pacer holds the transfer at its floor of about 110 MB/s.
