@@ -4,63 +4,56 @@ The main load exercises one-key reads and puts. A store can win there and still 
 an operator needs once a day. `swapline bench wide` times sixteen such things, each on a fresh cluster with checked
 answers. [docs/benchmarking.md](../docs/benchmarking.md) defines them. The rival is etcd 3.7.4.
 
-## At size 1
+## Keys, history and upkeep
 
-Five replicas on 20 cores of a quiet 32-core machine, the two systems alternating, three runs each: median (range).
-The ratio is etcd's median over Swapline's.
+The two systems alternate, and the ratio is etcd's median over Swapline's. The 32-core machine was shared: no other
+measurement ran, but builds and tests did, with load averages of 9 to 88. Nothing was pinned.
 
-| Workload | Commit | Swapline | etcd | Ratio |
+Size 1, five replicas, commit dd9010c, three runs each: median (range). The last column is the first survey's ratio.
+
+| Workload | Swapline | etcd | Ratio | At first |
 |---|---|---|---|---|
-| writes | 8e99852 | 3.93 s (3.87-4.04) | 6.87 s (6.73-9.28) | 1.7 |
-| compare-and-swap | 8e99852 | 1.80 s (1.76-1.83) | 2.81 s (2.78-2.91) | 1.6 |
-| large-values | afec0e1 | 1.62 s (1.42-1.83) | 1.70 s (1.58-3.65) | 1.0 |
-| paged-lists | 13092e8 | 1.07 s (1.01-1.11) | 2.33 s (2.29-2.81) | 2.2 |
-| past-reads | afec0e1 | 1.01 s (0.88-1.45) | 1.06 s (0.94-1.26) | 1.0 |
-| range-deletes | afec0e1 | 331 ms (290-385) | 484 ms (394-499) | 1.5 |
-| watch-replay | afec0e1 | 762 ms (760-1,120) | 1.50 s (1.46-3.08) | 2.0 |
-| watch-resume | 13092e8 | 482 ms (446-525) | 556 ms (505-575) | 1.2 |
-| compaction | afec0e1 | 445 ms (440-451) | 2.42 s (2.42-2.65) | 5.4 |
-| defragment | 13092e8 | 1.33 s (1.25-1.34) | 786 ms (760-1,610) | **0.6** |
-| backup | afec0e1 | 782 ms (753-825) | 892 ms (835-994) | 1.1 |
-| broadcast, p99 | 13092e8 | 74 ms (70-82) | 295 ms (279-369) | 4.0 |
-| reconnect | 8e99852 | 1.03 s (1.00-1.03) | 1.70 s (1.67-1.89) | 1.7 |
-| crowded-swap, longest read | 7c2d0f2 | 600 ms (462-642) | 4.55 s (4.01-5.00) | 7.6 |
+| compare-and-swap | 2.37 s (1.72-2.45) | 3.84 s (2.89-4.32) | 1.6 | 1.6 |
+| large-values | 1.24 s (1.14-1.67) | 1.50 s (1.47-1.63) | 1.2 | 1.0 |
+| paged-lists | 984 ms (932-1,110) | 2.95 s (2.78-3.49) | 3.0 | 2.2 |
+| past-reads | 954 ms (718-1,170) | 1.33 s (0.89-1.57) | 1.4 | 1.0 |
+| range-deletes | 296 ms (207-425) | 480 ms (449-581) | 1.6 | 1.5 |
+| compaction | 581 ms (531-632) | 2.65 s (2.28-2.81) | 4.6 | 5.4 |
+| defragment | 475 ms (386-502) | 1.36 s (0.97-1.39) | 2.9 | 0.6 |
+| backup | 544 ms (505-636) | 886 ms (840-915) | 1.6 | 1.1 |
 
-In crowded-swap the readers saturate both systems. During the swap Swapline answered 354,000-369,000 requests/s
-and etcd 57,000-65,000.
+Size 0.1 is five replicas at a76cc3e, the median of three runs. Size 10 is one run each, with one replica to fit the disk,
+but five for compare-and-swap.
 
-Two workloads take etcd minutes, and ran once, on 6 cores of a busy shared machine (39ac21a):
+| Workload | 0.1: Swapline | 0.1: etcd | 10: commit | 10: Swapline | 10: etcd |
+|---|---|---|---|---|---|
+| compare-and-swap | 194 ms | 350 ms | dd9010c | 17.6 s | 30.1 s |
+| large-values | **220 ms** | 203 ms | ed42342 | 4.85 s | 8.48 s |
+| paged-lists | 160 ms | 175 ms | dd9010c | 7.57 s | over 85 s with loading |
+| past-reads | 84 ms | 162 ms | ed42342 | 555 ms | 916 ms |
+| range-deletes | 88 ms | 93 ms | ed42342 | 2.38 s | 2.68 s |
+| compaction | 91 ms | 315 ms | dd9010c | 5.71 s | 23.8 s |
+| defragment | 105 ms | 354 ms | dd9010c | 3.33 s | 10.4 s |
+| backup | 92 ms | 168 ms | ed42342 | 5.26 s | 6.52 s |
 
-| Workload | Swapline | etcd |
-|---|---|---|
-| lease-churn | 3.64 s | 61.5 s |
-| lease-expiry | 1.62 s late | 128 s late |
+Defragmentation is online: the longest read meanwhile was 1 to 3 ms, where etcd's reads wait for all of it.
 
-## Small, and ten times larger
+## The other workloads
 
-One run each on 6 cores of a busy shared machine, so only large differences mean anything. Size 0.1 had five
-replicas and came before the fixes below. Size 10 (39ac21a) had one replica, to fit the disk.
+These are the first survey's figures, on 20 cores of a quiet machine. Later work on them has its own entries.
 
-| Workload | 0.1: Swapline | 0.1: etcd | 10: Swapline | 10: etcd |
-|---|---|---|---|---|
-| writes | 800 ms | 1.58 s | | |
-| compare-and-swap | 285 ms | 468 ms | 39.5 s | 45.1 s |
-| large-values | 227 ms | 188 ms | 9.02 s | 14.1 s |
-| paged-lists | 158 ms | 183 ms | 16.9 s | over 100 s with loading |
-| past-reads | 99 ms | 107 ms | **4.25 s** | 2.92 s |
-| range-deletes | 70 ms | 71 ms | 2.87 s | 6.45 s |
-| watch-replay | 67 ms | 186 ms | **over 100 s; then 28 and 29 s** | 23.7 s |
-| watch-resume | 499 ms | 215 ms | 3.03 s | 7.92 s |
-| lease-churn | 166 ms | 2.83 s | | |
-| lease-expiry | 546 ms | 7.06 s | | |
-| compaction | 45 ms | 240 ms | 7.76 s | 26.6 s |
-| defragment | 143 ms | 221 ms | 10.8 s | 10.3 s |
-| backup | 109 ms | 93 ms | 7.53 s | 8.99 s |
-| broadcast | 38 ms | 84 ms | | |
-| reconnect | 239 ms | 307 ms | | |
-| crowded-swap | 192 ms | void | | |
+| Workload | Commit | Swapline | etcd | Ratio | Since |
+|---|---|---|---|---|---|
+| writes | 8e99852 | 3.93 s (3.87-4.04) | 6.87 s (6.73-9.28) | 1.7 | [write-latency](write-latency.md) |
+| watch-replay | afec0e1 | 762 ms (760-1,120) | 1.50 s (1.46-3.08) | 2.0 | [bugs-watch](bugs-watch.md): it lost at size 10 |
+| watch-resume | 13092e8 | 482 ms (446-525) | 556 ms (505-575) | 1.2 | |
+| broadcast, p99 | 13092e8 | 74 ms (70-82) | 295 ms (279-369) | 4.0 | |
+| reconnect | 8e99852 | 1.03 s (1.00-1.03) | 1.70 s (1.67-1.89) | 1.7 | |
+| crowded-swap, longest read | 7c2d0f2 | 600 ms (462-642) | 4.55 s (4.01-5.00) | 7.6 | [crowds-of-readers](crowds-of-readers.md) |
 
-Empty cells were not run. The void one came before a fix to the benchmark ([bugs-benchmark.md](bugs-benchmark.md)).
+Two take etcd minutes, and ran once, on 6 cores of a busy shared machine (39ac21a): lease-churn took 3.64 s against 61.5 s,
+and lease-expiry was 1.62 s late against 128 s. At size 0.1, in one such run each and before the fix below, only watch-resume
+lost, with 499 ms against 215. At size 10 it took 3.03 s against 7.92.
 
 ## The gaps that it found
 
@@ -73,17 +66,63 @@ Empty cells were not run. The void one came before a fix to the benchmark ([bugs
 For lists we also considered remembering only where the next page starts. A client with several endpoints sends each
 page to a different replica, so that would nearly always miss. Milestones serve any later page.
 
-We expected past reads to be the worst gap, since they follow links back through a key's versions. With 1,000
-versions they tie.
+All the figures below are from the shared machine.
 
-## What is still slower, or short of its goal
+**Defragmentation, 0.6.** Of 1.85 s for 160 MB, the copy used the CPU for 0.65. Each 4 MB piece took three syncs, and went
+through an overlay and a plan as a flush does.
 
-- **Defragmentation** takes 1.7 times as long as etcd's at size 1, and about as long at size 10. It is online: the
-  longest read meanwhile was 7-10 ms, where etcd's reads wait for all of it (0.8-10 s).
-- **Several bulk replays on one replica** were slower than etcd's. [bugs-watch.md](bugs-watch.md) has the cause and the fix.
-- **Past reads of keys with 10,000 versions** were slower than etcd's in the one run.
-- **A swap under 20,000 concurrent reads** misses both of its goals. The longest read was over 500 ms in two runs of
-  three, and 895 ms in one more on a shared machine. A replica's peak anonymous memory rose by 8%, 36% and 50% (from
-  120-145 MB to 157-191 MB) against a goal of 10%; etcd's peak was 0.9-1.0 GB. Neither miss has been profiled, and
-  the file was made from 300 MB of values, not 8 GB.
-- **Writes alone** are 1.7 times etcd's, against a goal of 2. The stock clients that send them share the machine.
+| Change | `BenchmarkDefragment` | The workload |
+|---|---|---|
+| Before | 1.05 and 1.85 s | 1.33 s when quiet |
+| One sync at the end, each piece written back while the next is made, entries straight from the map (0a2b57e) | 0.48 s | 858-937 ms |
+| Rest for 50 ms after the last write, not for a second (ed42342) | | 386-502 ms |
+
+The first change alone only drew level, and no profile shows why: the workload compacts just before, so the flusher still
+took writes to be arriving and slept half the time. Building the pages ourselves would spare bbolt's search for each entry,
+about a quarter of what is left. It was not built, since bbolt would no longer make every write.
+
+**Past reads, 0.7 at size 10.** Each took 27 lookups, and now takes 9: see [file-layout](file-layout.md#links-between-versions).
+
+**Backups, 1.1.** The server spent nearly a third of its time on collecting and returning memory: a message of
+256 KB is too large for the buffers that it reuses.
+
+| 150,000 keys, one replica, three runs (ms) | Hashing, then sending | Both at once |
+|---|---|---|
+| Messages of 256 KB | 757, 739, 764 | 740, 457, 599 |
+| 60 KB | 668, 483, 473 | 594, 592, 474 |
+| 31 KB | **441, 566, 467** (75fff20) | 587, 566, 582 |
+
+We expected the second goroutine to be the gain. With small messages it gave nothing, and was dropped.
+
+**Large values, 1.0.** Part was the benchmark, which charged Swapline 115 ms ([bugs-benchmark](bugs-benchmark.md)). The rest
+is copying and fresh memory: five replicas together allocated about 37 MB for each value of 1 MB.
+
+| Attempt | Result |
+|---|---|
+| Leave a put's value in the command, and give its record room for the checksum (7ed29ff) | Two copies fewer on each replica. `BenchmarkPut` allocates 1,883 bytes, not 2,968 |
+| Reuse the buffers of frames between replicas, a quarter of what was left (a0d8645) | 3.6-3.8 s of user time for the whole run, not 4.1-4.4. The time itself was within the noise |
+| `GOGC=800` | 861 and 1,600 ms against 790 and 886: memory that was never touched costs more than collecting |
+
+## What the file costs the main load
+
+One replica took its share of the full load (12,000 reads/s, all the writes and keep-alives, a scan every 5 s, compaction
+every 10 s) and was profiled for 20 s, with the change of 7ed29ff. It used 1.8 cores and allocated 150 MB/s.
+
+| | CPU | Allocation |
+|---|---|---|
+| Looking keys up, for reads and applies | 9.3% | none |
+| Applying, with its lookups | 4.7% | 14% |
+| Flushing, with the sweep | 6.7% | over 20% |
+| The sweep's search for garbage | 0.6% | under 1% |
+| Gathering the scans of 10,000 keys | 0.4% | 1.5%, and as much to encode them |
+
+We expected the scans and the sweep to matter, and left both alone. The cheap cut was the two copies of each value above,
+which would have been another 11% of allocation.
+
+## What is still no faster
+
+- **Twenty large values on a cluster just started** tie with etcd: 220 against 203 ms above, and 217 against 217 in five
+  more runs. The first ten puts take 130 ms of that, and later ones 30. Fixing `GOMAXPROCS` changed nothing (221 ms). The
+  cause of the slow start is not known, and etcd's slowest requests are about as slow.
+- **Range deletes** lead by only a tenth at sizes 0.1 and 10. Two thirds of applying one is inserting into the overlay.
+  Starting each insert from the last one's path gave 149-217 ms for 100,000 keys against 173-192, and was dropped.
