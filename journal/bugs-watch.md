@@ -29,12 +29,18 @@ Reading the same loop found two more silences:
 
 | Fault | Now |
 |---|---|
-| When the peers had compacted what came next and no file was on its way, the excerpt was dropped, so that the log might bring those events. Every watcher waited for that without limit, even one that started at the newest revision | The head moves on, and only the watchers below the peers' floor wait. They are cancelled as compacted after 3 s without movement |
+| When the peers had compacted what came next and no file was on its way, the excerpt was dropped, so that the log might bring those events. Every watcher waited for that without limit, even one that started at the newest revision | They wait only while the log keeps them moving. After 3 s without, those below the peers' floor are cancelled as compacted, and the rest are fed |
 | Feeding began only after a read round had succeeded, and an overloaded leader fails them | It begins anyway, and a head that advances counts as being served |
+
+The first fix for the first of these (`8a7a804`) moved the head on at once, and left the old watchers to read the file as
+the log filled it. In an overloaded run it cancelled all 1,600 watchers of a replica that needed no file; the old server
+had cancelled 66 in a like run. A watcher that is behind is overtaken by any compaction in the log, where a current one is not, and a
+test then showed just that. So they now stay current while they wait. Story 209 caught a hang in the first draft of that: peers
+with different floors took turns to restart the one timer that the head and the parked watchers shared. Each has its own.
 
 **No skip was found.** `TestWatchersOutliveTheirReplicasTroubles` runs the real feeding loop on four real files in
 simulated time: lags, one or two installs, replays, stalled, slow and dead peers, no leader, pauses, cuts, compaction, slow
-readers and resumed streams. It passed 500 seeds (`-seeds 500`), before and after the feed was sped up. We then broke the
+readers and resumed streams. It passes 3,000 seeds (`-seeds 3000`). We also broke the first fixed
 server in six ways:
 
 | Break | Noticed by |
@@ -46,7 +52,7 @@ server in six ways:
 | The head passes a watcher that was created during a fetch | No story in 20; it now has a test |
 | A swap wakes no parked watcher | No story in 20; it now has a test |
 
-We also overloaded the old server seven times under the new check: five replicas on four cores, 8,000 machines at
+And we overloaded the old server seven times under the new check: five replicas on four cores, 8,000 machines at
 0.4-0.5 of the rates, and in six runs random replicas frozen for 1-4 s. Four runs had elections, three a second replica
 that needed a file, and three a replica that never caught up. Of 6.6 million answers none was wrong, and no event was
 late at the end. So overload alone does not do it; it takes a stalled applier.

@@ -77,14 +77,20 @@ type meal struct {
 	more bool  // and has more already
 }
 
+// A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
+type reprieve func(revision int64) bool
+
 // feed fetches and delivers what follows the head, and then what the earliest
-// parked watcher needs. If the peer has compacted that, the watchers below its
-// floor are cancelled unless spare says otherwise, and hold up nobody either way.
-func (h *Hub) feed(fetch func(Want) ([]byte, error), spare func(revision int64) bool) (meal, error) {
+// parked watcher needs. If the peer has compacted either, the watchers below its
+// floor are cancelled, unless they have a reprieve.
+func (h *Hub) feed(fetch func(Want) ([]byte, error), forHead, forParked reprieve) (meal, error) {
 	m := meal{hub: h, fetch: fetch}
-	m.serve(h.wantNext, excerptsAhead)
+	// Watchers that wait stay current, so the applier's batches reach them even if the log compacts those too.
+	if from, floor := m.serve(h.wantNext, excerptsAhead); floor != 0 && !forHead(from) {
+		h.await(func() { h.skipTo(floor - 1); h.cancelCompacted(from, floor) })
+	}
 	if from, floor := m.serve(h.wantParked(0), 1); floor != 0 {
-		if !spare(from) {
+		if !forParked(from) {
 			h.await(func() { h.unpark(); h.cancelCompacted(from, floor) })
 		}
 		m.serve(h.wantParked(floor), 1)
@@ -164,8 +170,7 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 	switch {
 	case want.From > through:
 		h.skipTo(through)
-	case excerpt.CompactRevision != 0:
-		h.skipTo(excerpt.CompactRevision - 1)
+	case excerpt.CompactRevision != 0: // feed decides
 	case !want.PrevKV && h.wantPrevKV > 0: // such a watcher came meanwhile, so ask again
 	default:
 		events := make([]state.Event, len(excerpt.Events))

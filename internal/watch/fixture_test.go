@@ -89,11 +89,11 @@ func (f *fixture) swap() {
 
 // feed gives the hub what a peer with the whole store would.
 func (f *fixture) feed() error {
-	_, err := f.hub.feed(f.excerpt, spareNobody)
+	_, err := f.hub.feed(f.excerpt, noReprieve, noReprieve)
 	return err
 }
 
-func spareNobody(int64) bool { return false }
+func noReprieve(int64) bool { return false }
 
 func (f *fixture) excerpt(want Want) ([]byte, error) {
 	view := f.Pin()

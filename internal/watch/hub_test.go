@@ -358,7 +358,7 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	_, err := f.hub.feed(func(want Want) ([]byte, error) {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 		return f.excerpt(want)
-	}, spareNobody)
+	}, noReprieve, noReprieve)
 	if err := errors.Join(err, f.feed()); err != nil {
 		t.Fatal(err)
 	}
@@ -375,7 +375,7 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	_, err := f.hub.feed(func(want Want) ([]byte, error) {
 		create()
 		return f.excerpt(want)
-	}, spareNobody)
+	}, noReprieve, noReprieve)
 	if err != nil {
 		t.Fatal(err)
 	}

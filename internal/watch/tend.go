@@ -21,7 +21,7 @@ const (
 	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
 	moveAfter = time.Second
 	lastMove  = 30 * time.Second
-	// longestCheck is the most that one failed check counts towards a move. One
+	// longestCheck is the most that one check counts towards a move or a cancellation. One
 	// that took longer probably spans a pause, in which no peer was really tried.
 	longestCheck = time.Second
 	// logPatience is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
@@ -52,6 +52,7 @@ type Peer struct {
 // that come back, and moves them ever more rarely. It returns when ctx ends.
 func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Duration) {
 	t := tender{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
+	t.forHead, t.forParked = t.newReprieve(), t.newReprieve()
 	for t.served(); wait.Beat(ctx, lagCheckInterval); {
 		// During a transfer, a watch that is yet to start should not start in the past.
 		needed := h.listening.Load() || !h.opts.Ready() || cluster.Transferring()
@@ -69,26 +70,35 @@ type tender struct {
 	cluster Cluster
 
 	firstMove, patience time.Duration
-	unserved            time.Duration // since the watchers last had all that they could, or were moved
-	checked             time.Time
+	unserved            stopwatch // since the watchers last had all that they could, or were moved
 
 	turn   uint64
 	head   int64 // the hub's, after the last meal
 	misses int   // fruitless requests in a row
 
-	// stuckAt is the earliest cursor that the peers have compacted past, and stuckSince when it got there.
-	stuckAt    int64
-	stuckSince time.Time
+	forHead, forParked reprieve
 }
 
-func (t *tender) served() { t.checked, t.unserved, t.patience = time.Now(), 0, t.firstMove }
+// A stopwatch counts at most longestCheck between two readings.
+type stopwatch struct {
+	elapsed  time.Duration
+	lastRead time.Time
+}
+
+func startStopwatch() stopwatch { return stopwatch{lastRead: time.Now()} }
+
+func (s *stopwatch) read() time.Duration {
+	s.elapsed, s.lastRead = s.elapsed+min(time.Since(s.lastRead), longestCheck), time.Now()
+	return s.elapsed
+}
+
+func (t *tender) served() { t.unserved, t.patience = startStopwatch(), t.firstMove }
 
 func (t *tender) failed() {
 	t.hub.fed.Store(false)
-	t.unserved += min(time.Since(t.checked), longestCheck)
-	if t.checked = time.Now(); t.unserved >= t.patience {
+	if t.unserved.read() >= t.patience {
 		t.hub.MoveAll()
-		t.unserved, t.patience = 0, min(2*t.patience, lastMove)
+		t.unserved, t.patience = startStopwatch(), min(2*t.patience, lastMove)
 	}
 }
 
@@ -125,7 +135,7 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 // feed feeds the hub once, and pauses unless there is more. It stays with a peer for as long as that has news.
 func (t *tender) feed(ctx context.Context) (meal, bool) {
 	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
-	meal, err := t.hub.feed(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) }, t.logMayBring)
+	meal, err := t.hub.feed(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) }, t.forHead, t.forParked)
 	if t.misses++; err == nil && meal.news {
 		t.misses = 0
 	} else if !peer.Upstream {
@@ -142,12 +152,16 @@ func (t *tender) feed(ctx context.Context) (meal, bool) {
 	return meal, meal.more || wait.Sleep(ctx, feedPause)
 }
 
-// logMayBring reports whether a revision that a peer has compacted is still worth waiting for.
-func (t *tender) logMayBring(revision int64) bool {
-	if revision != t.stuckAt {
-		t.stuckAt, t.stuckSince = revision, time.Now()
+// newReprieve waits for the log for as long as the revision that is needed keeps changing.
+func (t *tender) newReprieve() reprieve {
+	var stuckAt int64
+	var stuckFor stopwatch
+	return func(revision int64) bool {
+		if revision != stuckAt {
+			stuckAt, stuckFor = revision, startStopwatch()
+		}
+		return t.hub.opts.Ready() && !t.cluster.Transferring() && stuckFor.read() < logPatience
 	}
-	return t.hub.opts.Ready() && !t.cluster.Transferring() && time.Since(t.stuckSince) < logPatience
 }
 
 func (h *Hub) fileReaches(index uint64, revision int64) bool {

@@ -66,19 +66,38 @@ func TestWatcherThatOnlyTheLogCanServe(t *testing.T) {
 				old, recent := w.connect(nobody), w.connect(nobody)
 				old.watch(key("a"))
 				recent.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 4})
-				w.Do(put("a", "1"), put("a", "2"), put("a", "3"), &pb.CompactionRequest{Revision: 2})
-				w.Do(&pb.CompactionRequest{Revision: 4})
+				w.Do(put("a", "1"), put("a", "2"), put("a", "3"), &pb.CompactionRequest{Revision: 4})
 				w.level(w.helpers[:]...)
-				recent.expect("4 PUT a=3") // it does not wait behind the other
 				if logArrives {
-					w.replay(w.local, 1)
+					time.Sleep(logPatience / 2)
+					w.level(w.local) // the events and their compaction, in one batch
 					old.expect("2 PUT a=1", "3 PUT a=2", "4 PUT a=3")
 				} else if got := old.next(); got.CompactRevision != 4 {
 					w.t.Errorf("got %v, want it compacted at 4", got)
 				}
+				recent.expect("4 PUT a=3")
 			})
 		})
 	}
+}
+
+// One peer has compacted past the head, and the others only past a parked watcher.
+func TestPeersWithDifferentFloorsKeepNobodyWaiting(t *testing.T) {
+	inWorld(t, func(w *world) {
+		current, parked := w.connect(nobody), w.connect(nobody)
+		current.watch(key("a"))
+		w.Do(put("a", "1"), put("a", "2"), put("a", "3"))
+		current.expect("2 PUT a=1", "3 PUT a=2", "4 PUT a=3")
+		w.Do(&pb.CompactionRequest{Revision: 3})
+		w.level(w.helpers[:]...)
+		w.Do(put("a", "4"), put("a", "5"), &pb.CompactionRequest{Revision: 6})
+		parked.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+		for _, c := range []*client{current, parked} {
+			if got := c.next(); got.CompactRevision == 0 {
+				w.t.Errorf("got %v, want it compacted", got)
+			}
+		}
+	})
 }
 
 // While the replica lags, installs, replays and is cut off, and its peers stall,
