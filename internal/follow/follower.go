@@ -61,8 +61,8 @@ type Follower struct {
 	logMu sync.Mutex
 	// searches counts the searches so far, which run one at a time.
 	searches int
-	// left is the URL of the last upstream.
-	left string
+	// left is the last feed, if there was one.
+	left *feed
 }
 
 // maxApplying bounds the frames that wait for the applier. The rest wait in the socket.
@@ -119,9 +119,9 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	hopeful := began
 	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
 		s := f.newSearch()
-		if pause == minSearchPause {
+		if pause == minSearchPause && f.left != nil {
 			// Others still list an upstream that fell silent, and asking it costs a timeout.
-			s.asked = append(s.asked, f.left)
+			s.asked, s.patience = append(s.asked, f.left.address.URL), f.left.haste()
 		}
 		s.request.TakesFile = takesFile
 		s.request.Desperate = time.Since(hopeful) > desperateAfter

@@ -45,7 +45,10 @@ const (
 	maxTurn = 10 * time.Second
 
 	handshakeTimeout = 500 * time.Millisecond
-	maxFrameBytes    = 1 << 20
+	// hastyHandshake is the least that a replica which has just lost its upstream
+	// waits for another. Whatever silenced that one may have silenced several.
+	hastyHandshake = 80 * time.Millisecond
+	maxFrameBytes  = 1 << 20
 )
 
 // request opens a feed.
@@ -135,4 +138,9 @@ type feed struct {
 	conn    *peer.Conn
 	address peer.Address
 	answer  answer
+	// took is how long the handshake did.
+	took time.Duration
 }
+
+// haste returns how long to wait for each replica in the first search after this feed.
+func (f *feed) haste() time.Duration { return min(max(4*f.took, hastyHandshake), handshakeTimeout) }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ type search struct {
 	request request
 	// maxPath, if not zero, is the longest path that an upstream may have.
 	maxPath int
+	// patience, if not zero, replaces handshakeTimeout.
+	patience time.Duration
 
 	asked []string
 	// tooOld is set if some replica's log did not reach back far enough.
@@ -35,7 +38,8 @@ type search struct {
 
 // foundedAgain reports whether another cluster has taken this one's place. One
 // stranger proves nothing beside voters: its address may just have been reused.
-func (s *search) foundedAgain() bool { return s.strangers > s.ownVoters }
+// Nor does a hasty search, which may not have waited for the voters.
+func (s *search) foundedAgain() bool { return s.patience == 0 && s.strangers > s.ownVoters }
 
 // run returns a feed from the highest replica that accepts, or nil.
 func (s *search) run(ctx context.Context, level []string) *feed {
@@ -72,14 +76,15 @@ func (s *search) run(ctx context.Context, level []string) *feed {
 }
 
 func (s *search) ask(ctx context.Context, url string) (*feed, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	began, patience := time.Now(), cmp.Or(s.patience, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := s.network.Dial(ctx, peer.Address{URL: url}, peer.Feed)
 	if err != nil {
 		return nil, err
 	}
 	f := &feed{conn: conn, address: peer.Address{URL: url, Member: conn.Remote.Member}}
-	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	_ = conn.SetDeadline(time.Now().Add(patience))
 	if err = peer.WriteJSON(conn, s.request); err == nil {
 		f.answer, err = peer.ReadJSON[answer](conn)
 	}
@@ -88,5 +93,6 @@ func (s *search) ask(ctx context.Context, url string) (*feed, error) {
 		return nil, err
 	}
 	_ = conn.SetDeadline(time.Time{})
+	f.took = time.Since(began)
 	return f, nil
 }

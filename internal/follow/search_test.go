@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -53,6 +54,30 @@ func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
 		s := search{network: networkOf(t, own)}
 		if found := s.run(t.Context(), urls); found != nil || s.foundedAgain() != c.want {
 			t.Errorf("%s: found %v, founded again: %v", name, found, s.foundedAgain())
+		}
+	}
+}
+
+func TestAHastySearchGivesUpOnASilentVoterAndConcludesNothing(t *testing.T) {
+	const own, other = 1, 2
+	silent, err := networkOf(t, own).Listen("http://127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	s := search{network: networkOf(t, own), patience: hastyHandshake}
+	found := s.run(t.Context(), []string{"http://" + silent.Addr().String(), leaderlessVoter(t, other)})
+	if found != nil || len(s.asked) != 2 || s.foundedAgain() {
+		t.Errorf("found %v after asking %v; founded again: %v", found, s.asked, s.foundedAgain())
+	}
+}
+
+func TestHasteAllowsForASlowLink(t *testing.T) {
+	for took, want := range map[time.Duration]time.Duration{
+		time.Millisecond: hastyHandshake, 60 * time.Millisecond: 240 * time.Millisecond, 400 * time.Millisecond: handshakeTimeout,
+	} {
+		if got := (&feed{took: took}).haste(); got != want {
+			t.Errorf("after a handshake of %v it waits %v, want %v", took, got, want)
 		}
 	}
 }

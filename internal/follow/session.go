@@ -75,7 +75,7 @@ func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err er
 	})
 	end(s.receive(attached))
 	side.Wait()
-	f.left = from.address.URL
+	f.left = from
 	if ctx.Err() == nil {
 		f.Logger.Info("left an upstream", "url", from.address.URL, "reason", context.Cause(attached))
 	}
