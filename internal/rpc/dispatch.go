@@ -86,6 +86,12 @@ func (s *Stream) startUnary(request []byte) {
 			return
 		}
 	}
+	if c.parser.refusing == refuseCostly {
+		c.server.metrics.shed.Inc()
+		s.release()
+		s.end(c.server.opts.Refusal)
+		return
+	}
 	if s.request = request; lent {
 		s.request = bytes.Clone(request)
 	}
@@ -97,7 +103,7 @@ func (s *Stream) startUnary(request []byte) {
 func (s *Stream) admit(requestSize int) bool {
 	c := s.conn
 	unary := s.method != nil && !s.streaming()
-	if unary && c.parser.refusing || c.handlers >= maxConnStreams || !s.gauge().acquire() {
+	if unary && c.parser.refusing == refuseAll || c.handlers >= maxConnStreams || !s.gauge().acquire() {
 		c.server.metrics.shed.Inc()
 		if unary {
 			s.end(c.server.opts.Refusal)

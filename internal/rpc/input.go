@@ -16,8 +16,8 @@ const readSize = 64 << 10
 // pass is one visit to the sockets that are ready.
 type pass struct {
 	now      time.Time // when it began
-	refusing bool      // it takes no unary calls
-	sawEager bool      // it has found a client that cannot afford pacing
+	refusing refusal
+	sawEager bool // it has found a client that cannot afford pacing
 }
 
 // parser is the working memory for input. The poller lends one to each

@@ -15,8 +15,21 @@ const (
 	// shrinks to keep laps near aimedLap, down to leastAdmit. Streams are never refused for this.
 	aimedLap   = 150 * time.Millisecond
 	leastAdmit = 5 * time.Millisecond
+	// An inline call costs about as much to refuse as to answer, and the poller
+	// would pay, so refusing them makes laps longer. Only after hopelessLap does
+	// each socket hold so many that their refusals share a write.
+	hopelessLap = time.Second
 	// Overload is over after calmTime without a lap that had to refuse.
 	calmTime = 3 * time.Second
+)
+
+// refusal says which unary calls a pass does not take.
+type refusal uint8
+
+const (
+	refuseNone   refusal = iota
+	refuseCostly         // those that no inline handler takes
+	refuseAll
 )
 
 // lapTimer decides when the poller refuses calls.
@@ -30,19 +43,22 @@ type lapTimer struct {
 
 func (l *lapTimer) overloaded() bool { return l.began.Sub(l.lastRefusal) < calmTime }
 
-// beginPass reports whether the pass that begins now must refuse calls.
-func (l *lapTimer) beginPass(now time.Time) bool {
+// beginPass returns what the pass that begins now must refuse.
+func (l *lapTimer) beginPass(now time.Time) refusal {
 	if l.began.IsZero() {
 		l.began = now
 	}
 	if !l.overloaded() {
 		l.admit = slowLap
 	}
-	if now.Sub(l.began) > l.admit && (l.overloaded() || l.slow >= slowLaps-1) {
-		l.lastRefusal = now
-		return true
+	age := now.Sub(l.began)
+	if age <= l.admit || !l.overloaded() && l.slow < slowLaps-1 {
+		return refuseNone
 	}
-	return false
+	if l.lastRefusal = now; age > hopelessLap {
+		return refuseAll
+	}
+	return refuseCostly
 }
 
 // endPass ends the lap too, if the pass took every ready socket or the lap has

@@ -1,8 +1,12 @@
 package rpc
 
 import (
+	"bytes"
+	"net"
 	"testing"
 	"time"
+
+	testpb "google.golang.org/grpc/interop/grpc_testing"
 )
 
 func TestOnlyLastingOverloadIsRefused(t *testing.T) {
@@ -11,7 +15,7 @@ func TestOnlyLastingOverloadIsRefused(t *testing.T) {
 	// lap makes ten passes, and counts those that refuse.
 	lap := func(length time.Duration) (refusing int) {
 		for range 10 {
-			if l.beginPass(now) {
+			if l.beginPass(now) != refuseNone {
 				refusing++
 			}
 			now = now.Add(length / 10)
@@ -36,6 +40,44 @@ func TestOnlyLastingOverloadIsRefused(t *testing.T) {
 		}
 		if got != step.want {
 			t.Errorf("step %d, laps of %v: %d passes refused, want %d", i, step.length, got, step.want)
+		}
+	}
+}
+
+func TestInlineCallsAreRefusedLast(t *testing.T) {
+	l := lapTimer{slow: slowLaps}
+	began := time.Now()
+	l.beginPass(began)
+	if early, late := l.beginPass(began.Add(hopelessLap)), l.beginPass(began.Add(2*hopelessLap)); early != refuseCostly || late != refuseAll {
+		t.Errorf("a slow lap refuses %d and then %d", early, late)
+	}
+	const answered, refused = "0", "8"
+	for _, c := range []struct {
+		refusing refusal
+		inline   bool
+		want     string
+	}{{refuseCostly, true, answered}, {refuseCostly, false, refused}, {refuseAll, true, refused}} {
+		f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
+			if c.inline {
+				call.Reply(&testpb.SimpleResponse{}, nil)
+			}
+			return c.inline
+		}})
+		var input bytes.Buffer
+		fd := &memoryFD{perRead: readSize, perSend: writeSize}
+		client := newRawClient(t, &input, &fd.output)
+		client.call(unaryPath, asking(0))
+		fd.input = input.Bytes()
+		p := parser{pass: pass{refusing: c.refusing}}
+		p.init()
+		f.conns.used.Add(1)
+		conn := newConn(f.Server, fd, &net.TCPAddr{}, &net.TCPAddr{})
+		conn.takeTurn(&p)
+		conn.mu.Lock()
+		conn.close()
+		conn.unlock()
+		if got := client.awaitStatus(); got != c.want || !f.idle() {
+			t.Errorf("%+v: got status %s, and the server is idle: %t", c, got, f.idle())
 		}
 	}
 }

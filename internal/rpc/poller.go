@@ -102,7 +102,7 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 		} else {
 			serve()
 		}
-		if !terms.refusing && (more || time.Since(now) > longPass) {
+		if terms.refusing != refuseAll && (more || time.Since(now) > longPass) {
 			runtime.Gosched() // let the handlers keep up
 		}
 		if took, over := p.laps.endPass(time.Now(), n, p.count(), more); over {
