@@ -11,3 +11,4 @@
 | A trace of the slowest reads in that load | Replies of 30-48 KB shared a client's 64 KB window frame by frame, so all were late. | A reply that is nearly sent keeps its turn. |
 | Read rounds counted in a profile | With 24 processors there were two pollers, each starting 500 rounds a second. | One poller. |
 | `TestReadersThatStopReadingAreBounded`, on a busy machine | 574 MiB against a limit of 512. The collector's pacer sets a GOGC of up to 1,300 for a small heap, and hears late that the heap has grown. That cause is from the code and a trace of a passing run; the failure was seen once. | A soft memory limit goes with any raised GOGC. The test is unchanged. |
+| Twice the load on eight cores | Refusing one-key reads made the poller's laps longer, which caused more refusals: goodput fell from 105,000 to 59,000 a second. | They are refused only after a lap of a second. See `overload.md`. |

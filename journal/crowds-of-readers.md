@@ -45,10 +45,15 @@ benchmark did not get easier.
 | `dd9010c` | `bench wide crowded-swap`, nothing pinned | 251, 207 ms | 365,000, 357,000 | 312 and 327 MB; 312 and 319 MB |
 | `dd9010c` | 16 workers on 16 cores, replicas on 16, contended host | 361 ms | 363,000 | 320 and 327 MB |
 | `dd9010c` | The load above with `GOGC=100` | 374 ms | 270,000 | 115 and 139 MB |
+| `a76cc3e`, traced | `bench wide crowded-swap`, contended host | 360 ms | 324,000 | 311 and 318 MB |
+| `a76cc3e` | The load above with an 8.4 GB file, contended host | **585 ms** | 284,000 | 319 and 339 MB |
+
+In the last run the replica had not installed its file after the 40 s that the run allowed, so it shows a transfer and no whole swap. The
+longest linearizable read from its return on was 432 ms, so the 585 ms was a serializable one or came while it was away. The generator's laps reached 310 ms.
 
 ## Memory
 
-The rise is now 1-5%, but mostly because the level is higher: a busy replica collects at 256 MiB, whatever is live below half
-of that (`tuning-the-runtime.md`). With that turned off, the last row, the largest replica still rose by 21%, and the swapping one
+The rise is now 1-6%, but mostly because the level is higher: a busy replica collects at 256 MiB, whatever is live below half
+of that (`tuning-the-runtime.md`). With that turned off by `GOGC=100`, the largest replica still rose by 21%, and the swapping one
 by 5%, from 97 to 102 MB. So the swapping replica no longer grows, and what does is another replica, perhaps the donor or
 one that answers its scans. That was not profiled.

@@ -56,16 +56,24 @@ A queue stands when every delay for 100 ms is over 50 ms, either in the sockets 
 first floor was 64 writes a replica. Writes were then refused hardly more often than reads (16% against 14%), so the floor now
 falls with the delay, to 8. The admission time shrinks too, to keep laps near 150 ms (`015fb41`).
 
-**A squeeze.** Five replicas on four cores of a busy shared machine, a quarter of the rates on 5,000 connections. For 8 s
-all five were moved onto one core. One run each; the figures are for the squeeze.
+**That second change was wrong for reads.** On two cores of a busy machine it had cut the longest read from 1.54 to 1.16 s. At full
+size it halved the goodput and left the longest read as it was. A trace showed slow laps and quick calls: the poller writes each refusal
+itself, so refusals made laps longer, which caused more refusals. Since `e57814f` a slow lap refuses only what no inline handler
+takes, and one-key reads only after a whole second.
 
-| | `80e89cc` | `d5046be` |
-|---|---|---|
-| Linearizable reads answered a second, of 13,500 | 294-1,868 after the first second | 12,657-13,758 |
-| Writes answered a second, of 1,500 | 243-1,557 | 528-1,518 |
-| Longest keep-alive | 6.1 s, and 82 unanswered | 1.3 s |
-| Longest read, with its retries | 6.5 s | 3.2 s |
-| Back to normal after it | Within 1 s | Within 1 s |
+**A squeeze.** Five replicas on four cores of a busy shared machine, a quarter of the rates on 5,000 connections. For 8 s
+all five were moved onto one core. The figures are for the squeeze.
+
+| Commit | Reads answered a second, of 13,500 | Writes, of 1,500 | Longest keep-alive | Longest read with its retries |
+|---|---|---|---|---|
+| `80e89cc` | 294-8,625, mostly under 1,900 | 243-1,557 | 6.1 s, and 82 unanswered | 6.5 s |
+| `d5046be`, first run | 12,657-13,758 | 528-1,518 | 1.3 s | 3.2 s |
+| `d5046be`, second run | 3,675-13,633 | 103-1,337 | 1.6 s | 2.9 s |
+| `e57814f`, first run | 11,422-13,215 | 42-1,081 | 2.7 s | 6.6 s |
+| `e57814f`, second run | 10,733-13,389 | 50-1,075 | 2.6 s | 6.5 s |
+
+Every run was back to normal within a second of the end. The longest single attempt was 1.2 s in the second run of
+`d5046be`, and 2.1-2.2 s at `e57814f`.
 
 **Through a swap,** on a 32-core VM that ran nothing else, with 40,000 connections. One run each, no election in any.
 
@@ -75,3 +83,18 @@ all five were moved onto one core. One run each; the figures are for the squeeze
 | `dd9010c` | Twice, 24, contended host | All | 250 ms | 63, 80 ms | 26.5 s |
 | `dd9010c` | Three times, 20 | 201,000 of 210,000/s | **1.85 s** | 573, 401 ms | **Not in 30 s** |
 | `dd9010c` | Twice, 8, 300 MB | 105,000 of 140,000/s | **617 ms** | 328, 328 ms | 16.0 s |
+| `a76cc3e`, shrinking admissions | Twice, 24, contended host | All but 519 writes | 283 ms | 109, 139 ms | 19.2 s |
+| `a76cc3e` | Three times, 20, very contended host | 114,000 of 210,000/s | **4.23 s** | 3.8, 3.8 s | 27.0 s |
+| `a76cc3e` | Twice, 8, 300 MB | 59,000 of 140,000/s | **605 ms** | 344, 344 ms | 7.5 s |
+| `e57814f`, reads spared | Three times, 20 | 207,000 of 210,000/s: every read, 75% of writes | 447 ms | 221, 242 ms | **Not in 30 s** |
+| `e57814f` | Twice, 8, 300 MB | 131,000 of 140,000/s: every read, 21% of writes | **2.83 s** | 819, 770 ms | 12.0 s |
+
+On five cores and with no swap, `e57814f` answered every read of twice the load and 2% of the writes. Its longest read was 869 ms.
+
+## What is still missed
+
+- With 1.6 cores a replica at twice the load, no version kept the 500 ms limit. Refusing reads gave the shorter tail and
+  sparing them the higher goodput. The run with 2.83 s also had 7,999 watches cancelled by compaction, as the one with 1.85 s
+  had 15,998. Each cancelled watcher lists its keys again, which may be the cause; it was not traced.
+- Nothing slows writes for the sake of a replica that is catching up. At three times the load it did not catch up in 30 s.
+- Far past its capacity a replica refuses nearly all writes, and many scans.

@@ -31,13 +31,18 @@ Five replicas on 24 cores of a 32-core VM that ran nothing else, the load on the
 | `9aaeac6`, before its rebase | The same | 234 µs | 6.1 ms | 330 MB |
 | The same, `GOMAXPROCS=6` | The same | 239 µs | 5.9 ms | 323 MB |
 | `dd9010c` | The same | 215 µs | 5.4 ms | 314 MB |
+| `a76cc3e`, contended host | The same | 263 µs | 9.2 ms | 309 MB |
 | `c88681f` | Full | 152-159 µs | 12.5-14.3 ms | 355-388 MB |
 | `9aaeac6`, before its rebase | Full | 151 µs | 14.3 ms | 409 MB |
 | The same, `GOMAXPROCS=6` | Full | 122 µs | 8.7 ms | 393 MB |
 | `be66a2b`, 24 processors | Full | 107, 113, 101 µs | 9.7, 10.2, 8.7 ms | 326-330 MB |
 | `a4a84f5`, fitted processors | Full | 112, 111, 106 µs | 7.9, 7.9, 7.2 ms | 321-325 MB |
+| `a76cc3e`, contended host | Full | 123 µs | 9.7 ms | 330 MB |
 
-The last two rows alternated, and the second also has the change to serializable reads. `be66a2b` and later have
+In the swap of that contended run at a quarter of the load, one read took 514 ms, and the p99 was 139 ms. Like the 777 ms of an
+earlier contended run with stock clients, it is not explained.
+
+`be66a2b` and `a4a84f5` alternated, and the second also has the change to serializable reads. `be66a2b` and later have
 other work on the write path and the file too, so only that pair and the pairs on one commit compare like with like.
 
 ## The collector
