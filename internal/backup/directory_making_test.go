@@ -23,7 +23,7 @@ import (
 
 // TestMakingADirectory adds this version's directories to testdata. After a change of format, run:
 //
-//	go test -tags crashpoints ./internal/backup -run MakingADirectory -record directory-2
+//	go test -tags crashpoints ./internal/backup -run MakingADirectory -record directory-3
 func TestMakingADirectory(t *testing.T) {
 	if *record == "" {
 		t.Skip("only with -record")
@@ -32,14 +32,20 @@ func TestMakingADirectory(t *testing.T) {
 	for name, inFile := range map[string]int{"early": 0, "late": len(history) - 10} {
 		t.Run(name, func(t *testing.T) {
 			path := makeDirectory(t, history[:inFile], history[inFile:])
-			var packed bytes.Buffer
-			archive := zip.NewWriter(&packed)
-			check(t, errors.Join(archive.AddFS(os.DirFS(path)), archive.Close()))
-			kept := filepath.Join("testdata", *record+"-"+name)
-			check(t, os.WriteFile(kept+".txt", []byte(readBack(t, path)), 0o644))
-			check(t, os.WriteFile(kept+".zip", packed.Bytes(), 0o644))
+			described := filepath.Join(t.TempDir(), "copy") // reading back changes a directory
+			check(t, os.CopyFS(described, os.DirFS(path)))
+			keepDirectory(t, filepath.Join("testdata", *record+"-"+name), path, readBack(t, described))
 		})
 	}
+}
+
+// keepDirectory writes a directory and its description to kept.zip and kept.txt.
+func keepDirectory(t *testing.T, kept, path, description string) {
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	check(t, errors.Join(archive.AddFS(os.DirFS(path)), archive.Close()))
+	check(t, os.WriteFile(kept+".txt", []byte(description), 0o644))
+	check(t, os.WriteFile(kept+".zip", packed.Bytes(), 0o644))
 }
 
 // makeDirectory has a member install a file with the first requests, log the

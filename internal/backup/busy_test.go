@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+// busySample names a data directory and a backup of a store that was under load,
+// and what it answered. Both hold deferred entries and spared garbage, which the
+// sample history is too small for. TestMakingABusyStore made them. Never replace
+// them; add others.
+const busySample = "busy-2"
+
+func TestBusyBackupRestoresAndSweeps(t *testing.T) {
+	r := restore(t, saved(t, sample(t, busySample)), Options{})
+	wantBusySurvey(t, r)
+	check(t, r.AwaitSwept(t.Context(), r.Flushed().Floor))
+	wantBusySurvey(t, r)
+}
+
+func TestBusyDirectoryServesAndDefragments(t *testing.T) {
+	n := clustertest.New(t, cluster.Options{Size: 1}).Node(0)
+	unpack(t, busySample, n.DataDir)
+	run(t, clustertest.Binary(t), "accept", "--keep-revision", "--data-dir", n.DataDir)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	check(t, n.Start())
+	check(t, n.WaitHealthy(ctx))
+	s := &server{n, t, ctx}
+	wantBusySurvey(t, s)
+	s.tell(&pb.DefragmentRequest{})
+	wantBusySurvey(t, s)
+}
+
+func wantBusySurvey(t *testing.T, s store) {
+	t.Helper()
+	want, err := os.ReadFile(filepath.Join("testdata", busySample+".txt"))
+	check(t, err)
+	if diff := cmp.Diff(string(want), busySurvey(t, s)); diff != "" {
+		t.Fatalf("(-as written +as read):\n%s", diff)
+	}
+}
+
+// busySurvey digests the keys at three revisions, and all events.
+func busySurvey(t *testing.T, s store) string {
+	var hash pb.HashKVResponse
+	check(t, s.ask(&pb.HashKVRequest{}, &hash))
+	floor, newest := hash.CompactRevision, hash.HashRevision
+	var out strings.Builder
+	fmt.Fprintf(&out, "revisions %d to %d: hash %x\n", floor, newest, hash.Hash)
+	for _, revision := range []int64{floor, (floor + newest) / 2, newest} {
+		var reply pb.RangeResponse
+		check(t, s.ask(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision}, &reply))
+		digest := sha256.New()
+		for _, kv := range reply.Kvs {
+			fmt.Fprintln(digest, describe(kv))
+		}
+		fmt.Fprintf(&out, "at %d: %d keys, %x\n", revision, reply.Count, digest.Sum(nil))
+	}
+	events, digest := s.events(floor, newest), sha256.New()
+	for _, e := range events {
+		fmt.Fprintln(digest, e.Type, describe(e.Kv), describe(e.PrevKv))
+	}
+	fmt.Fprintf(&out, "%d events, %x\n", len(events), digest.Sum(nil))
+	return out.String()
+}
