@@ -70,3 +70,29 @@ These had had no second reviewer. A model that had not written them checked each
 | `c88681f`: a halved file is cut at half of its written part | Cutting more is easier to notice, not harder. The old cut could take only the last pages, and no other test did | The backend's damage tests have a file that is one byte short of its last page |
 | `00b0f74`: the merged benchmark's replica is cut off as well as paused | As strict. `TestPauseForcesAnInstallWithTLSAuthAndAReadReplica` keeps the plain pause | Unchanged |
 | `39ac21a`: a closing check with no answer fails a gate, and is no longer a wrong answer | **Weaker.** `bench step` looked only at wrong answers to call a load held steadily. And the watchers were then not checked at all | `step` requires the answer, and a skipped event is reported either way |
+
+## Changes made while the large swap was mended
+
+Every change to an existing test, to the rig or to CI after `80e89cc` was read by a model that had written none of them.
+No limit, load or seed of a fault test was loosened, and no test was deleted.
+
+| Change | Finding | Now |
+|---|---|---|
+| `621e0c1`: the crash scenarios and the stored samples restore and accept with `--keep-revision` | **Narrower.** They test what they did before, but that is no longer the default, and no crash test raised the revision | `TestPowerCutWhileTheRevisionIsRaised` cuts all three founders at eight points |
+| `2327d6f`: `TestWatcherThatOnlyTheLogCanServe` no longer expects a newer watcher's event first | **Narrower on purpose.** That watcher now waits with the others while the log is moving, or for 3 s if it is not. Every event is still required | Unchanged |
+| `1ebf5a0`: the benchmark counts an event that never came as late, and as wrong only if its watcher was told of a later revision | As strict. A late event fails a gate of its own, and `step`, the demo and the survey all refuse it. Progress no longer counts as having heard a broadcast, which is stricter | Unchanged |
+| `091f19d`: the backend's model defers from one spared leaf, and uses buckets 5-7 | As strict. Buckets above 7 are now twins. A leaf that cannot wait still takes the old path | Unchanged |
+| `452b010`: a replay is expected to take four times as many passes | The pass is shorter. The count is still exact, and no revision may be split | Unchanged |
+| `015fb41`, `e57814f`: new tables in `TestOnlyLastingOverloadIsRefused`, which counts a pass that refuses any kind of call | The policy changed. A pause must still cause no refusal, and the counts are still exact. `TestInlineCallsAreRefusedLast` holds which calls are refused | Unchanged |
+| `e707de3`: the test of a transfer's progress waits for the first piece | As strict. Pieces are now written by another goroutine, and the same figures are required | Unchanged |
+| `d5046be`: budgets are tested without setting the runtime's limit | Slightly narrower: nothing tests the one line that reads it | Unchanged |
+| `75ad385`: a past read may take 19 lookups, and not 150 | Stricter | Unchanged |
+| `0870242`: the proxy tries likely descriptors first | It still searches all before it gives up, so a partition cuts the same links | Unchanged |
+
+The rest follow a changed signature, or move code between helpers.
+
+**The fault runs did not reach the new storage code.** With a server broken so that a read of one key ignores deferred
+entries, 15 s of plain `swapline torture` passed. With a ballast of small values, deferred entries were in 31 files at their
+power cuts, but spared garbage in none: no replica stayed up for the few seconds that make it count as busy.
+`TestPromisesHoldWithDeferredEntriesAndSparedGarbage` (`6d4c173`) rests between faults, and fails unless the cuts find both.
+Its ballast, rate and rest catch the broken server in the first second.
