@@ -65,7 +65,7 @@ func (g *generation) stepDefragmentation() {
 	var err error
 	if g.defrag == nil {
 		if g.spared {
-			return // the sweep hurries, so that the copy gets no garbage
+			return // the sweep hurries, so that the copy gets none of what was spared
 		}
 		if g.defrag = g.takeQueuedDefrag(); g.defrag == nil {
 			return

@@ -20,6 +20,10 @@
 //  6. Handle.mu is never held across I/O or a wait.
 //  7. A file is closed only after its last pin is released.
 //
+// The flusher's loop is generation.run. rest.go says when it flushes, turns.go
+// when compaction gets a step, and deferral.go and thin.go which pages it can
+// leave unwritten. A swap can be followed without them.
+//
 // Every entry in a file has a checksum. Damage of any kind is reported as
 // disk.ErrDamaged, to the reader that met it and once to Options.Fail.
 package backend

@@ -16,8 +16,9 @@ import (
 )
 
 // A link is a connection on which one member sends and another listens. It
-// opens with a greeting and a verdict on it (see vetting.go). Each later
-// frame starts with one of these bytes.
+// opens with a greeting and a verdict on it (see vetting.go). This file has
+// the sending end, and listen.go the other. Each later frame starts with one of
+// these bytes.
 const (
 	frameMessage byte = iota + 1
 	frameReport

@@ -45,7 +45,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // from any goroutine. If it returns false, the generated handler takes the call.
 type InlineHandler func(call *Stream, request []byte) bool
 
-// maxInlineRequest keeps the decoding of large requests off the pollers.
+// maxInlineRequest keeps the decoding of large requests off the poller.
 const maxInlineRequest = 4 << 10
 
 // Inline gives handler the first offer of each small call to a registered

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// gate is where a poller waits. It is an epoll set that the runtime watches,
+// gate is where the poller waits. It is an epoll set that the runtime watches,
 // holding the poller's sockets and an alarm. The sockets can be muted, which
 // the runtime offers no way to do.
 //

@@ -13,7 +13,7 @@ import (
 )
 
 // Waking a thread costs more than serving a small call. So while requests
-// arrive from many clients, a poller stops listening and collects them once
+// arrive from many clients, the poller stops listening and collects them once
 // per pacePeriod instead. A client that sends call after call would lose
 // throughput to that delay, so it turns pacing off.
 const (
@@ -27,7 +27,7 @@ const (
 	eagerStreak = 8
 )
 
-// longPass is how long a poller may work before it lets the handlers have a turn.
+// longPass is how long the poller may work before it lets the handlers have a turn.
 const longPass = time.Millisecond
 
 // A pass over many ready sockets is shared among goroutines: one for each

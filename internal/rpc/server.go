@@ -26,7 +26,7 @@ type Options struct {
 	// Check, if set, sees each gRPC call first, and refuses it by returning an
 	// error. It must not block, and may only use the call's Metadata.
 	Check func(*Stream) error
-	// Burst, if set, wraps the reading of requests that a poller has let
+	// Burst, if set, wraps the reading of requests that the poller has let
 	// gather, so that what inline handlers start can be done in one batch.
 	Burst func(read func())
 	// OnLap, if set, hears how long each visit to all the ready sockets took.

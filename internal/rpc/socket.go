@@ -87,7 +87,7 @@ func detach(conn net.Conn) (int, error) {
 	return fd, dupErr
 }
 
-// polledFD is a non-blocking socket that belongs to a poller.
+// polledFD is a non-blocking socket that belongs to the poller.
 type polledFD struct {
 	poller *poller
 	fd     int

@@ -126,8 +126,8 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 
 // encode lays v out as locator, header, key, value in one new buffer, and
 // returns the two stored values, which overlap: the index entry is locator and
-// header, and the record is all but the locator, with backend.Spare after it. It points v's key, value and
-// record key into the buffer.
+// header, and the record is all but the locator, with backend.Spare after it.
+// It points v's key, value and record key into the buffer.
 func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
 	head := appendInt(v.at.append(scratch[:0]), v.number)
