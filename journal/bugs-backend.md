@@ -5,7 +5,7 @@
 | A process killed between bbolt's meta write and its sync left that commit in the page cache only. The next run reported it as flushed, so the log could be trimmed past what a power cut keeps. | Reading the code against the power-cut model | `Open` syncs the file, and only then deletes older generations |
 | If the newest meta page broke while the file was open, bbolt would build the next commit on the one before, silently. | Reading bbolt's source | Each commit compares the meta page with the last. `TestBrokenMetaPageDoesNotUndoAFlush` |
 | `Close` waited without limit for a flush. | A hang while a test ran with its safeguard removed | Ten seconds; the log has the rest |
-| One commit of compaction held over 130 MB of pages. | A heap profile under the main job | At most 512 leaves a commit. `TestLargeSweepIsSplitWithItsPutsLast` |
+| One commit of compaction held over 130 MB of pages. | A heap profile under the main job | At most 512 leaves a commit, and now 1,024. `TestLargeSweepIsSplitWithItsPutsLast` |
 | After a cold restart on a slow disk, linearizable reads queued for 1.4 s. | A run on separate machines | They are forwarded while the file is cold |
 | On a rate-limited volume, staging held a log's syncs for 80 to 90 ms. | `BenchmarkTransfer` on such a volume | The pacer. `TestPacerStaysJustUnderAVolumesRateLimit` |
 | The pacer could slow a transfer without end. | Reading it after a slow run | A floor of 100 MiB/s. `TestPacerAddsNothingToWaitsThatItCannotCure` |

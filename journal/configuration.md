@@ -46,7 +46,8 @@ separate authorities or a list of peer names. etcd also checks a peer's source a
 not help here, since a fleet machine's certificate may well name its own address.
 
 An exposed replica stops when it learns that authentication is on. So enabling it through one safe replica could have
-stopped the majority. `AuthEnable` now asks every member first.
+stopped the majority. `AuthEnable` now asks every member first. Loopback alone was
+[not enough either](unsafe-defaults.md#the-peer-port-on-loopback).
 
 ## Memory
 

@@ -1,4 +1,6 @@
-# Design review of the first version
+# Design reviews
+
+All but [the last section](#the-second-review-at-e57814f) is about the first version.
 
 A model that had written none of the code read it for its design, and against bbolt 1.5.1, the gRPC protocol and etcd's Go
 client 3.7.4. It read the swap, `api`, `rpc`, `replica`, `consensus`, `follow`, `watch`, `lease`, `peer` and `backup` whole,
@@ -78,3 +80,26 @@ says to accept those directories too. Meanwhile `swapline status` called the wai
 | `snapshot` has its own frames, beside `peer`'s | It reads into one buffer, where `peer` allocates each frame, and it runs over any connection |
 | An audit marker has the kind number of a Hash request | It is a stored format, and no client's Hash enters the log |
 | `lab` has its own sleeps, and both the benchmark and the fault checker set up auth | The checker should share as little as it can with what it checks |
+
+## The second review, at e57814f
+
+Another model that had written none of it read the server's changes since `80e89cc`, and the manual against them. The server
+was frozen by then, so only comments and docs were changed. **Everything in this table stands.** None of it gives a client a
+wrong answer.
+
+| Found | How | Effect, and the cure |
+|---|---|---|
+| A defragmentation waits for spared garbage, but not for the sweep's first pass | Reproduced: 328,000 deleted keys, then `compact` and `defrag` at once. A compacted value was in the new file | It stays in a free page, though in no backup. The manual had promised otherwise, and now says `compact --physical` first. The copy should wait for the whole sweep |
+| The poller's shares, the slots for handshakes and passwords, and the turns of large reads are sized from `GOMAXPROCS` when a replica opens | By reading; not timed | That number now follows the load. A replica that opens again after setting its disk aside may find six, and keeps one share until it is restarted. They should use the most that the process may have |
+| `torture record` knows nothing of a compaction before its start, and reads up to 400 revisions back | Reproduced twice | A false alarm on a cluster that was just compacted, as a restored one now is. It should ask for the floor first |
+| `rpc.Stream.Reply` is called only by tests | By searching | Dead since one-key reads use `Hold` |
+| "Feed" names three unrelated things, in `consensus`, `follow` and `watch`. "Spare" names garbage that is left, leaves that are not rewritten, and room after a value | By reading | Slower to learn. The architecture page now tells the feeds apart |
+| `catchBolt` repeats the recovery that `transact` has inline; `backend/sweep.go` also holds a rate meter | By reading | Tidiness |
+
+The swap is still about 1,250 lines in the order that the architecture page gives, and needs none of the new work on flushes.
+Imports point one way, no file outside the tests has 400 lines, and every flag of `serve` is in the manual. The hardest part to follow is now the flusher:
+`rest.go`, `turns.go`, `sweep.go` and `flush.go` share the flags `sweeping`, `spared` and `postponed`.
+
+The manual's commands were run from a fresh clone on one machine, the long ones at a smaller size. That included three voters
+under mutual TLS and authentication, a wiped disk, a replaced member, the three kinds of restore, both kinds of `accept`, and a move from
+etcd 3.7.4 with and without its revision. Those that need systemd or several machines were not run.

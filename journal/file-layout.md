@@ -49,6 +49,7 @@ five times more slowly, which every paged list pays. It wins scans of values by 
 the past by a little.
 
 Pages of 4 KB write 25 to 50% fewer bytes but cost more CPU and space. On a disk limited by bandwidth they may win.
+Under the main load with a large file, [they lost](large-file-swap.md).
 
 ## Wrong guesses
 
@@ -57,7 +58,7 @@ Pages of 4 KB write 25 to 50% fewer bytes but cost more CPU and space. On a disk
 - The first run showed 1,757 MiB of growth under a pin for the small index. It came straight after the uniform writes, and
   their history was being swept under that pin: sweeping scattered records dirties a page for each. The benchmark now pins
   before those writes, but the effect is real. **A compaction after uniform writes, during a long transfer, is the worst
-  case for growth.**
+  case for growth.** The sweep now [waits during a transfer](large-file-swap.md).
 
 ## Links between versions
 

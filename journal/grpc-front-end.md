@@ -50,7 +50,8 @@ A third of the last figure is the `sendto` call, which on loopback includes deli
 
 - **Our own epoll sets, not a goroutine for each connection.** There is then no stack to keep or for
   the collector to scan, and a level-triggered set needs one read for each request, without the risk
-  of missing a hang-up. TLS fits, because `crypto/tls` survives a temporary read error.
+  of missing a hang-up. TLS fits, because `crypto/tls` survives a temporary read error. There is now
+  [only one](tuning-the-runtime.md).
 - **Paced polling.** Under steady traffic a poller looks once a millisecond (2 ms since: see `wake-ups.md`). In the throwaway server it
   saved 7% and added 2 ms at the median, and I expected to remove it. In the real one, with five
   replicas competing for cores, it saved 15% (157-163 µs against 189-193 µs at `48a05f9`) and cut the read

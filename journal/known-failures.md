@@ -75,4 +75,5 @@ Tests are in the package named; `scenarios` is `internal/lab/scenarios`.
 | 35 | Leases never expire, or all at once (etcd#9888) | scenarios: `TestAbandonedLeaseEndsWhileLeadersKeepChanging`, `TestMassExpirySparesLiveLeases` |
 
 Clock jumps have no test. Lease timers, raft's ticks and read deadlines use Go's monotonic clock,
-and no read depends on a clock to be right. Only a token's expiry reads the time of day.
+and no read depends on a clock to be right. Only a token's expiry reads the time of day, and
+[the revision after a restore](unsafe-defaults.md).

@@ -67,7 +67,7 @@ added branch pages, and made the file 7 to 11% larger. What helped was to write 
 - [Sparing sparse leaves](sparing-sparse-leaves.md) does the same for the sweep.
 
 With the first two, and [compression on several cores](transfer.md), an 8.6 GB swap passed every gate at its first try
-(`dfc6f64`). The undelivered events had [a cause of their own](lagging-watchers.md), which the stalled appliers set off.
+(`dfc6f64`). The undelivered events had [a cause of their own](bugs-watch.md), which the stalled appliers set off.
 
 ## Memory during the replay
 

@@ -39,10 +39,11 @@ leases of 2 s are renewed 4,000 times a second. Three runs:
 In the second run 9,536 keys were still there when the window closed; in the others, none. With `swapline bench wide lease-expiry`
 the last of 40,000 leases was 1.23 s late, and 58.3 s late on etcd 3.7.4 (one run each).
 
-## Known limit
+## A limit, since closed
 
-A keep-alive is authorised against the receiving replica's own file, as the log entry holds only IDs. A replica that is behind can
-therefore still renew for a user whose permission has just been revoked, until it catches up. One with a blank file refuses.
+A keep-alive was authorised against the receiving replica's own file, as the log entry holds only IDs. A replica that was behind could
+therefore renew for a user whose permission had just been revoked. See [design-review](design-review.md) and
+[unsafe-defaults](unsafe-defaults.md).
 
 ## Ten times the fleet
 

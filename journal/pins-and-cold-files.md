@@ -16,7 +16,7 @@ second transfer. The applier's batch never expires. The scrub and defragmentatio
 time, each on the newest commit.
 
 Free pages are what lets a file take writes under a pin without growing. So `Fragmented` asks for a defragmentation only
-when free space exceeds the bytes in use by 256 MiB.
+when free space exceeds the bytes in use by 256 MiB. Pages that a pin holds [no longer count](bugs-backend.md#found-with-the-large-file) as free.
 
 A stalled scan also keeps its view's overlays, some megabytes each, and free pages can hide it from the growth limit. So
 while more than 16 commits are pinned, those a minute old expire, unless a checkpoint uses them.
@@ -61,7 +61,7 @@ never froze: its slowest `/livez` took 110 ms. But reads queued for the disk whi
 
 The second row is the first attempt: it delayed the replica's report of having caught up, and fell back to the cold file
 after one slow peer. Most of what remains is there when warm too, as 3,000 clients reconnect at once. Serializable reads
-are never forwarded and still wait for the disk.
+are never forwarded, and still waited for the disk.
 
 Since `a4a84f5` a one-key read of either kind that has waited 300 ms is refused while the file is disk-bound, and not looked up. That
 has not been timed on a slow disk. On a fast one (three replicas on four cores of a busy machine, a 680 MB file dropped from the

@@ -103,3 +103,4 @@ so it cannot reach 0.5% here at the default interval. Sending all beats in one w
 difference that this machine could show. It still wakes about twelve times a second: five beats, four checks on
 watchers that may not exist, and three timers of a second. Slower beats would break the 1 s repair of a frozen
 upstream, so the watchers' check is the next to remove. Stopping raft's ticks in an idle cluster was not tried.
+[idle-cost](idle-cost.md) has the later work.

@@ -67,7 +67,8 @@ fault checker's linearizability test runs over it.
 A round's index is only useful once it is applied. The round waits up to 15 ms for that. The starting design said "a few
 milliseconds", but under CPU pressure forwarding costs more than waiting, and would feed the pressure. After a miss, the
 replica forwards without waiting until it has passed the missed index. The forwarded read carries its index, so the
-helper needs no round of its own. At most 4,096 are out at once: an overloaded three-replica run without that bound
+helper needs no round of its own. At most 4,096 calls are out at once, now with
+[up to 64 reads each](crowds-of-readers.md): an overloaded three-replica run without that bound
 reached 4.2 GB in one replica.
 
 ## Dividing the 500 ms

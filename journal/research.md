@@ -28,7 +28,7 @@ that changed the design, and the ones that turned out differently in the product
   [pulling-the-file](pulling-the-file.md).
 - The notes treated "only locally stable entries are applied" as a fact of asynchronous storage. It is a convention
   that can be side-stepped safely, and it matters for reads: [applying-before-the-sync](applying-before-the-sync.md).
-- The notes assumed that followers use raft's own ReadIndex. They call the leader's batcher instead:
+- The notes assumed that followers use raft's own ReadIndex. They poll the leader and the other voters instead:
   [read-rounds](read-rounds.md).
 - The starting design had a separate counter, synced and announced on a timer, to expose rolled-back disks. The log's
   sync count does the same with no extra sync: [doubted-disks](doubted-disks.md).

@@ -76,10 +76,11 @@ What is left is bbolt's one thread writing one page at a time.
 | The same, uniform | 11,526 | 5,192 | 2,231 |
 
 One second stays. Four would hold four times the overlay in memory, for 29% fewer bytes on the skewed load.
+[deferring-scattered-changes](deferring-scattered-changes.md) measures this again with four million keys.
 
 A wrong guess: that compaction's share of a commit could be budgeted in bytes of keys. Old versions are scattered, so
 each removal costs a 16 KB page, and a heap profile showed 134 MB of page buffers in one commit. Removals are still
-planned together, which keeps neighbours in one commit, but are written at most 512 leaves at a time (ad33c8c). The
+planned together, which keeps neighbours in one commit, but are written at most 512 leaves at a time (ad33c8c; now 1,024). The
 benchmark's largest live heap fell from 376 to 185 MB. The table above is from before that change. The one timing after
 it was on a machine with a load over 100 and decides nothing: 8,000 against 13,500 skewed, and 5,100 against 4,600 uniform.
 

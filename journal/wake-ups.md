@@ -55,13 +55,13 @@ for serializable reads. Three runs each, taken in turn:
 
 That is 0.33-0.36 of etcd's CPU, just short of the goal of a third. At the full load, with five replicas
 on one machine and one disk, both p99 figures are just over their goals of 10 and 20 ms. The two goals
-pull against each other: wider spacings buy CPU with latency.
+pull against each other: wider spacings buy CPU with latency. [tuning-the-runtime](tuning-the-runtime.md) takes it from there.
 
 ## The collector
 
 `GOGC=250` saved about a tenth of the CPU at the full load (147 µs against 169, both on a contended
 host) and took anonymous memory from 257 MB to 384-426 MB. etcd used 1.4-1.5 GB, so a fifth of that
-allows under 300 MB. The default stays; an operator with memory to spare can set `GOGC`. `GOGC=2000`
+allows under 300 MB. The default stayed, until [a pacer](tuning-the-runtime.md#the-collector) replaced it. `GOGC=2000`
 saved nothing more and had a p99 of 557 ms, probably from faulting in 1.4 GB of fresh pages.
 
 Memory that doubled "during catch-up" turned out not to be the swap. Heap profiles each second showed
