@@ -86,6 +86,11 @@ shared two cores with six busy loops. Eleven had the flood in the recorder's pro
 two cores with four busy loops and 32 threads. In those eleven a second process also read from each replica, 38,000 times
 in all, and never waited over 275 ms. So nothing points at the server, and the recorder's stall remains likely and unproven.
 
+**The recorder raised a false alarm on a cluster that had just been compacted,** as a restored one now is. It reads up to 400
+revisions back, and the checker knew only of the run's own compactions. `torture record` now finds the floor before it starts, and
+the checker holds the cluster to it both ways. A run that starts its own cluster still assumes none.
+`TestRecordingAClusterThatWasJustCompacted`, and three doctored histories.
+
 **Halving a file did not always damage it.** `TestEachBadDiskHealsByItself` waited in vain for an install. The
 file had 3.8 MB of pages, and grows 4 MiB at a time, so just after growing its second half is unused. The replica
 rightly went on. The scenario now cuts at half of what has been written.

@@ -84,14 +84,13 @@ says to accept those directories too. Meanwhile `swapline status` called the wai
 ## The second review, at e57814f
 
 Another model that had written none of it read the server's changes since `80e89cc`, and the manual against them. The server
-was frozen by then, so only comments and docs were changed. **Everything in this table stands.** None of it gives a client a
+was frozen by then, so only its comments were changed. **Everything in this table stands.** None of it gives a client a
 wrong answer.
 
 | Found | How | Effect, and the cure |
 |---|---|---|
 | A defragmentation waits for spared garbage, but not for the sweep's first pass | Reproduced: 328,000 deleted keys, then `compact` and `defrag` at once. A compacted value was in the new file | It stays in a free page, though in no backup. The manual had promised otherwise, and now says `compact --physical` first. The copy should wait for the whole sweep |
 | The poller's shares, the slots for handshakes and passwords, and the turns of large reads are sized from `GOMAXPROCS` when a replica opens | By reading; not timed | That number now follows the load. A replica that opens again after setting its disk aside may find six, and keeps one share until it is restarted. They should use the most that the process may have |
-| `torture record` knows nothing of a compaction before its start, and reads up to 400 revisions back | Reproduced twice | A false alarm on a cluster that was just compacted, as a restored one now is. It should ask for the floor first |
 | `rpc.Stream.Reply` is called only by tests | By searching | Dead since one-key reads use `Hold` |
 | "Feed" names three unrelated things, in `consensus`, `follow` and `watch`. "Spare" names garbage that is left, leaves that are not rewritten, and room after a value | By reading | Slower to learn. The architecture page now tells the feeds apart |
 | `catchBolt` repeats the recovery that `transact` has inline; `backend/sweep.go` also holds a rate meter | By reading | Tidiness |
@@ -102,4 +101,6 @@ Imports point one way, no file outside the tests has 400 lines, and every flag o
 
 The manual's commands were run from a fresh clone on one machine, the long ones at a smaller size. That included three voters
 under mutual TLS and authentication, a wiped disk, a replaced member, the three kinds of restore, both kinds of `accept`, and a move from
-etcd 3.7.4 with and without its revision. Those that need systemd or several machines were not run.
+etcd 3.7.4 with and without its revision. Those that need systemd or several machines were not run, nor the timed runs of
+`docs/performance.md` and `docs/scaling.md`, and of the test suites only samples. It also found
+[a false alarm in the recorder](bugs-faults.md#in-the-test-rig), which is fixed.

@@ -179,6 +179,9 @@ var doctorings = []doctoring{
 	{"a replica goes back", NeverBack, func(s *story) { s.move("stale local read", 66, 67) }},
 	{"a read is compacted before any compaction", TrueCompaction, func(s *story) { s.refuse("past read", rpctypes.ErrCompacted) }},
 	{"a read at the floor is compacted", TrueCompaction, func(s *story) { s.named["compacted read"].Txn.Then[0].Revision = 4 }},
+	{"the store was compacted before the history", "", func(s *story) { s.compactedAtFirst(3) }},
+	{"a read at that first floor is compacted", TrueCompaction, func(s *story) { s.compactedAtFirst(2) }},
+	{"a read ignores that first floor", Linearizable, func(s *story) { s.Floor = 3 }},
 	{"a watch from the floor is cancelled", TrueCompaction, func(s *story) { s.named["old watch"].Watch.Created.Start = 4 }},
 	{"a watch is cancelled by an invented floor", TrueCompaction, func(s *story) { s.named["cancel"].Watch.Compacted = 5 }},
 
@@ -267,4 +270,10 @@ func TestHistorySurvivesItsFile(t *testing.T) {
 	if diff := cmp.Diff(s.Records, loaded.Records); diff != "" || !loaded.AllFaults {
 		t.Errorf("header %+v, records differ by:\n%s", loaded.Header, diff)
 	}
+}
+
+// compactedAtFirst starts the history at a floor, and refuses its read of revision 2.
+func (s *story) compactedAtFirst(floor int64) {
+	s.Floor = floor
+	s.refuse("past read", rpctypes.ErrCompacted)
 }

@@ -23,6 +23,8 @@ type Header struct {
 	AllFaults bool
 	// OthersCompact says that compactions may be missing from the history.
 	OthersCompact bool
+	// Floor is where the store had been compacted before the history began.
+	Floor int64 `json:",omitempty"`
 }
 
 // History is a whole recording, in the order in which it was written.

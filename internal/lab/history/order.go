@@ -52,6 +52,8 @@ func (h highWater) reached(revision int64) time.Duration {
 // traceTime works out what clients could know at each moment. Any revision in
 // any reply is committed, so all of them count, not only those of writes.
 func (c *checker) traceTime() {
+	c.floorAsked.add(-1, c.Floor)
+	c.floorAcked.add(-1, c.Floor)
 	if c.OthersCompact {
 		c.floorAsked.add(-1, math.MaxInt64)
 	}

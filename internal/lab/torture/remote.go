@@ -3,6 +3,7 @@ package torture
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -43,6 +46,7 @@ func Record(ctx context.Context, remote Remote) error {
 		defer conn.Close()
 		conns = append(conns, conn)
 	}
+	remote.hasPast = true
 	w, err := Begin(ctx, conns, remote.Load, remote.Path, false)
 	if err != nil {
 		return err
@@ -56,6 +60,31 @@ func Record(ctx context.Context, remote Remote) error {
 	}
 	sleep(ctx, remote.Duration)
 	return w.Finish(context.WithoutCancel(ctx))
+}
+
+// findFloor searches for the oldest revision that can be read. HashKV would name
+// it, but only after reading the whole file.
+func (w *Workload) findFloor(ctx context.Context, newest int64) (int64, error) {
+	gone, readable := int64(0), newest
+	for gone+1 < readable {
+		middle := gone + (readable-gone)/2
+		err := w.anyReplica(ctx, func(ctx context.Context, r *replica) error {
+			_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(w.prefix), Revision: middle})
+			switch {
+			case errors.Is(err, rpctypes.ErrGRPCCompacted):
+				gone = middle
+			case err == nil:
+				readable = middle
+			default:
+				return err
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return readable, nil
 }
 
 // dial reconnects quickly, and notices a machine that vanished without closing its sockets.

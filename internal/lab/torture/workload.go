@@ -55,6 +55,10 @@ type Load struct {
 	User, Password string
 	// OthersCompact leaves compaction to someone else, who must keep several seconds of history.
 	OthersCompact bool
+
+	// hasPast is set for someone else's cluster, which may have been compacted
+	// already. One that a run starts itself gets no say in where its floor is.
+	hasPast bool
 }
 
 // Workload is a running set of clients and their recording.
@@ -109,8 +113,13 @@ func Begin(ctx context.Context, conns []*grpc.ClientConn, load Load, path string
 	}
 	w.newest.Store(revision)
 	w.witnessed.Store(revision)
-	w.log, err = history.Create(path, history.Header{Seed: load.Seed, AllFaults: allFaults, OthersCompact: load.OthersCompact})
-	if err != nil {
+	header := history.Header{Seed: load.Seed, AllFaults: allFaults, OthersCompact: load.OthersCompact}
+	if load.hasPast {
+		if header.Floor, err = w.findFloor(ctx, revision); err != nil {
+			return nil, fmt.Errorf("find the compaction floor: %w", err)
+		}
+	}
+	if w.log, err = history.Create(path, header); err != nil {
 		return nil, err
 	}
 	w.startCrews(context.WithoutCancel(ctx))
