@@ -1,41 +1,48 @@
 # The baseline, and how far the final code moved from it
 
-The baseline is commit f0c38e8, which served clients with stock grpc-go. One build of the benchmark drove all the
-servers of a table. [docs/performance.md](../docs/performance.md) has the machine, the commands and every run.
-"Wait" is how long the 32 virtual cores together waited for their host.
+The baseline is commit f0c38e8, which served clients with stock grpc-go. The final code is e57814f, whose benchmark
+drove all the servers. They took turns, three runs each, on seeds not used before.
+[docs/performance.md](../docs/performance.md) has the machine and the commands; for the baseline, add
+`--server "PATH/swapline serve"`. "Wait" is how long the 32 virtual cores together waited for their host.
 
 ## A quarter of the Tidewater rates, stock clientv3
 
-The baseline ran once. The others ran three times, alternately: median (range).
+The baseline's cells list seeds 20021, 20022 and 20023. The others are medians.
 
-| | etcd 3.7.4 | Baseline | 4861fc3 |
+| | etcd 3.7.4 | Baseline | Final |
 |---|---|---|---|
-| Runs with every gate passed | 0 of 3 | 1 of 1 | 2 of 3 |
-| Late-read seconds | 3.1 (2.9-5.9) | 0.34 | 0 (0-0.34) |
-| Longest read | 5.95 s (5.68-5.99) | 451 ms | 41 ms (28-777) |
-| Catch-up | 8.8 s (8.6-19.8) | 2.7 s | 3.3 s (2.9-7.8) |
-| Steady read p99 | 41 ms (36-96) | 15 ms | 9.0 ms (8.5-11.5) |
-| Steady write p50 | 7.2 ms (5.3-14.1) | 4.4 ms | 8.2 ms (7.7-9.0) |
-| Steady write p99 | 34 ms (29-84) | 23 ms | 19 ms (17-22) |
-| CPU for a request | 810 µs (806-827) | 801 µs | 345 µs (316-366) |
-| Anonymous memory | 1.8 GB | 718 MB | 225 MB (222-228) |
-| Wait | 2-177 s | 19 s | 1-14 s |
+| Runs with every gate passed | 0 of 3 | Yes, no, yes | 3 of 3 |
+| Late-read seconds | 3.3 | 0.0001, 0.66, 0.066 | 0 |
+| Longest read | 5.56 s | 109, 645, 189 ms | 39 ms |
+| Catch-up | 9.3 s | 2.6, 2.9, 2.5 s | 1.9 s |
+| Watch delay p99 from the return on | 3.7 s | 2.4, 2.7, 2.2 s | 36 ms |
+| Steady read p99 | 38 ms | 16, 25, 15 ms | 5.6 ms |
+| Steady write p50 | 5.8 ms | 5.0, 4.4, 3.9 ms | 7.6 ms |
+| Steady write p99 | 31 ms | 22, 38, 20 ms | 13 ms |
+| Steady keep-alive p50 | 2.0 ms | 5.8, 4.7, 4.0 ms | 18 ms |
+| CPU for a request | 808 µs | 799, 816, 771 µs | 224 µs |
+| Anonymous memory | 1.74 GB | 734, 720, 728 MB | 308 MB |
+| Wait | 15-29 s | 41, 50, 1 s | 0.5-36 s |
 
-The baseline already swapped far better than etcd, but spent as much CPU. The later work cut CPU to 43% and memory
-to 31% of the baseline's. It did not shorten the catch-up, and the median write takes nearly twice as long. On the one
-seed that both ran, with similar waits, their late-read seconds were the same: 0.34.
+The baseline already swapped far better than etcd, but spent as much CPU. The later work cut CPU to 28% of the
+baseline's, memory to 42% and the catch-up to 74%. The price is the median: a write takes 1.7 times as long and a
+keep-alive nearly four times, since both wait to [share wake-ups](wake-ups.md). The baseline's failed run had the longest
+wait for the host.
 
 ## The full rates, lean client
 
-| | Baseline, one run | c88681f, three runs |
-|---|---|---|
-| Requests answered each second, of 70,000 | 12,487 | All |
-| Steady read p99 | 9.96 s | 12.5-14.3 ms |
-| Cores busy | 21.5 | 10.7-11.2 |
-| Anonymous memory | 2.8 GB, then 5.4 GB | 355-388 MB, then 468-614 MB |
-| Late-read seconds | None: it collapsed before the swap, and the run broke off | 0.0007, 0.079, 0.127 |
-| Wait | 70 s | 5-31 s |
+The baseline ran with `--steady 10s --catch-up 20s` and was given 120 s. The final code ran with `--steady 30s`.
 
-etcd also collapsed before the swap at these rates, in one run with a wait of 137 s: every read and write failed.
+| | Baseline, seed 20001 | Seed 20002 | Seed 20003 | Final, all three |
+|---|---|---|---|---|
+| Outcome | Stopped in its closing checks, with no report | Collapsed before the swap, with an election | Collapsed in the swap | Every gate passed |
+| Steady requests answered each second, of 70,000 | | 8,061 | All | All |
+| Steady read p99 | | 9.96 s | 352 ms | 7.8-9.0 ms |
+| Steady cores busy | | 21.8 | 22.0 | 8.1-8.7 |
+| Anonymous memory, steady and later | | 3.2 and 4.0 GB | 1.0 and 1.9 GB | 321-342 MB |
+| Late-read seconds | | 13.0 until it broke off | 18.6 | At most 0.0001 |
+| Catch-up | Not in 20 s | | Not in 20 s | 3.2-3.5 s |
+| Wait | 22 s | 65 s | 9 s | 4-8 s |
 
-Three runs of the baseline were planned at each load, and time allowed one.
+No run with a report had a wrong answer. etcd was not run at these rates again: in its one earlier run, with a wait of
+137 s, every read and write failed before the swap.
