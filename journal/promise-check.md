@@ -1,7 +1,11 @@
-# The final promise check
+# The promise check
 
-This check is model-made, by a model that wrote neither the server nor the test rig and changed no server code. It lists
-the promises afresh, from the requirements, the README and `docs/`, and then holds a recorded run against them.
+The check has been made twice: on `e57814f`, the last change to the server, and [earlier](#the-earlier-check) on `2f1da35`.
+Each is model-made, by a model that wrote none of the server. It lists the promises afresh, from the requirements, the README
+and `docs/`, and then holds recorded runs against them. The second also added the ballast's check to the rig.
+
+**On `e57814f` no write was lost and no answer was wrong. On separate machines every promise held.** With eight processes
+on six shared cores, 22 reads missed the 500 ms limit, by up to 0.2 s.
 
 ## The promises, and what sees them break
 
@@ -19,6 +23,9 @@ the promises afresh, from the requirements, the README and `docs/`, and then hol
 | Serializable reads on one replica never go back | *a replica never goes back* |
 | A watch gets each event once and in order | *a watch gets exactly its events* |
 | No lease ends early, none comes back, and an abandoned one ends | *no lease ends early*, *an ended lease stays ended*, *the cluster recovers* |
+| Deferred entries and spared garbage change no answer | Each read of the ballast must find its newest acknowledged put, and all its keys are listed at the end |
+| A write refused for overload had no effect | *each write applies at most once* |
+| Replicas can be upgraded one at a time | All of these, during an upgrade |
 | All replicas hold one state at one index | *replicas converge* |
 | Nothing is answered without a credential | *no answer without a credential*, for reads |
 | Tokens work across restarts and swaps | None. The recorder logs in again when one is refused. |
@@ -34,11 +41,117 @@ No history can show the following, so only tests hold them. Every test that `doc
 | Permissions and revocations hold on every path. The recorder is root. | `TestMachineIsConfinedOnEveryReplica`, `TestAuthChangesReachOpenWatchesAndSurviveASwap` |
 | The peer port is no way round authentication | `TestAuthenticationIsRefusedBehindAnOpenPeerPort`, `TestHandshakeAdmitsOnlyTheRightPeer` |
 | A backup has every write acknowledged before it began | `TestAReplicaThatCannotProveItsStateGivesNoBackup`, `TestSavingAndRestoring` |
+| No revision repeats after a restore | `TestNoRevisionRepeatsInANewCluster`, `TestPowerCutWhileTheRevisionIsRaised` |
+| Older directories and backups open whole | `TestStoredDirectoryReadsBack`, `TestRestoreKeepsEverything`, `TestBusyBackupRestoresAndSweeps` |
+| A lagging replica's watchers wait on no stopped peer | `TestWatchersOutliveTheirReplicasTroubles` |
+| A replica that has not heard of authentication renews no stranger's lease | `TestAReplicaThatHasNotHeardOfAuthRenewsForNoStranger` |
 | A rolling restart fails no request | `TestARollingRestartFailsNoRequest` |
 | A full or stalled disk, overload and a lack of descriptors cost only time | The last table of [guarantees](../docs/guarantees.md#hostile-surroundings) |
 | etcd's clients and Kubernetes work unchanged | `TestEtcdctl`, `TestKubernetes`, `TestPythonEtcd3` |
 
-## Two changes to the rig after failed runs
+## Separate machines
+
+Five voters and the recorder had a 4-core virtual machine each, and two read replicas a 2-core one. TLS was mutual for
+clients and peers, with authentication on. The log was trimmed to 4,000 entries, and replicas compared hashes every minute.
+A power cut killed a machine's processes without closing their sockets, and dropped its unsynced writes.
+
+```sh
+swapline torture record --seed 7302 --rate 2000 --ballast-mib 1200 --ballast-rate 3000 ...                        # run 1
+swapline torture record --seed 7303 --rate 2000 --ballast-mib 1000 --ballast-rate 1500 --ballast-value 1024 ...   # run 2
+```
+
+Run 1 has the earlier check's load, and reads of the ballast on top. Run 3 went on with run 2's cluster, with seed 7304. There
+were no other runs.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Seconds recorded | 773 | 422 | 171 |
+| Power cuts; replicas that they stopped | 22; 44 | 11; 19 | 3; 3 |
+| Of all five voters at once | 5 | 2 | 0 |
+| Partitions; pauses | 2, one of them one-way; 2 | 1; 1 | 1; 0 |
+| A voter back with an empty disk | 1, as the load ended | 1, the leader | 0 |
+| Transfers begun; installs | 19; 9 | 9; 8 | 6; 6 |
+| Their files, in GB; seconds to receive one | 2.0-3.4; 12-46 | 1.2-1.9; 6-21 | 1.3-2.5; 8-24 |
+| Acknowledged writes; of ballast | 398,829; 2,047,998 | 222,311; 572,305 | 73,927; 189,917 |
+| Writes of unknown outcome; those that applied | 14,125; 89 | 7,945; 50 | 18,316; 13 |
+| Reads answered; of ballast, with the closing list | 925,111; 913,117 | 516,891; 1,161,860 | 171,125; 1,069,623 |
+| Reads refused or unanswered | 97,254 | 48,853 | 40,964 |
+| Watch events | 1,304,167 | 761,660 | 237,103 |
+| Lease renewals; leases ended | 36,205; 19,159 | 20,755; 10,455 | 6,483; 3,479 |
+| Compactions; hashes compared | 98; 78 | 59; 66 | 19; 27 |
+| Slowest answer or refusal for one key, on a running replica | 362 ms | 316 ms | 230 ms |
+| **Promises broken** | **None** | **None** | **None** |
+
+- **The faults reached the new storage code.** Of the 64 files that replicas restarted on, all had deferred entries and 63
+  owed a lap for spared garbage.
+- **Power cuts just after a swap.** In run 3, two voters and a read replica were frozen within 12 ms of publishing a new file,
+  and then lost power. Each had both files on disk, and restarted at exactly the snapshot's index. The same attempts in runs
+  1 and 2 missed, since our script watched the wrong log.
+- **Slow reads at a silent replica,** which the recorder does not judge: there were 13,413, with those of the ballast. Each was
+  sent while that replica was cut or frozen, or at most 0.35 s before.
+- In run 1 the leader's time was also set forward 2 h for 6 s.
+
+**What cost time or space.**
+
+- In run 1 the bytes in use reached 3.1 GB, and fell to 1.8 GB once the load had stopped. The voters were short of
+  processors and restarted often, which loses the tally of garbage. We did not find out which mattered. Without faults, the
+  same rewrites of a 300 MiB ballast left 6% more in use than on `80e89cc`.
+- Defragmenting 2.1 GB under load took 58 s, of which the copy was 33. Another had not ended at a power cut after 38 s.
+
+## One machine
+
+All on `e57814f`, on six cores of a busy shared machine. `swapline torture` also judges freezes.
+
+| Options | Runs | Faults | Installs | Acknowledged writes; of ballast | Slowest read | Broken |
+|---|---|---|---|---|---|---|
+| `--duration 60s --rate 500 --read-replicas 2 --seed 7400`, two at a time | 10 | 787 | 430 | 78,121 | 313 ms | None |
+| `--duration 90s --rate 500 --read-replicas 2 --secure --ballast-mib 8 --ballast-value 128 --ballast-rate 2000 --rest 4s --seed 7500` | 3 | 177 | 111 | 37,567; 471,052 | 303 ms | None |
+| A log of 30,000 entries and 8 KB values, so that followers catch up from old entries; seed 7600 | 1 | 184 | 17 | 14,459; 78,352 | 300 ms | None |
+
+One more run had the layout of the separate machines in network namespaces, each replica on its own ext4 image. A power cut was
+a forced shutdown of that file system. With `--rate 700 --ballast-mib 1200 --ballast-rate 1500 --seed 7301`, it had 23 cuts that
+stopped 49 replicas, three of them as a receiver logged that it had staged or committed a file. It also had 3 partitions,
+2 pauses, an emptied disk and 12 installs. The checker passed it.
+
+**Setting its slow reads against the faults found 22 of 0.5-0.7 s on two running replicas.** Three voters had just restarted
+on the same six cores, and every process was slow in that second, the recorder too. That is the limit that
+[the guarantees](../docs/guarantees.md#reads) state for a replica without processor time. Another 287 slow reads were sent within
+1 s of their replica's restart. The client was probably still reconnecting, which we did not prove.
+
+Before the last changes to the server, two runs used servers built with the race detector, for 270 s and 144 faults. They
+found no race. One broke *a replica does not freeze* with four reads of up to 585 ms, while all four replicas were missing pings.
+
+## The upgrade from 80e89cc
+
+| Test | Result |
+|---|---|
+| A killed replica's directory; a backup restored by the new version, and by the old | The same keys now and at three past revisions, events, leases and `HashKV` |
+| 150 versions of a key from each version of the server, whose links differ | Every one reads right |
+| The old version on a format 2 file | Stops, naming both formats |
+| Five voters and two read replicas, restarted one at a time under load, with TLS and authentication. Between steps, 6 pauses of 7 s and 3 power cuts of the leader | Every promise held: 202,123 writes, 6 installs |
+
+Three more rolling upgrades passed on an earlier commit. An old replica that needs a file fetches a whole one from an upgraded
+donor before it refuses it, and then tries the next: 21 times in that run. It keeps running, but once no old donor is left it
+stays behind until it is upgraded.
+
+## The review
+
+The server's changes since `80e89cc` were read for lost writes, wrong answers, hangs and reused buffers. That found no bug. It found two
+gaps in the tests, which [are closed](test-changes.md#changes-made-while-the-large-swap-was-mended).
+
+## Not covered
+
+- No machine was replaced, as no new one could be had. Emptying a voter's disk after a power cut stood in for that.
+- The three runs on separate machines come to 23 minutes and 23 installs. Their power cuts never tore a 4 KiB block, and none
+  fell between the rename and the reset of the log. Those cases rest on the crash-point tests.
+- The load was at most about 6,000 requests a second from one process, and no file was 8 GB. So refusals under overload
+  and the leader's write window were hardly exercised, if at all.
+- A put of ballast whose outcome is unknown could apply twice, or a refused one once, unnoticed.
+- The time was only set forward, and back to where it was.
+
+## The earlier check
+
+### Two changes to the rig after failed runs
 
 **8331fdd, matching deletes of unknown outcome: as strict.** A delete still explains at most one revision, must have been
 sent before that revision was seen, and must make exactly its changes. Only the search differs: it now finds a
@@ -51,7 +164,7 @@ passes that failed before: a single call that takes 3-60 s, on a small file too.
 member list alone is stricter. The commit also changes a wait that its message does not mention, but that applies only
 once a run has failed.
 
-## The run on separate machines
+### The run on separate machines
 
 Commit 2f1da35, run once. Five voters and the recorder had a 4-core virtual machine each, and two read replicas a 2-core
 one. TLS was mutual for clients and peers, with authentication on. The log was trimmed with `--snapshot-count 4000` and
@@ -101,7 +214,7 @@ client did not yet know was dead.
 had 7.8 GiB, less than [operations](../docs/operations.md) asks for, and one receiver refused two offers for lack of room.
 That voter's later transfers were all broken by cuts, so it stayed behind for two minutes, until its machine was replaced.
 
-## Runs on one machine
+### Runs on one machine
 
 All on a busy shared machine, with `swapline torture`, which also judges freezes.
 
@@ -115,7 +228,7 @@ All on a busy shared machine, with `swapline torture`, which also judges freezes
 A rehearsal of the recording on that machine passed, but for 3 s all eight replicas were silent at once
 and 94 reads took over 500 ms. Starvation is the likely cause; it was not proved.
 
-## Not covered
+### Not covered then
 
 - The run on separate machines was one run of eight minutes, with 8 completed installs. Three attempts to cut the power at
   a named step of a voter's swap missed, because no swap reached it in time. Those steps rest on the crash-point tests.

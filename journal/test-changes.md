@@ -96,3 +96,6 @@ entries, 15 s of plain `swapline torture` passed. With a ballast of small values
 power cuts, but spared garbage in none: no replica stayed up for the few seconds that make it count as busy.
 `TestPromisesHoldWithDeferredEntriesAndSparedGarbage` (`6d4c173`) rests between faults, and fails unless the cuts find both.
 Its ballast, rate and rest catch the broken server in the first second.
+
+**`35b25b8`, a recording starts from the store's own floor: as strict.** Only `torture record` asks for it, before the history
+begins. "Compacted" is then allowed below that floor alone, and an answer from below it is a breach. Doctored histories hold both.
