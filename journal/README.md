@@ -39,6 +39,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
 | [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |
+| [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |
 
 ## Clients
 

@@ -3,5 +3,10 @@
 | What happened | Found by | Cause | Fix |
 |---|---|---|---|
 | The leader fed three read replicas for good | Counting depths among 195 read replicas: 19 were at depth 1, where four followers hold 16 | The leader was spared only when a feed opened | `58c9335`, with `TestAReadReplicaLeavesAVoterThatBecomesTheLeader` |
+| A read replica kept its whole retained log in memory: 340 MB after 17 s of writes | Its memory beside a voter's | Since `c315c0d` the log keeps uncommitted entries in memory, and a read replica never set the commit index | `8ab7f77`, with `TestOldEntriesOfAFeedLeaveMemory` |
+| The leader sent files to a crowd of empty replicas | Reading, then the test | After two seconds of waiting, even behind a busy donor, a replica asked the leader | `244db8c`, with `TestReplicasThatWaitForAFileSpareTheLeader` |
+| Each voter had peer metrics for a hundred replicas that had only asked for room, leaving few labels for a new member | Counting series after 100 joined | Every connection took a label | `f0e9781` |
+| Those below a frozen replica took up to 1.8 s to attach again | Freezing five at once | Each frozen one that they asked cost 500 ms | In part, `bd058ba` |
+| Reads waited up to 2.7 s on a one-core read replica that had just restarted | Power cuts and kills under 40,000 connections | Its machine was saturated by reconnecting clients | **Not fixed** |
 
-It cost speed and no right answer. [The tree's entry](read-replica-tree.md) has the runs, and what is still slow.
+None cost a right answer. [The tree's entry](read-replica-tree.md) and [many-machines](many-machines.md) have the runs.

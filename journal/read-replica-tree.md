@@ -80,6 +80,7 @@ member is while it catches up; they are no way to scale reads.
 The plan was 50 machines, then 250, then 1,000. **None of those runs took place.** No machines were available: three
 attempts over half an hour, at 256, 86 and 12 virtual machines, started none. So the goals that need
 separate machines are unproven, and the rest were measured at the size that one machine allows.
+[many-machines](many-machines.md) has the later runs.
 
 | Goal | Verdict | Evidence |
 |---|---|---|
