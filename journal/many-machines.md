@@ -155,3 +155,30 @@ above (0.6 to 2.7 s), and in nine of the curve's runs (503 to 868 ms). The recor
 priority. It is not fixed.
 
 After the last run, 140 idle voters used 0.3 to 0.8% of a core each, 0.5% at the median, and 12 to 16 MB.
+
+## The swap, with clients on many machines
+
+Five 8-core voters (`e57814f`) had 40,000 connections from one-core machines, and a 1.4 to 1.7 GB file. One follower was
+frozen for 10 s, and the logs held 3 s of writes. Latencies are p50 / p99 in ms. During the fault each copy of the load
+also polls two voters' status, up to 20 times a second.
+
+| Server, client, share of the rates | Client machines | Steady reads; writes | Reads from the return on | Longest read | Late-read seconds | Catch-up | Gates |
+|---|---|---|---|---|---|---|---|
+| Swapline, clientv3, 1/4 | 100 | 6.8 / 27; 12.8 / 35 | 7.3 / 35 | 143 ms | 0.032 | 9.3 s | Passed |
+| Again | 100 | 6.5 / 26; 12.3 / 32 | 6.5 / 28 | 155 ms | 0.031 | 9.0 s | Passed |
+| Again | 100 | 6.7 / 24; 12.5 / 30 | 7.2 / 37 | 163 ms | 0.062 | 9.1 s | Passed |
+| etcd, clientv3, 1/4 | 25 | 27 / 233; 23 / 180 | 39 / 5,110 | 5.56 s | 7.07 | 11.4 s | 500 ms and scans failed |
+| Swapline, clientv3, 1/2 | 100 | 9.0 / 180; 16.4 / 184 | 10.5 / 152 | 560 ms | 1.33 | 14.4 s | 500 ms failed |
+| Swapline, lean, all | 48 | 13.6 / 410; 24 / 606 | 20 / 319 | 640 ms | 3.52 | 13.2 s | 500 ms failed; 3,970 writes refused |
+| Swapline, lean, all | 100 | Collapsed | | | | | Failed |
+| Swapline, clientv3, all | 100 | Collapsed | | Over 5 s | | Never | Failed |
+
+etcd's fleet could not connect from 100 machines: it answered "too many requests" for 30 s. From 25, the generator's
+lag was 23 to 52 ms at p99, against under 1 ms in Swapline's quarter runs, so the steady figures are not like for like.
+
+In the collapses each voter's tunnel, which is one thread and carries raft too, was at 99 to 100%, and the server at
+about 3 of its 8 cores. With clientv3 it began two seconds into the traffic, before the fault. Rounds timed out, clients
+retried every refusal, and nothing recovered while the load stayed on. I read the tunnel's load only once the retries had
+begun, so it is shown to be what held the collapse in place, and not shown to be its first cause. No answer was wrong,
+but leases expired in both. Most of the lean run's closing checks came after I had stopped its servers, so its leases and
+last watch events have no verdict. Higher rates were not tried.
