@@ -77,7 +77,28 @@ and 204 MB in two runs, against 110 MB when steady, and the catch-up was no long
 memory, 4 GB, a 100 MB/s link). I expected more. The rest is spread over bbolt's dirty pages, the log's read-ahead and
 frames from the leader, and doubled by the collector.
 
+## What is left: write stalls on a shared disk
+
+At 8 GB, with five replicas on one disk, the steady write p99 was 0.2 to 1.8 s in five runs on the benchmark machine, and one
+read took 654 ms. On another machine of the same kind, log syncs averaged under 1.6 ms in every second sampled, and on five
+separate machines the write p99 was 30 ms at 11 GB.
+
+I guessed that the host was still writing back the 80 GB of the load. A run with a 60 s warm-up stalled too, so that
+was wrong. The disk's counters, each second of one more run (`e57814f`, seed 20101, write p99 500 ms):
+
+| | Writes a second | MB/s | Time for each | Disk busy |
+|---|---|---|---|---|
+| Before the sweep meets scattered garbage | 2,800-3,500 | 100-210 | 0.2-0.5 ms | 20-27% |
+| Its first burst | 16,800 | 461 | 2.1 ms | 46% |
+| The next five seconds | 2,800-8,000 | 150-330 | **12-32 ms** | **89-99%** |
+| Later bursts, after each compaction | 12,400-16,200 | 350-390 | 2.0-2.4 ms | 40-46% |
+
+So the device itself slowed tenfold for five seconds, at a rate of writes that it otherwise carries easily, just after the
+first burst of scattered pages. Why is hidden in the host. What is ours is the burst: all five replicas start to sweep at the
+same log entry, at up to half of their flushers' time. Spreading each sweep over the time to the next compaction is the
+next thing to try, and has not been.
+
 ## The lesson
 
-A benchmark that ends 30 s after loading measures a store that has never compacted. The long runs in
-[docs/performance.md](../docs/performance.md) are there for that reason.
+A benchmark that ends 30 s after loading measures a store that has never compacted. [An hour of load](../docs/performance.md#an-hour-of-load)
+is measured for that reason.
