@@ -93,7 +93,7 @@ wrong answer.
 | The poller's shares, the slots for handshakes and passwords, and the turns of large reads are sized from `GOMAXPROCS` when a replica opens | By reading; not timed | That number now follows the load. A replica that opens again after setting its disk aside may find six, and keeps one share until it is restarted. They should use the most that the process may have |
 | `rpc.Stream.Reply` is called only by tests | By searching | Dead since one-key reads use `Hold` |
 | "Feed" names three unrelated things, in `consensus`, `follow` and `watch`. "Spare" names garbage that is left, leaves that are not rewritten, and room after a value | By reading | Slower to learn. The architecture page now tells the feeds apart |
-| `catchBolt` repeats the recovery that `transact` has inline; `backend/sweep.go` also holds a rate meter | By reading | Tidiness |
+| `backend/sweep.go` also holds a rate meter | By reading | Tidiness |
 
 The swap is still about 1,250 lines in the order that the architecture page gives, and needs none of the new work on flushes.
 Imports point one way, no file outside the tests has 400 lines, and every flag of `serve` is in the manual. The hardest part to follow is now the flusher:

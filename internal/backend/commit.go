@@ -26,13 +26,7 @@ func (f *file) commit(step disk.Step, from *base, mark Mark, w *writes) (*base, 
 }
 
 func (f *file) transact(from *base, mark Mark, w *writes) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		// bbolt panics at a broken page, and so does the tree's reader.
-		if cause := recover(); cause != nil {
-			err = damaged("commit: %v", cause).error
-		}
-	}()
+	defer catchBolt(&err, debug.SetPanicOnFault(true))
 	// If the newest meta page has broken, bbolt builds on the commit before and
 	// says nothing. It also believes the length in the freelist's header.
 	if m, err := readMeta(f.raw); err != nil {
