@@ -90,10 +90,10 @@ wrong answer.
 | Found | How | Effect, and the cure |
 |---|---|---|
 | A defragmentation waits for spared garbage, but not for the sweep's first pass | Reproduced: 328,000 deleted keys, then `compact` and `defrag` at once. A compacted value was in the new file | It stays in a free page, though in no backup. The manual had promised otherwise, and now says `compact --physical` first. The copy should wait for the whole sweep |
-| The poller's shares, the slots for handshakes and passwords, and the turns of large reads are sized from `GOMAXPROCS` when a replica opens | By reading; not timed | That number now follows the load. A replica that opens again after setting its disk aside may find six, and keeps one share until it is restarted. They should use the most that the process may have |
-| `rpc.Stream.Reply` is called only by tests | By searching | Dead since one-key reads use `Hold` |
 | "Feed" names three unrelated things, in `consensus`, `follow` and `watch`. "Spare" names garbage that is left, leaves that are not rewritten, and room after a value | By reading | Slower to learn. The architecture page now tells the feeds apart |
 | `backend/sweep.go` also holds a rate meter | By reading | Tidiness |
+
+Two more findings have been fixed since: pools that were sized from `GOMAXPROCS` now use `cores.Most`, and `rpc.Stream.Reply` is gone.
 
 The swap is still about 1,250 lines in the order that the architecture page gives, and needs none of the new work on flushes.
 Imports point one way, no file outside the tests has 400 lines, and every flag of `serve` is in the manual. The hardest part to follow is now the flusher:

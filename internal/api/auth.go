@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -29,7 +29,7 @@ type authService struct {
 }
 
 func newAuthService(s *server, tokenTTL time.Duration) authService {
-	slots := max(1, runtime.GOMAXPROCS(0)/2)
+	slots := max(1, cores.Most()/2)
 	return authService{server: s, tokenTTL: cmp.Or(tokenTTL, DefaultTokenTTL), hashing: semaphore.NewWeighted(int64(slots))}
 }
 

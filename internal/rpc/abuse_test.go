@@ -140,7 +140,7 @@ func TestClientsThatDoNotReadStayInsideTheBudget(t *testing.T) {
 			var replied atomic.Int32
 			reply := &testpb.SimpleResponse{Payload: carrying(replySize).Payload}
 			f := start(t, setup{Options: Options{Budget: smallBudget}, inline: func(call *Stream, _ []byte) bool {
-				call.Reply(reply, nil)
+				answerWith(call)(reply, nil)
 				replied.Add(1)
 				return true
 			}})

@@ -41,8 +41,8 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // thousands of connections, so it must not block or take long. The encoded
 // request is only lent.
 //
-// If it returns true, it must call call.Reply or call.Hold exactly once: now, or later
-// from any goroutine. If it returns false, the generated handler takes the call.
+// If it returns true, it must call call.Hold and call.Deliver exactly once: now, or
+// later from any goroutine. If it returns false, the generated handler takes the call.
 type InlineHandler func(call *Stream, request []byte) bool
 
 // maxInlineRequest keeps the decoding of large requests off the poller.

@@ -81,7 +81,7 @@ func FuzzConn(f *testing.F) {
 		},
 		inline: func(call *Stream, request []byte) bool {
 			if len(request)%2 == 0 {
-				call.Reply(large, nil)
+				answerWith(call)(large, nil)
 			}
 			return len(request)%2 == 0
 		},

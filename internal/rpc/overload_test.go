@@ -59,7 +59,7 @@ func TestInlineCallsAreRefusedLast(t *testing.T) {
 	}{{refuseCostly, true, answered}, {refuseCostly, false, refused}, {refuseAll, true, refused}} {
 		f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
 			if c.inline {
-				call.Reply(&testpb.SimpleResponse{}, nil)
+				answerWith(call)(&testpb.SimpleResponse{}, nil)
 			}
 			return c.inline
 		}})

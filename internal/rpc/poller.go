@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/workers"
 )
 
@@ -65,7 +66,7 @@ func newPoller(pool *workers.Pool) (*poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	shares := min(max(runtime.GOMAXPROCS(0)/processorsPerShare, 1), maxShares)
+	shares := min(max(cores.Most()/processorsPerShare, 1), maxShares)
 	return &poller{
 		gate: g, workers: pool, conns: map[int]*conn{},
 		events: make([]unix.EpollEvent, shares*mostShare), shares: make([]share, shares),

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 func TestASharedPassKeepsConnectionsApart(t *testing.T) {
@@ -19,7 +21,7 @@ func TestASharedPassKeepsConnectionsApart(t *testing.T) {
 		stalled.Lock()
 		name := call.Metadata("name")
 		stalled.Unlock()
-		call.Reply(&testpb.SimpleResponse{Username: name}, nil)
+		answerWith(call)(&testpb.SimpleResponse{Username: name}, nil)
 		return true
 	}})
 	clients := make([]*rawClient, 5*leastShare)
@@ -69,7 +71,7 @@ func TestHeldRepliesLeaveWithTheFirstDelivery(t *testing.T) {
 func TestMiddlingRepliesShareANarrowWindowInOrder(t *testing.T) {
 	const replies = 6
 	c := start(t, setup{inline: func(call *Stream, _ []byte) bool {
-		call.Reply(&testpb.SimpleResponse{Payload: &testpb.Payload{Body: make([]byte, nearlySent)}}, nil)
+		answerWith(call)(&testpb.SimpleResponse{Payload: &testpb.Payload{Body: make([]byte, nearlySent)}}, nil)
 		return true
 	}}).raw()
 	for range replies {
@@ -88,4 +90,22 @@ func TestMiddlingRepliesShareANarrowWindowInOrder(t *testing.T) {
 		trailers, ok := f.(*http2.MetaHeadersFrame)
 		return ok && trailers.StreamEnded() && trailers.StreamID == 2*replies-1
 	})
+}
+
+// answerWith returns a function that answers an inline call at once.
+func answerWith(call *Stream) func(proto.Message, error) {
+	return func(reply proto.Message, err error) {
+		call.Hold(reply, err)
+		call.Deliver()
+	}
+}
+
+func TestPoolsAreSizedForEveryProcessor(t *testing.T) {
+	defer cores.UseAll()
+	runtime.GOMAXPROCS(4 * processorsPerShare)
+	cores.Use(2)
+	f := start(t, setup{})
+	if shares, turns := len(f.poller.shares), cap(f.handshakes); shares != 4 || turns != 2*processorsPerShare {
+		t.Errorf("a server that starts on few processors has %d shares and %d turns for handshakes", shares, turns)
+	}
 }

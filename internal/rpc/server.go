@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )
@@ -86,7 +86,7 @@ func NewServer(opts Options) (*Server, error) {
 	if s.poller, err = newPoller(s.workers); err != nil {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
-	s.handshakes = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	s.handshakes = make(chan struct{}, max(cores.Most()/2, 1))
 	s.refusal = newEncodedStatus(opts.Refusal)
 	s.metrics = newMetrics(s)
 	s.http1 = newHTTP1Server(opts)

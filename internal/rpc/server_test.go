@@ -63,7 +63,7 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 			if len(request)%2 == 0 || proto.Unmarshal(request, r) != nil {
 				return false
 			}
-			go func() { call.Reply(echo(t.Context(), r)) }()
+			go func() { answerWith(call)(echo(t.Context(), r)) }()
 			return true
 		}
 		f := start(t, setup{tls: config, service: service{unary: echo}, inline: inline})

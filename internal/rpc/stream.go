@@ -97,12 +97,9 @@ func (s *Stream) TLS() (tls.ConnectionState, bool) {
 	return s.conn.tls.ConnectionState(), true
 }
 
-// Reply finishes a call that an InlineHandler took, with a reply or an error.
-// It does not block.
-func (s *Stream) Reply(reply proto.Message, err error) { s.reply(reply, err, false) }
-
-// Hold is Reply, except that nothing need leave until Deliver is called. Replies
-// that are held together share a write if they share a connection.
+// Hold finishes a call that an InlineHandler took, with a reply or an error. It
+// does not block, and nothing need leave until Deliver is called. Replies that
+// are held together share a write if they share a connection.
 func (s *Stream) Hold(reply proto.Message, err error) { s.reply(reply, err, true) }
 
 // Deliver sends a reply that was held.

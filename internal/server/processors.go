@@ -3,12 +3,12 @@ package server
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -33,11 +33,11 @@ const (
 // shared machine each collection would make the neighbours' requests wait. It
 // does nothing if GOMAXPROCS is set.
 func fitProcessors(ctx context.Context) {
-	most := runtime.GOMAXPROCS(0)
+	most := cores.Most()
 	if os.Getenv("GOMAXPROCS") != "" || most <= leastProcessors {
 		return
 	}
-	defer runtime.SetDefaultGOMAXPROCS()
+	defer cores.UseAll()
 	fit := fitter{count: most, most: most}
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
 	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
@@ -45,10 +45,10 @@ func fitProcessors(ctx context.Context) {
 		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing())
 		last, used = now, total
 		if changed && fit.count < fit.most {
-			runtime.GOMAXPROCS(fit.count)
+			cores.Use(fit.count)
 		} else if changed {
-			runtime.SetDefaultGOMAXPROCS() // the process may have been given more or fewer since
-			fit.count, fit.most = runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0)
+			cores.UseAll()
+			fit.count, fit.most = cores.Most(), cores.Most()
 		}
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 )
 
@@ -36,7 +36,7 @@ type Budget struct {
 
 // NewBudget returns a budget that also leaves most cores to other requests.
 func NewBudget() *Budget {
-	return newBudget(max(2, runtime.GOMAXPROCS(0)/4), memory.Budget(unsentBytes))
+	return newBudget(max(2, cores.Most()/4), memory.Budget(unsentBytes))
 }
 
 func newBudget(turns int, unsent int64) *Budget {

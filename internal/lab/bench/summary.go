@@ -163,11 +163,7 @@ func coresBusy(samples []Sample) float64 {
 }
 
 func gates(r *Result, s Summary) []Gate {
-	window := r.Timeline.Steady
-	if r.Timeline.Away > 0 {
-		window = record.Window{From: r.Timeline.Away, To: r.Timeline.End}
-	}
-	wait := r.Record.Sum(window, record.Wait).Max
+	wait := r.Record.Sum(record.Window{From: r.Timeline.Steady.From, To: r.Timeline.End}, record.Wait).Max
 	list := []Gate{
 		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %s checked", r.Record.Wrong, Count(r.Record.Checked()))},
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
