@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 )
 
@@ -14,6 +15,9 @@ var ErrSuperseded = errors.New("the file was replaced by a snapshot during defra
 // is copied already. So the copy is exactly the file when the last piece is in,
 // no commit stays pinned, and there is no lock for a swap to wait for.
 type defragmentation struct {
+	// floor is the compaction floor when it was asked for. The copy waits for the
+	// sweep to get there, or compacted values would stay in its free pages.
+	floor int64
 	began time.Time
 	draft
 	// grown is what flushes have put ahead of the copy since its last piece. The
@@ -29,11 +33,13 @@ type defragmentation struct {
 // live file is as it was. It goes on if ctx ends first.
 func (h *Handle) Defragment(ctx context.Context) error {
 	h.mu.Lock()
-	g, err := h.view.Load().generation, h.err
+	v := h.view.Load()
+	g, err := v.generation, h.err
 	if g.queuedDefrag == nil {
 		g.queuedDefrag = &defragmentation{done: make(chan struct{})}
 	}
 	d := g.queuedDefrag
+	d.floor = v.mark.Floor
 	h.mu.Unlock()
 	if err != nil {
 		return err
@@ -64,10 +70,7 @@ const freeReserve = 256 << 20
 func (g *generation) stepDefragmentation() {
 	var err error
 	if g.defrag == nil {
-		if g.spared {
-			return // the sweep hurries, so that the copy gets none of what was spared
-		}
-		if g.defrag = g.takeQueuedDefrag(); g.defrag == nil {
+		if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag == nil {
 			return
 		}
 		err = g.beginCopy()
@@ -83,10 +86,14 @@ func (g *generation) stepDefragmentation() {
 	}
 }
 
-func (g *generation) takeQueuedDefrag() (d *defragmentation) {
+// takeQueuedDefrag returns the queued defragmentation, if any, unless it waits
+// for a floor above swept.
+func (g *generation) takeQueuedDefrag(swept int64) (d *defragmentation) {
 	g.handle.mu.Lock()
 	defer g.handle.mu.Unlock()
-	d, g.queuedDefrag = g.queuedDefrag, nil
+	if g.queuedDefrag != nil && g.queuedDefrag.floor <= swept {
+		d, g.queuedDefrag = g.queuedDefrag, nil
+	}
 	return d
 }
 
@@ -215,7 +222,7 @@ func (g *generation) abandonDefragmentations() {
 	if g.defrag != nil {
 		g.endDefragmentation(err)
 	}
-	if g.defrag = g.takeQueuedDefrag(); g.defrag != nil {
+	if g.defrag = g.takeQueuedDefrag(math.MaxInt64); g.defrag != nil {
 		g.endDefragmentation(err)
 	}
 }

@@ -72,7 +72,7 @@ func (g *generation) sweepAwaited() bool {
 	h := g.handle
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.sweepWaiters.Load() > 0 || (g.spared && g.queuedDefrag != nil)
+	return h.sweepWaiters.Load() > 0 || (g.queuedDefrag != nil && g.queuedDefrag.floor > g.swept)
 }
 
 // A rate is how fast a count has been rising, each second.

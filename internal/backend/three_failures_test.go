@@ -35,8 +35,8 @@ func newBusyReplica(t *testing.T) *busyReplica {
 	r.old.urgent.Raise()
 	awaitHold()
 	r.applyTo(1100)
-	r.compact(900)
 	r.askForWork(0, 900)
+	r.compact(900) // second, or the defragmentation would wait for it
 	awaitPause, resume := r.pauseFlusher(func(s *Sweep) bool {
 		return r.old.defrag != nil && s.base.header.Mark.Floor == 900
 	})

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"bytes"
+	"os"
 	"testing"
 	"time"
 
@@ -51,6 +53,19 @@ func TestSweepThatIsOverdueDoesNotWaitForACheckpoint(t *testing.T) {
 	r, _ := sendingReplica(t)
 	r.applyTo(10_000)
 	waittest.Until(t, "the sweep goes on", func() bool { return !r.hasRevision(3999) })
+}
+
+func TestDefragmentationWaitsForTheCompactionBeforeIt(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.copyBytes = 1 << 30 })
+	r.applyTo(5000)
+	r.flush()
+	r.compact(4000)
+	check(t, r.Defragment(patient(t)))
+	file, err := os.ReadFile(r.view.Load().base.file.path)
+	check(t, err)
+	if bytes.Contains(file, valueAt(3999)) || !bytes.Contains(file, valueAt(4000)) {
+		t.Fatal("the new file should hold the value at the floor, and none below")
+	}
 }
 
 func TestReplayAfterASwapGetsOneFlushOfRoom(t *testing.T) {
