@@ -29,13 +29,8 @@ type generation struct {
 	queuedDefrag *defragmentation
 
 	// The flusher's own.
+	sweepState
 	base       *base // the file's last commit
-	sweeping   bool  // compaction may have more to remove
-	spared     bool  // it may have left garbage for later
-	tally      tally // of that garbage
-	writes     rate  // of revisions
-	postponed  bool  // it gave way at the last flush
-	unswept    int64 // bytes flushed since it last finished
 	defrag     *defragmentation
 	flushDue   <-chan time.Time // nil while no flush is planned
 	lastIndex  uint64           // the published index, at the last rest
@@ -54,8 +49,9 @@ type progress struct {
 // to first. The caller holds h.mu.
 func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *generation {
 	g := &generation{
-		handle: h, file: first.file, base: first, sweeping: true, spared: true, writes: rate{count: mark.Revision},
-		dirty: wait.NewSignal(), urgent: wait.NewSignal(),
+		handle: h, file: first.file, base: first,
+		sweepState: sweepState{sweeping: true, spared: true, writes: rate{count: mark.Revision}},
+		dirty:      wait.NewSignal(), urgent: wait.NewSignal(),
 	}
 	g.drawNextFlush()
 	g.life, g.end = context.WithCancel(h.life)

@@ -48,6 +48,9 @@ type limits struct {
 	sweepBytes int
 	// sweepLeaves is how many pages compaction may rewrite in one commit.
 	sweepLeaves int
+	// sweepPause is the most that a step may put off the next. One can pass any
+	// number of revisions, if a restore has skipped them.
+	sweepPause time.Duration
 	// busyRate is the revisions a second from which compaction spares garbage.
 	busyRate float64
 	// copyBytes is one step of a defragmentation, which delays a flush.
@@ -74,6 +77,7 @@ var defaultLimits = limits{
 	minSpared:      64,
 	sweepBytes:     512 << 10,
 	sweepLeaves:    1024,
+	sweepPause:     10 * time.Second,
 	busyRate:       500,
 	copyBytes:      4 << 20,
 	pinTime:        30 * time.Minute,

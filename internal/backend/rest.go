@@ -30,7 +30,7 @@ func staggered[T int | time.Duration](g *generation, limit T) T {
 func (g *generation) rest(worked time.Duration) (flush bool) {
 	var stepDue <-chan time.Time
 	if (g.sweeping && !g.postponed) || g.defrag != nil {
-		stepDue = time.After(g.pauseAfter(worked))
+		stepDue = time.After(max(g.pauseAfter(worked), time.Until(g.nextStep)))
 	} else if g.postponed || g.spared {
 		g.planFlush()
 	}

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"bytes"
-	"math"
 	"runtime/debug"
 	"time"
 )
@@ -17,8 +16,9 @@ import (
 // gets ahead of its removals, but after a crash they may be half done.
 type Sweep struct {
 	layers
-	tally            *tally
-	busy, unfinished bool
+	tally                      *tally
+	busy, thorough, unfinished bool
+	passed                     int64
 }
 
 // Busy reports that writes are arriving fast and nobody needs the garbage gone,
@@ -29,6 +29,10 @@ func (s *Sweep) Busy() bool { return s.busy }
 // then follows within a second, or at once if someone is waiting, even if this
 // one reports no more to do. The file does not count as swept.
 func (s *Sweep) Unfinished() { s.unfinished = true }
+
+// Passed says that this step found garbage among so many revisions. A busy
+// store paces its steps by that, and does not count those that found none.
+func (s *Sweep) Passed(revisions int64) { s.passed += revisions }
 
 // Committed returns the file as a crash would leave it, without this flush.
 func (s *Sweep) Committed() Reader { return s.base.reader() }
@@ -49,20 +53,23 @@ const (
 	sparingQuotaPercent = 90
 )
 
-// sweep runs steps of compaction, up to a budget of bytes, and returns their writes.
-func (g *generation) sweep(changes *overlay, mark Mark, budget int) (*overlay, error) {
+func (g *generation) newSweep(changes *overlay, mark Mark) *Sweep {
 	h := g.handle
 	thorough := g.sweepAwaited() || g.defrag != nil || g.base.inUse >= h.opts.Quota/100*sparingQuotaPercent
-	s := &Sweep{
+	return &Sweep{
 		layers: layers{upper: noChanges.fork(), lower: changes, base: g.base, mark: mark},
-		tally:  &g.tally, busy: g.writes.update(mark.Revision) >= h.limits.busyRate && !thorough,
+		tally:  &g.tally, thorough: thorough, busy: g.writes.update(mark.Revision) >= h.limits.busyRate && !thorough,
 	}
+}
+
+// sweep runs steps of compaction until none is left or they have done enough.
+func (g *generation) sweep(s *Sweep, enough func() bool) error {
 	for began := time.Now(); ; {
 		s.unfinished = false
-		more, err := h.opts.Sweep(s)
-		g.spared, g.sweeping = s.unfinished, more || (s.unfinished && thorough)
-		if err != nil || !g.sweeping || s.upper.bytes >= budget || time.Since(began) > maxSweepTime || g.ended() {
-			return s.upper, err
+		more, err := g.handle.opts.Sweep(s)
+		g.spared, g.sweeping = s.unfinished, more || (s.unfinished && s.thorough)
+		if err != nil || !g.sweeping || enough() || time.Since(began) > maxSweepTime || g.ended() {
+			return err
 		}
 	}
 }
@@ -73,23 +80,6 @@ func (g *generation) sweepAwaited() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.sweepWaiters.Load() > 0 || (g.queuedDefrag != nil && g.queuedDefrag.floor > g.swept)
-}
-
-// A rate is how fast a count has been rising, each second.
-type rate struct {
-	count     int64
-	at        time.Time
-	perSecond float64
-}
-
-// rateMemory is how long it takes a rate to fall to about a third. An election or
-// a short partition is not yet a quiet store.
-const rateMemory = 10 * time.Second
-
-func (r *rate) update(count int64) (perSecond float64) {
-	kept := math.Exp(-time.Since(r.at).Seconds() / rateMemory.Seconds())
-	*r = rate{count, time.Now(), r.perSecond*kept + float64(count-r.count)/rateMemory.Seconds()}
-	return r.perSecond
 }
 
 // split divides a sweep's writes among commits that each rewrite at most limit

@@ -55,6 +55,37 @@ func TestSweepThatIsOverdueDoesNotWaitForACheckpoint(t *testing.T) {
 	waittest.Until(t, "the sweep goes on", func() bool { return !r.hasRevision(3999) })
 }
 
+func TestBusySweepKeepsItsPaceUntilSomeoneWaits(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.sweepBytes, l.sweepPause, l.busyRate = 1<<20, time.Hour, 1 })
+	r.applyTo(5000)
+	r.flush()
+	check(t, r.AwaitSwept(patient(t), 0))
+	daysOfWrites := func(s *Sweep) { s.Passed(1 << 30) }
+	r.beforeSweep.Store(&daysOfWrites)
+	r.compact(4000)
+	for index := uint64(5001); index < 5020; index++ {
+		r.applyTo(index)
+		r.flush()
+	}
+	if oldest := r.oldestRevision(); oldest != 51 {
+		t.Fatalf("the history starts at %d, want 51: one step", oldest)
+	}
+	check(t, r.AwaitSwept(patient(t), 4000))
+	if oldest := r.oldestRevision(); oldest != 4000 {
+		t.Fatalf("the history starts at %d, want 4000", oldest)
+	}
+}
+
+func TestSweepGoesOnAfterAStepOverSkippedRevisions(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.sweepPause, l.busyRate = time.Millisecond, 1 })
+	r.applyTo(1000)
+	skipped := func(s *Sweep) { s.Passed(1 << 55) }
+	r.beforeSweep.Store(&skipped)
+	r.compact(900)
+	r.flush()
+	waittest.Until(t, "the history starts at the floor", func() bool { return r.oldestRevision() == 900 })
+}
+
 func TestDefragmentationWaitsForTheCompactionBeforeIt(t *testing.T) {
 	r := newReplica(t, func(l *limits) { l.copyBytes = 1 << 30 })
 	r.applyTo(5000)

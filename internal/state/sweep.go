@@ -118,9 +118,13 @@ func (s *sweeper) step() (more bool, err error) {
 // made unreachable.
 func (s *sweeper) advance() (err error) {
 	var g garbage
-	s.cursor.next, err = s.visit(s.cursor.next, s.floor+1, s.maxRecords, func(v *version) error { return g.add(s.keyspace, v) })
+	from := s.cursor.next
+	s.cursor.next, err = s.visit(from, s.floor+1, s.maxRecords, func(v *version) error { return g.add(s.keyspace, v) })
 	if err != nil {
 		return err
+	}
+	if len(g.records) > 0 {
+		s.file.Passed(s.cursor.next.revision - from.revision)
 	}
 	for _, key := range g.keys {
 		s.file.Delete(indexBucket, key)
