@@ -29,6 +29,8 @@ const (
 	// sweepPace is how much faster than they are made a paced sweep passes
 	// revisions. It is done a fifth of the time before the next compaction.
 	sweepPace = 1.25
+	// paceSlack is how much time steps may make up, after a flush has held them up.
+	paceSlack = time.Second
 )
 
 // sweepInTurn returns the removals that go with a flush of changes.
@@ -61,13 +63,11 @@ func (g *generation) sweepInTurn(changes *overlay, mark Mark) (*overlay, error) 
 }
 
 // pace puts off the next step by the time that is due to the revisions passed.
-// Steps that a flush held up may make up for it.
 func (g *generation) pace(passed int64) {
-	l := &g.handle.limits
-	from := time.Now().Add(-l.flushEvery)
+	from := time.Now().Add(-paceSlack)
 	if g.nextStep.After(from) {
 		from = g.nextStep
 	}
-	seconds := min(float64(passed)/(sweepPace*g.writes.perSecond), l.sweepPause.Seconds())
+	seconds := min(float64(passed)/(sweepPace*g.writes.perSecond), g.handle.limits.sweepPause.Seconds())
 	g.nextStep = from.Add(time.Duration(seconds * float64(time.Second)))
 }
