@@ -61,8 +61,8 @@ type Follower struct {
 	logMu sync.Mutex
 	// searches counts the searches so far, which run one at a time.
 	searches int
-	// left is the last feed, if there was one.
-	left *feed
+	// latest is the feed that is being followed or was last left, if there has been one.
+	latest *feed
 }
 
 // maxApplying bounds the frames that wait for the applier. The rest wait in the socket.
@@ -119,11 +119,13 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	hopeful := began
 	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
 		s := f.newSearch()
-		if pause == minSearchPause && f.left != nil {
-			// Others still list an upstream that fell silent, and asking it costs a timeout.
-			s.asked, s.patience = append(s.asked, f.left.address.URL), f.left.haste()
+		if pause == minSearchPause && f.latest != nil {
+			s.avoid(f.latest)
 		}
-		s.request.TakesFile = takesFile
+		if takesFile {
+			// Each donor that accepted would turn others away until it was let go.
+			s.request.TakesFile, s.stagger = true, 0
+		}
 		s.request.Desperate = time.Since(hopeful) > desperateAfter
 		if found := s.run(ctx, f.entryPoints()); found != nil {
 			return found, nil
@@ -148,7 +150,11 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 }
 
 func (f *Follower) newSearch() *search {
-	return &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load()}, asked: []string{f.URL}}
+	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load()}, asked: []string{f.URL}}
+	if f.latest != nil {
+		s.stagger = f.latest.stagger()
+	}
+	return s
 }
 
 // entryPoints returns where a search starts: the seeds if this replica has just

@@ -32,9 +32,11 @@ const (
 	// maxDepth ends a cycle even if its members' IDs were somehow missed.
 	maxDepth = 32
 
-	// An upstream sends a beat this often, and is left after upstreamSilence.
+	// An upstream sends a beat this often. After upstreamQuiet without a byte its
+	// downstream looks for another, and after upstreamSilence leaves it anyway.
 	beatInterval    = 200 * time.Millisecond
-	upstreamSilence = 700 * time.Millisecond
+	upstreamQuiet   = 350 * time.Millisecond
+	upstreamSilence = 2 * upstreamQuiet
 	// A downstream answers this often while it reads, and is dropped after downstreamSilence.
 	ackInterval       = time.Second
 	downstreamSilence = 3 * time.Second
@@ -45,10 +47,10 @@ const (
 	maxTurn = 10 * time.Second
 
 	handshakeTimeout = 500 * time.Millisecond
-	// hastyHandshake is the least that a replica which has just lost its upstream
-	// waits for another. Whatever silenced that one may have silenced several.
-	hastyHandshake = 80 * time.Millisecond
-	maxFrameBytes  = 1 << 20
+	// leastStagger is the least that a search waits for one replica before it also
+	// asks the next. Whatever silenced one upstream may have silenced several.
+	leastStagger  = 25 * time.Millisecond
+	maxFrameBytes = 1 << 20
 )
 
 // request opens a feed.
@@ -142,5 +144,5 @@ type feed struct {
 	took time.Duration
 }
 
-// haste returns how long to wait for each replica in the first search after this feed.
-func (f *feed) haste() time.Duration { return min(max(4*f.took, hastyHandshake), handshakeTimeout) }
+// stagger returns how long a healthy replica should need to answer, going by this one.
+func (f *feed) stagger() time.Duration { return min(max(2*f.took, leastStagger), handshakeTimeout) }

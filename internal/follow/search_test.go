@@ -22,6 +22,11 @@ func networkOf(t *testing.T, cluster uint64) *peer.Network {
 
 // leaderlessVoter returns the URL of a voter that declines every request.
 func leaderlessVoter(t *testing.T, cluster uint64) string {
+	return answering(t, cluster, func(url string) answer { return answer{Beside: []string{url}} })
+}
+
+// answering returns the URL of a replica that gives every request the same answer.
+func answering(t *testing.T, cluster uint64, reply func(url string) answer) string {
 	network := networkOf(t, cluster)
 	listener, err := network.Listen("http://127.0.0.1:0")
 	if err != nil {
@@ -30,7 +35,7 @@ func leaderlessVoter(t *testing.T, cluster uint64) string {
 	url := "http://" + listener.Addr().String()
 	network.Handle(peer.Feed, func(_ context.Context, conn *peer.Conn) {
 		if _, err := peer.ReadJSON[request](conn); err == nil {
-			_ = peer.WriteJSON(conn, answer{Beside: []string{url}})
+			_ = peer.WriteJSON(conn, reply(url))
 		}
 	})
 	go func() { _ = network.Serve(t.Context(), listener) }()
@@ -58,25 +63,50 @@ func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
 	}
 }
 
-func TestAHastySearchGivesUpOnASilentVoterAndConcludesNothing(t *testing.T) {
-	const own, other = 1, 2
-	silent, err := networkOf(t, own).Listen("http://127.0.0.1:0")
+// silentVoter returns the URL of a voter that takes connections and says nothing, as a frozen one does.
+func silentVoter(t *testing.T) string {
+	listener, err := networkOf(t, 1).Listen("http://127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer silent.Close()
-	s := search{network: networkOf(t, own), patience: hastyHandshake}
-	found := s.run(t.Context(), []string{"http://" + silent.Addr().String(), leaderlessVoter(t, other)})
-	if found != nil || len(s.asked) != 2 || s.foundedAgain() {
+	t.Cleanup(func() { _ = listener.Close() })
+	return "http://" + listener.Addr().String()
+}
+
+func TestASearchCutShortAtASilentVoterConcludesNothing(t *testing.T) {
+	const own, other = 1, 2
+	ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout/2)
+	defer cancel()
+	s := search{network: networkOf(t, own), stagger: leastStagger}
+	if found := s.run(ctx, []string{silentVoter(t), leaderlessVoter(t, other)}); found != nil || s.foundedAgain() {
 		t.Errorf("found %v after asking %v; founded again: %v", found, s.asked, s.foundedAgain())
 	}
 }
 
-func TestHasteAllowsForASlowLink(t *testing.T) {
+func TestASearchDoesNotWaitOutEachSilentReplica(t *testing.T) {
+	const frozen = 20
+	var below []string
+	for range frozen {
+		below = append(below, silentVoter(t))
+	}
+	// Only one that declines knows of the one with room, so it is asked after all the silent ones.
+	roomy := answering(t, 1, func(string) answer { return answer{Accepted: true} })
+	full := answering(t, 1, func(string) answer { return answer{Below: []string{roomy}} })
+	ctx, cancel := context.WithTimeout(t.Context(), frozen*handshakeTimeout/2)
+	defer cancel()
+	s := search{network: networkOf(t, 1), stagger: leastStagger}
+	found := s.run(ctx, append(below, full))
+	if found == nil || found.address.URL != roomy {
+		t.Fatalf("found %v after asking %d, want the replica with room", found, len(s.asked))
+	}
+	_ = found.conn.Close()
+}
+
+func TestTheStaggerAllowsForASlowLink(t *testing.T) {
 	for took, want := range map[time.Duration]time.Duration{
-		time.Millisecond: hastyHandshake, 60 * time.Millisecond: 240 * time.Millisecond, 400 * time.Millisecond: handshakeTimeout,
+		time.Millisecond: leastStagger, 60 * time.Millisecond: 120 * time.Millisecond, 400 * time.Millisecond: handshakeTimeout,
 	} {
-		if got := (&feed{took: took}).haste(); got != want {
+		if got := (&feed{took: took}).stagger(); got != want {
 			t.Errorf("after a handshake of %v it waits %v, want %v", took, got, want)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,6 +37,7 @@ const (
 
 var (
 	errCycle  = errors.New("the upstream is below this replica")
+	errQuiet  = errors.New("the upstream fell silent, and another had room")
 	errBetter = errors.New("found a better upstream")
 )
 
@@ -46,6 +48,9 @@ type session struct {
 	end context.CancelCauseFunc
 	// beats passes the upstream's beats to review, unless that is busy or all is well.
 	beats chan beat
+	// quiet is set from upstreamQuiet after one byte until the next, and fellQuiet tells review.
+	quiet     atomic.Bool
+	fellQuiet wait.Signal
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
@@ -60,7 +65,11 @@ func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err er
 	}
 	attached, end := context.WithCancelCause(ctx)
 	defer context.AfterFunc(attached, func() { _ = from.conn.Close() })()
-	s := &session{Follower: f, feed: from, end: end, beats: make(chan beat), fetching: from.answer.NeedsFile != 0}
+	f.latest = from
+	s := &session{
+		Follower: f, feed: from, end: end,
+		beats: make(chan beat), fellQuiet: wait.NewSignal(), fetching: from.answer.NeedsFile != 0,
+	}
 	f.Logger.Info("following an upstream", "url", from.address.URL, "depth", len(from.answer.Beat.Path), "needsFile", s.fetching)
 
 	var side sync.WaitGroup
@@ -75,7 +84,6 @@ func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err er
 	})
 	end(s.receive(attached))
 	side.Wait()
-	f.left = from
 	if ctx.Err() == nil {
 		f.Logger.Info("left an upstream", "url", from.address.URL, "reason", context.Cause(attached))
 	}
@@ -88,8 +96,12 @@ func (s *session) receive(ctx context.Context) error {
 		return err
 	}
 	var acked time.Time
+	silence := time.AfterFunc(upstreamQuiet, s.suspect)
+	defer silence.Stop()
 	alive := func() {
 		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence))
+		silence.Reset(upstreamQuiet)
+		s.quiet.Store(false)
 		if time.Since(acked) > ackInterval {
 			acked = time.Now()
 			s.ack(ack{})
@@ -114,6 +126,21 @@ func (s *session) receive(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// suspect starts the search for another upstream, and takes in no downstream until
+// the next beat. Bytes that lie unread show that it is this replica that is slow.
+func (s *session) suspect() {
+	if s.conn.HasUnread() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	position := s.Position()
+	position.Current = false
+	s.position.Store(&position)
+	s.quiet.Store(true)
+	s.fellQuiet.Raise()
 }
 
 func (s *session) hear(b beat) error {
@@ -210,6 +237,12 @@ func (s *session) review(ctx context.Context) *feed {
 		var upstream beat
 		select {
 		case upstream = <-s.beats:
+		case <-s.fellQuiet:
+			if other := s.replaceQuiet(ctx); other != nil {
+				s.end(errQuiet)
+				return other
+			}
+			continue
 		case <-ctx.Done():
 			return nil
 		}
@@ -235,4 +268,19 @@ func (s *session) review(ctx context.Context) *feed {
 			s.end(errors.New("the upstream is behind, and only a file would help"))
 		}
 	}
+}
+
+// replaceQuiet returns another upstream, unless there is none or this one speaks first.
+func (s *session) replaceQuiet(ctx context.Context) *feed {
+	if !s.quiet.Load() {
+		return nil
+	}
+	look := s.newSearch()
+	look.avoid(s.feed)
+	other := look.run(ctx, s.entryPoints())
+	if other != nil && !s.quiet.Load() {
+		_ = other.conn.Close()
+		return nil
+	}
+	return other
 }

@@ -103,6 +103,30 @@ func TestTheTreeIsBoundedAndMendsAroundADeadInnerReplica(t *testing.T) {
 	tr.expectLatest(inner)
 }
 
+func TestThoseBelowFrozenInnerReplicasMoveAndServe(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 1}, 10)
+	var frozen, rest []*cluster.Node
+	for _, n := range replicas {
+		if len(frozen) < 2 && tr.metric(n, "swapline_downstream_replicas") > 0 {
+			frozen = append(frozen, n)
+		} else {
+			rest = append(rest, n)
+		}
+	}
+	if len(frozen) == 0 {
+		t.Fatal("no read replica feeds another")
+	}
+	for _, n := range frozen {
+		n.Pause()
+	}
+	tr.write(tr.Node(0))
+	tr.expectLatest(rest...)
+	for _, n := range frozen {
+		n.Resume()
+	}
+	tr.expectLatest(frozen...)
+}
+
 func TestLeasesAndWatchesWorkThroughAReadReplica(t *testing.T) {
 	tr, replicas := grow(t, cluster.Options{Size: 3}, 1)
 	conn := replicas[0].Conn()
