@@ -154,14 +154,14 @@ func TestReplicaThatIsBehindKeepsItsWatchersCurrent(t *testing.T) {
 	}
 	h.expectValues(h.watch(machine, "mine/a", clientv3.WithRev(1)), "while away", "during the transfer")
 	if installs := must(lagging.Metric(h.ctx, "swapline_snapshot_installs_total")); installs != 0 {
-		t.Fatal("the replica caught up, so nothing shows that it was fed")
+		t.Fatal("the replica caught up, so nothing shows that it borrowed events")
 	}
 
-	h.expect("restart", lagging.Restart(), nil) // it now serves nothing from its file, but is still fed
+	h.expect("restart", lagging.Restart(), nil) // it now serves nothing from its file, but still borrows events
 	must(root.Put(h.ctx, "mine/a", "after a restart"))
 	h.expectValues(responses, "after a restart")
 	if _, err := lagging.Get(h.ctx, "/readyz/serializable_read"); err == nil {
-		t.Fatal("the replica caught up after its restart, so nothing shows that it was fed")
+		t.Fatal("the replica caught up after its restart, so nothing shows that it borrowed events")
 	}
 
 	h.Heal()

@@ -10,8 +10,8 @@ import (
 	"github.com/swapline/swapline/internal/watch"
 )
 
-// feedLimit allows a whole excerpt to share a slow link with the file.
-const feedLimit = 5 * time.Second
+// excerptLimit allows a whole excerpt to share a slow link with the file.
+const excerptLimit = 5 * time.Second
 
 func (r *Replica) tendWatchers(ctx context.Context) {
 	r.watches.Tend(ctx, watchCluster{r}, r.config.ElectionTimeout)
@@ -41,7 +41,7 @@ func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Wan
 	if err != nil || !ok {
 		return nil, ErrBehind
 	}
-	ctx, cancel := context.WithTimeout(ctx, feedLimit)
+	ctx, cancel := context.WithTimeout(ctx, excerptLimit)
 	defer cancel()
 	return c.network.Call(ctx, helper, peer.CallEvents, body)
 }

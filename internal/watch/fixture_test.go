@@ -87,9 +87,9 @@ func (f *fixture) swap() {
 	}
 }
 
-// feed gives the hub what a peer with the whole store would.
-func (f *fixture) feed() error {
-	_, err := f.hub.feed(f.excerpt, noReprieve, noReprieve)
+// borrow gives the hub what a peer with the whole store would.
+func (f *fixture) borrow() error {
+	_, err := f.hub.borrow(f.excerpt, noReprieve, noReprieve)
 	return err
 }
 

@@ -46,7 +46,7 @@ var (
 // Options connects a Hub to its replica.
 type Options struct {
 	Pin func() *backend.View
-	// Ready is false while nothing may be served from the file. Streams are refused meanwhile, unless a peer feeds them.
+	// Ready is false while nothing may be served from the file. Streams are refused meanwhile, unless a peer lends their events.
 	Ready func() bool
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
@@ -60,7 +60,7 @@ type Hub struct {
 	inbox       *inbox
 	metrics     metrics
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
-	fed         atomic.Bool  // a peer has been supplying the events
+	borrowing   atomic.Bool  // a peer has been supplying the events
 	queuedBytes atomic.Int64 // in all outboxes
 	reported    atomic.Int64 // the newest revision that this replica has told a client of
 

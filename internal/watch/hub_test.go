@@ -321,27 +321,27 @@ func TestRevokedPermissionEndsItsWatcherBeforeTheNextEvent(t *testing.T) {
 	}
 }
 
-func TestFeedCarriesWatchersPastACompactionThatTheFileMisses(t *testing.T) {
+func TestBorrowingCarriesWatchersPastACompactionThatTheFileMisses(t *testing.T) {
 	f := newFixture(t, 0)
 	old, late := f.connect(nobody), f.connect(nobody)
 	old.watch(key("a"))
 	f.Do(put("a", "1"))
 	f.lag()
 	f.Do(put("a", "2"))
-	feed := func() {
+	borrow := func() {
 		f.settle()
-		if err := f.feed(); err != nil {
+		if err := f.borrow(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	feed()
+	borrow()
 	old.expect("2 PUT a=1", "3 PUT a=2")
 	late.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2, PrevKv: true})
 	late.expect("2 PUT a=1") // from the file; it is then parked
-	feed()
+	borrow()
 	late.expect("3 PUT a=2 was 1")
 	f.Do(put("b", "3"))
-	feed()
+	borrow()
 	f.Do(put("a", "4"), &pb.CompactionRequest{Revision: 5})
 	f.swap()
 	old.expect("5 PUT a=4")
@@ -355,11 +355,11 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "2"))
 	c := f.connect(nobody)
-	_, err := f.hub.feed(func(want Want) ([]byte, error) {
+	_, err := f.hub.borrow(func(want Want) ([]byte, error) {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 		return f.excerpt(want)
 	}, noReprieve, noReprieve)
-	if err := errors.Join(err, f.feed()); err != nil {
+	if err := errors.Join(err, f.borrow()); err != nil {
 		t.Fatal(err)
 	}
 	c.expect("3 PUT a=2 was 1")
@@ -372,7 +372,7 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "1"), put("a", "2"))
 	create := sync.OnceFunc(func() { c.watch(key("a")) })
-	_, err := f.hub.feed(func(want Want) ([]byte, error) {
+	_, err := f.hub.borrow(func(want Want) ([]byte, error) {
 		create()
 		return f.excerpt(want)
 	}, noReprieve, noReprieve)
@@ -386,7 +386,7 @@ func TestParkedWatcherReadsASwappedFileThatNoWriteFollows(t *testing.T) {
 	f := newFixture(t, 0)
 	f.lag()
 	f.Do(put("a", "1"))
-	if err := f.feed(); err != nil {
+	if err := f.borrow(); err != nil {
 		t.Fatal(err)
 	}
 	c := f.connect(nobody)
@@ -396,15 +396,15 @@ func TestParkedWatcherReadsASwappedFileThatNoWriteFollows(t *testing.T) {
 	c.expect("2 PUT a=1")
 }
 
-func TestFeedStopsAtAChangeOfPermissions(t *testing.T) {
+func TestBorrowingStopsAtAChangeOfPermissions(t *testing.T) {
 	f := newFixture(t, 0)
 	f.connect(withReader(f)).watch(key("a"))
 	f.lag()
-	if err := f.feed(); err != nil {
+	if err := f.borrow(); err != nil {
 		t.Fatal(err)
 	}
 	f.Do(&pb.AuthUserRevokeRoleRequest{Name: "machine", Role: "reader"}, put("a", "secret"))
-	if err := f.feed(); !errors.Is(err, ErrOtherPermissions) {
+	if err := f.borrow(); !errors.Is(err, ErrOtherPermissions) {
 		t.Errorf("got %v, want a refusal", err)
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 type metrics struct {
-	streams, watchers, behind             prometheus.Gauge
-	events, passes, compacted, moved, fed prometheus.Counter
+	streams, watchers, behind                  prometheus.Gauge
+	events, passes, compacted, moved, borrowed prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, queuedBytes *atomic.Int64) metrics {
@@ -23,7 +23,7 @@ func newMetrics(registry prometheus.Registerer, queuedBytes *atomic.Int64) metri
 		behind:    declare.Gauge("swapline_watchers_behind", "Watchers that are reading history from the file, or waiting for their client."),
 		events:    declare.Counter("swapline_watch_events_total", "Events queued for watchers."),
 		passes:    declare.Counter("swapline_watch_history_passes_total", "Passes over history for watchers that were behind."),
-		fed:       declare.Counter("swapline_watch_events_fed_total", "Events fetched from a peer while this replica's file was behind."),
+		borrowed:  declare.Counter("swapline_watch_events_fed_total", "Events fetched from a peer while this replica's file was behind."),
 		moved:     declare.Counter("swapline_watch_streams_moved_total", "Watch streams ended because this replica was cut off or stopping."),
 		compacted: declare.Counter("swapline_watchers_compacted_total", "Watchers cancelled because their next revision was compacted."),
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// Random writes, compactions, swaps, feeds and watchers, with clients that read in
+// Random writes, compactions, swaps, loans and watchers, with clients that read in
 // fits: every watcher gets exactly the model's events, or a true "compacted".
 func TestWatchersFollowTheModel(t *testing.T) {
 	for seed := range uint64(12) {
@@ -91,7 +91,7 @@ func (m *model) step() {
 	case n < 68:
 		m.swap()
 	case n < 76:
-		if err := m.feed(); err != nil {
+		if err := m.borrow(); err != nil {
 			m.t.Fatal(err)
 		}
 	case n < 85:

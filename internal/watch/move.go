@@ -15,7 +15,7 @@ var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot k
 
 // Ready reports whether a new stream would be served. That need not wait for the
 // first catch-up if a peer vouches for the permissions and the head.
-func (h *Hub) Ready() bool { return h.opts.Ready() || h.fed.Load() }
+func (h *Hub) Ready() bool { return h.opts.Ready() || h.borrowing.Load() }
 
 // MoveAll ends, within MoveGrace, every stream whose client will resume. It returns at once.
 func (h *Hub) MoveAll() {

@@ -11,10 +11,10 @@ const (
 	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
 	lagCheckInterval = 250 * time.Millisecond
 	watchLag         = 100 * time.Millisecond
-	// farBehind is more entries than a replica applies within watchLag, so it is fed without that wait.
+	// farBehind is more entries than a replica applies within watchLag, so it borrows without that wait.
 	farBehind = 10_000
-	// feedPause is the most that being fed adds to an event's delay, beyond the round trip.
-	feedPause = 10 * time.Millisecond
+	// borrowPause is the most that borrowing adds to an event's delay, beyond the round trip.
+	borrowPause = 10 * time.Millisecond
 	// askUpstreamEvery sends one in so many fruitless requests to the upstream,
 	// in case every other peer has stopped just short of it.
 	askUpstreamEvery = 3
@@ -46,7 +46,7 @@ type Peer struct {
 	Upstream bool   // the leader, or the way to it, in place of those
 }
 
-// Tend keeps events flowing while the file is behind, by feeding the hub from a
+// Tend keeps events flowing while the file is behind, by borrowing them from a
 // peer. When that is impossible too, it ends the streams, so that clients try
 // another replica. It cannot tell whether any is better off, so it serves those
 // that come back, and moves them ever more rarely. It returns when ctx ends.
@@ -73,7 +73,7 @@ type tender struct {
 	unserved            stopwatch // since the watchers last had all that they could, or were moved
 
 	turn   uint64
-	head   int64 // the hub's, after the last meal
+	head   int64 // the hub's, after the last loan
 	misses int   // fruitless requests in a row
 
 	forHead, forParked reprieve
@@ -95,7 +95,7 @@ func (s *stopwatch) read() time.Duration {
 func (t *tender) served() { t.unserved, t.patience = startStopwatch(), t.firstMove }
 
 func (t *tender) failed() {
-	t.hub.fed.Store(false)
+	t.hub.borrowing.Store(false)
 	if t.unserved.read() >= t.patience {
 		t.hub.MoveAll()
 		t.unserved, t.patience = startStopwatch(), min(2*t.patience, lastMove)
@@ -103,18 +103,18 @@ func (t *tender) failed() {
 }
 
 // keepCurrent returns true once the file is up to date, and false if watchers may be missing events.
-// It feeds them even while the leader is too busy to say how far behind they are.
+// It borrows events even while the leader is too busy to say how far behind they are.
 func (t *tender) keepCurrent(ctx context.Context) bool {
 	index, unconfirmed := t.cluster.Committed()
 	if unconfirmed == nil && t.hub.fileReaches(index-min(index, farBehind), 0) && t.cluster.Applied(ctx, index, watchLag) {
 		return true
 	}
 	for lastNews := time.Now(); ; {
-		meal, ok := t.feed(ctx)
+		loan, ok := t.borrow(ctx)
 		if !ok {
 			return false
 		}
-		if meal.news && t.hub.Ready() {
+		if loan.news && t.hub.Ready() {
 			lastNews = time.Now()
 		} else if time.Since(lastNews) >= lagCheckInterval { // nothing is being written, or the peers are cut off too
 			if index, unconfirmed = t.cluster.Committed(); unconfirmed != nil {
@@ -124,32 +124,32 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 			t.served()
 		}
 		if unconfirmed == nil {
-			t.hub.fed.Store(true)
+			t.hub.borrowing.Store(true)
 		}
-		if !meal.more && t.hub.fileReaches(index, meal.head) {
+		if !loan.more && t.hub.fileReaches(index, loan.head) {
 			return unconfirmed == nil
 		}
 	}
 }
 
-// feed feeds the hub once, and pauses unless there is more. It stays with a peer for as long as that has news.
-func (t *tender) feed(ctx context.Context) (meal, bool) {
+// borrow takes one loan, and pauses unless there is more. It stays with a peer for as long as that has news.
+func (t *tender) borrow(ctx context.Context) (loan, bool) {
 	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
-	meal, err := t.hub.feed(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) }, t.forHead, t.forParked)
-	if t.misses++; err == nil && meal.news {
+	loan, err := t.hub.borrow(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) }, t.forHead, t.forParked)
+	if t.misses++; err == nil && loan.news {
 		t.misses = 0
 	} else if !peer.Upstream {
 		t.turn++
 	}
 	if err != nil {
-		t.hub.opts.Logger.Debug("cannot feed watchers from a peer", "error", err)
-		return meal, false
+		t.hub.opts.Logger.Debug("cannot borrow events from a peer", "error", err)
+		return loan, false
 	}
-	if meal.news || meal.head > t.head {
-		t.head = meal.head
+	if loan.news || loan.head > t.head {
+		t.head = loan.head
 		t.served()
 	}
-	return meal, meal.more || wait.Sleep(ctx, feedPause)
+	return loan, loan.more || wait.Sleep(ctx, borrowPause)
 }
 
 // newReprieve waits for the log for as long as the revision that is needed keeps changing.

@@ -44,7 +44,7 @@ func TestHelpersThatStopShortHoldNoEventBack(t *testing.T) {
 	})
 }
 
-func TestWatchersAreFedWhileTheLeaderGivesNoIndex(t *testing.T) {
+func TestEventsAreBorrowedWhileTheLeaderGivesNoIndex(t *testing.T) {
 	inWorld(t, func(w *world) {
 		c := w.connect(nobody)
 		c.watch(key("a"))

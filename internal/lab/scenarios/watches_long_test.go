@@ -43,7 +43,7 @@ func TestWatchersHearEveryWriteWhileBothFollowersCannotFlush(t *testing.T) {
 			t.Errorf("the watcher on %s got %v, want %d", n.Name, got, last)
 		}
 		if s.status(n).Header.Revision >= last {
-			t.Errorf("%s applied the write itself, so it was never fed", n.Name)
+			t.Errorf("%s applied the write itself, so it borrowed no event", n.Name)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// While its file is behind, a hub can be fed excerpts of a peer's history. Its
+// While its file is behind, a hub can borrow excerpts of a peer's history. Its
 // head then runs ahead of the file, and a cursor between the two is parked
 // until an excerpt or the file reaches it. Streams notice nothing.
 
@@ -66,8 +66,8 @@ func Excerpt(r backend.Reader, want Want) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(events, excerpt)
 }
 
-// A meal is one round of feeding.
-type meal struct {
+// A loan is one round of borrowing.
+type loan struct {
 	hub   *Hub
 	fetch func(Want) ([]byte, error)
 	err   error
@@ -80,47 +80,47 @@ type meal struct {
 // A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
 type reprieve func(revision int64) bool
 
-// feed fetches and delivers what follows the head, and then what the earliest
+// borrow fetches and delivers what follows the head, and then what the earliest
 // parked watcher needs. If the peer has compacted either, the watchers below its
 // floor are cancelled, unless they have a reprieve.
-func (h *Hub) feed(fetch func(Want) ([]byte, error), forHead, forParked reprieve) (meal, error) {
-	m := meal{hub: h, fetch: fetch}
+func (h *Hub) borrow(fetch func(Want) ([]byte, error), forHead, forParked reprieve) (loan, error) {
+	l := loan{hub: h, fetch: fetch}
 	// Watchers that wait stay current, so the applier's batches reach them even if the log compacts those too.
-	if from, floor := m.serve(h.wantNext, excerptsAhead); floor != 0 && !forHead(from) {
+	if from, floor := l.serve(h.wantNext, excerptsAhead); floor != 0 && !forHead(from) {
 		h.await(func() { h.skipTo(floor - 1); h.cancelCompacted(from, floor) })
 	}
-	if from, floor := m.serve(h.wantParked(0), 1); floor != 0 {
+	if from, floor := l.serve(h.wantParked(0), 1); floor != 0 {
 		if !forParked(from) {
 			h.await(func() { h.unpark(); h.cancelCompacted(from, floor) })
 		}
-		m.serve(h.wantParked(floor), 1)
+		l.serve(h.wantParked(floor), 1)
 	}
-	h.await(func() { m.head = h.head })
-	return m, m.err
+	h.await(func() { l.head = h.head })
+	return l, l.err
 }
 
 // serve gives the hub up to so many consecutive excerpts, from where choose says.
 // If the peer has compacted one, it returns where that was to start, and the peer's floor.
-func (m *meal) serve(choose func() (int64, bool), excerpts int) (from, floor int64) {
-	h := m.hub
+func (l *loan) serve(choose func() (int64, bool), excerpts int) (from, floor int64) {
+	h := l.hub
 	var next Want
 	var wanted bool
 	h.await(func() {
 		next.From, wanted = choose()
 		next.PrevKV, next.AuthRevision = h.wantPrevKV > 0, h.checkedAuth
 	})
-	for ; wanted && m.err == nil && excerpts > 0; excerpts-- {
+	for ; wanted && l.err == nil && excerpts > 0; excerpts-- {
 		want, excerpt := next, &pb.WatchResponse{}
-		encoded, err := m.fetch(want)
-		if m.err = cmp.Or(err, proto.Unmarshal(encoded, excerpt)); m.err != nil {
+		encoded, err := l.fetch(want)
+		if l.err = cmp.Or(err, proto.Unmarshal(encoded, excerpt)); l.err != nil {
 			break
 		}
 		h.inbox.post(func() { h.take(want, excerpt) })
-		m.news = m.news || len(excerpt.Events) > 0
+		l.news = l.news || len(excerpt.Events) > 0
 		wanted, next.From = excerpt.Fragment, excerpt.Header.GetRevision()+1
 		from, floor = want.From, excerpt.CompactRevision
 	}
-	m.more = m.more || wanted
+	l.more = l.more || wanted
 	return from, floor
 }
 
@@ -170,7 +170,7 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 	switch {
 	case want.From > through:
 		h.skipTo(through)
-	case excerpt.CompactRevision != 0: // feed decides
+	case excerpt.CompactRevision != 0: // borrow decides
 	case !want.PrevKV && h.wantPrevKV > 0: // such a watcher came meanwhile, so ask again
 	default:
 		events := make([]state.Event, len(excerpt.Events))
@@ -186,7 +186,7 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 			d.offerAll(events, want.From)
 			return through + 1
 		})
-		h.metrics.fed.Add(float64(len(events)))
+		h.metrics.borrowed.Add(float64(len(events)))
 	}
 }
 
