@@ -87,6 +87,8 @@ type beat struct {
 	Leader, Term, Applied uint64
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
+	// Voter is set by a read replica that follows one directly.
+	Voter peer.Address `json:",omitzero"`
 }
 
 // Position is a replica's place in the tree.

@@ -91,6 +91,9 @@ func (s *Server) Hold() uint64 {
 func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied()}
+	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
+		b.Voter = way.Upstream
+	}
 	if way.Leading {
 		members, _, _ := s.Store.Members() // only a hint
 		b.Spared = len(members) > 1

@@ -156,7 +156,7 @@ func (s *session) hear(b beat) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address})
+	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	s.position.Store(&Position{
 		Path:    append(slices.Clone(b.Path), self),
 		Current: b.Current && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied,

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,15 +61,20 @@ func (tr *tree) write(via *cluster.Node) {
 func (tr *tree) expectLatest(nodes ...*cluster.Node) {
 	tr.Helper()
 	for _, n := range nodes {
-		var reply *pb.RangeResponse
-		tr.must(cluster.Poll(tr.ctx, func() (err error) {
-			reply, err = pb.NewKVClient(n.Conn()).Range(tr.ctx, &pb.RangeRequest{Key: []byte("key")})
-			return err
-		}))
-		if len(reply.Kvs) != 1 || string(reply.Kvs[0].Value) != fmt.Sprint(tr.value) {
-			tr.Fatalf("%s answered %v, want %d", n.Name, reply.Kvs, tr.value)
-		}
+		tr.must(tr.readLatest(n))
 	}
+}
+
+func (tr *tree) readLatest(n *cluster.Node) error {
+	var reply *pb.RangeResponse
+	err := cluster.Poll(tr.ctx, func() (err error) {
+		reply, err = pb.NewKVClient(n.Conn()).Range(tr.ctx, &pb.RangeRequest{Key: []byte("key")})
+		return err
+	})
+	if err == nil && (len(reply.Kvs) != 1 || string(reply.Kvs[0].Value) != fmt.Sprint(tr.value)) {
+		err = fmt.Errorf("%s answered %v, want %d", n.Name, reply.Kvs, tr.value)
+	}
+	return err
 }
 
 func (tr *tree) metric(n *cluster.Node, name string) float64 {
@@ -125,6 +132,33 @@ func TestThoseBelowFrozenInnerReplicasMoveAndServe(t *testing.T) {
 		n.Resume()
 	}
 	tr.expectLatest(frozen...)
+}
+
+func TestCrowdedRoundsAskTheVoterAndDoWithoutIt(t *testing.T) {
+	tr, replicas := grow(t, cluster.Options{Size: 1, Proxy: true}, 5)
+	i := slices.IndexFunc(replicas, func(n *cluster.Node) bool { return tr.metric(n, "swapline_tree_depth") == 2 })
+	if i < 0 {
+		t.Fatal("no read replica is two hops from the voter")
+	}
+	leaf := replicas[i]
+	for tr.metric(leaf, "swapline_read_round_shortcuts_total") < 5 {
+		tr.write(tr.Node(0))
+		tr.must(tr.readTogether(leaf))
+	}
+	tr.SetLinks([]*cluster.Node{leaf}, tr.Voters(), cluster.Link{Cut: cluster.BlackHole})
+	for range 10 {
+		tr.write(tr.Node(0))
+		tr.must(tr.readTogether(leaf))
+	}
+}
+
+// readTogether makes many reads at once. Each waits out refusals, and must find the latest value.
+func (tr *tree) readTogether(n *cluster.Node) error {
+	var readers errgroup.Group
+	for range 500 {
+		readers.Go(func() error { return tr.readLatest(n) })
+	}
+	return readers.Wait()
 }
 
 func TestLeasesAndWatchesWorkThroughAReadReplica(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 type metrics struct {
 	readRounds, refusedReads, forwardedReads, forwardedWrites prometheus.Counter
-	audits, disputedAudits, throttledWrites                   prometheus.Counter
+	audits, disputedAudits, throttledWrites, shortcuts        prometheus.Counter
 }
 
 func newMetrics(r *Replica) metrics {
@@ -20,6 +20,7 @@ func newMetrics(r *Replica) metrics {
 	forwarded := declare.Counters("swapline_forwarded_requests_total", "Requests that this replica passed to another.", "kind")
 	return metrics{
 		readRounds:      declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
+		shortcuts:       declare.Counter("swapline_read_round_shortcuts_total", "Read indexes that came straight from the voter above the upstream."),
 		refusedReads:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		throttledWrites: declare.Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor."),
 		audits:          declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),

@@ -77,6 +77,7 @@ type Replica struct {
 	writeBudget int64
 	window      *window
 	throttle    throttle
+	shortcut    shortcut
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.

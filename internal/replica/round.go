@@ -64,7 +64,7 @@ func (r *Replica) await(pace batch.Pace, indexOnly bool) Round {
 
 func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	round := Round{opened: info.Opened}
-	round.Index, round.Err = r.readIndex(info)
+	round.Index, round.Err = r.roundIndex(len(readers), info)
 	r.metrics.readRounds.Inc()
 	keys, waiting := make([]KeyRead, 0, len(readers)), readers[:0]
 	for _, reader := range readers {
@@ -114,15 +114,20 @@ func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
 					return err
 				}
 			}
-			reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader(info.Pace))
-			if err == nil {
-				_, err = binary.Decode(reply, binary.BigEndian, &index)
-			}
+			index, err = r.askIndex(ctx, to, info.Pace)
 			return err
 		},
 	})
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		err = errUnknown
+	}
+	return index, err
+}
+
+func (r *Replica) askIndex(ctx context.Context, to peer.Address, pace batch.Pace) (index uint64, err error) {
+	reply, err := r.network.Call(ctx, to, peer.CallReadIndex, r.callHeader(pace))
+	if err == nil {
+		_, err = binary.Decode(reply, binary.BigEndian, &index)
 	}
 	return index, err
 }

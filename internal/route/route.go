@@ -19,6 +19,8 @@ type Route struct {
 	Leading bool
 	// Upstream is the next hop. Its URL is empty while there is none.
 	Upstream peer.Address
+	// Voter is the hop after that, for a read replica two hops from a voter.
+	Voter peer.Address
 }
 
 // Table holds the current Route. Create one with NewTable.
