@@ -32,6 +32,7 @@ import (
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // DefaultProgressInterval is etcd's.
@@ -59,6 +60,7 @@ type Hub struct {
 	opts        Options
 	inbox       *inbox
 	metrics     metrics
+	firstStream wait.Signal  // wakes Tend
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	queuedBytes atomic.Int64 // in all outboxes
@@ -80,11 +82,12 @@ type Hub struct {
 // NewHub returns a Hub that serves nothing until Run is called.
 func NewHub(opts Options) *Hub {
 	h := &Hub{
-		opts:     opts,
-		inbox:    newInbox(),
-		streams:  map[*Stream]struct{}{},
-		parked:   map[*watcher]struct{}{},
-		runnable: map[*watcher]struct{}{},
+		opts:        opts,
+		inbox:       newInbox(),
+		firstStream: wait.NewSignal(),
+		streams:     map[*Stream]struct{}{},
+		parked:      map[*watcher]struct{}{},
+		runnable:    map[*watcher]struct{}{},
 	}
 	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
 	return h
@@ -241,6 +244,7 @@ func (h *Hub) admit(s *Stream) {
 	}
 	if !h.listening.Swap(true) {
 		h.jump()
+		h.firstStream.Raise()
 	}
 	h.streams[s] = struct{}{}
 	h.metrics.streams.Set(float64(len(h.streams)))

@@ -11,6 +11,8 @@ const (
 	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
 	lagCheckInterval = 250 * time.Millisecond
 	watchLag         = 100 * time.Millisecond
+	// dozeInterval is how often a replica without watchers wakes to look for a transfer.
+	dozeInterval = time.Second
 	// farBehind is more entries than a replica applies within watchLag, so it borrows without that wait.
 	farBehind = 10_000
 	// borrowPause is the most that borrowing adds to an event's delay, beyond the round trip.
@@ -54,11 +56,13 @@ func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Du
 	t := tender{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
 	t.forHead, t.forParked = t.newReprieve(), t.newReprieve()
 	for t.served(); wait.Beat(ctx, lagCheckInterval); {
-		// During a transfer, a watch that is yet to start should not start in the past.
-		needed := h.listening.Load() || !h.opts.Ready() || cluster.Transferring()
-		if !needed || t.keepCurrent(ctx) {
+		switch {
+		case !t.needed():
+			t.doze(ctx)
 			t.served()
-		} else {
+		case t.keepCurrent(ctx):
+			t.served()
+		default:
 			t.failed()
 		}
 	}
@@ -90,6 +94,22 @@ func startStopwatch() stopwatch { return stopwatch{lastRead: time.Now()} }
 func (s *stopwatch) read() time.Duration {
 	s.elapsed, s.lastRead = s.elapsed+min(time.Since(s.lastRead), longestCheck), time.Now()
 	return s.elapsed
+}
+
+// needed is also true during a transfer, when a watch that is yet to start should not start in the past.
+func (t *tender) needed() bool {
+	return t.hub.listening.Load() || !t.hub.opts.Ready() || t.cluster.Transferring()
+}
+
+// doze returns once the tender is needed, and at once for the first stream.
+func (t *tender) doze(ctx context.Context) {
+	for !t.needed() && ctx.Err() == nil {
+		select {
+		case <-t.hub.firstStream:
+		case <-time.After(wait.UntilBeat(dozeInterval)):
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (t *tender) served() { t.unserved, t.patience = startStopwatch(), t.firstMove }
