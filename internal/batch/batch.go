@@ -1,9 +1,9 @@
 // Package batch gathers concurrent requests so that they share one round trip.
 //
 // A lone request leaves at once. Under load, batches leave one spacing apart
-// and overlap in flight, so a request waits at most one spacing however long
-// the round trip is. An item only ever joins a batch that has not started,
-// which is what makes a shared read index linearizable.
+// and overlap in flight, so a request waits for a spacing and not for a round
+// trip. An item only ever joins a batch that has not started, which is what
+// makes a shared read index linearizable.
 //
 // Each batch costs every voter some wake-ups, however few items it has. So
 // batches whose items are all [Relaxed] keep a spacing of their own, even when
@@ -20,6 +20,14 @@ import (
 // crowd is the batch size from which waiting out the spacing pays: below it,
 // there is too little to share, and the wait would only add latency.
 const crowd = 8
+
+// overlap is how many batches may be in flight before the spacing widens in
+// proportion. Batches that take long are probably queuing, and more of them would
+// lengthen the queue. The spacing so grows as the square root of the round trip.
+const overlap = 3
+
+// widest is the most times its usual length that a spacing grows to.
+const widest = 10
 
 // Spacing is the time from the start of one batch to the next, for each pace.
 type Spacing struct {
@@ -144,15 +152,16 @@ func (d *departure[T]) Run() {
 }
 
 func (b *Batcher[T]) nextStart() time.Time {
+	spacing := b.spacing.Prompt
 	switch {
 	case b.next.Pace == Relaxed && b.spacing.Last != nil && b.spacing.Last():
-		return b.lastStart.Add(b.spacing.RelaxedLast)
+		spacing = b.spacing.RelaxedLast
 	case b.next.Pace == Relaxed:
-		return b.lastStart.Add(b.spacing.Relaxed)
+		spacing = b.spacing.Relaxed
 	case b.inFlight == 0 && b.lastSize < crowd:
-		return b.lastStart
+		spacing = 0
 	}
-	return b.lastStart.Add(b.spacing.Prompt)
+	return b.lastStart.Add(spacing * time.Duration(min(max(b.inFlight, overlap), widest*overlap)) / overlap)
 }
 
 func (b *Batcher[T]) finished() {

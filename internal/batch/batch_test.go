@@ -40,7 +40,7 @@ func TestALoneCallerNeverWaitsForTheSpacing(t *testing.T) {
 func TestBatchesOverlapAndNoItemJoinsOneThatHasStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const spacing = 10 * time.Millisecond
-		r := &recorder{trip: time.Second}
+		r := &recorder{trip: overlap*spacing - 1}
 		b := New(Spacing{Prompt: spacing}, r.run)
 		var added []time.Time
 		for i := range 100 {
@@ -96,4 +96,23 @@ func TestGatheredItemsLeaveTogetherAndTheLastStopWaitsLonger(t *testing.T) {
 			t.Errorf("got %v at %v", r.batches, r.starts)
 		}
 	})
+}
+
+func TestBatchesLeaveLessOftenAsTheirTripsLengthen(t *testing.T) {
+	const spacing = time.Millisecond
+	for trip, want := range map[time.Duration]time.Duration{3 * spacing: spacing, 48 * spacing: 4 * spacing, time.Hour: widest * spacing} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &recorder{trip: trip}
+			b := New(Spacing{Relaxed: spacing}, r.run)
+			for i := range 10_000 {
+				b.Add(Relaxed, i)
+				time.Sleep(spacing / 10)
+			}
+			b.Wait()
+			last := len(r.starts) - 1
+			if got := r.starts[last].Sub(r.starts[last-20]) / 20; got < want*9/10 || got > want*11/10 {
+				t.Errorf("with a trip of %v batches left every %v, want about %v", trip, got, want)
+			}
+		})
+	}
 }

@@ -57,6 +57,8 @@ type polls struct {
 	heard   map[uint64]testimony
 	// usual is a moving average of how long a poll takes.
 	usual time.Duration
+	// askedAll is when every voter was last asked.
+	askedAll time.Time
 }
 
 // ReadIndex returns an index that covers every write acknowledged before the
@@ -112,7 +114,11 @@ func (n *Node) awaitPoll(ctx context.Context, number uint64, confirmed <-chan ui
 			if claim := n.polls.heard[leader]; leader != n.id && claim.Number >= number && claim.Commit != 0 {
 				unseconded += pause
 			}
-			n.ask(true)
+			// The newest question stands for all, so the polls that wait share their repeats.
+			if time.Since(n.polls.askedAll) >= pause {
+				n.polls.askedAll = time.Now()
+				n.ask(true)
+			}
 		})
 		if unseconded > lonelyAfter {
 			return 0, ErrAskLeader
