@@ -82,6 +82,7 @@ func (c *conn) hasRoom() bool {
 func (s *Stream) writeData(data []byte) int {
 	c := s.conn
 	n := min(len(data), maxFrameSize, s.window, c.window)
+	c.answerProbeIfDue(n)
 	c.writeFrame(http2.FrameData, 0, s.id, data[:n])
 	s.window -= n
 	c.window -= n
@@ -197,7 +198,6 @@ func (c *conn) flush() {
 }
 
 func (c *conn) writeOut() {
-	c.answerProbeIfDue()
 	if c.tls == nil {
 		_, c.sock.err = c.sock.Write(c.out.bytes)
 	} else {

@@ -14,7 +14,7 @@ const (
 	// probeBytes is the traffic that releases a held answer. The client sends a
 	// window update at about this point anyway.
 	probeBytes = 16 << 10
-	// After probeRide the answer goes with the next write, and after probeHold by itself.
+	// After probeRide the answer goes with the next data, and after probeHold by itself.
 	probeRide = 20 * time.Second
 	probeHold = 30 * time.Second
 )
@@ -43,12 +43,14 @@ func (c *conn) onPing(f *http2.PingFrame) {
 		c.answerProbe()
 	default:
 		c.ping.heldSince = c.parser.now
+		c.sock.fd.acknowledge()
 	}
 }
 
-// answerProbeIfDue is called before each write.
-func (c *conn) answerProbeIfDue() {
-	if !c.ping.heldSince.IsZero() && (c.ping.sent >= probeBytes || c.lastRead.Sub(c.ping.heldSince) > probeRide) {
+// answerProbeIfDue is called before each frame of data. With the answer first,
+// the client's next probe and its window update share a packet.
+func (c *conn) answerProbeIfDue(data int) {
+	if !c.ping.heldSince.IsZero() && (c.ping.sent+data >= probeBytes || c.lastRead.Sub(c.ping.heldSince) > probeRide) {
 		c.answerProbe()
 	}
 }

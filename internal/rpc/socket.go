@@ -17,6 +17,8 @@ type descriptor interface {
 	send(p []byte) (int, error)
 	// await says which epoll events should bring the poller back.
 	await(events uint32) error
+	// acknowledge is for input that gets no reply.
+	acknowledge()
 	closeWrite()
 	close()
 }
@@ -126,6 +128,13 @@ func failure(errno syscall.Errno) error {
 
 func (f *polledFD) await(events uint32) error {
 	return epollControl(f.poller.sockets, unix.EPOLL_CTL_MOD, f.fd, events)
+}
+
+// acknowledge sends TCP's acknowledgement now. If its timer had to, the kernel
+// would stop waiting for replies to carry them, and spend a packet on the next
+// request's too. An even value asks for this one alone.
+func (f *polledFD) acknowledge() {
+	_ = unix.SetsockoptInt(f.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 2)
 }
 
 // closeWrite can only fail on a dead socket, which the next read reports.
