@@ -110,7 +110,7 @@ func (s leaseService) renewable(ctx context.Context, pace batch.Pace, credential
 	}
 	for i, id := range ids {
 		_, err := s.replica.ReadAfter(ctx, round, credential, &pb.LeaseKeepAliveRequest{ID: id})
-		if status.Code(err) == codes.Unavailable {
+		if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
 			err = lease.ErrCannotRenew
 		}
 		if err != nil {

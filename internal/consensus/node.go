@@ -72,6 +72,7 @@ type Node struct {
 	storage  *storage
 	joined   chan struct{} // closed once the node knows its cluster
 	inTouch  atomic.Bool
+	lateness lateness
 	nextTick *time.Timer
 	// inlets maps each peer's ID to the newest *inlet from it.
 	inlets sync.Map

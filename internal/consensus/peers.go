@@ -45,6 +45,8 @@ type report struct {
 	// HasTurn is set by a member that is defragmenting.
 	HasTurn bool
 	Audit   Audit
+	// Late is not sent by earlier versions.
+	Late [delays]bool
 }
 
 func (r report) frame() []byte {
@@ -53,7 +55,7 @@ func (r report) frame() []byte {
 }
 
 func decodeReport(data []byte) (r report, err error) {
-	_, err = binary.Decode(data, binary.BigEndian, &r)
+	_, err = binary.Decode(slices.Concat(data, make([]byte, len(r.Late))), binary.BigEndian, &r)
 	return r, err
 }
 
@@ -201,6 +203,7 @@ func (n *Node) report() report {
 		Current: needs == 0 && n.InTouch() && applied+helperLag >= n.peers.newestApplied(),
 		HasTurn: n.peers.hasTurn.Load(),
 		Audit:   *n.peers.audit.Load(),
+		Late:    n.lateness.own(),
 	}
 }
 

@@ -77,6 +77,7 @@ func (n *Node) upkeep() {
 	n.trim()
 	n.publishRoute()
 	n.announce()
+	n.countLate()
 	if n.peers.saveNote() {
 		n.writer.syncSoon()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 	retryPause  = 50 * time.Millisecond
 	// commitTimeout leaves a client with a 5 s TTL time to renew elsewhere.
 	commitTimeout = 2 * time.Second
+	// patientTimeout replaces both limits while renewals are as slow elsewhere.
+	// Sending clients away would then only add their reconnections to the load.
+	patientTimeout = 20 * time.Second
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients
@@ -39,9 +43,11 @@ var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica can
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
 	// Commit puts one renewal of these leases through the log.
-	Commit  func(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error)
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Commit func(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error)
+	// SlowElsewhere reports whether a client would fare no better at another replica.
+	SlowElsewhere func() bool
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // A Renewer gathers keep-alives, from clients and downstream replicas alike,
@@ -138,14 +144,21 @@ func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
 
 // commitWithRetries may commit twice, which only lengthens the leases.
 func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
 	defer cancel()
+	defer time.AfterFunc(commitTimeout, func() {
+		for ctx.Err() == nil && r.opts.SlowElsewhere() {
+			wait.Sleep(ctx, retryWindow)
+		}
+		cancel()
+	}).Stop()
 	for began := time.Now(); ; time.Sleep(retryPause) {
 		result, err := r.opts.Commit(ctx, w, ids)
 		if err == nil {
 			err = result.Err
 		}
-		if err == nil || errors.Is(err, state.ErrAuthIsOn) || r.failing.Load() || ctx.Err() != nil || time.Since(began) >= retryWindow {
+		worthRetrying := r.opts.SlowElsewhere() || !r.failing.Load() && time.Since(began) < retryWindow
+		if err == nil || errors.Is(err, state.ErrAuthIsOn) || ctx.Err() != nil || !worthRetrying {
 			return result, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // withRenewer runs a Renewer whose commits wait on gate, and give each lease its ID as its TTL.
@@ -24,7 +25,8 @@ func withRenewer(t *testing.T, gate func(context.Context) error, test func(*test
 			Commit: func(ctx context.Context, _ state.Warrant, ids []int64) (state.Result, error) {
 				return state.Result{TTLs: ids, Revision: 7}, gate(ctx)
 			},
-			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+			SlowElsewhere: func() bool { return false },
+			Logger:        slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		})
 		var running sync.WaitGroup
 		running.Go(func() { r.Run(t.Context()) })
@@ -92,4 +94,40 @@ func TestStuckCommitsAreBoundedInTimeAndNumber(t *testing.T) {
 			t.Errorf("a stuck renewal got %v after %v", err, time.Since(began))
 		}
 	})
+}
+
+func TestClientsAreNotSentAwayWhileRenewalsAreAsSlowElsewhere(t *testing.T) {
+	var (
+		healsAt       time.Time
+		slowElsewhere atomic.Bool
+	)
+	for name, gate := range map[string]func(context.Context) error{
+		"stuck": func(ctx context.Context) error {
+			wait.Sleep(ctx, time.Until(healsAt))
+			return ctx.Err()
+		},
+		"failing": func(context.Context) error {
+			if time.Now().Before(healsAt) {
+				return errors.New("the connection broke")
+			}
+			return nil
+		},
+	} {
+		withRenewer(t, gate, func(t *testing.T, r *Renewer) {
+			r.opts.SlowElsewhere = slowElsewhere.Load
+			expect := func(slowHere, slowThere time.Duration, want error, after time.Duration) {
+				began := time.Now()
+				healsAt = began.Add(slowHere)
+				slowElsewhere.Store(true)
+				defer time.AfterFunc(slowThere, func() { slowElsewhere.Store(false) }).Stop()
+				_, _, err := r.Await(batch.Prompt, state.Authorised, []int64{1})
+				if took := time.Since(began); !errors.Is(err, want) || took < after || took > after+retryWindow {
+					t.Errorf("%s: got %v after %v, want %v after %v", name, err, took, want, after)
+				}
+			}
+			expect(5*commitTimeout, time.Hour, nil, 5*commitTimeout)
+			expect(time.Hour, 2*commitTimeout, ErrCannotRenew, 2*commitTimeout)
+			expect(time.Hour, time.Hour, ErrCannotRenew, patientTimeout)
+		})
+	}
 }

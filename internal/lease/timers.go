@@ -48,6 +48,9 @@ type TimerOptions struct {
 	Pin func() *backend.View
 	// HasLeader is called by Observe, so it must not wait for the applier.
 	HasLeader, IsLeader func() bool
+	// Slowdown says how many times slower than real time leases should age just
+	// now: at least 1. It must not wait either.
+	Slowdown func() int
 	// Expire proposes the end of these leases and waits until that is applied.
 	Expire  func(context.Context, []state.LeaseStamp) error
 	Logger  *slog.Logger
@@ -84,7 +87,7 @@ func NewTimers(opts TimerOptions) *Timers {
 	t := &Timers{
 		opts:  opts,
 		wake:  wait.NewSignal(),
-		clock: clock{hasLeader: opts.HasLeader, lastRead: time.Now()},
+		clock: clock{hasLeader: opts.HasLeader, slowdown: opts.Slowdown, lastRead: time.Now()},
 		byID:  map[int64]timer{},
 		byDeadline: btree.NewBTreeGOptions(func(a, b timer) bool {
 			return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.ID, b.ID)) < 0

@@ -27,6 +27,7 @@ type fixture struct {
 	t                    *testing.T
 	timers               *Timers
 	leaderless, follower atomic.Bool
+	slowdown             atomic.Int64
 	onPin, onExpire      func([]state.LeaseStamp) // set before the call that they interrupt
 }
 
@@ -40,6 +41,7 @@ func withTimers(t *testing.T, test func(*fixture)) {
 			},
 			HasLeader: func() bool { return !f.leaderless.Load() },
 			IsLeader:  func() bool { return !f.leaderless.Load() && !f.follower.Load() },
+			Slowdown:  func() int { return max(int(f.slowdown.Load()), 1) },
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
 				interrupt(&f.onExpire, stamps)
 				return f.Apply(state.Expire(stamps)).Err
@@ -100,6 +102,22 @@ func TestLeaseEndsItsTTLAfterTheLastRenewal(t *testing.T) {
 	})
 }
 
+func TestLeaseAgesSlowlyWhileRenewalsAreLateAndStillEnds(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 10)
+		f.slowdown.Store(10)
+		time.Sleep(time.Minute + time.Millisecond)
+		f.slowdown.Store(1)
+		f.expectEndAfter(4 * time.Second)
+
+		f.slowdown.Store(10)
+		f.grant(2, 10)
+		if time.Sleep(10 * (10*time.Second + lateness)); f.leases() != 0 {
+			f.t.Error("an abandoned lease outlived ten times its TTL")
+		}
+	})
+}
+
 func TestLongestTTLDoesNotOverflow(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		f.timers.mu.Lock()
@@ -126,7 +144,7 @@ func TestOutageDoesNotCount(t *testing.T) {
 }
 
 func TestPauseDoesNotCount(t *testing.T) {
-	c := clock{hasLeader: func() bool { return true }, lastRead: time.Now().Add(-time.Hour)}
+	c := clock{slowdown: func() int { return 1 }, hasLeader: func() bool { return true }, lastRead: time.Now().Add(-time.Hour)}
 	if got := c.now(); got != longestStep {
 		t.Errorf("an hour's pause counted for %v, want %v", got, longestStep)
 	}

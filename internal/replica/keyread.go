@@ -107,6 +107,7 @@ func (r *Replica) lookUp(reads []KeyRead, deadline time.Time) []KeyRead {
 
 func (r *Replica) refuseKeys(reads []KeyRead, why error) {
 	r.metrics.refusedReads.Add(float64(len(reads)))
+	why = r.refusal(why)
 	for _, read := range reads {
 		read.Answer(nil, why)
 	}

@@ -18,6 +18,7 @@ import (
 // it to its upstream's renewer instead, so batches merge on the way up.
 func (r *Replica) commitRenewals(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
 	if r.node != nil {
+		defer r.watchRenewal()()
 		result = r.commit(ctx, state.Renew(w, ids))
 		return result, result.Err
 	}

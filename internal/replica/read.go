@@ -57,7 +57,7 @@ func (r *Replica) ReadAfter(ctx context.Context, round Round, c state.Credential
 	switch {
 	case round.Err != nil:
 		r.metrics.refusedReads.Inc()
-		return nil, round.Err
+		return nil, r.refusal(round.Err)
 	case round.Here && !round.Cold:
 		return r.query(ctx, c, req)
 	}
@@ -113,7 +113,7 @@ func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credenti
 		return r.query(ctx, c, req)
 	}
 	r.metrics.refusedReads.Inc()
-	return nil, ErrBehind
+	return nil, r.refusal(ErrBehind)
 }
 
 // askHelpers calls ask with one helper after another until it returns true. It

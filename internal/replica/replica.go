@@ -78,6 +78,7 @@ type Replica struct {
 	window      *window
 	throttle    throttle
 	shortcut    shortcut
+	roundTimes  roundTimes
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.
@@ -121,7 +122,9 @@ func (r *Replica) wire() error {
 	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
 	r.localReads = batch.New(batch.Spacing{}, r.runLocalReads)
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
-	r.renewer = lease.NewRenewer(lease.RenewerOptions{Commit: r.commitRenewals, Logger: c.Logger, Metrics: c.Metrics})
+	r.renewer = lease.NewRenewer(lease.RenewerOptions{
+		Commit: r.commitRenewals, SlowElsewhere: r.renewalsCongested, Logger: c.Logger, Metrics: c.Metrics,
+	})
 	r.watches = watch.NewHub(watch.Options{
 		Pin: r.PinLocal, Ready: r.ready.Load, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
 	})
@@ -180,7 +183,8 @@ func (r *Replica) wireMember() (err error) {
 	}
 	r.source = r.node
 	r.timers = lease.NewTimers(lease.TimerOptions{
-		Pin: r.PinLocal, HasLeader: r.node.InTouch, IsLeader: r.leading, Expire: r.expire, Logger: c.Logger, Metrics: c.Metrics,
+		Pin: r.PinLocal, HasLeader: r.node.InTouch, IsLeader: r.leading, Slowdown: r.leaseSlowdown,
+		Expire: r.expire, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.timers.Rebuild()
 	return nil

@@ -66,6 +66,7 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	round := Round{opened: info.Opened}
 	round.Index, round.Err = r.roundIndex(len(readers), info)
 	r.metrics.readRounds.Inc()
+	r.noteRound(round)
 	keys, waiting := make([]KeyRead, 0, len(readers)), readers[:0]
 	for _, reader := range readers {
 		switch {

@@ -22,12 +22,13 @@ const (
 	mostWrites = 8192
 )
 
-// A queue is a place where reads wait for a processor.
+// A queue is a place where reads wait for a processor or the network.
 type queue int
 
 const (
 	inSockets  queue = iota // before the front end has read them
 	afterIndex              // for the applier, a helper or their turn to be answered
+	onLinks                 // between replicas, when most of them find it so
 	queues
 )
 

@@ -1,0 +1,127 @@
+package replica
+
+// A full network must cost time and nothing else. Left alone it would feed on
+// itself: rounds fail, clients retry each refusal at another replica, and the
+// retries keep the network full. So when most voters find their rounds slow,
+// writes give way and reads are refused with a code that no client retries. And
+// while renewals are held up, leases age slowly.
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/consensus"
+)
+
+const (
+	// A round is late if it takes lateRound longer than twice the quickest of the
+	// last one or two quickestPeriods. So a distant leader is no congestion.
+	lateRound      = 100 * time.Millisecond
+	quickestPeriod = 5 * time.Minute
+	// Rounds are reported once all have been late for lateBeats heartbeats. A
+	// leader that has stopped is out of touch before that.
+	lateBeats = 3
+	// lateRenewal is the slack that a lease has, and when clientv3 asks again.
+	lateRenewal = 500 * time.Millisecond
+	// Leases age this many times slower while renewals are late at some voters,
+	// whose clients can move, and at most of them. The clock never stops for it,
+	// so that an abandoned lease ends however long the overload lasts.
+	slowdownForSome = 2
+	slowdownForMost = 10
+)
+
+// roundTimes tells a standing queue on the links from distance and from a hiccup.
+type roundTimes struct {
+	mu        sync.Mutex
+	quickest  [2]time.Duration // in this period and the last; zero if there was no round
+	period    time.Time
+	lateSince time.Time // zero if the last round was not late
+}
+
+// note returns how long a round queued, and for how long all rounds have been late.
+func (t *roundTimes) note(took time.Duration, failed bool, now time.Time) (queued, lateFor time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if queued = took; !failed {
+		if now.Sub(t.period) > quickestPeriod {
+			t.quickest, t.period = [2]time.Duration{took, cmp.Or(t.quickest[0], took)}, now
+		}
+		t.quickest[0] = min(t.quickest[0], took)
+		queued -= 2 * min(t.quickest[0], t.quickest[1])
+	}
+	if queued <= lateRound {
+		t.lateSince = time.Time{}
+		return queued, 0
+	}
+	if t.lateSince.IsZero() {
+		t.lateSince = now
+	}
+	return queued, now.Sub(t.lateSince)
+}
+
+func (t *roundTimes) forgetQueue() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lateSince = time.Time{}
+}
+
+// noteRound learns from a round that has its index, or has failed to get one.
+func (r *Replica) noteRound(round Round) {
+	if r.node == nil {
+		return
+	}
+	now, congested := time.Now(), r.congested(consensus.LateRounds)
+	if !congested && !r.node.InTouch() {
+		r.roundTimes.forgetQueue()
+		return
+	}
+	queued, lateFor := r.roundTimes.note(now.Sub(round.opened), round.Err != nil, now)
+	if lateFor >= lateBeats*r.config.HeartbeatInterval {
+		r.node.NoteLate(consensus.LateRounds)
+	}
+	if !congested {
+		queued = 0
+	} else if round.Err != nil {
+		r.node.NoteLate(consensus.LateRenewals) // those that the network drops are never seen here
+	}
+	r.throttle.note(onLinks, queued-lateRound+slowDelay, now)
+}
+
+func (r *Replica) congested(d consensus.Delay) bool {
+	return r.node != nil && r.node.Late(d) == consensus.AtMost
+}
+
+func (r *Replica) renewalsCongested() bool { return r.congested(consensus.LateRenewals) }
+
+// refusal returns the error for a read that failed for this reason.
+func (r *Replica) refusal(why error) error {
+	if r.congested(consensus.LateRounds) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return why
+}
+
+// watchRenewal reports a renewal that is slow to end.
+func (r *Replica) watchRenewal() (ended func()) {
+	late := func() { r.node.NoteLate(consensus.LateRenewals) }
+	timer := time.AfterFunc(lateRenewal, late)
+	return func() {
+		if !timer.Stop() {
+			late()
+		}
+	}
+}
+
+func (r *Replica) leaseSlowdown() int {
+	switch r.node.Late(consensus.LateRenewals) {
+	case consensus.AtMost:
+		return slowdownForMost
+	case consensus.AtSome:
+		return slowdownForSome
+	default:
+		return 1
+	}
+}

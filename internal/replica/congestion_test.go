@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+func TestRoundsAreLateOnlyBesideTheQuickest(t *testing.T) {
+	var times roundTimes
+	now := time.Now()
+	// lateFor runs a round every 100 ms for so long.
+	lateFor := func(took, span time.Duration, failed bool) (late time.Duration) {
+		for end := now.Add(span); !now.After(end); now = now.Add(100 * time.Millisecond) {
+			_, late = times.note(took, failed, now)
+		}
+		return late
+	}
+	const near, far = time.Millisecond, 160 * time.Millisecond
+	storetest.Equal(t, "a distant leader", lateFor(far, time.Minute, false), 0)
+	storetest.Equal(t, "rounds that fail", lateFor(indexLimit, time.Second, true), time.Second)
+	storetest.Equal(t, "a near leader", lateFor(near, time.Second, false), 0)
+	storetest.Equal(t, "a queue on the way to it", lateFor(far, time.Second, false), time.Second)
+	storetest.Equal(t, "a leader that has moved away for good", lateFor(far, 2*quickestPeriod+time.Second, false), 0)
+}
