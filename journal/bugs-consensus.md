@@ -65,7 +65,7 @@ The list was then filtered twice, since it went stale when the leader changed. I
 
 | Bug | Fix | Test |
 |---|---|---|
-| Raft read old entries from disk while it held its lock, and the leader's reads waited up to 156 ms | [Feeds](catching-up-from-the-log.md) | `TestOldEntriesTravelApartAndWithinAWindow` |
+| Raft read old entries from disk while it held its lock, and the leader's reads waited up to 156 ms | [Refills](catching-up-from-the-log.md) | `TestOldEntriesTravelApartAndWithinAWindow` |
 | A flood of writes went into the log ahead of the appliers, so writes and keep-alives timed out | [A window](write-window.md) | `TestAFullWindowHoldsBackOnlyOrdinaryWrites` |
 | After a pause, a replica waited 50 ms before it dialled its broken links, and could send no poll meanwhile. Found by reading | The pause runs from the last dial | None |
 | The end of an old link from the leader, noticed after its new link was up, made a follower forget the leader until the next heartbeat. Found by reading | Only the newest link's end counts | `TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone` |

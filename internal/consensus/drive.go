@@ -50,8 +50,8 @@ func (n *Node) settle() {
 		n.storage.applying = false
 		n.handle(ready)
 	}
-	if n.feedsDue {
-		n.steerFeeds()
+	if n.refillsDue {
+		n.steerRefills()
 	}
 }
 
@@ -155,7 +155,7 @@ func (n *Node) receive(m *raftpb.Message) {
 		}
 	default:
 		n.step(m)
-		n.feedsDue = n.feedsDue || n.feeds[m.GetFrom()] != nil
+		n.refillsDue = n.refillsDue || n.refills[m.GetFrom()] != nil
 	}
 }
 

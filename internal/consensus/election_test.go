@@ -69,7 +69,7 @@ func (r *rig) link(from uint64, hello greeting) (hangUp func()) {
 	must(r.t, peer.WriteJSON(conn, hello))
 	_, err = peer.ReadJSON[verdict](conn)
 	must(r.t, err)
-	r.await(func() bool { return hello.Feed || r.inlet(from) != before })
+	r.await(func() bool { return hello.Refill || r.inlet(from) != before })
 	return func() {
 		_ = conn.Close()
 		<-served
@@ -81,11 +81,11 @@ func TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone(t *testing.T) {
 	close(r.joined)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	leader := func() uint64 { way, _ := r.Routes.Get(); return way.Leader }
-	endOld, endNew, endFeed := r.link(2, greeting{}), r.link(2, greeting{}), r.link(2, greeting{Feed: true})
+	endOld, endNew, endRefill := r.link(2, greeting{}), r.link(2, greeting{}), r.link(2, greeting{Refill: true})
 	endOld()
 	storetest.Equal(t, "leader after the old link", leader(), 2)
-	endFeed()
-	storetest.Equal(t, "leader after a feed", leader(), 2)
+	endRefill()
+	storetest.Equal(t, "leader after a refill", leader(), 2)
 	endNew()
 	storetest.Equal(t, "leader after the newest link", leader(), raft.None)
 }

@@ -34,7 +34,7 @@ func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
 		return
 	}
 	in := &inlet{conn: conn, hello: hello}
-	if hello.Feed {
+	if hello.Refill {
 		_ = n.listen(in) // the leader sees the close
 		return
 	}

@@ -100,9 +100,9 @@ type Node struct {
 	// offers is when each follower was last told that it needs a file.
 	offers   map[uint64]offer
 	transfer transfer
-	// feeds serve the followers that need old entries. feedsDue is set when that may have changed.
-	feeds      map[uint64]*feed
-	feedsDue   bool
+	// refills serve the followers that need old entries. refillsDue is set when that may have changed.
+	refills    map[uint64]*refill
+	refillsDue bool
 	lastUpkeep time.Time
 	// stuckTicks counts the ticks for which the applier has stood at lastApplied with work to do.
 	lastApplied uint64
@@ -128,7 +128,7 @@ func New(o Options) (*Node, error) {
 		polls:           polls{waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
 		lastHeard:       map[uint64]time.Time{},
 		offers:          map[uint64]offer{},
-		feeds:           map[uint64]*feed{},
+		refills:         map[uint64]*refill{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error

@@ -28,8 +28,8 @@ type rig struct {
 	disk  storetest.Disk
 	trio  []state.Member
 	heard map[uint64]chan *raftpb.Message
-	// fed gets what any member is sent on a feed's connection.
-	fed chan *raftpb.Message
+	// refilled gets what any member is sent on a refill's connection.
+	refilled chan *raftpb.Message
 }
 
 func newNetwork(t *testing.T, id uint64) *peer.Network {
@@ -43,7 +43,7 @@ func newNetwork(t *testing.T, id uint64) *peer.Network {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}, fed: make(chan *raftpb.Message, 1<<10)}
+	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}, refilled: make(chan *raftpb.Message, 1<<10)}
 	r.trio = append(r.trio, r.play(2), r.play(3))
 	r.disk = storetest.Found(t, store.Retention{}, r.trio...)
 	var err error
@@ -73,8 +73,8 @@ func (r *rig) play(id uint64) state.Member {
 			return
 		}
 		for frame, err := conn.ReadFrame(); err == nil; frame, err = conn.ReadFrame() {
-			if m, _, _ := decodeFrame(frame); m != nil && hello.Feed {
-				r.fed <- m
+			if m, _, _ := decodeFrame(frame); m != nil && hello.Refill {
+				r.refilled <- m
 			} else if m != nil {
 				heard <- m
 			}

@@ -13,7 +13,7 @@ import (
 const readAheadBytes = 1 << 20
 
 // storage shows the log to raft, which reads it inside drive. Entries that have
-// left memory are read outside: by a feed for a follower (see feed.go), and by
+// left memory are read outside: by a refill for a follower (see refill.go), and by
 // readAhead for the applier.
 type storage struct {
 	node *Node
@@ -42,7 +42,7 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	case s.applying:
 		return s.forApplier(lo, hi)
 	case n.raft.BasicStatus().RaftState == raft.StateLeader:
-		n.feedsDue = true
+		n.refillsDue = true
 		return nil, nil
 	}
 	return s.read(lo, hi, maxSize) // a node that is told to campaign looks for membership changes

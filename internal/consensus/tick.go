@@ -64,7 +64,7 @@ func (n *Node) tickClocks() {
 // upkeep is the work that is due about once a heartbeat.
 func (n *Node) upkeep() {
 	n.lastUpkeep = time.Now()
-	n.feedsDue = n.feedsDue || len(n.feeds) > 0
+	n.refillsDue = n.refillsDue || len(n.refills) > 0
 	n.settle()
 	status := n.raft.BasicStatus()
 	n.inTouch.Store(n.heardFromCluster(status))

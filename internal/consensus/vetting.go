@@ -28,8 +28,8 @@ type greeting struct {
 	// Since is an index at which the sender was a member.
 	Since    uint64
 	PeerURLs []string
-	// Feed marks a second link, which carries old entries for a while. Its end says nothing about the sender.
-	Feed bool `json:",omitempty"`
+	// Refill marks a second link, which carries old entries for a while. Its end says nothing about the sender.
+	Refill bool `json:"Feed,omitempty"`
 }
 
 // verdict is the answer to a greeting. The sender acts on it, so one on a

@@ -13,9 +13,9 @@ import (
 // backlogEnd is the last index of a log of which the first half has left memory.
 const backlogEnd = 61
 
-// takeBacklog has member 2, in term 1, send the node entries that each fill an append of a feed.
+// takeBacklog has member 2, in term 1, send the node entries that each fill an append of a refill.
 func (r *rig) takeBacklog(commit uint64) {
-	command, err := state.Internal(&pb.DeleteRangeRequest{Key: make([]byte, 1), RangeEnd: make([]byte, feedBytes*2/3)})
+	command, err := state.Internal(&pb.DeleteRangeRequest{Key: make([]byte, 1), RangeEnd: make([]byte, refillBytes*2/3)})
 	must(r.t, err)
 	m := entriesAfter(1, 1, 1, backlogEnd-1, commit)
 	for _, e := range m.Entries {
@@ -37,9 +37,9 @@ func (r *rig) leadWithBacklog() {
 	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(1))})
 }
 
-// expectFed takes a feed's appends until it falls back to nudging, and returns the last index in them.
-func (r *rig) expectFed(after uint64) uint64 {
-	for m := <-r.fed; len(m.GetEntries()) > 0 || m.GetIndex() > after; m = <-r.fed {
+// expectRefilled takes a refill's appends until it falls back to nudging, and returns the last index in them.
+func (r *rig) expectRefilled(after uint64) uint64 {
+	for m := <-r.refilled; len(m.GetEntries()) > 0 || m.GetIndex() > after; m = <-r.refilled {
 		storetest.Equal(r.t, "the index that an append follows", m.GetIndex(), after)
 		after += uint64(len(m.GetEntries()))
 	}
@@ -49,31 +49,31 @@ func (r *rig) expectFed(after uint64) uint64 {
 func TestOldEntriesTravelApartAndWithinAWindow(t *testing.T) {
 	r := newRig(t)
 	r.leadWithBacklog()
-	storetest.Equal(t, "fed before any acknowledgement", r.expectFed(1), 1+feedWindow)
+	storetest.Equal(t, "refilled before any acknowledgement", r.expectRefilled(1), 1+refillWindow)
 	r.links.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(3))})
 	for m := <-r.heard[3]; m.GetType() != raftpb.MsgTimeoutNow; m = <-r.heard[3] {
 		storetest.Equal(t, "entries on the link", len(m.GetEntries()), 0)
 	}
 
 	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(2))})
-	m := <-r.fed
+	m := <-r.refilled
 	for len(m.GetEntries()) == 0 {
-		m = <-r.fed
+		m = <-r.refilled
 	}
-	storetest.Equal(t, "the entry that one acknowledgement frees", m.GetEntries()[0].GetIndex(), 2+feedWindow)
+	storetest.Equal(t, "the entry that one acknowledgement frees", m.GetEntries()[0].GetIndex(), 2+refillWindow)
 
 	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(backlogEnd - 1))})
 	r.expectSent(3, raftpb.MsgApp, "term 2, index 60")
-	r.drive(func() { storetest.Equal(t, "feeds once raft can send", len(r.feeds), 0) })
+	r.drive(func() { storetest.Equal(t, "refills once raft can send", len(r.refills), 0) })
 }
 
-func TestADeposedLeaderFeedsNothing(t *testing.T) {
+func TestADeposedLeaderRefillsNothing(t *testing.T) {
 	r := newRig(t)
 	r.leadWithBacklog()
-	var f *feed
-	r.drive(func() { f = r.feeds[3] })
+	var f *refill
+	r.drive(func() { f = r.refills[3] })
 	r.hear(raftpb.MsgHeartbeat, 2, 3, &raftpb.Message{})
-	storetest.Equal(t, "an append after the term has moved", r.feedAppend(f, 1, nil), nil)
+	storetest.Equal(t, "an append after the term has moved", r.refillAppend(f, 1, nil), nil)
 }
 
 func TestTheApplierReadsItsBacklogAhead(t *testing.T) {
