@@ -60,8 +60,19 @@ func (r *Replica) ReadAfter(ctx context.Context, round Round, c state.Credential
 		return nil, r.refusal(round.Err)
 	case round.Here && !round.Cold:
 		return r.query(ctx, c, req)
+	case !round.Here && !isOneKey(req) && r.soonReaches(ctx, round):
+		return r.query(ctx, c, req)
 	}
 	return r.forwardRead(ctx, round, c, req)
+}
+
+// soonReaches waits for a round's index if this replica follows the leader closely,
+// until there is just time for a helper. That spares its link a very large reply.
+func (r *Replica) soonReaches(ctx context.Context, round Round) bool {
+	if r.node == nil || !r.node.Current() || !r.ready.Load() || r.store.Backend.DiskBound() {
+		return false
+	}
+	return r.awaitApplied(ctx, round.Index, forwardLimit-hopLimit-time.Since(round.opened)) && r.sound()
 }
 
 // Pin returns a view that is new enough, or ErrBehind if only another replica has one.

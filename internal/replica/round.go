@@ -17,7 +17,7 @@ const (
 	readSpacing = time.Millisecond
 	// indexLimit is when its round gives up on the leader.
 	indexLimit = 220 * time.Millisecond
-	// applyLimit is how much longer it waits for this replica to reach the index.
+	// applyLimit is how much longer it waits for this replica to reach the index, if the round was quick.
 	applyLimit = 15 * time.Millisecond
 	// forwardLimit is when it gives up on other replicas. The rest is slack, for
 	// the network and for a machine that is busy starting up.
@@ -82,7 +82,8 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 		return
 	}
 	indexed := time.Now()
-	if round.Here = round.Err == nil && r.reach(round.Index) && r.sound(); round.Here {
+	patience := applyPatience(indexed.Sub(round.opened))
+	if round.Here = round.Err == nil && r.reachWithin(round.Index, patience) && r.sound(); round.Here {
 		r.ready.Store(true)
 		round.Cold = r.store.Backend.DiskBound()
 	}
@@ -91,7 +92,7 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	}
 	r.answerKeys(round, keys)
 	if len(keys) > 0 && round.Err == nil {
-		r.throttle.note(afterIndex, time.Since(indexed), time.Now())
+		r.throttle.note(afterIndex, time.Since(indexed)-(patience-applyLimit), time.Now())
 	}
 }
 
@@ -133,9 +134,18 @@ func (r *Replica) askIndex(ctx context.Context, to peer.Address, pace batch.Pace
 	return index, err
 }
 
-// reach waits a little for the applier to get to index, and reports whether it
-// did. It does not wait while the last index that was missed is still ahead.
-func (r *Replica) reach(index uint64) bool {
+// applyPatience is how long a round that took this long waits for the applier.
+// Forwarding would take a round trip too, and on a slow network its replies would
+// hold up the very entries that are awaited. It leaves time for one helper.
+func applyPatience(took time.Duration) time.Duration {
+	return max(min(took, forwardLimit-hopLimit-took), applyLimit)
+}
+
+func (r *Replica) reach(index uint64) bool { return r.reachWithin(index, applyLimit) }
+
+// reachWithin waits for the applier to get to index, and reports whether it did.
+// It does not wait while the last index that was missed is still ahead.
+func (r *Replica) reachWithin(index uint64, limit time.Duration) bool {
 	applied := r.store.Applier.Applied()
 	if applied >= index {
 		return true
@@ -143,7 +153,7 @@ func (r *Replica) reach(index uint64) bool {
 	if applied < r.missed.Load() {
 		return false
 	}
-	if r.awaitApplied(r.life, index, applyLimit) {
+	if r.awaitApplied(r.life, index, limit) {
 		return true
 	}
 	r.missed.Store(index)
