@@ -15,10 +15,12 @@ type encoder struct {
 	// first and last are the entries in body. Entries never change, and the
 	// last one of a run decides all those before it.
 	first, last *raftpb.Entry
+	packer      packer
 }
 
-// send reports whether an outbox, which may be nil, took the message.
-func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message) bool {
+// send reports whether an outbox, which may be nil, took the message. Its
+// entries may be packed if the peer, whose inlet may be nil, unpacks them.
+func (e *encoder) send(outbox *peer.Outbox, to *inlet, m *raftpb.Message) bool {
 	if outbox == nil {
 		return false
 	}
@@ -32,6 +34,12 @@ func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message) bool {
 	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
 		e.first, e.last = first, last
 		e.body = appendMessage(e.body[:0], &raftpb.Message{Entries: entries})
+		e.packer.forget()
+	}
+	if to != nil && to.hello.Unpacks {
+		if packed := e.packer.pack(e.body); packed != nil {
+			return outbox.SendAfter(packedHead(e.head[1:]), packed)
+		}
 	}
 	return outbox.SendAfter(e.head, e.body)
 }

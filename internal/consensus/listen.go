@@ -114,6 +114,10 @@ func decodeFrame(frame []byte) (*raftpb.Message, report, error) {
 		r, err := decodeReport(frame[1:])
 		return nil, r, err
 	}
+	if len(frame) > 0 && frame[0] == framePacked {
+		frame = unpack(frame[1:])
+		defer peer.Return(frame)
+	}
 	m := new(raftpb.Message)
 	if len(frame) == 0 || frame[0] != frameMessage || proto.Unmarshal(frame[1:], m) != nil || !travels(m.GetType()) {
 		return nil, report{}, errBadFrame

@@ -30,6 +30,8 @@ type greeting struct {
 	PeerURLs []string
 	// Refill marks a second link, which carries old entries for a while. Its end says nothing about the sender.
 	Refill bool `json:"Feed,omitempty"`
+	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
+	Unpacks bool `json:",omitempty"`
 }
 
 // verdict is the answer to a greeting. The sender acts on it, so one on a
@@ -69,7 +71,7 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 }
 
 func (n *Node) greeting() greeting {
-	return greeting{Boot: n.peers.boot, Counter: n.peers.bootCounter, Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs}
+	return greeting{Boot: n.peers.boot, Counter: n.peers.bootCounter, Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.

@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+func packedFrame(m *raftpb.Message) []byte {
+	head := &raftpb.Message{Type: m.Type, Index: m.Index}
+	return append(packedHead(appendMessage(nil, head)), new(packer).pack(appendMessage(nil, &raftpb.Message{Entries: m.Entries}))...)
+}
+
+func textAppend() *raftpb.Message {
+	entries := []*raftpb.Entry{{Index: new(uint64(8)), Data: bytes.Repeat([]byte("text"), leastPacked)}, {Index: new(uint64(9))}}
+	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(7)), Entries: entries}
+}
+
+func TestPackedFrameDecodesWholeOrNotAtAll(t *testing.T) {
+	want := textAppend()
+	frame := packedFrame(want)
+	if got, _, err := decodeFrame(frame); err != nil || !proto.Equal(got, want) || len(frame) > leastPacked {
+		t.Fatalf("a frame of %d bytes gave %v, %v", len(frame), got, err)
+	}
+	for n := range frame {
+		if _, _, err := decodeFrame(slices.Clone(frame[:n])); err == nil {
+			t.Errorf("its first %d bytes were taken for a message", n)
+		}
+	}
+}
+
+func TestOnlyWhatIsWorthItIsPacked(t *testing.T) {
+	compressor().EncodeAll(make([]byte, 1), nil) // its channel must be made outside the bubble
+	synctest.Test(t, func(t *testing.T) {
+		var p packer
+		packs := func(body []byte) bool { p.forget(); return p.pack(body) != nil }
+		noise := make([]byte, 2*leastPacked)
+		_, _ = rand.Read(noise)
+		storetest.Equal(t, "too little", packs(make([]byte, leastPacked-1)), false)
+		storetest.Equal(t, "noise", packs(noise), false)
+		time.Sleep(time.Second)
+		storetest.Equal(t, "too much", packs(make([]byte, mostPacked+1)), false)
+		storetest.Equal(t, "the most", packs(make([]byte, mostPacked)), true)
+		storetest.Equal(t, "over the rate", packs(make([]byte, leastPacked)), false)
+	})
+}
+
+func TestReportOfAnEarlierVersionSaysNothingIsLate(t *testing.T) {
+	sent := report{Applied: 7, Audit: Audit{1, 2}, Late: [delays]bool{true, true}}
+	frame := sent.frame()
+	_, got, err := decodeFrame(frame)
+	must(t, err)
+	storetest.Equal(t, "report", got, sent)
+	_, got, err = decodeFrame(frame[:len(frame)-len(sent.Late)])
+	must(t, err)
+	storetest.Equal(t, "earlier report", got, report{Applied: 7, Audit: Audit{1, 2}})
+}
