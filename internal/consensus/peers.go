@@ -76,6 +76,8 @@ type peers struct {
 	helpers           atomic.Pointer[[]peer.Address]
 	audit             atomic.Pointer[Audit]
 	hasTurn, current  atomic.Bool
+	// donor is the member that is sending this node a file, or zero.
+	donor atomic.Uint64
 
 	// choosing keeps an older choice of helpers from overwriting a newer one.
 	choosing sync.Mutex
@@ -230,7 +232,7 @@ func (n *Node) hearReport(from, boot uint64, r report) {
 // turn for a read or a file. The caller must not change the slice.
 func (n *Node) Helpers() []peer.Address { return *n.peers.helpers.Load() }
 
-// chooseHelpers runs after each report and each change of leader.
+// chooseHelpers runs after each report and each change of leader or donor.
 func (n *Node) chooseHelpers() {
 	n.peers.choosing.Lock()
 	defer n.peers.choosing.Unlock()
@@ -242,6 +244,9 @@ func (n *Node) chooseHelpers() {
 		if address, ok := n.links.address(id); ok && id != way.Leader && r.Current && r.Applied+helperLag >= newest {
 			helpers = append(helpers, address)
 		}
+	}
+	if donor := n.peers.donor.Load(); len(helpers) > 1 { // its replies would queue behind the file
+		helpers = slices.DeleteFunc(helpers, func(a peer.Address) bool { return a.Member == donor })
 	}
 	n.peers.helpers.Store(&helpers)
 }

@@ -172,6 +172,8 @@ func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
 }
 
 func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
+	n.setDonor(donor.Member)
+	defer n.setDonor(raft.None)
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
 	if err != nil {
 		return nil, err
@@ -182,6 +184,11 @@ func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) 
 		return nil, err
 	}
 	return &fetchedFile{File: file, members: members}, nil
+}
+
+func (n *Node) setDonor(id uint64) {
+	n.peers.donor.Store(id)
+	n.chooseHelpers()
 }
 
 // steerTransfer moves the transfer on, as far as raft's state allows.

@@ -46,3 +46,15 @@ func TestAFetchSettlesForTheLeader(t *testing.T) {
 	donor, _ := r.pickDonor(0, 0)
 	storetest.Equal(t, "donor", donor.Member, 2)
 }
+
+func TestTheDonorIsAHelperOnlyIfThereIsNoOther(t *testing.T) {
+	r := newRig(t)
+	r.hearReport(2, 1, report{Current: true})
+	r.setDonor(2)
+	storetest.Equal(t, "the only helper", r.Helpers()[0].Member, 2)
+	r.hearReport(3, 1, report{Current: true})
+	storetest.Equal(t, "helpers", len(r.Helpers()), 1)
+	storetest.Equal(t, "the other helper", r.Helpers()[0].Member, 3)
+	r.setDonor(0)
+	storetest.Equal(t, "helpers after the transfer", len(r.Helpers()), 2)
+}
