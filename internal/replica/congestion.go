@@ -90,9 +90,15 @@ func (r *Replica) noteRound(round Round) {
 	r.throttle.note(onLinks, queued-lateRound+slowDelay, now)
 }
 
-func (r *Replica) congested(d consensus.Delay) bool {
-	return r.node != nil && r.node.Late(d) == consensus.AtMost
+// late is what the voters report. A read replica hears none of it.
+func (r *Replica) late(d consensus.Delay) consensus.Extent {
+	if r.node == nil {
+		return consensus.Nowhere
+	}
+	return r.node.Late(d)
 }
+
+func (r *Replica) congested(d consensus.Delay) bool { return r.late(d) == consensus.AtMost }
 
 func (r *Replica) renewalsCongested() bool { return r.congested(consensus.LateRenewals) }
 
@@ -116,7 +122,7 @@ func (r *Replica) watchRenewal() (ended func()) {
 }
 
 func (r *Replica) leaseSlowdown() int {
-	switch r.node.Late(consensus.LateRenewals) {
+	switch r.late(consensus.LateRenewals) {
 	case consensus.AtMost:
 		return slowdownForMost
 	case consensus.AtSome:
