@@ -117,8 +117,11 @@ func newServer(opts Options) *server {
 func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
 	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
+	registrar.Urgent(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
+	registrar.Urgent(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
+	registrar.Vital(pb.Lease_LeaseKeepAlive_FullMethodName)
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s, opts.TokenTTL))

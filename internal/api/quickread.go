@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -36,3 +37,8 @@ func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 }
 
 func (k *keyRead) Deliver() { k.call.Deliver() }
+
+// readsOneKey reports whether a request that quickRead does not take is held to the same time limit.
+func readsOneKey(encoded []byte, request proto.Message) bool {
+	return proto.Unmarshal(encoded, request) == nil && replica.IsOneKey(request)
+}

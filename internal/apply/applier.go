@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -54,11 +55,13 @@ type Applier struct {
 
 	mu    sync.Mutex
 	queue []task // bounded by its producers, who wait for done
+
+	turn cores.Turn // restarts when the queue empties
 }
 
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle) *Applier {
-	a := &Applier{backend: b, swaps: make(chan swap), wake: wait.NewSignal()}
+	a := &Applier{backend: b, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
 	a.advance(a.mark().Index)
 	return a
 }
@@ -172,6 +175,7 @@ func (a *Applier) apply(entries []Entry, observer Observer) ([]state.Member, err
 	)
 	b := a.backend.Begin()
 	for _, e := range entries {
+		a.turn.Step()
 		result, err := state.Apply(b, e.Index, e.Term, e.Command, e.Done != nil, &effects)
 		if err != nil {
 			return nil, fmt.Errorf("apply entry %d: %w", e.Index, err)
@@ -211,6 +215,8 @@ func (a *Applier) pop() (task, bool) {
 	a.queue[0] = task{}
 	if a.queue = a.queue[1:]; len(a.queue) > 0 {
 		a.wake.Raise()
+	} else {
+		a.turn = cores.Turn{Rank: cores.Upkeep}
 	}
 	return t, true
 }

@@ -22,7 +22,7 @@ func OpenFile(path string) (*Image, error) {
 func (i *Image) Size() (file, inUse int64) { return i.base.meta.size(), i.base.inUse }
 
 // Verify checks every page and entry.
-func (i *Image) Verify(ctx context.Context) error { return i.base.verify(ctx, verifyWorkers()) }
+func (i *Image) Verify(ctx context.Context) error { return i.base.verify(ctx, pressing()) }
 
 // Close ends the use of the image and of all bytes read from it.
 func (i *Image) Close() error {

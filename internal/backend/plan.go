@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 // planChunk is how many writes are handed over at once.
@@ -28,7 +30,9 @@ func startPlan(from *tree, b Bucket, changes []change) *plan {
 	go func() {
 		defer close(p.chunks)
 		defer catchDamage(&p.err, debug.SetPanicOnFault(true))
+		turn := cores.Turn{Rank: cores.Upkeep}
 		for _, c := range changes {
+			turn.Step()
 			p.add(c)
 		}
 		p.chunks <- p.chunk
@@ -62,7 +66,9 @@ func (p *plan) add(c change) {
 }
 
 func (p *plan) writeTo(bucket *bbolt.Bucket) (err error) {
+	turn := cores.Turn{Rank: cores.Upkeep}
 	for chunk := range p.chunks {
+		turn.Stride()
 		for _, c := range chunk {
 			if c.value == nil {
 				err = bucket.Delete(c.key)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"runtime/debug"
 	"slices"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 // A Reader reads one state. The bytes that it returns must not be changed, and
@@ -62,7 +64,11 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 	deferred := cursor{tree: &l.base.tree, bucket: b.deferred()}
 	stored.seek(from)
 	deferred.seek(from)
-	for !l.expired() {
+	turn := cores.Turn{Rank: cores.Deferrable}
+	if !l.mortal { // the applier's
+		turn.Rank = cores.Upkeep
+	}
+	for ; !l.expired(); turn.Step() {
 		c := earlier(earlier(upper, lower), earlier(change{deferred.key, deferred.value}, change{stored.key, stored.value}))
 		if c.key == nil || (to != nil && bytes.Compare(c.key, to) >= 0) {
 			return nil

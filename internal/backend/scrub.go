@@ -15,7 +15,7 @@ const scrubStep = 8 << 20
 func (g *generation) checkOnce(first *base) {
 	defer first.release()
 	began := time.Now()
-	if err := first.verify(g.life, 1); err == nil {
+	if err := first.verify(g.life, leisurely); err == nil {
 		g.handle.opts.Logger.Debug("checked the state file", "bytes", first.meta.size(), "duration", time.Since(began))
 	} else if !g.ended() {
 		g.handle.fail(err)

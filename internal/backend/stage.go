@@ -119,7 +119,7 @@ func (s *Staging) Finish(ctx context.Context) (*Staged, error) {
 
 	received := time.Now()
 	staged := &Staged{handle: h, base: b}
-	err = b.verify(ctx, verifyWorkers())
+	err = b.verify(ctx, pressing())
 	staged.event = Event{
 		Kind: Installed, Index: b.header.Mark.Index, Bytes: b.meta.size(),
 		Build: received.Sub(s.began), Verify: time.Since(received),

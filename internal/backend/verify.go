@@ -8,18 +8,28 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 // warmStep is how much of a cold file one read asks for.
 const warmStep = 1 << 20
 
-// verifyWorkers is how many cores an urgent check takes from the foreground.
-func verifyWorkers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
+// An effort is what a check takes from the foreground: how many cores, and at what rank.
+type effort struct {
+	workers int
+	rank    cores.Rank
+}
+
+// leisurely is for a check that nobody waits for.
+var leisurely = effort{1, cores.Deferrable}
+
+func pressing() effort { return effort{min(max(runtime.GOMAXPROCS(0)/2, 1), 4), cores.Upkeep} }
 
 // verify reads all of a commit, which also leaves it in memory and mapped. It
 // checks every entry's checksum, the order of all keys, that the entries add up
 // to the header's digest, and that each page is either free or used just once.
-func (b *base) verify(ctx context.Context, workers int) (err error) {
+func (b *base) verify(ctx context.Context, e effort) (err error) {
 	defer b.file.report(&err)
 	free, err := readFreelist(b.file.raw, b.meta)
 	if err != nil {
@@ -27,9 +37,9 @@ func (b *base) verify(ctx context.Context, workers int) (err error) {
 	}
 	b.warm(ctx, free)
 
-	v := &verifier{tree: &b.tree, claimed: free}
+	v := &verifier{tree: &b.tree, claimed: free, rank: e.rank}
 	v.group, v.ctx = errgroup.WithContext(ctx)
-	v.group.SetLimit(workers)
+	v.group.SetLimit(e.workers)
 	v.group.Go(v.job(v.checkFile))
 	switch err := v.group.Wait(); {
 	case err != nil:
@@ -59,23 +69,24 @@ type verifier struct {
 	*tree
 	ctx     context.Context
 	group   *errgroup.Group
+	rank    cores.Rank
 	claimed pageSet // free, or reached; shared by the workers
 	digest  atomic.Uint64
 }
 
-func (v *verifier) job(check func()) func() error {
+func (v *verifier) job(check func(*cores.Turn)) func() error {
 	return func() (err error) {
 		defer catchDamage(&err, debug.SetPanicOnFault(true))
-		check()
+		check(&cores.Turn{Rank: v.rank})
 		return nil
 	}
 }
 
-func (v *verifier) checkFile() {
+func (v *verifier) checkFile(turn *cores.Turn) {
 	v.claim(v.page(v.meta.Freelist))
 	v.claimDirectory(asNode(v.page(v.meta.Root)), 0)
 	for b, root := range v.roots {
-		v.checkNode(Bucket(b), root, nil, 0)
+		v.checkNode(turn, Bucket(b), root, nil, 0)
 	}
 }
 
@@ -101,10 +112,11 @@ func (v *verifier) claim(page []byte) {
 }
 
 // checkNode checks a subtree whose keys must all be below end, unless it is nil.
-func (v *verifier) checkNode(b Bucket, n node, end []byte, depth int) {
+func (v *verifier) checkNode(turn *cores.Turn, b Bucket, n node, end []byte, depth int) {
 	v.claim(n)
 	var digest uint64
 	for i := range n.count() {
+		turn.Step()
 		next := end
 		if i+1 < n.count() {
 			next = n.key(i + 1)
@@ -116,7 +128,7 @@ func (v *verifier) checkNode(b Bucket, n node, end []byte, depth int) {
 			_, _, sum := n.entry(b, i)
 			digest += uint64(sum)
 		} else if v.ctx.Err() == nil {
-			v.checkChild(b, v.descend(n, i, depth), next, depth+1)
+			v.checkChild(turn, b, v.descend(n, i, depth), next, depth+1)
 		}
 	}
 	if b != headerBucket {
@@ -125,8 +137,8 @@ func (v *verifier) checkNode(b Bucket, n node, end []byte, depth int) {
 }
 
 // checkChild hands a branch to an idle worker, if there is one.
-func (v *verifier) checkChild(b Bucket, n node, end []byte, depth int) {
-	if n.isLeaf() || !v.group.TryGo(v.job(func() { v.checkNode(b, n, end, depth) })) {
-		v.checkNode(b, n, end, depth)
+func (v *verifier) checkChild(turn *cores.Turn, b Bucket, n node, end []byte, depth int) {
+	if n.isLeaf() || !v.group.TryGo(v.job(func(own *cores.Turn) { v.checkNode(own, b, n, end, depth) })) {
+		v.checkNode(turn, b, n, end, depth)
 	}
 }

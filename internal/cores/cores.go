@@ -1,6 +1,13 @@
-// Package cores tells the processors that the process may have from those that
-// it is using. The second number follows the load, so whatever is sized once
-// must be sized from the first.
+// Package cores shares out the process's processors.
+//
+// How many it uses follows the load, so whatever is sized once must be sized from
+// [Most]. Go's scheduler has no priorities, so bulk work takes a [Turn].
+//
+// Invariants:
+//
+//  1. Giving way only ever delays work, by a bounded time. Nothing is held
+//     between two steps, so work may block or end at any point.
+//  2. Work never rests while a processor is free for it.
 package cores
 
 import (

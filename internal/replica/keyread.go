@@ -84,6 +84,7 @@ func (r *Replica) answerInTurn(round Round, reads []KeyRead) {
 		reads = r.lookUp(reads, round.opened.Add(forwardLimit))
 	}
 	if len(reads) > 0 {
+		time.Sleep(r.throttle.refusalPause(round.opened, time.Now()))
 		r.refuseKeys(reads, cmp.Or(round.Err, ErrBehind))
 	}
 }

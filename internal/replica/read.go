@@ -60,7 +60,7 @@ func (r *Replica) ReadAfter(ctx context.Context, round Round, c state.Credential
 		return nil, r.refusal(round.Err)
 	case round.Here && !round.Cold:
 		return r.query(ctx, c, req)
-	case !round.Here && !isOneKey(req) && r.soonReaches(ctx, round):
+	case !round.Here && !IsOneKey(req) && r.soonReaches(ctx, round):
 		return r.query(ctx, c, req)
 	}
 	return r.forwardRead(ctx, round, c, req)
@@ -113,7 +113,7 @@ func (r *Replica) forwardRead(ctx context.Context, round Round, c state.Credenti
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), round.Index), command...)
 	r.metrics.forwardedReads.Inc()
 	var result state.Result
-	answered := r.askHelpers(ctx, round, isOneKey(req), func(ctx context.Context, helper peer.Address) bool {
+	answered := r.askHelpers(ctx, round, IsOneKey(req), func(ctx context.Context, helper peer.Address) bool {
 		result, err = r.call(ctx, helper, peer.CallRead, body)
 		return err == nil
 	})
@@ -170,13 +170,13 @@ func (r *Replica) pickHelper(turn uint64, hop int) (peer.Address, bool) {
 	return way.Upstream, way.Upstream.URL != ""
 }
 
-// isOneKey reports whether a request is small enough to be held to the 500 ms limit.
-func isOneKey(req proto.Message) bool {
+// IsOneKey reports whether a request is small enough to be held to the 500 ms limit.
+func IsOneKey(req proto.Message) bool {
 	switch req := req.(type) {
 	case *pb.RangeRequest:
 		return len(req.RangeEnd) == 0
 	case *pb.TxnRequest:
-		wide := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil || !isOneKey(op.GetRequestRange()) }
+		wide := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil || !IsOneKey(op.GetRequestRange()) }
 		return !slices.ContainsFunc(req.Compare, func(c *pb.Compare) bool { return len(c.RangeEnd) > 0 }) &&
 			!slices.ContainsFunc(req.Success, wide) && !slices.ContainsFunc(req.Failure, wide)
 	case *pb.AlarmRequest, *pb.MemberListRequest, *pb.LeaseKeepAliveRequest:

@@ -18,7 +18,7 @@ func TestATransactionOfSingleKeysIsHeldToTheReadLimit(t *testing.T) {
 		"a scan":           {&pb.TxnRequest{Success: get(""), Failure: get("z")}, false},
 		"a range compared": {&pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("a"), RangeEnd: []byte("z")}}}, false},
 	} {
-		if got := isOneKey(c.txn); got != c.held {
+		if got := IsOneKey(c.txn); got != c.held {
 			t.Errorf("%s: held is %v, want %v", name, got, c.held)
 		}
 	}

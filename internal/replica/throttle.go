@@ -20,6 +20,9 @@ const (
 	leastWrites = 8
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
 	mostWrites = 8192
+	// For shortFor after the sockets were slow, a read is refused no sooner than refusalDelay.
+	shortFor     = 2 * time.Second
+	refusalDelay = 150 * time.Millisecond
 )
 
 // A queue is a place where reads wait for a processor or the network.
@@ -39,6 +42,7 @@ type throttle struct {
 	writes    int // in progress
 	limit     int // zero for none
 	changed   time.Time
+	lastSlow  time.Time         // in the sockets
 	slowSince [queues]time.Time // zero if the last delay was short
 }
 
@@ -48,6 +52,9 @@ func (r *Replica) NoteSocketDelay(delay time.Duration) { r.throttle.note(inSocke
 func (t *throttle) note(q queue, delay time.Duration, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if q == inSockets && delay > slowDelay {
+		t.lastSlow = now
+	}
 	switch since := &t.slowSince[q]; {
 	case delay <= slowDelay:
 		*since = time.Time{}
@@ -57,7 +64,6 @@ func (t *throttle) note(q queue, delay time.Duration, now time.Time) {
 		half := min(t.writes, cmp.Or(t.limit, mostWrites)) / 2
 		t.limit = max(half, int(mildWrites*slowDelay/delay), leastWrites)
 		t.changed, *since = now, now
-
 	}
 }
 
@@ -83,4 +89,16 @@ func (t *throttle) end() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.writes--
+}
+
+// refusalPause returns how long to keep back the refusal of reads that arrived then.
+// Clients with nowhere else to go ask again every 25 ms, and would take the
+// processor that the replica needs to catch up.
+func (t *throttle) refusalPause(arrived, now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.lastSlow) > shortFor {
+		return 0
+	}
+	return max(refusalDelay-now.Sub(arrived), 0)
 }

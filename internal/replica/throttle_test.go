@@ -49,3 +49,22 @@ func TestWritesGiveWayOnlyWhileAQueueStands(t *testing.T) {
 	now = now.Add(4 * time.Second)
 	storetest.Equal(t, "room in the end", room(), 2*mostWrites)
 }
+
+func TestRefusalsAreKeptBackOnlySoonAfterTheSocketsWereSlow(t *testing.T) {
+	var th throttle
+	now := time.Now()
+	expect := func(when string, age, want time.Duration) {
+		t.Helper()
+		if got := th.refusalPause(now.Add(-age), now); got != want {
+			t.Errorf("%s: a pause of %v, want %v", when, got, want)
+		}
+	}
+	th.note(inSockets, slowDelay, now)
+	th.note(afterIndex, 2*slowDelay, now)
+	expect("with time to spare", 0, 0)
+	th.note(inSockets, 2*slowDelay, now)
+	expect("a new read", 0, refusalDelay)
+	expect("a read that has waited", indexLimit, 0)
+	now = now.Add(2 * shortFor)
+	expect("later", 0, 0)
+}

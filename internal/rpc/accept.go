@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 // acceptPause follows a failed accept, which usually means no descriptors.
@@ -40,7 +42,9 @@ func (s *Server) Serve(listener Listener) error {
 	defer context.AfterFunc(s.draining, func() { listener.Close() })()
 	listener.TLS = listener.withProtocols(listener.TLS)
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
-	for {
+	// A gRPC client makes no call until it has been greeted, so those already
+	// connected go first. A new connection is the start of several requests.
+	for turn := (cores.Turn{Rank: cores.Deferrable}); ; turn.Stride() {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil && s.conns.acquireWithin(s.connLimit()):

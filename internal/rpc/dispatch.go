@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // method is one registered RPC. It has either unary or stream.
@@ -19,6 +21,9 @@ type method struct {
 	inline  InlineHandler
 	stream  *grpc.StreamDesc
 	running *gauge
+	line    *workers.Line // one each, so that no method's crowd holds up another's calls
+	vital   bool
+	urgent  func(request []byte) bool
 	stats   *methodStats
 }
 
@@ -26,6 +31,7 @@ type method struct {
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m *method) {
 		m.name, m.service = "/"+desc.ServiceName+"/"+name, service
+		m.line = s.workers.NewLine(linePatience)
 		m.stats = s.metrics.forMethod(desc.ServiceName, name, m.stream)
 		s.methods[m.name] = m
 	}
@@ -51,11 +57,33 @@ const maxInlineRequest = 4 << 10
 // Inline gives handler the first offer of each small call to a registered
 // unary method.
 func (s *Server) Inline(fullMethod string, handler InlineHandler) {
+	s.unaryMethod(fullMethod).inline = handler
+}
+
+// Urgent lets some small calls to a registered unary method pass those that wait
+// for a processor. is must be as quick as an InlineHandler.
+func (s *Server) Urgent(fullMethod string, is func(request []byte) bool) {
+	s.unaryMethod(fullMethod).urgent = is
+}
+
+// Vital has a registered streaming method's handler and steps never wait in line.
+func (s *Server) Vital(fullMethod string) { s.methods[fullMethod].vital = true }
+
+// schedule runs one of the method's tasks, in its turn unless the method is vital.
+func (m *method) schedule(task workers.Waiter) {
+	if m.vital {
+		m.line.Skip(task)
+	} else {
+		m.line.Join(task)
+	}
+}
+
+func (s *Server) unaryMethod(fullMethod string) *method {
 	m := s.methods[fullMethod]
 	if m == nil || m.unary == nil {
 		panic(fmt.Sprintf("rpc: %s is not a registered unary method", fullMethod))
 	}
-	m.inline = handler
+	return m
 }
 
 var errNotOneMessage = status.Error(codes.Internal, "rpc: a unary call takes exactly one whole message")
@@ -78,24 +106,34 @@ func (s *Stream) startUnary(request []byte) {
 		return
 	}
 	s.countReceived(request)
-	if s.method.inline != nil && request[0] == 0 && len(request) <= maxInlineRequest {
+	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
+	if m.inline != nil && small {
 		c.mu.Unlock()
-		taken := s.method.inline(s, request[prefixSize:])
+		taken := m.inline(s, request[prefixSize:])
 		c.mu.Lock()
 		if taken {
 			return
 		}
 	}
 	if c.parser.refusing == refuseCostly {
-		c.server.metrics.shed.Inc()
-		s.release()
-		s.end(c.server.opts.Refusal)
+		s.refuse()
 		return
 	}
 	if s.request = request; lent {
 		s.request = bytes.Clone(request)
 	}
-	c.server.workers.Start((*handlerTask)(s))
+	if m.urgent != nil && small && m.line.Crowded() && m.urgent(request[prefixSize:]) {
+		m.line.Skip((*handlerTask)(s))
+	} else {
+		m.schedule((*handlerTask)(s))
+	}
+}
+
+// refuse ends a unary call that was admitted, and not started. It needs conn.mu.
+func (s *Stream) refuse() {
+	s.conn.server.metrics.shed.Inc()
+	s.release()
+	s.end(s.conn.server.opts.Refusal)
 }
 
 // admit counts the call against the limits until release, or ends it. A
@@ -152,7 +190,7 @@ type handlerTask Stream
 
 func (t *handlerTask) Run() {
 	s := (*Stream)(t)
-	if s.streaming() {
+	if s.method.line.Began(); s.streaming() {
 		s.runStream()
 		return
 	}
@@ -161,6 +199,19 @@ func (t *handlerTask) Run() {
 	decode := func(value any) error { return s.decode(request, value) }
 	reply, err := s.method.unary(s.method.service, s.Context(), decode, nil)
 	s.reply(reply, err, false)
+}
+
+// GiveUp refuses a unary call. Clients would only open a stream again.
+func (t *handlerTask) GiveUp() bool {
+	s := (*Stream)(t)
+	if s.streaming() {
+		return false
+	}
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.request = nil
+	s.refuse()
+	return true
 }
 
 func (s *Stream) runStream() {
@@ -234,10 +285,15 @@ func (s *Stream) notify() {
 	s.changed.Broadcast()
 	if s.parked && (s.ended || s.stepReady()) {
 		s.parked = false
-		s.conn.server.workers.Start((*resumeTask)(s))
+		s.method.schedule((*resumeTask)(s))
 	}
 }
 
 type resumeTask Stream
 
-func (t *resumeTask) Run() { (*Stream)(t).resume(nil) }
+func (t *resumeTask) Run() {
+	t.method.line.Began()
+	(*Stream)(t).resume(nil)
+}
+
+func (*resumeTask) GiveUp() bool { return false }

@@ -72,6 +72,7 @@ type setup struct {
 	tls      *tls.Config
 	httpOnly bool
 	inline   InlineHandler
+	prepare  func(*Server) // before it serves
 	listen   func(net.Listener) net.Listener
 }
 
@@ -106,6 +107,9 @@ func newFixture(t testing.TB, with setup) *fixture {
 	testpb.RegisterTestServiceServer(f, with.service)
 	if with.inline != nil {
 		f.Inline(unaryPath, with.inline)
+	}
+	if with.prepare != nil {
+		with.prepare(f.Server)
 	}
 	t.Cleanup(func() {
 		f.Shutdown(t.Context())

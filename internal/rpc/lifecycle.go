@@ -46,7 +46,7 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	}
 	s.onInput(nil, block.endStream)
 	if s.streaming() && !s.ended && s.admit(0) {
-		c.server.workers.Start((*handlerTask)(s))
+		s.method.schedule((*handlerTask)(s))
 	}
 }
 

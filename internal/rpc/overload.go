@@ -23,6 +23,14 @@ const (
 	calmTime = 3 * time.Second
 )
 
+// Bulk work rests while requests queue: see [cores.NoteQueue]. Laps over briskLap
+// in a row count as one queue for burstTime, so that a burst has the processors to
+// itself. After that each lap counts alone, and bulk work runs in the first part of it.
+const (
+	briskLap  = 20 * time.Millisecond
+	burstTime = 2 * time.Second
+)
+
 // refusal says which unary calls a pass does not take.
 type refusal uint8
 
@@ -39,9 +47,21 @@ type lapTimer struct {
 	slow        int       // laps in a row before this one
 	admit       time.Duration
 	lastRefusal time.Time
+	burst       time.Time // when it began; zero after a brisk lap
 }
 
 func (l *lapTimer) overloaded() bool { return l.began.Sub(l.lastRefusal) < calmTime }
+
+// queueingSince returns when the present queue formed, or the zero time.
+func (l *lapTimer) queueingSince(now time.Time) time.Time {
+	if now.Sub(l.burst) < burstTime {
+		return l.burst
+	}
+	return l.began
+}
+
+// idle notes that no socket is ready, which a full pass cannot tell.
+func (l *lapTimer) idle() { l.began, l.visits, l.burst = time.Time{}, 0, time.Time{} }
 
 // beginPass returns what the pass that begins now must refuse.
 func (l *lapTimer) beginPass(now time.Time) refusal {
@@ -70,6 +90,11 @@ func (l *lapTimer) endPass(now time.Time, visits, sockets int, more bool) (lap t
 	lap = now.Sub(l.began)
 	if l.slow++; lap <= slowLap {
 		l.slow = 0
+	}
+	if lap <= briskLap {
+		l.burst = time.Time{}
+	} else if l.burst.IsZero() {
+		l.burst = l.began
 	}
 	if lap > aimedLap {
 		l.admit = max(time.Duration(float64(l.admit)*float64(aimedLap)/float64(lap)), leastAdmit)

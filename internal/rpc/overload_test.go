@@ -81,3 +81,98 @@ func TestInlineCallsAreRefusedLast(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstIsOneQueueAndLastingOverloadIsMany(t *testing.T) {
+	var l lapTimer
+	began := time.Now()
+	now := began
+	lap := func(length time.Duration) {
+		l.beginPass(now)
+		now = now.Add(length)
+		l.endPass(now, 1, 1, false)
+	}
+	expect := func(when string, want time.Time) {
+		t.Helper()
+		if got := l.queueingSince(now); !got.Equal(want) {
+			t.Errorf("%s: queueing since %v, want %v", when, got, want)
+		}
+	}
+	lap(2 * briskLap)
+	lap(2 * briskLap)
+	expect("in a burst", began)
+	lap(burstTime)
+	expect("between the laps of lasting overload", time.Time{})
+	l.beginPass(now)
+	expect("in one of them", now)
+	lap(briskLap)
+	began = now
+	lap(2 * briskLap)
+	expect("in the next burst", began)
+	l.beginPass(now)
+	l.endPass(now, 1, 2, true)
+	l.idle()
+	expect("when a full pass has left nothing", time.Time{})
+}
+
+// crowdOut fills a method's line until the test ends.
+func crowdOut(t *testing.T, m *method) {
+	blocked := &blocker{reached: make(chan struct{}), release: t.Context().Done()}
+	for !m.line.Crowded() {
+		m.line.Skip(idler{})
+	}
+	m.line.Join(blocked)
+	<-blocked.reached
+}
+
+// An idler never tells its line that it has begun.
+type idler struct{}
+
+func (idler) Run()         {}
+func (idler) GiveUp() bool { return false }
+
+// A blocker stops a line that has no patience.
+type blocker struct {
+	idler
+	reached chan struct{}
+	release <-chan struct{}
+}
+
+func (b *blocker) GiveUp() bool {
+	close(b.reached)
+	<-b.release
+	return true
+}
+
+func TestUrgentAndVitalCallsPassALineThatStands(t *testing.T) {
+	f := start(t, setup{prepare: func(s *Server) {
+		s.Urgent(unaryPath, func([]byte) bool { return true })
+		s.Vital(duplexPath)
+		for _, path := range []string{unaryPath, duplexPath} {
+			s.methods[path].line = s.workers.NewLine(0)
+			crowdOut(t, s.methods[path])
+		}
+	}})
+	c := f.raw()
+	for _, path := range []string{unaryPath, duplexPath} {
+		c.call(path, &testpb.Empty{})
+		if got := c.awaitStatus(); got != "0" {
+			t.Errorf("%s ended with status %s", path, got)
+		}
+	}
+}
+
+func TestALineThatIsOutOfPatienceRefusesCallsAndNoStream(t *testing.T) {
+	c := start(t, setup{prepare: func(s *Server) {
+		for _, m := range s.methods {
+			for m.line = s.workers.NewLine(0); !m.line.Crowded(); {
+				m.line.Skip(idler{})
+			}
+		}
+	}}).raw()
+	for path, want := range map[string]string{unaryPath: "8", duplexPath: "0"} {
+		c.call(path, &testpb.Empty{})
+		if got := c.awaitStatus(); got != want {
+			t.Errorf("%s ended with status %s, want %s", path, got, want)
+		}
+	}
+}

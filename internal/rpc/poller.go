@@ -86,6 +86,8 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 		}
 		if n = p.collect(p.events); n == 0 {
 			p.unmute()
+			p.laps.idle()
+			cores.NoteQueue(time.Time{})
 		}
 		return n > 0
 	}
@@ -94,10 +96,12 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 			lastEager = terms.now
 		}
 	}
+	defer cores.NoteQueue(time.Time{})
 	for p.await(ready) {
 		now := time.Now()
 		more := n == len(p.events)
 		terms = pass{now: now, refusing: p.laps.beginPass(now)}
+		cores.NoteQueue(p.laps.queueingSince(now))
 		if p.muted {
 			burst(serve)
 		} else {
@@ -107,6 +111,7 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 			runtime.Gosched() // let the handlers keep up
 		}
 		if took, over := p.laps.endPass(time.Now(), n, p.count(), more); over {
+			cores.NoteQueue(p.laps.queueingSince(now))
 			onLap(took)
 		}
 

@@ -5,6 +5,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 // A relay passes frames from a source to a sink in order, and converts several
@@ -56,7 +58,10 @@ func (r relay) run(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error {
+		// When the sink gives way, the rest soon run out of parcels.
+		turn := cores.Turn{Rank: cores.Upkeep}
 		for p := range busy {
+			turn.Stride()
 			if err := <-p.converted; err != nil {
 				return err
 			}

@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -118,6 +119,7 @@ func (h *Hub) Swapped() { h.inbox.put((*work).jump) }
 func (h *Hub) Run(ctx context.Context) {
 	progress := time.NewTicker(cmp.Or(h.opts.ProgressInterval, DefaultProgressInterval))
 	defer progress.Stop()
+	turn := cores.Turn{Rank: cores.Deferrable}
 	for {
 		select {
 		case <-ctx.Done():
@@ -129,6 +131,7 @@ func (h *Hub) Run(ctx context.Context) {
 			h.do(h.inbox.take())
 			if h.catchUp(); len(h.runnable) > 0 {
 				h.inbox.wake.Raise()
+				turn.Stride()
 			}
 		}
 	}

@@ -1,0 +1,119 @@
+package cores
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// A Rank says how much of a contended processor some bulk work gets.
+type Rank int
+
+const (
+	// Deferrable work can wait, and there may be any amount of it at once.
+	Deferrable Rank = iota
+	// Upkeep is the few tasks that keep the file up to date.
+	Upkeep
+)
+
+const (
+	// A turn lasts at least this long, by rank.
+	deferrableTurn = 500 * time.Microsecond
+	upkeepTurn     = 4 * time.Millisecond
+	// So that bulk work never starves, it lasts a fairShare of the wait for it, up to Go's own slice.
+	fairShare   = 4
+	longestTurn = 10 * time.Millisecond
+	// stepsPerLook spreads the cost of reading the clock.
+	stepsPerLook = 32
+
+	// Bulk work that waits contendedWait for a processor rests while requests
+	// have been queueing for over pressingWait, but no longer than longestRest.
+	contendedWait = time.Millisecond
+	pressingWait  = 40 * time.Millisecond
+	longestRest   = 200 * time.Millisecond
+	restStep      = 5 * time.Millisecond
+)
+
+// queued has an element for each deferrable task in the scheduler's queue. The others wait outside.
+var queued = make(chan struct{}, max(Most()/2, 1))
+
+// A Turn makes one goroutine's bulk work give way to requests, which need a
+// processor about seven times each. Left alone, Go would run the work for 10 to
+// 20 ms each time. Worse, while goroutines keep waking one another, it takes
+// those that the network has woken only once in 61 such slices.
+//
+// While a processor is idle, giving way costs next to nothing.
+type Turn struct {
+	Rank  Rank
+	steps uint
+	ends  time.Time // zero until the first look, which short work never gets to
+}
+
+// Step counts a few microseconds of work, and lets others run if the turn is over.
+func (t *Turn) Step() {
+	if t.steps++; t.steps%stepsPerLook == 0 {
+		t.Stride()
+	}
+}
+
+// Stride is Step for larger pieces of work.
+func (t *Turn) Stride() {
+	var waited time.Duration
+	switch {
+	case t.ends.IsZero():
+	case time.Until(t.ends) > 0:
+		return
+	case t.Rank == Deferrable:
+		queued <- struct{}{}
+		waited = GiveWay()
+		<-queued
+	default:
+		waited = GiveWay()
+	}
+	t.ends = time.Now().Add(t.Rank.turnAfter(waited))
+}
+
+func (r Rank) turnAfter(waited time.Duration) time.Duration {
+	least := deferrableTurn
+	if r == Upkeep {
+		least = upkeepTurn
+	}
+	return min(max(waited/fairShare, least), longestTurn)
+}
+
+// GiveWay lets every goroutine run that is ready, and returns how long that took.
+// If processors are short and requests are queueing, it then waits for those too.
+func GiveWay() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	waited := time.Since(began)
+	rest(waited)
+	return waited
+}
+
+func rest(waited time.Duration) {
+	for began := time.Now(); waited >= contendedWait && pressed() && time.Since(began) < longestRest; {
+		time.Sleep(restStep)
+	}
+}
+
+var (
+	epoch = time.Now()
+	// queueingSince counts from epoch. It is zero while no request waits.
+	queueingSince atomic.Int64
+)
+
+// NoteQueue takes the time at which the front end began on the requests that it
+// is still working through, or the zero time once it is through.
+func NoteQueue(since time.Time) {
+	if since.IsZero() {
+		queueingSince.Store(0)
+	} else {
+		queueingSince.Store(int64(since.Sub(epoch)))
+	}
+}
+
+func pressed() bool {
+	since := queueingSince.Load()
+	return since != 0 && time.Since(epoch)-time.Duration(since) > pressingWait
+}
