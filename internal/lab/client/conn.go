@@ -39,6 +39,8 @@ type leanConn struct {
 	address *url.URL
 	token   string
 	err     error // set once the connection is broken
+	// greeting gets nil with the server's first settings, or else err.
+	greeting chan error
 
 	streams []*leanStream // in order of ID
 	nextID  uint32
@@ -59,7 +61,7 @@ type leanConn struct {
 
 func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *leanConn {
 	c := &leanConn{
-		loop: loop, socket: socket, address: address, token: token,
+		loop: loop, socket: socket, address: address, token: token, greeting: make(chan error, 1),
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 	}
 	c.decoder = hpack.NewDecoder(headerTableBytes, c.header.add)
@@ -76,6 +78,13 @@ func (c *leanConn) begin() {
 	c.writeFrame(http2.FrameSettings, 0, 0, nil)
 	if c.socket.tls != nil {
 		c.read() // the handshake may have read past its own end
+	}
+}
+
+func (c *leanConn) greet(err error) {
+	select {
+	case c.greeting <- err:
+	default:
 	}
 }
 
@@ -207,6 +216,7 @@ func (c *leanConn) fail(cause error) {
 		return
 	}
 	c.err = status.Errorf(codes.Unavailable, "connection to %s: %v", c.address.Host, cause)
+	c.greet(c.err)
 	delete(c.loop.conns, int32(c.socket.fd))
 	_ = c.loop.poll(unix.EPOLL_CTL_DEL, c.socket.fd, 0) // closing is not enough while a forked child shares the socket
 	c.socket.close()

@@ -45,6 +45,16 @@ func (d Dialer) Dial(ctx context.Context, endpoint string) (Conn, error) {
 		socket.close()
 		return nil, errLoopEnded
 	}
+	// Like grpc-go, it makes no call until the server has taken the connection up.
+	select {
+	case err = <-conn.greeting:
+	case <-ctx.Done():
+		err = ctx.Err()
+		d.Loop.Post(conn.Close)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return conn, nil
 }
 

@@ -159,6 +159,7 @@ func (c *leanConn) handleSettings(payload []byte) {
 			c.streamWindow = int(value)
 		}
 	}
+	c.greet(nil)
 	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 	c.sendBacklog()
 }
