@@ -28,8 +28,13 @@ const (
 	eagerStreak = 8
 )
 
-// longPass is how long the poller may work before it lets the handlers have a turn.
-const longPass = time.Millisecond
+const (
+	// After a pass that took longPass, the poller lets the handlers have a turn.
+	longPass = time.Millisecond
+	// Within a pass it does so every longestStretch. Otherwise the reads that it has
+	// taken would run out of time behind those that it is taking, and all come again.
+	longestStretch = 5 * time.Millisecond
+)
 
 // A pass over many ready sockets is shared among goroutines: one for each
 // leastShare of them, and for each processorsPerShare processors.
@@ -159,7 +164,12 @@ func (s *share) Run() {
 	if s.parser.framer == nil {
 		s.parser.init()
 	}
+	began := time.Now()
 	for _, event := range s.events {
+		if time.Since(began) > longestStretch {
+			runtime.Gosched()
+			began = time.Now()
+		}
 		p.mu.Lock()
 		c := p.conns[int(event.Fd)]
 		p.mu.Unlock()
