@@ -2,21 +2,16 @@ package backend
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 )
 
-const (
-	// mergeSize is the size up to which bbolt merges a leaf with its sibling.
-	mergeSize = int(pageSize * appendFill / 2)
-	// recountEvery is how many bytes of new garbage pay for one count of a leaf
-	// that does not look ready. It makes up for the tally that a restart loses.
-	recountEvery = pageSize
-)
+// mergeSize is the size up to which bbolt merges a leaf with its sibling.
+const mergeSize = int(pageSize * appendFill / 2)
 
 // A tally is the garbage in each leaf, in bytes. It only says where to look, so
-// it may be wrong either way.
+// it may be wrong either way. A restart or a swap loses it, so a leaf that has
+// none is counted when its first garbage turns up.
 type tally []int32
 
 func (t *tally) of(leaf node) *int32 {
@@ -46,8 +41,10 @@ func (s *Sweep) Thin(b Bucket, known [][]byte, isGarbage func(key, value []byte)
 			found += t.weigh(leaf, rest[0])
 		}
 		if found > 0 {
-			*s.tally.of(leaf) += int32(found)
-			err = t.thin(leaf, found > rand.IntN(recountEvery))
+			tallied := s.tally.of(leaf)
+			uncounted := *tallied == 0
+			*tallied += int32(found)
+			err = t.thin(leaf, uncounted)
 		}
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 
 var (
 	turnoverStages  = flag.Int("stages", 5, "stages of BenchmarkTurnover, each twice as long as the one before")
-	turnoverRestart = flag.Int("restart", -1, "the stage of BenchmarkTurnover, from 0, that begins with a restart")
+	turnoverRestart = flag.Int("restart", math.MaxInt, "BenchmarkTurnover restarts after every so many writes")
 	turnoverUniform = flag.Bool("uniform", false, "BenchmarkTurnover draws keys evenly, not by Zipf's law")
 )
 
@@ -52,14 +53,14 @@ func BenchmarkTurnover(b *testing.B) {
 	for stage := range *turnoverStages {
 		count := 4 * perCompaction << stage
 		b.Run(fmt.Sprint("to-", written+count), func(b *testing.B) {
-			if stage == *turnoverRestart {
-				f.restart()
-			}
 			cpuBefore, diskBefore := f.usage()
 			for end := written + count; written < end; f.flush() {
 				f.fill(perFlush, func(int) *pb.PutRequest { return putKey(pick()) })
 				if written += perFlush; written%perCompaction == 0 {
 					f.do(compact(f.mark().Revision - perCompaction))
+				}
+				if written%*turnoverRestart == 0 {
+					f.restart()
 				}
 			}
 			cpu, disk := f.usage()
