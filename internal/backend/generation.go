@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *gene
 	}
 	if old := h.view.Load(); old != nil {
 		old.generation.end()
+	} else {
+		g.unswept = math.MaxInt64 / 2 // unknown, so overdue: or restarts could put the sweep off for ever
 	}
 	h.publish(g, layers{upper: changes, lower: noChanges, base: first, mark: mark})
 	h.wake()

@@ -55,14 +55,22 @@ func TestSweepThatIsOverdueDoesNotWaitForACheckpoint(t *testing.T) {
 	waittest.Until(t, "the sweep goes on", func() bool { return !r.hasRevision(3999) })
 }
 
-func TestBusySweepKeepsItsPaceUntilSomeoneWaits(t *testing.T) {
-	r := newReplica(t, func(l *limits) { l.sweepBytes, l.sweepPause, l.busyRate = 1<<20, time.Hour, 1 })
+// pacedReplica returns a busy replica that has been told to compact 4,000 of its
+// revisions, and whose sweep counts each step as days of writes.
+func pacedReplica(t *testing.T) *replica {
+	r := newReplica(t, func(l *limits) { l.sweepBytes, l.sweepPause, l.busyRate = 1<<20, time.Hour, 0 })
 	r.applyTo(5000)
 	r.flush()
 	check(t, r.AwaitSwept(patient(t), 0))
 	daysOfWrites := func(s *Sweep) { s.Passed(1 << 30) }
 	r.beforeSweep.Store(&daysOfWrites)
 	r.compact(4000)
+	r.flush()
+	return r
+}
+
+func TestBusySweepKeepsItsPaceUntilSomeoneWaits(t *testing.T) {
+	r := pacedReplica(t)
 	for index := uint64(5001); index < 5020; index++ {
 		r.applyTo(index)
 		r.flush()
@@ -97,6 +105,12 @@ func TestDefragmentationWaitsForTheCompactionBeforeIt(t *testing.T) {
 	if bytes.Contains(file, valueAt(3999)) || !bytes.Contains(file, valueAt(4000)) {
 		t.Fatal("the new file should hold the value at the floor, and none below")
 	}
+}
+
+func TestSweepThatARestartInterruptedDoesNotWait(t *testing.T) {
+	r := pacedReplica(t)
+	r.restart()
+	waittest.Until(t, "the history starts at the floor", func() bool { return r.oldestRevision() == 4000 })
 }
 
 func TestReplayAfterASwapGetsOneFlushOfRoom(t *testing.T) {
