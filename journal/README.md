@@ -21,6 +21,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [deferring-scattered-changes](deferring-scattered-changes.md) | Writing a third of the index's pages, and the flush period |
 | [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file |
 | [sparing-sparse-leaves](sparing-sparse-leaves.md) | Compaction leaves garbage whose removal frees no page: half the disk writes, for a longer transfer |
+| [pacing-the-sweep](pacing-the-sweep.md) | Spreading compaction's scattered writes, a disk that stalls on them, and files that grew with each restart |
 | [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
 | [lagging-watchers](lagging-watchers.md) | Feeding watchers from a peer, against moving them or waiting |
 

@@ -77,7 +77,7 @@ and 204 MB in two runs, against 110 MB when steady, and the catch-up was no long
 memory, 4 GB, a 100 MB/s link). I expected more. The rest is spread over bbolt's dirty pages, the log's read-ahead and
 frames from the leader, and doubled by the collector.
 
-## What is left: write stalls on a shared disk
+## Write stalls on a shared disk
 
 At 8 GB, with five replicas on one disk, the steady write p99 was 0.2 to 1.8 s in five runs on the benchmark machine, and one
 read took 654 ms. On another machine of the same kind, log syncs averaged under 1.6 ms in every second sampled, and on five
@@ -95,8 +95,7 @@ was wrong. The disk's counters, each second of one more run (`e57814f`, seed 201
 
 So the device itself slowed tenfold for five seconds, at a rate of writes that it otherwise carries easily, just after the
 first burst of scattered pages. Why is hidden in the host. What is ours is the burst: all five replicas start to sweep at the
-same log entry, at up to half of their flushers' time. Spreading each sweep over the time to the next compaction is the
-next thing to try, and has not been.
+same log entry, at up to half of their flushers' time. [Pacing the sweep](pacing-the-sweep.md) takes it from there.
 
 ## The lesson
 

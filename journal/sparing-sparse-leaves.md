@@ -83,8 +83,9 @@ These were measured before index writes were deferred, so all page counts are hi
 - **Testing the neighbours at every removal cost more CPU than the writes that it saved:** 20 us a write, against 6. Testing
   a quarter as often saved 8 us and took 6% more room. So the flusher keeps a tally of garbage bytes for each page, 2 MB
   for 8 GB, and tests a leaf when the tally says that it is ready (`1afb31b`). The tally is only a hint, and no removal rests on it.
-- **A restart or a swap loses the tally.** A leaf is therefore also recounted at random, once for each page's worth of new
-  garbage. With `-restart 3`, bytes in use were 9% higher a million writes later, and 3% after three million.
+- **A restart or a swap loses the tally.** A leaf was therefore also recounted at random, once for each page's worth of new
+  garbage. After one restart, bytes in use were 9% higher a million writes later, and 3% after three million. Frequent
+  restarts [needed a better rule](pacing-the-sweep.md#what-pacing-uncovered-files-that-grew-with-each-restart).
 
 ## Wrong guesses
 
