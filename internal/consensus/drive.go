@@ -154,6 +154,7 @@ func (n *Node) receive(m *raftpb.Message) {
 			n.tickWithLeader()
 		}
 	default:
+		skipCommitted(m, n.raft.BasicStatus().GetCommit())
 		n.step(m)
 		n.refillsDue = n.refillsDue || n.refills[m.GetFrom()] != nil
 	}

@@ -169,3 +169,14 @@ func (n *Node) refillAppend(r *refill, prev uint64, entries []*raftpb.Entry) (m 
 	})
 	return m
 }
+
+// skipCommitted makes an append that straddles the follower's commit index start
+// there, as the leader could have sent it. Raft would drop it whole, and reject all
+// that follow. Such an append comes when raft takes over from a refill.
+func skipCommitted(m *raftpb.Message, commit uint64) {
+	if m.GetType() != raftpb.MsgApp || commit <= m.GetIndex() || commit-m.GetIndex() >= uint64(len(m.GetEntries())) {
+		return
+	}
+	known := commit - m.GetIndex()
+	m.Index, m.LogTerm, m.Entries = &commit, m.Entries[known-1].Term, m.Entries[known:]
+}

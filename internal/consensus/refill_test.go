@@ -90,3 +90,13 @@ func TestTheApplierReadsItsBacklogAhead(t *testing.T) {
 	must(t, err)
 	storetest.Equal(t, "entries read ahead", len(entries), 3)
 }
+
+// The refill's appends and raft's first ones overlap, and end at different entries.
+func TestAnAppendThatStraddlesTheCommitIndexIsTaken(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgApp, 2, 1, entriesAfter(1, 1, 1, 5, 6))
+	r.hear(raftpb.MsgApp, 2, 1, entriesAfter(3, 1, 1, 7, 6))
+	storetest.Equal(t, "last index", r.Store.LastIndex(), 10)
+	r.hear(raftpb.MsgApp, 2, 1, entriesAfter(2, 1, 1, 4, 6))
+	storetest.Equal(t, "last index after an append that has nothing new", r.Store.LastIndex(), 10)
+}
