@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/peer"
 )
@@ -89,4 +91,25 @@ func unpack(body []byte) []byte {
 		return nil
 	}
 	return frame
+}
+
+// A Packer packs entries for read replicas, within the same limits. One goroutine may use it at a time.
+type Packer struct{ packer packer }
+
+// Pack appends to b the packed form of an encoded message of entries, or reports that it should go as it is.
+func (p *Packer) Pack(b, message []byte) ([]byte, bool) {
+	p.packer.forget()
+	packed := p.packer.pack(message)
+	return append(binary.AppendUvarint(b, 0), packed...), packed != nil
+}
+
+// UnpackEntries reverses Pack. It returns nil if that is impossible.
+func UnpackEntries(packed []byte) []*raftpb.Entry {
+	frame := unpack(packed)
+	defer peer.Return(frame)
+	var m raftpb.Message
+	if frame == nil || proto.Unmarshal(frame[1:], &m) != nil {
+		return nil
+	}
+	return m.Entries
 }

@@ -150,7 +150,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 }
 
 func (f *Follower) newSearch() *search {
-	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load()}, asked: []string{f.URL}}
+	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true}, asked: []string{f.URL}}
 	if f.latest != nil {
 		s.stagger = f.latest.stagger()
 	}

@@ -62,6 +62,8 @@ type request struct {
 	TakesFile bool
 	// Desperate also accepts the leader, which is otherwise spared.
 	Desperate bool
+	// Unpacks says that the replica can take packed entries, as earlier versions cannot.
+	Unpacks bool
 }
 
 // answer accepts a request, or says where else to ask.
@@ -111,6 +113,7 @@ type ack struct {
 const (
 	frameEntries byte = iota + 1
 	frameBeat
+	framePacked
 )
 
 var errBadFrame = errors.New("malformed frame in a feed")
@@ -126,12 +129,22 @@ func (b beat) frame() ([]byte, error) {
 
 // decodeFrame returns the beat in a frame, or else its entries.
 func decodeFrame(frame []byte) (*beat, []*raftpb.Entry, error) {
-	if len(frame) > 0 && frame[0] == frameBeat {
-		b := new(beat)
-		return b, nil, json.Unmarshal(frame[1:], b)
+	if len(frame) == 0 {
+		return nil, nil, errBadFrame
 	}
 	var m raftpb.Message
-	if len(frame) == 0 || frame[0] != frameEntries || proto.Unmarshal(frame[1:], &m) != nil || len(m.Entries) == 0 {
+	switch kind, body := frame[0], frame[1:]; kind {
+	case frameBeat:
+		b := new(beat)
+		return b, nil, json.Unmarshal(body, b)
+	case framePacked:
+		m.Entries = consensus.UnpackEntries(body)
+	case frameEntries:
+		if proto.Unmarshal(body, &m) != nil {
+			return nil, nil, errBadFrame
+		}
+	}
+	if len(m.Entries) == 0 {
 		return nil, nil, errBadFrame
 	}
 	return nil, m.Entries, nil

@@ -33,21 +33,14 @@ type Server struct {
 	below []*downstream
 	turns turns
 
-	// latest is the last frame made. The downstreams that keep up all want it.
-	latestMu sync.Mutex
-	latest   excerpt
-}
-
-// excerpt is a frame of the entries after one index, through another.
-type excerpt struct {
-	after, through uint64
-	frame          []byte
+	framer framer
 }
 
 // downstream is one replica being fed. Its fields are guarded by Server.mu.
 type downstream struct {
-	id  uint64
-	url string
+	id      uint64
+	url     string
+	unpacks bool
 	// hold is the index after which it still needs the log.
 	hold uint64
 	// fetching is set until it has its file.
@@ -66,7 +59,7 @@ func (t *turns) next(now time.Time) time.Duration {
 
 // NewServer registers the feed service with the network.
 func NewServer(o ServerOptions) *Server {
-	s := &Server{ServerOptions: o, started: time.Now()}
+	s := &Server{ServerOptions: o, started: time.Now(), framer: framer{store: o.Store}}
 	o.Network.Handle(peer.Feed, s.serve)
 	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
 		func() float64 {
@@ -166,7 +159,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		}
 		return nil, reply
 	}
-	d := &downstream{id: id, url: req.URL, hold: max(req.After, oldest), fetching: reply.TooOld}
+	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, hold: max(req.After, oldest), fetching: reply.TooOld}
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile = oldest
 	}
@@ -229,7 +222,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 
 // sendEntries sends one frame of the entries after sent, and returns the last index in it.
 func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint64, error) {
-	e, err := s.excerpt(sent)
+	e, err := s.framer.after(sent, d.unpacks)
 	if err != nil {
 		return 0, err
 	}
@@ -237,27 +230,4 @@ func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint6
 	d.hold = e.through
 	s.mu.Unlock()
 	return e.through, conn.WriteFrames(e.frame)
-}
-
-func (s *Server) excerpt(after uint64) (excerpt, error) {
-	s.latestMu.Lock()
-	e := s.latest
-	s.latestMu.Unlock()
-	if e.after == after && e.frame != nil {
-		return e, nil
-	}
-	entries, err := s.Store.Log.Entries(after+1, s.Store.Applier.Applied()+1, maxFrameBytes)
-	if err != nil {
-		return excerpt{}, err
-	}
-	e = excerpt{after: after, through: after + uint64(len(entries))}
-	if e.frame, err = entriesFrame(entries); err != nil {
-		return excerpt{}, err
-	}
-	s.latestMu.Lock()
-	defer s.latestMu.Unlock()
-	if e.through >= s.latest.through {
-		s.latest = e
-	}
-	return e, nil
 }

@@ -1,0 +1,36 @@
+package follow
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/store/storetest"
+)
+
+func TestFramesArePackedOnlyForThoseThatUnpack(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	s := &session{Follower: New(Options{Store: disk.Store, Metrics: prometheus.NewRegistry()})}
+	command, err := state.Internal(&pb.PutRequest{Key: []byte("key"), Value: bytes.Repeat([]byte("text"), 4096)})
+	storetest.Must(t, err)
+	before := s.received.Load()
+	entry := &raftpb.Entry{Index: new(before + 1), Term: new(uint64(2)), Data: command}
+	storetest.Must(t, s.take(t.Context(), []*raftpb.Entry{entry}))
+	storetest.Must(t, disk.Applier.Await(t.Context(), before+1))
+
+	f := framer{store: disk.Store}
+	for _, unpacks := range []bool{true, false, true} {
+		e, err := f.after(before, unpacks)
+		storetest.Must(t, err)
+		storetest.Equal(t, "smaller than the command", len(e.frame) < len(command), unpacks)
+		if _, got, err := decodeFrame(e.frame); err != nil || len(got) != 1 || !proto.Equal(got[0], entry) {
+			t.Errorf("decoded %d entries and %v, want the one that was logged", len(got), err)
+		}
+	}
+}
