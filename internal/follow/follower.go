@@ -37,8 +37,6 @@ type Options struct {
 	// Seeds are peer URLs of the cluster, and URL is this replica's own.
 	Seeds []string
 	URL   string
-	// Hold returns the index past which the log should not be trimmed.
-	Hold func() uint64
 
 	Store   *store.Store
 	Network *peer.Network
@@ -50,6 +48,8 @@ type Options struct {
 // Follower keeps a read replica attached to the tree and fed.
 type Follower struct {
 	Options
+	// Below feeds the replicas under this one. It must be set before Run.
+	Below    *Server
 	position atomic.Pointer[Position]
 	// received is the last index handed to the applier.
 	received atomic.Uint64
@@ -190,7 +190,7 @@ func (f *Follower) keepLog(ctx context.Context) error {
 		}
 		f.logMu.Lock()
 		err := f.Store.SyncLog(ctx)
-		f.Store.Trim(f.Store.Applier.Applied(), f.Hold())
+		f.Store.Trim(f.Store.Applier.Applied(), f.Below.Hold())
 		f.logMu.Unlock()
 		if err != nil {
 			return err

@@ -1,20 +1,27 @@
 package follow
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/swapline/swapline/internal/consensus"
 	"github.com/swapline/swapline/internal/store"
 )
 
+// maxRelayed is the largest frame that is kept to be passed on. With maxApplying
+// of them, an idle replica is left holding 2 MB at most.
+const maxRelayed = 128 << 10
+
 // framer turns the log into frames. The downstreams that keep up all want the
-// same one, so it is encoded and packed once.
+// same one, so it is encoded and packed once, or passed on as it arrived.
 type framer struct {
 	store *store.Store
 
 	mu     sync.Mutex
 	latest excerpt
-	packer consensus.Packer
+	// arrived holds the last frames from a read replica's own upstream, oldest first.
+	arrived []excerpt
+	packer  consensus.Packer
 }
 
 // excerpt is a frame of the entries after one index, through another.
@@ -23,13 +30,41 @@ type excerpt struct {
 	frame          []byte
 }
 
-// after returns the next frame for a downstream that has the entries through index.
-func (f *framer) after(index uint64, unpacks bool) (excerpt, error) {
-	if !unpacks || f.store.Log.OnDiskOnly(index+1) { // nobody else should wait for the disk
-		return f.read(index)
+// relay keeps a frame from the upstream.
+func (f *framer) relay(e excerpt) {
+	if len(e.frame) > maxRelayed {
+		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if len(f.arrived) == maxApplying {
+		f.arrived = slices.Delete(f.arrived, 0, 1)
+	}
+	f.arrived = append(f.arrived, e)
+}
+
+// after returns the next frames for a downstream that has the entries through
+// index, and the last index in them.
+func (f *framer) after(index uint64, unpacks bool) (frames [][]byte, through uint64, err error) {
+	if !unpacks || f.store.Log.OnDiskOnly(index+1) { // nobody else should wait for the disk
+		e, err := f.read(index)
+		return [][]byte{e.frame}, e.through, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range f.arrived {
+		if e.after == index && e.through <= f.store.Applier.Applied() {
+			frames, index = append(frames, e.frame), e.through
+		}
+	}
+	if len(frames) > 0 {
+		return frames, index, nil
+	}
+	e, err := f.packLocked(index)
+	return [][]byte{e.frame}, e.through, err
+}
+
+func (f *framer) packLocked(index uint64) (excerpt, error) {
 	if f.latest.after == index && f.latest.frame != nil {
 		return f.latest, nil
 	}

@@ -26,11 +26,18 @@ func TestFramesArePackedOnlyForThoseThatUnpack(t *testing.T) {
 
 	f := framer{store: disk.Store}
 	for _, unpacks := range []bool{true, false, true} {
-		e, err := f.after(before, unpacks)
+		frames, _, err := f.after(before, unpacks)
 		storetest.Must(t, err)
-		storetest.Equal(t, "smaller than the command", len(e.frame) < len(command), unpacks)
-		if _, got, err := decodeFrame(e.frame); err != nil || len(got) != 1 || !proto.Equal(got[0], entry) {
+		storetest.Equal(t, "smaller than the command", len(frames[0]) < len(command), unpacks)
+		if _, got, err := decodeFrame(frames[0]); err != nil || len(got) != 1 || !proto.Equal(got[0], entry) {
 			t.Errorf("decoded %d entries and %v, want the one that was logged", len(got), err)
 		}
 	}
+
+	f.relay(excerpt{after: before, through: before + 1, frame: []byte("applied")})
+	f.relay(excerpt{after: before + 1, through: before + 2, frame: []byte("not yet applied")})
+	frames, through, err := f.after(before, true)
+	storetest.Must(t, err)
+	storetest.Equal(t, "passed on as it arrived", string(bytes.Join(frames, nil)), "applied")
+	storetest.Equal(t, "through", through, before+1)
 }

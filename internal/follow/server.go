@@ -220,14 +220,14 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 	return nil
 }
 
-// sendEntries sends one frame of the entries after sent, and returns the last index in it.
+// sendEntries sends some of the entries after sent, and returns the last index among them.
 func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint64, error) {
-	e, err := s.framer.after(sent, d.unpacks)
+	frames, through, err := s.framer.after(sent, d.unpacks)
 	if err != nil {
 		return 0, err
 	}
 	s.mu.Lock()
-	d.hold = e.through
+	d.hold = through
 	s.mu.Unlock()
-	return e.through, conn.WriteFrames(e.frame)
+	return through, conn.WriteFrames(frames...)
 }

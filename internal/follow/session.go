@@ -118,6 +118,7 @@ func (s *session) receive(ctx context.Context) error {
 		switch {
 		case err != nil:
 		case b == nil:
+			s.relay(frame, entries)
 			err = s.take(ctx, entries)
 		default:
 			err = s.hear(*b)
@@ -173,6 +174,12 @@ func (s *session) ack(a ack) {
 	if err := peer.WriteJSON(s.conn, a); err != nil {
 		s.end(err)
 	}
+}
+
+// relay keeps a frame for the replicas below, who get it once it has been applied here.
+func (s *session) relay(frame []byte, entries []*raftpb.Entry) {
+	after := entries[0].GetIndex() - 1
+	s.Below.framer.relay(excerpt{after: after, through: after + uint64(len(entries)), frame: frame})
 }
 
 // take logs entries, for the replicas below, and applies them.

@@ -160,11 +160,12 @@ func (r *Replica) wireFeeds(position func() follow.Position) {
 func (r *Replica) wireReadReplica() {
 	c := r.config
 	follower := follow.New(follow.Options{
-		Seeds: c.Follow, URL: c.PeerURLs[0], Hold: func() uint64 { return r.feeds.Hold() },
+		Seeds: c.Follow, URL: c.PeerURLs[0],
 		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.source = follower
 	r.wireFeeds(follower.Position)
+	follower.Below = r.feeds
 }
 
 func (r *Replica) wireMember() (err error) {
