@@ -23,7 +23,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [sparing-sparse-leaves](sparing-sparse-leaves.md) | Compaction leaves garbage whose removal frees no page: half the disk writes, for a longer transfer |
 | [pacing-the-sweep](pacing-the-sweep.md) | Spreading compaction's scattered writes, a disk that stalls on them, and files that grew with each restart |
 | [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
-| [lagging-watchers](lagging-watchers.md) | Feeding watchers from a peer, against moving them or waiting |
+| [lagging-watchers](lagging-watchers.md) | Borrowing events from a peer, against moving them or waiting |
 
 ## Consensus
 
@@ -40,6 +40,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
 | [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |
+| [busy-and-frozen-upstreams](busy-and-frozen-upstreams.md) | Rounds that skip a busy inner replica, leaving a silent one early, and packed feeds |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |
 
 ## Clients

@@ -23,3 +23,20 @@ just before the heartbeat, the heartbeat was thought too early to stand in for i
 What is left on a follower is ten heartbeats, four beats and four peers' reports a second. A leader sends forty heartbeats
 and is woken by the answers. Heartbeats could slow down while nothing happens, but leases' clocks stop after three missed
 ones, and the interval is the operator's setting. That was not built.
+
+## Two more attempts
+
+A trace of a follower under `swapline host`, pinned to one core, counted 10 heartbeats, 3.6 reports, 4 beats and about 3
+pings of calls' connections each second. Each pair below ran side by side for 12 s on the busy machine. One follower also
+fed a read replica, which adds about 0.15%; it is left out.
+
+| | The other followers | The leader | The read replica |
+|---|---|---|---|
+| Before, two runs | 0.49-0.62% | 0.70, 0.79% | 0.37, 0.38% |
+| Without watchers, the check on them runs once a second and not four times (`35ab21b`) | 0.43-0.53% | 0.69, 0.70% | 0.30, 0.30% |
+| Before, one run | 0.52-0.59% | 0.80% | 0.30% |
+| `--heartbeat-interval 200` | 0.29-0.34% | 0.44% | 0.33% |
+
+So what is left is heartbeats, and an operator who wants every voter under 0.5% can have that with one flag. The default
+stays: a follower's lease clock runs on for three missed heartbeats, and a busy cluster needs that time to be short.
+I told leader from follower by which used the most, and did not ask them.

@@ -67,3 +67,11 @@ was dropped.
 Six safeguards were removed one at a time. Five failed a test at once: progress for a watcher that is behind, a future start
 revision across a swap, keeping a revision whole, parking ahead of the file, and the lease rebuild's race. The sixth, a watcher
 that wants previous values and arrives during a fetch from a peer, passed, and now has a test.
+
+## What the p99 of a broadcast measures
+
+One replica on four cores had 8,000 watchers, and took 30 broadcasts. Its profile has 49% in writing to sockets, 8% in the
+hub, and 11% in starting goroutines and growing their stacks. The p99 was 131 to 156 ms in six runs with seed 1, and 58 and 60 ms with seeds 2 and 3.
+With so few broadcasts the p99 is the slowest of them, and their sizes follow the dataset's. All but one took under 75 ms. That
+one was 48,000 bytes, or 384 MB for the replica to send, and one lap of the load generator then took 146 to 183 ms. So the
+figure depends on the largest value drawn. The generator was left as it is.
