@@ -96,7 +96,7 @@ func (c *Checkpoint) use(read func(*base) error) error {
 func (c *Checkpoint) Pieces(ctx context.Context, send func(offset int64, piece []byte) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return c.use(func(b *base) error { return b.verify(ctx, leisurely) })
+		return c.use(func(b *base) error { return b.verify(ctx, alongside) })
 	})
 	group.Go(func() error { return c.sendPages(ctx, send) })
 	if err := group.Wait(); err != nil {

@@ -21,8 +21,12 @@ type effort struct {
 	rank    cores.Rank
 }
 
-// leisurely is for a check that nobody waits for.
-var leisurely = effort{1, cores.Deferrable}
+var (
+	// leisurely is for a check that nobody waits for.
+	leisurely = effort{1, cores.Deferrable}
+	// alongside keeps up with the sending of the file, which cannot end before the check.
+	alongside = effort{1, cores.Upkeep}
+)
 
 func pressing() effort { return effort{min(max(runtime.GOMAXPROCS(0)/2, 1), 4), cores.Upkeep} }
 
