@@ -7,8 +7,11 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 )
 
-// Defragment rewrites this replica's file, while it goes on serving.
+// Defragment rewrites this replica's file, while it goes on serving. The round
+// lets a follower apply a compaction that has just been acknowledged. One that is
+// behind or cut off goes ahead without it, since it may need the room.
 func (r *Replica) Defragment(ctx context.Context) error {
+	r.AwaitRound(batch.Prompt)
 	return AsStatus(r.store.Backend.Defragment(ctx))
 }
 
