@@ -37,13 +37,13 @@ func (h *Handle) dropBatch() {
 // Reader returned.
 func (b *Batch) Put(bucket Bucket, key, value []byte) { b.write(bucket, put(key, value)) }
 
-// Spare is the capacity that PutWithSpare needs after a value.
-const Spare = checksumSize
+// Tailroom is the capacity that PutWithTailroom needs after a value.
+const Tailroom = checksumSize
 
-// PutWithSpare is Put for a value that also gives up the Spare bytes after it.
+// PutWithTailroom is Put for a value that also gives up the Tailroom bytes after it.
 // The flush then has no need to copy it.
-func (b *Batch) PutWithSpare(bucket Bucket, key, value []byte) {
-	b.write(bucket, change{key, value[: len(value) : len(value)+Spare]})
+func (b *Batch) PutWithTailroom(bucket Bucket, key, value []byte) {
+	b.write(bucket, change{key, value[: len(value) : len(value)+Tailroom]})
 }
 
 // Delete removes a key, if it exists. The batch keeps the slice, as Put does.

@@ -15,7 +15,7 @@ import (
 // deletes a key in the bucket itself also removes that key from the twin.
 
 // deferredBytes is how much may wait for one leaf: about eight index entries.
-// More would spare more leaves, but most commits rewrite all of the twin.
+// More would save more leaves, but most commits rewrite all of the twin.
 const deferredBytes = pageSize / 24
 
 // deferred returns the twin of a caller's bucket.
@@ -35,20 +35,20 @@ type leafChange struct {
 }
 
 // arrange returns the writes that store changes, and then removals, on top of t.
-// They refer to t's pages. Nothing is deferred in a bucket unless that spares
-// at least minSpared leaves.
-func (t *tree) arrange(changes, removals *overlay, minSpared int) (w writes, err error) {
+// They refer to t's pages. Nothing is deferred in a bucket unless that saves
+// rewriting at least minSaved leaves.
+func (t *tree) arrange(changes, removals *overlay, minSaved int) (w writes, err error) {
 	defer catchDamage(&err, debug.SetPanicOnFault(true))
 	for b := range Bucket(callerBuckets) {
 		leaves := t.byLeaf(b, merge(changes.list(b), removals.list(b)))
-		spared := 0
+		saved := 0
 		for _, leaf := range leaves {
 			if leaf.canWait() {
-				spared++
+				saved++
 			}
 		}
 		for _, leaf := range leaves {
-			if spared >= minSpared && leaf.canWait() {
+			if saved >= minSaved && leaf.canWait() {
 				w[b.deferred()] = append(w[b.deferred()], leaf.fresh...)
 				continue
 			}

@@ -124,7 +124,7 @@ func TestScatteredChangesRewriteFewPagesAndDoNotPileUp(t *testing.T) {
 }
 
 func TestSweepRemovesADeferredEntryWithTheOneThatItHides(t *testing.T) {
-	r := newReplica(t, func(l *limits) { l.minSpared = 1 })
+	r := newReplica(t, func(l *limits) { l.minSaved = 1 })
 	r.applyTo(1000)
 	r.flush()
 	b := r.Begin()
@@ -146,10 +146,10 @@ func TestSweepRemovesADeferredEntryWithTheOneThatItHides(t *testing.T) {
 func BenchmarkScatteredFlushes(b *testing.B) {
 	const keys, perSecond, seconds = 4_000_000, 6000, 48
 	for _, skewed := range []bool{true, false} {
-		for _, minSpared := range []int{math.MaxInt, defaultLimits.minSpared} {
+		for _, minSaved := range []int{math.MaxInt, defaultLimits.minSaved} {
 			for _, period := range []float64{0.25, 1, 4} {
-				b.Run(fmt.Sprintf("skewed=%t/deferring=%t/period=%gs", skewed, minSpared != math.MaxInt, period), func(b *testing.B) {
-					s := newScattered(b, keys, func(l *limits) { l.minSpared = minSpared })
+				b.Run(fmt.Sprintf("skewed=%t/deferring=%t/period=%gs", skewed, minSaved != math.MaxInt, period), func(b *testing.B) {
+					s := newScattered(b, keys, func(l *limits) { l.minSaved = minSaved })
 					if zipf := rand.NewZipf(s.rng, 1.01, 1, keys-1); skewed {
 						s.pick = func() int { return int(zipf.Uint64() * 2654435761 % keys) }
 					}

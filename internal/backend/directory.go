@@ -15,9 +15,9 @@ const (
 	generationName = "state-%06d.db"
 	temporaryName  = "staged-%d.tmp"
 
-	// spareBytes of disk are left for the log and the live file when a second
+	// reservedBytes of disk are left for the log and the live file when a second
 	// file is built.
-	spareBytes = 64 << 20
+	reservedBytes = 64 << 20
 )
 
 func (h *Handle) generationPath(number uint64) string {
@@ -110,7 +110,7 @@ func (h *Handle) removeAllBut(keep string) error {
 // of the given size fits on the disk.
 func (h *Handle) checkRoom(size int64) error {
 	free, err := disk.Free(h.opts.Dir)
-	if err == nil && size > free-spareBytes {
+	if err == nil && size > free-reservedBytes {
 		err = fmt.Errorf("a file of %d MiB does not fit in %s, which has %d MiB free: %w",
 			size>>20, h.opts.Dir, free>>20, syscall.ENOSPC)
 	}

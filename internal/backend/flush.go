@@ -31,7 +31,7 @@ func (g *generation) commit(mark Mark, changes, removals *overlay) error {
 		return nil
 	}
 	began := time.Now()
-	w, err := g.base.arrange(changes, removals, g.handle.limits.minSpared)
+	w, err := g.base.arrange(changes, removals, g.handle.limits.minSaved)
 	if err != nil {
 		return err
 	}

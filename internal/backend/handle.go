@@ -42,8 +42,8 @@ type limits struct {
 	// overlayBytes of waiting changes stop the applier. As many again may be in
 	// the flush that it waits for.
 	overlayBytes int
-	// minSpared is how many leaves of a bucket a flush must spare to defer anything.
-	minSpared int
+	// minSaved is how many leaves of a bucket deferring must save a flush, or it defers nothing.
+	minSaved int
 	// sweepBytes bounds the work of compaction in one flush; see sweepInTurn.
 	sweepBytes int
 	// sweepLeaves is how many pages compaction may rewrite in one commit.
@@ -74,7 +74,7 @@ var defaultLimits = limits{
 	flushEvery:     time.Second,
 	flushBytes:     12 << 20,
 	overlayBytes:   32 << 20,
-	minSpared:      64,
+	minSaved:       64,
 	sweepBytes:     512 << 10,
 	sweepLeaves:    1024,
 	sweepPause:     10 * time.Second,

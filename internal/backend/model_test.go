@@ -164,7 +164,7 @@ func TestBackendMatchesAModel(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &modelRun{
-				replica: newReplica(t, func(l *limits) { l.flushBytes, l.copyBytes, l.minSpared = 200<<10, 256<<10, 1 }),
+				replica: newReplica(t, func(l *limits) { l.flushBytes, l.copyBytes, l.minSaved = 200<<10, 256<<10, 1 }),
 				rng:     rand.New(rand.NewPCG(seed, 0)), state: model{}.clone(), pinned: map[*View]model{},
 			}
 			defer m.releaseViews()

@@ -68,7 +68,7 @@ func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32)
 		}
 	}
 	indexEntry, record := v.encode(old.appendSuccessorLinks(nil, v.at.revision, im.mark.Floor))
-	im.batch.PutWithSpare(recordBucket, v.recordKey, record)
+	im.batch.PutWithTailroom(recordBucket, v.recordKey, record)
 	im.index[string(v.key)] = slices.Clone(indexEntry) // without the value's buffer
 	im.last, im.mark.Revision = v.at, max(im.mark.Revision, v.at.revision)
 	return im.wrote(ctx, len(record))

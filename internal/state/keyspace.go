@@ -132,7 +132,7 @@ func (k keyspace) records(from locator, visit func(v *version) (more bool, err e
 func store(b *backend.Batch, old, next *version, floor int64) {
 	var links [maxLinkBytes]byte
 	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
-	b.PutWithSpare(recordBucket, next.recordKey, record)
+	b.PutWithTailroom(recordBucket, next.recordKey, record)
 	b.Put(indexBucket, next.key, indexEntry)
 	if old.lease == next.lease {
 		return

@@ -61,17 +61,17 @@ var sortTargets = map[pb.RangeRequest_SortTarget]func(a, b *version) int{
 type selection struct {
 	req      *pb.RangeRequest
 	versions []*version
-	spare    []version // allocated in blocks
+	block    []version // where the next versions go
 	count    int64
 	more     bool
 }
 
 func (s *selection) keep(v *version) {
-	if len(s.spare) == 0 {
-		s.spare = make([]version, min(len(s.versions)+4, 256))
+	if len(s.block) == 0 {
+		s.block = make([]version, min(len(s.versions)+4, 256))
 	}
-	s.spare[0] = *v
-	s.versions, s.spare = append(s.versions, &s.spare[0]), s.spare[1:]
+	s.block[0] = *v
+	s.versions, s.block = append(s.versions, &s.block[0]), s.block[1:]
 }
 
 // full reports whether no later key can change the result.

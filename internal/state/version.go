@@ -126,7 +126,7 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 
 // encode lays v out as locator, header, key, value in one new buffer, and
 // returns the two stored values, which overlap: the index entry is locator and
-// header, and the record is all but the locator, with backend.Spare after it.
+// header, and the record is all but the locator, with backend.Tailroom after it.
 // It points v's key, value and record key into the buffer.
 func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
@@ -139,9 +139,9 @@ func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	head = appendInt(head, int64(len(v.key)))
 
 	keyEnd := len(head) + len(v.key)
-	var spare [backend.Spare]byte
-	b := bytes.Join([][]byte{head, v.key, v.value, spare[:]}, nil) // which clears no memory first
-	b = b[:len(b)-len(spare)]
+	var tailroom [backend.Tailroom]byte
+	b := bytes.Join([][]byte{head, v.key, v.value, tailroom[:]}, nil) // which clears no memory first
+	b = b[:len(b)-len(tailroom)]
 	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], slices.Clip(b[keyEnd:])
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
 }
