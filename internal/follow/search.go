@@ -29,6 +29,8 @@ type search struct {
 	levels []level
 	// complete is set once all who were asked have answered or timed out.
 	complete bool
+	// avoided is set if the last upstream, perhaps a voter, was not asked.
+	avoided bool
 	// tooOld is set if some replica's log did not reach back far enough.
 	tooOld bool
 	// busy is set if some replica would have to finish sending a file first.
@@ -55,11 +57,11 @@ type outcome struct {
 
 // foundedAgain reports whether another cluster has taken this one's place. One
 // stranger proves nothing beside voters: its address may just have been reused.
-// Nor does a search that was cut short, which may not have heard the voters.
-func (s *search) foundedAgain() bool { return s.complete && s.strangers > s.ownVoters }
+// Nor does a search that was cut short or left one out, which may not have heard the voters.
+func (s *search) foundedAgain() bool { return s.complete && !s.avoided && s.strangers > s.ownVoters }
 
 // avoid leaves out an upstream that fell silent, which others still list.
-func (s *search) avoid(silent *feed) { s.asked = append(s.asked, silent.address.URL) }
+func (s *search) avoid(silent *feed) { s.asked, s.avoided = append(s.asked, silent.address.URL), true }
 
 // run returns a feed from the first replica that accepts, or nil. It asks the highest first.
 func (s *search) run(ctx context.Context, top []string) *feed {

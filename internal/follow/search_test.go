@@ -83,6 +83,16 @@ func TestASearchCutShortAtASilentVoterConcludesNothing(t *testing.T) {
 	}
 }
 
+func TestASearchThatAvoidsAVoterConcludesNothing(t *testing.T) {
+	const own, other = 1, 2
+	left := leaderlessVoter(t, own)
+	s := search{network: networkOf(t, own)}
+	s.avoid(&feed{address: peer.Address{URL: left}})
+	if found := s.run(t.Context(), []string{left, leaderlessVoter(t, other)}); found != nil || s.foundedAgain() {
+		t.Errorf("found %v after asking %v; founded again: %v", found, s.asked, s.foundedAgain())
+	}
+}
+
 func TestASearchDoesNotWaitOutEachSilentReplica(t *testing.T) {
 	const frozen = 20
 	var below []string

@@ -54,6 +54,8 @@ type session struct {
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
+	// over keeps a late timer from changing the next session's position.
+	over bool
 }
 
 // follow takes entries from an upstream until it fails or a better one is
@@ -97,7 +99,12 @@ func (s *session) receive(ctx context.Context) error {
 	}
 	var acked time.Time
 	silence := time.AfterFunc(upstreamQuiet, s.suspect)
-	defer silence.Stop()
+	defer func() {
+		silence.Stop()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.over = true
+	}()
 	alive := func() {
 		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence))
 		silence.Reset(upstreamQuiet)
@@ -132,11 +139,11 @@ func (s *session) receive(ctx context.Context) error {
 // suspect starts the search for another upstream, and takes in no downstream until
 // the next beat. Bytes that lie unread show that it is this replica that is slow.
 func (s *session) suspect() {
-	if s.conn.HasUnread() {
-		return
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.over || s.conn.HasUnread() {
+		return
+	}
 	position := s.Position()
 	position.Current = false
 	s.position.Store(&position)
