@@ -6,7 +6,8 @@
 | A read replica kept its whole retained log in memory: 340 MB after 17 s of writes | Its memory beside a voter's | Since `c315c0d` the log keeps uncommitted entries in memory, and a read replica never set the commit index | `8ab7f77`, with `TestOldEntriesOfAFeedLeaveMemory` |
 | The leader sent files to a crowd of empty replicas | Reading, then the test | After two seconds of waiting, even behind a busy donor, a replica asked the leader | `244db8c`, with `TestReplicasThatWaitForAFileSpareTheLeader` |
 | Each voter had peer metrics for a hundred replicas that had only asked for room, leaving few labels for a new member | Counting series after 100 joined | Every connection took a label | `f0e9781` |
-| Those below a frozen replica took up to 1.8 s to attach again | Freezing five at once | Each frozen one that they asked cost 500 ms | In part, `bd058ba` |
+| Those below a frozen replica took up to 1.8 s to attach again | Freezing five at once | Each frozen one that they asked cost 500 ms | In part `bd058ba`, then `1e5c2fc`: see [busy-and-frozen-upstreams](busy-and-frozen-upstreams.md) |
+| For half an hour of commits, a search that left out the last upstream could conclude that the cluster had been founded again | A model's review of `1e5c2fc` | The guard against that went with the timeout that it was tied to | `e079eec`, with `TestASearchThatAvoidsAVoterConcludesNothing` |
 | Reads waited up to 2.7 s on a one-core read replica that had just restarted | Power cuts and kills under 40,000 connections | Its machine was saturated by reconnecting clients | **Not fixed** |
 
 None cost a right answer. [The tree's entry](read-replica-tree.md) and [many-machines](many-machines.md) have the runs.
