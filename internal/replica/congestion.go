@@ -7,7 +7,6 @@ package replica
 // while renewals are held up, leases age slowly.
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 
 const (
 	// A round is late if it takes lateRound longer than twice the quickest of the
-	// last one or two quickestPeriods. So a distant leader is no congestion.
+	// last one or two quickestPeriods, under this leader. So distance is no congestion.
 	lateRound      = 100 * time.Millisecond
 	quickestPeriod = 5 * time.Minute
 	// Rounds are reported once all have been late for lateBeats heartbeats. A
@@ -36,18 +35,21 @@ const (
 // roundTimes tells a standing queue on the links from distance and from a hiccup.
 type roundTimes struct {
 	mu        sync.Mutex
-	quickest  [2]time.Duration // in this period and the last; zero if there was no round
+	quickest  [2]time.Duration // in this period and the last
 	period    time.Time
+	leader    uint64
 	lateSince time.Time // zero if the last round was not late
 }
 
 // note returns how long a round queued, and for how long all rounds have been late.
-func (t *roundTimes) note(took time.Duration, failed bool, now time.Time) (queued, lateFor time.Duration) {
+func (t *roundTimes) note(leader uint64, took time.Duration, failed bool, now time.Time) (queued, lateFor time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if queued = took; !failed {
-		if now.Sub(t.period) > quickestPeriod {
-			t.quickest, t.period = [2]time.Duration{took, cmp.Or(t.quickest[0], took)}, now
+		if leader != t.leader {
+			t.quickest, t.period, t.leader = [2]time.Duration{took, took}, now, leader
+		} else if now.Sub(t.period) > quickestPeriod {
+			t.quickest, t.period = [2]time.Duration{took, t.quickest[0]}, now
 		}
 		t.quickest[0] = min(t.quickest[0], took)
 		queued -= 2 * min(t.quickest[0], t.quickest[1])
@@ -78,7 +80,8 @@ func (r *Replica) noteRound(round Round) {
 		r.roundTimes.forgetQueue()
 		return
 	}
-	queued, lateFor := r.roundTimes.note(now.Sub(round.opened), round.Err != nil, now)
+	way, _ := r.routes.Get()
+	queued, lateFor := r.roundTimes.note(way.Leader, now.Sub(round.opened), round.Err != nil, now)
 	if lateFor >= lateBeats*r.config.HeartbeatInterval {
 		r.node.NoteLate(consensus.LateRounds)
 	}

@@ -58,7 +58,7 @@ func (r *Replica) GatherReads(burst func()) {
 
 // runLocalReads answers serializable reads, whose round is over at once.
 func (r *Replica) runLocalReads(reads []KeyRead, info batch.Info) {
-	round := Round{Here: r.ready.Load(), opened: info.Opened}
+	round := Round{Here: r.ready.Load(), opened: info.Opened, consistency: Serializable}
 	if !round.Here {
 		round.Err = ErrBehind
 	}
@@ -85,7 +85,7 @@ func (r *Replica) answerInTurn(round Round, reads []KeyRead) {
 	}
 	if len(reads) > 0 {
 		time.Sleep(r.throttle.refusalPause(round.opened, time.Now()))
-		r.refuseKeys(reads, cmp.Or(round.Err, ErrBehind))
+		r.refuseKeys(round, reads)
 	}
 }
 
@@ -106,9 +106,12 @@ func (r *Replica) lookUp(reads []KeyRead, deadline time.Time) []KeyRead {
 	return reads[n:]
 }
 
-func (r *Replica) refuseKeys(reads []KeyRead, why error) {
+func (r *Replica) refuseKeys(round Round, reads []KeyRead) {
 	r.metrics.refusedReads.Add(float64(len(reads)))
-	why = r.refusal(why)
+	why := cmp.Or(round.Err, ErrBehind)
+	if round.consistency == Linearizable { // another replica needs no network for the rest
+		why = r.refusal(why)
+	}
 	for _, read := range reads {
 		read.Answer(nil, why)
 	}

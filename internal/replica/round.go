@@ -38,7 +38,8 @@ type Round struct {
 	Cold bool
 	Err  error
 	// opened is when the round's first read arrived.
-	opened time.Time
+	opened      time.Time
+	consistency Consistency
 }
 
 // reader is one who waits for a round: a key, or else a goroutine for its outcome.
