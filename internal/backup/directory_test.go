@@ -94,7 +94,7 @@ func readBack(t *testing.T, path string) string {
 	entries := entriesAfter(t, dir.Live(), mark, say)
 	batch := file.Begin()
 	for _, e := range entries {
-		entry := consensus.Unpack(e)
+		entry := consensus.ToApply(e)
 		result, err := state.Apply(batch, entry.Index, entry.Term, entry.Command, false, new(state.Effects))
 		check(t, errors.Join(err, result.Err))
 	}

@@ -110,7 +110,7 @@ func replayLog(ctx context.Context, d datadir.Disk, file *backend.Handle, logger
 		}
 		batch := file.Begin()
 		for _, e := range entries {
-			entry := Unpack(e)
+			entry := ToApply(e)
 			if _, err := state.Apply(batch, entry.Index, entry.Term, entry.Command, false, new(state.Effects)); err != nil {
 				return err
 			}

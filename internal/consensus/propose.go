@@ -91,7 +91,7 @@ func (n *Node) await(index uint64, p proposal) {
 func (n *Node) apply(m *raftpb.Message) {
 	entries := make([]apply.Entry, len(m.GetEntries()))
 	for i, e := range m.GetEntries() {
-		entries[i] = Unpack(e)
+		entries[i] = ToApply(e)
 		p, ok := n.proposals[e.GetIndex()]
 		if !ok {
 			continue

@@ -25,8 +25,8 @@ func packMemberChange(command state.Command) (*raftpb.Entry, error) {
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, err
 }
 
-// Unpack returns the command in a log entry.
-func Unpack(e *raftpb.Entry) apply.Entry {
+// ToApply returns the command in a log entry.
+func ToApply(e *raftpb.Entry) apply.Entry {
 	entry := apply.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Command: e.GetData()}
 	if e.GetType() == raftpb.EntryConfChange {
 		var change raftpb.ConfChange

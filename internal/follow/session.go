@@ -194,9 +194,9 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	// A feed that was opened while another still ran starts with entries seen before.
 	received := s.received.Load()
 	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= received })
-	unpacked := make([]apply.Entry, len(entries))
+	commands := make([]apply.Entry, len(entries))
 	for i, e := range entries {
-		if unpacked[i] = consensus.Unpack(e); e.GetIndex() != received+1+uint64(i) {
+		if commands[i] = consensus.ToApply(e); e.GetIndex() != received+1+uint64(i) {
 			return fmt.Errorf("%w: entry %d is out of order", errBadFrame, e.GetIndex())
 		}
 	}
@@ -214,7 +214,7 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	s.Store.Log.Append(entries, hard)
 	s.received.Add(uint64(len(entries)))
 	s.appended.Raise()
-	s.Store.Applier.Enqueue(unpacked, func([]state.Member) { <-s.applying })
+	s.Store.Applier.Enqueue(commands, func([]state.Member) { <-s.applying })
 	return nil
 }
 
