@@ -5,8 +5,8 @@
 //
 // Invariants:
 //
-//  1. Giving way only ever delays work, by a bounded time. Nothing is held
-//     between two steps, so work may block or end at any point.
+//  1. Giving way only ever delays work, and every task gets another turn.
+//     Nothing is held between two steps, so work may block or end at any point.
 //  2. Work never rests while a processor is free for it.
 package cores
 

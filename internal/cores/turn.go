@@ -12,25 +12,26 @@ type Rank int
 const (
 	// Deferrable work can wait, and there may be any amount of it at once.
 	Deferrable Rank = iota
-	// Upkeep is the few tasks that keep the file up to date.
+	// Upkeep is the few tasks that keep the file up to date. Each gets a fifth of a processor or so.
 	Upkeep
 )
 
+var ranks = [...]struct{ leastTurn, longestRest time.Duration }{
+	Deferrable: {500 * time.Microsecond, 200 * time.Millisecond},
+	Upkeep:     {4 * time.Millisecond, 30 * time.Millisecond},
+}
+
 const (
-	// A turn lasts at least this long, by rank.
-	deferrableTurn = 500 * time.Microsecond
-	upkeepTurn     = 4 * time.Millisecond
-	// So that bulk work never starves, it lasts a fairShare of the wait for it, up to Go's own slice.
+	// So that bulk work never starves, a turn lasts a fairShare of the wait for it, up to Go's own slice.
 	fairShare   = 4
 	longestTurn = 10 * time.Millisecond
 	// stepsPerLook spreads the cost of reading the clock.
 	stepsPerLook = 32
 
-	// Bulk work that waits contendedWait for a processor rests while requests
-	// have been queueing for over pressingWait, but no longer than longestRest.
+	// Bulk work that has waited contendedWait for a processor rests while
+	// requests have been queueing for over pressingWait.
 	contendedWait = time.Millisecond
 	pressingWait  = 40 * time.Millisecond
-	longestRest   = 200 * time.Millisecond
 	restStep      = 5 * time.Millisecond
 )
 
@@ -59,43 +60,53 @@ func (t *Turn) Step() {
 // Stride is Step for larger pieces of work.
 func (t *Turn) Stride() {
 	var waited time.Duration
-	switch {
-	case t.ends.IsZero():
-	case time.Until(t.ends) > 0:
-		return
-	case t.Rank == Deferrable:
-		queued <- struct{}{}
-		waited = GiveWay()
-		<-queued
-	default:
-		waited = GiveWay()
+	if !t.ends.IsZero() {
+		if time.Until(t.ends) > 0 {
+			return
+		}
+		waited = t.Rank.giveWay()
 	}
 	t.ends = time.Now().Add(t.Rank.turnAfter(waited))
 }
 
 func (r Rank) turnAfter(waited time.Duration) time.Duration {
-	least := deferrableTurn
-	if r == Upkeep {
-		least = upkeepTurn
-	}
-	return min(max(waited/fairShare, least), longestTurn)
+	return min(max(waited/fairShare, ranks[r].leastTurn), longestTurn)
 }
 
-// GiveWay lets every goroutine run that is ready, and returns how long that took.
-// If processors are short and requests are queueing, it then waits for those too.
-func GiveWay() time.Duration {
-	began := time.Now()
-	runtime.Gosched()
-	waited := time.Since(began)
-	rest(waited)
+// giveWay returns how long it waited, other than behind work of its own rank.
+func (r Rank) giveWay() time.Duration {
+	waited := r.yield()
+	if rested := r.rest(waited); rested > 0 {
+		waited += rested + r.yield() // those that rested together must not return together
+	}
 	return waited
 }
 
-func rest(waited time.Duration) {
-	for began := time.Now(); waited >= contendedWait && pressed() && time.Since(began) < longestRest; {
-		time.Sleep(restStep)
+func (r Rank) yield() time.Duration {
+	if r == Deferrable {
+		queued <- struct{}{}
+		defer func() { <-queued }()
 	}
+	return yield()
 }
+
+func yield() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
+}
+
+func (r Rank) rest(waited time.Duration) (rested time.Duration) {
+	for began := time.Now(); waited >= contendedWait && pressed() && rested < ranks[r].longestRest; {
+		time.Sleep(restStep)
+		rested = time.Since(began)
+	}
+	return rested
+}
+
+// GiveWay is for one goroutine that hands out deferrable work. It lets every other
+// run that is ready, and then rests as that work would.
+func GiveWay() { Deferrable.rest(yield()) }
 
 var (
 	epoch = time.Now()

@@ -41,7 +41,7 @@ func TestATurnGrowsWithTheWaitForIt(t *testing.T) {
 		rank         Rank
 		waited, want time.Duration
 	}{
-		{Deferrable, 0, deferrableTurn}, {Upkeep, 0, upkeepTurn},
+		{Deferrable, 0, ranks[Deferrable].leastTurn}, {Upkeep, 0, ranks[Upkeep].leastTurn},
 		{Deferrable, fairShare * time.Millisecond, time.Millisecond}, {Upkeep, time.Hour, longestTurn},
 	} {
 		if got := c.rank.turnAfter(c.waited); got != c.want {
@@ -57,13 +57,13 @@ func TestBulkWorkRestsOnlyWhileProcessorsAreShortAndRequestsQueue(t *testing.T) 
 		{0, time.Second, never, 0}, // a processor was free
 		{contendedWait, pressingWait, never, 0},
 		{contendedWait, time.Second, 4*restStep - 1, 4 * restStep},
-		{contendedWait, time.Second, never, longestRest},
+		{contendedWait, time.Second, never, ranks[Upkeep].longestRest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			NoteQueue(began.Add(-c.queued))
 			defer time.AfterFunc(c.endsAfter, func() { NoteQueue(time.Time{}) }).Stop()
-			if rest(c.waited); time.Since(began) != c.want {
+			if Upkeep.rest(c.waited); time.Since(began) != c.want {
 				t.Errorf("%+v: rested for %v", c, time.Since(began))
 			}
 		})
