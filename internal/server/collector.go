@@ -18,7 +18,8 @@ const (
 	pacedHeap = 256 << 20
 	// pacedMemory is the runtime's soft limit meanwhile. The pacer hears of a
 	// collection late, and until then a high GOGC would multiply a heap that has grown.
-	pacedMemory = 384 << 20
+	// It also has the free pages between large replies given back, so it is kept tight.
+	pacedMemory = 304 << 20
 	// usualPercent is Go's own setting, and the least that pacing chooses.
 	usualPercent = 100
 )
