@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/record"
 )
 
 // longestRedial caps the pause between attempts to reach a dead replica.
@@ -53,8 +54,13 @@ type link struct {
 func (m *machine) connect(pause time.Duration) {
 	s := m.shard
 	s.workers.Go(func() {
+		began := time.Now()
 		conn, err := s.dialer.Dial(s.ctx, m.home)
+		ended := time.Now()
 		s.loop.Post(func() {
+			if err == nil || ended.Sub(began) >= client.CallTimeout { // a refusal says nothing of a running server
+				s.record.Observe(record.Connect, began, ended, err)
+			}
 			if err == nil {
 				m.connected(&link{Conn: conn, endpoint: m.home})
 				return

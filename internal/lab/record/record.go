@@ -42,6 +42,8 @@ const (
 	Event Kind = "watch delay"
 	// Broadcast is Event for the key that every machine watches.
 	Broadcast Kind = "broadcast delay"
+	// Connect runs from a dial until the server has greeted it, or the dial's deadline.
+	Connect Kind = "connection made"
 	// Reconnect runs from the end of a watch stream until the watch is back.
 	Reconnect Kind = "watch resumed"
 	// Wait is one attempt at a one-key read, until its answer or refusal.
@@ -58,7 +60,7 @@ const (
 var Requests = []Kind{Read, Serializable, Write, KeepAlive, Scan}
 
 // Kinds lists every kind, in the order in which reports show them.
-var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Event, Broadcast, Reconnect, Wait, VictimWait, Lag, Lap}
+var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Event, Broadcast, Connect, Reconnect, Wait, VictimWait, Lag, Lap}
 
 // Slot sums up the requests of one kind that were due in one stretch of time.
 type Slot struct {
