@@ -2,7 +2,6 @@ package cores
 
 import (
 	"runtime"
-	"sync/atomic"
 	"time"
 )
 
@@ -28,10 +27,8 @@ const (
 	// stepsPerLook spreads the cost of reading the clock.
 	stepsPerLook = 32
 
-	// Bulk work that has waited contendedWait for a processor rests while
-	// requests have been queueing for over pressingWait.
+	// Work that got a processor within contendedWait is in nobody's way, and does not rest.
 	contendedWait = time.Millisecond
-	pressingWait  = 40 * time.Millisecond
 	restStep      = 5 * time.Millisecond
 )
 
@@ -73,11 +70,11 @@ func (r Rank) turnAfter(waited time.Duration) time.Duration {
 	return min(max(waited/fairShare, ranks[r].leastTurn), longestTurn)
 }
 
-// giveWay returns how long it waited, other than behind work of its own rank.
+// giveWay returns the wait that the next turn should make up for.
 func (r Rank) giveWay() time.Duration {
 	waited := r.yield()
-	if rested := r.rest(waited); rested > 0 {
-		waited += rested + r.yield() // those that rested together must not return together
+	if owed, rested := r.rest(waited); rested {
+		return owed + r.yield() // those that rested together must not return together
 	}
 	return waited
 }
@@ -96,35 +93,26 @@ func yield() time.Duration {
 	return time.Since(began)
 }
 
-func (r Rank) rest(waited time.Duration) (rested time.Duration) {
-	for began := time.Now(); waited >= contendedWait && pressed() && rested < ranks[r].longestRest; {
-		time.Sleep(restStep)
-		rested = time.Since(began)
+// rest waits for the queue of requests to clear, up to the rank's limit. In the onset
+// of a shortage all work rests as long as deferrable work, and is owed nothing for it.
+func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
+	if waited < contendedWait || !pressed() {
+		return 0, false
 	}
-	return rested
+	began := time.Now()
+	onset := noteRest(began)
+	if onset {
+		r = Deferrable
+	}
+	for pressed() && time.Since(began) < ranks[r].longestRest {
+		time.Sleep(restStep)
+	}
+	if onset {
+		return 0, true
+	}
+	return waited + time.Since(began), true
 }
 
 // GiveWay is for one goroutine that hands out deferrable work. It lets every other
 // run that is ready, and then rests as that work would.
 func GiveWay() { Deferrable.rest(yield()) }
-
-var (
-	epoch = time.Now()
-	// queueingSince counts from epoch. It is zero while no request waits.
-	queueingSince atomic.Int64
-)
-
-// NoteQueue takes the time at which the front end began on the requests that it
-// is still working through, or the zero time once it is through.
-func NoteQueue(since time.Time) {
-	if since.IsZero() {
-		queueingSince.Store(0)
-	} else {
-		queueingSince.Store(int64(since.Sub(epoch)))
-	}
-}
-
-func pressed() bool {
-	since := queueingSince.Load()
-	return since != 0 && time.Since(epoch)-time.Duration(since) > pressingWait
-}

@@ -57,10 +57,11 @@ func TestBulkWorkRestsOnlyWhileProcessorsAreShortAndRequestsQueue(t *testing.T) 
 		{0, time.Second, never, 0}, // a processor was free
 		{contendedWait, pressingWait, never, 0},
 		{contendedWait, time.Second, 4*restStep - 1, 4 * restStep},
-		{contendedWait, time.Second, never, ranks[Upkeep].longestRest},
+		{contendedWait, time.Second, never, ranks[Deferrable].longestRest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
+			shortage.lastRest = time.Time{}
 			NoteQueue(began.Add(-c.queued))
 			defer time.AfterFunc(c.endsAfter, func() { NoteQueue(time.Time{}) }).Stop()
 			if Upkeep.rest(c.waited); time.Since(began) != c.want {
@@ -68,4 +69,24 @@ func TestBulkWorkRestsOnlyWhileProcessorsAreShortAndRequestsQueue(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestUpkeepGetsItsShareOnceAShortageLasts(t *testing.T) {
+	defer NoteQueue(time.Time{})
+	synctest.Test(t, func(t *testing.T) {
+		shortage.lastRest = time.Time{}
+		for range 2 {
+			began := time.Now()
+			NoteQueue(began.Add(-time.Second))
+			for time.Since(began) < onsetTime {
+				if owed, _ := Upkeep.rest(contendedWait); owed != 0 {
+					t.Fatalf("owed %v after %v", owed, time.Since(began))
+				}
+			}
+			if owed, _ := Upkeep.rest(contendedWait); owed != contendedWait+ranks[Upkeep].longestRest {
+				t.Errorf("owed %v after the onset", owed)
+			}
+			time.Sleep(2 * calmTime)
+		}
+	})
 }

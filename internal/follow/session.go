@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/apply"
 	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/state"
@@ -115,7 +116,7 @@ func (s *session) receive(ctx context.Context) error {
 		}
 	}
 	s.conn.OnBytes(alive)
-	for {
+	for turn := (cores.Turn{Rank: cores.Upkeep}); ; turn.Stride() {
 		alive()
 		frame, err := s.conn.ReadFrame()
 		if err != nil {
