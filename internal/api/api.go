@@ -125,6 +125,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s, opts.TokenTTL))
+	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{Server: s.health, streams: s.streams})
 }
 

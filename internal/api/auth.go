@@ -39,12 +39,23 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	}
 	defer s.hashing.Release(1)
 	reply, err := read[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), replica.Linearizable)
-	if status.Code(err) == codes.Unavailable {
-		// etcd's Go client logs in again to resume a watch. It gives the watch up
-		// on any of etcd's own errors, such as "no leader", and retries on others.
-		return nil, status.Error(codes.Unavailable, "swapline: cannot check a password now: "+status.Convert(err).Message())
+	if refused(err) {
+		return nil, postponeLogin(err)
 	}
 	return reply, err
+}
+
+// postponeLogin returns the error for a login that may work later. etcd's Go client
+// logs in again to resume a watch. It gives the watch up on any of etcd's own errors,
+// such as "no leader" or "too many requests", and retries on this one.
+func postponeLogin(why error) error {
+	return status.Error(codes.Unavailable, "swapline: cannot check a password now: "+status.Convert(why).Message())
+}
+
+// refused reports whether a small read failed for want of a leader, a current replica or capacity.
+func refused(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.ResourceExhausted
 }
 
 func (s authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {

@@ -7,8 +7,6 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/lease"
@@ -110,7 +108,7 @@ func (s leaseService) renewable(ctx context.Context, pace batch.Pace, credential
 	}
 	for i, id := range ids {
 		_, err := s.replica.ReadAfter(ctx, round, credential, &pb.LeaseKeepAliveRequest{ID: id})
-		if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
+		if refused(err) {
 			err = lease.ErrCannotRenew
 		}
 		if err != nil {

@@ -24,6 +24,7 @@ type method struct {
 	line    *workers.Line // one each, so that no method's crowd holds up another's calls
 	vital   bool
 	urgent  func(request []byte) bool
+	refusal error
 	stats   *methodStats
 }
 
@@ -31,7 +32,7 @@ type method struct {
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m *method) {
 		m.name, m.service = "/"+desc.ServiceName+"/"+name, service
-		m.line = s.workers.NewLine(linePatience)
+		m.line, m.refusal = s.workers.NewLine(linePatience), s.opts.Refusal
 		m.stats = s.metrics.forMethod(desc.ServiceName, name, m.stream)
 		s.methods[m.name] = m
 	}
@@ -65,6 +66,9 @@ func (s *Server) Inline(fullMethod string, handler InlineHandler) {
 func (s *Server) Urgent(fullMethod string, is func(request []byte) bool) {
 	s.unaryMethod(fullMethod).urgent = is
 }
+
+// RefuseWith replaces Options.Refusal for a registered unary method.
+func (s *Server) RefuseWith(fullMethod string, err error) { s.unaryMethod(fullMethod).refusal = err }
 
 // Vital has a registered streaming method's handler and steps never wait in line.
 func (s *Server) Vital(fullMethod string) { s.methods[fullMethod].vital = true }
@@ -133,7 +137,7 @@ func (s *Stream) startUnary(request []byte) {
 func (s *Stream) refuse() {
 	s.conn.server.metrics.shed.Inc()
 	s.release()
-	s.end(s.conn.server.opts.Refusal)
+	s.end(s.method.refusal)
 }
 
 // admit counts the call against the limits until release, or ends it. A
@@ -144,7 +148,7 @@ func (s *Stream) admit(requestSize int) bool {
 	if unary && c.parser.refusing == refuseAll || c.handlers >= maxConnStreams || !s.gauge().acquire() {
 		c.server.metrics.shed.Inc()
 		if unary {
-			s.end(c.server.opts.Refusal)
+			s.end(s.method.refusal)
 		} else {
 			s.end(errOverloaded)
 		}

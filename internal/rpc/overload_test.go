@@ -162,14 +162,16 @@ func TestUrgentAndVitalCallsPassALineThatStands(t *testing.T) {
 }
 
 func TestALineThatIsOutOfPatienceRefusesCallsAndNoStream(t *testing.T) {
+	const ownWayPath = testpb.TestService_EmptyCall_FullMethodName
 	c := start(t, setup{prepare: func(s *Server) {
+		s.RefuseWith(ownWayPath, errOverloaded)
 		for _, m := range s.methods {
 			for m.line = s.workers.NewLine(0); !m.line.Crowded(); {
 				m.line.Skip(idler{})
 			}
 		}
 	}}).raw()
-	for path, want := range map[string]string{unaryPath: "8", duplexPath: "0"} {
+	for path, want := range map[string]string{unaryPath: "8", ownWayPath: "14", duplexPath: "0"} {
 		c.call(path, &testpb.Empty{})
 		if got := c.awaitStatus(); got != want {
 			t.Errorf("%s ended with status %s, want %s", path, got, want)
