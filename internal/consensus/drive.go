@@ -119,7 +119,7 @@ func hardState(m *raftpb.Message) *raftpb.HardState {
 func (n *Node) send(m *raftpb.Message) {
 	if m.GetTo() == n.id {
 		n.step(m)
-	} else if !n.encoded.send(n.links.outbox(m.GetTo()), n.inlet(m.GetTo()), m) {
+	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).worthPacking()) {
 		n.raft.ReportUnreachable(m.GetTo())
 	}
 }

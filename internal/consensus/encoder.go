@@ -18,9 +18,8 @@ type encoder struct {
 	packer      packer
 }
 
-// send reports whether an outbox, which may be nil, took the message. Its
-// entries may be packed if the peer, whose inlet may be nil, unpacks them.
-func (e *encoder) send(outbox *peer.Outbox, to *inlet, m *raftpb.Message) bool {
+// send reports whether an outbox, which may be nil, took the message.
+func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bool {
 	if outbox == nil {
 		return false
 	}
@@ -36,7 +35,7 @@ func (e *encoder) send(outbox *peer.Outbox, to *inlet, m *raftpb.Message) bool {
 		e.body = appendMessage(e.body[:0], &raftpb.Message{Entries: entries})
 		e.packer.forget()
 	}
-	if to != nil && to.hello.Unpacks {
+	if mayPack {
 		if packed := e.packer.pack(e.body); packed != nil {
 			return outbox.SendAfter(packedHead(e.head[1:]), packed)
 		}

@@ -126,7 +126,7 @@ func (ls *links) outbox(to uint64) *peer.Outbox {
 
 // sendMessage reports whether the message was sent. It never blocks.
 func (ls *links) sendMessage(m *raftpb.Message) bool {
-	return new(encoder).send(ls.outbox(m.GetTo()), nil, m)
+	return new(encoder).send(ls.outbox(m.GetTo()), m, false)
 }
 
 // send sends a frame that may be lost.

@@ -22,9 +22,9 @@ const (
 	// leastPacked is about one packet: below it there is none to save.
 	leastPacked = 2 << 10
 	// packRate bounds the bytes packed each second. Packing holds raft's lock, and
-	// this is about a twelfth of its time. Entries beyond it go as they are.
+	// this is about a sixth of its time. Entries beyond it go as they are.
 	packRate = 24 << 20
-	// mostPacked leaves out an entry that would hold the lock for over 5 ms.
+	// mostPacked leaves out an entry that would hold the lock for over 13 ms.
 	mostPacked = 2 << 20
 	packWindow = 128 << 10
 	// unpackSlack lets the decoder copy in whole words.
@@ -43,6 +43,12 @@ var (
 		return d
 	})
 )
+
+// unpacks reports whether the peer can take packed entries. The inlet may be nil.
+func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks }
+
+// worthPacking reports whether that is also worth holding raft's lock for.
+func (in *inlet) worthPacking() bool { return in.unpacks() && !peer.OnLoopback(in.conn) }
 
 // packer packs one body, and remembers the result until it is told to forget.
 type packer struct {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"crypto/rand"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/store/storetest"
 )
 
@@ -62,4 +64,22 @@ func TestReportOfAnEarlierVersionSaysNothingIsLate(t *testing.T) {
 	_, got, err = decodeFrame(frame[:len(frame)-len(sent.Late)])
 	must(t, err)
 	storetest.Equal(t, "earlier report", got, report{Applied: 7, Audit: Audit{1, 2}})
+}
+
+type addressedConn struct {
+	net.Conn
+	ip net.IP
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.ip} }
+
+func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
+	from := func(ip net.IP, hello greeting) *inlet {
+		return &inlet{conn: &peer.Conn{Conn: addressedConn{ip: ip}}, hello: hello}
+	}
+	near, far := net.IPv4(127, 0, 0, 1), net.IPv4(192, 0, 2, 1)
+	storetest.Equal(t, "a peer that has not greeted", (*inlet)(nil).worthPacking(), false)
+	storetest.Equal(t, "an earlier version", from(far, greeting{}).worthPacking(), false)
+	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthPacking(), false)
+	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthPacking(), true)
 }

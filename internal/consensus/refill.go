@@ -105,7 +105,7 @@ func (n *Node) connectRefill(ctx context.Context, r *refill) error {
 	defer outbox.Close()
 	n.tasks.Go(conn.AwaitClose)
 	var encoded encoder
-	return n.runRefill(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, n.inlet(r.to), m) })
+	return n.runRefill(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).unpacks()) })
 }
 
 // runRefill sends appends until one is refused or ctx ends. Its error is the disk's.

@@ -17,10 +17,7 @@ const rootUser = 0
 // certificate and is not a trusted user's. Both ends ask, since whoever listens
 // on the port of a stopped replica would be sent the log.
 func (n *Network) admitLocal(socket net.Conn) error {
-	if n.options.LocalUser == nil {
-		return nil
-	}
-	if far, _ := socket.RemoteAddr().(*net.TCPAddr); far == nil || !far.IP.IsLoopback() {
+	if n.options.LocalUser == nil || !OnLoopback(socket) {
 		return nil
 	}
 	if secure, ok := socket.(*tls.Conn); ok && len(secure.ConnectionState().PeerCertificates) > 0 {
@@ -34,6 +31,12 @@ func (n *Network) admitLocal(socket net.Conn) error {
 		return fmt.Errorf("the other end belongs to user %d: run the replicas as one user, %s", far.Owner, cure)
 	}
 	return nil
+}
+
+// OnLoopback reports whether the other end has a loopback address.
+func OnLoopback(socket net.Conn) bool {
+	far, _ := socket.RemoteAddr().(*net.TCPAddr)
+	return far != nil && far.IP.IsLoopback()
 }
 
 // OwnUser is an Options.LocalUser that trusts this process's user, and root.
