@@ -32,13 +32,14 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage |
 | [applying-before-the-sync](applying-before-the-sync.md) | Keeping one slow disk from stalling its replica's reads |
 | [read-rounds](read-rounds.md) | Four ways to find a read index, and why a one-round-trip poll won |
-| [catching-up-from-the-log](catching-up-from-the-log.md) | Feeding a follower old entries without holding up anybody else |
+| [catching-up-from-the-log](catching-up-from-the-log.md) | Refilling a follower with old entries without holding up anybody else |
 | [write-window](write-window.md) | Why writes wait outside the log under overload |
 | [write-latency](write-latency.md) | Where a write's time goes, staggered flushes, and what did not help |
 | [idle-cost](idle-cost.md) | What wakes an idle replica |
 | [failover](failover.md) | Quick elections without a short timeout |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
+| [full-network](full-network.md) | What a saturated network did to reads and leases, and how the cluster now rides it out |
 | [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |
 | [busy-and-frozen-upstreams](busy-and-frozen-upstreams.md) | Rounds that skip a busy inner replica, leaving a silent one early, and packed feeds |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |

@@ -70,3 +70,16 @@ The list was then filtered twice, since it went stale when the leader changed. I
 | After a pause, a replica waited 50 ms before it dialled its broken links, and could send no poll meanwhile. Found by reading | The pause runs from the last dial | None |
 | The end of an old link from the leader, noticed after its new link was up, made a follower forget the leader until the next heartbeat. Found by reading | Only the newest link's end counts | `TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone` |
 | The first change to the log's memory sliced past its end after a reset, when the commit index is still the old one. It never reached main | The index is capped | `TestLogMatchesModel` found it |
+
+## A full network
+
+All but the last row were found by [runs on a saturated network](full-network.md).
+
+| Bug | Fix | Test |
+|---|---|---|
+| Leases expired while heartbeats got through and renewals did not | The clock runs slow while voters report late renewals | `TestCloggedLinksEndNoLiveLease` |
+| Clients' retries of refused reads kept the network full after the overload had ended | Refusals invite a retry only if most voters are well | `TestRefusalsInviteARetryOnlyIfAnotherReplicaWouldDoBetter` |
+| Keep-alive streams ended on every replica at once, and their clients all connected again | They wait while renewals are as slow elsewhere | `TestClientsAreNotSentAwayWhileRenewalsAreAsSlowElsewhere` |
+| The slower the network, the more rounds and repeated questions a replica sent | Spacings widen, and polls share their repeats | `TestBatchesLeaveLessOftenAsTheirTripsLengthen` |
+| A follower on a slow link stayed 4 MB behind for ever. When raft took over from a refill, one of its appends began below the follower's commit index. Raft drops such an append whole, so the next ones were rejected and the window was sent again | The follower skips the part that it has committed | `TestAnAppendThatStraddlesTheCommitIndexIsTaken` |
+| The first version of the reports took a distant new leader for congestion, and recoded the refusals of serializable reads. Found by reading | The quickest round is forgotten with its leader, and only linearizable reads are recoded | `TestRoundsAreLateOnlyBesideTheQuickest`, for the first |

@@ -11,7 +11,7 @@ and revocation is capped at 1,000 a second. Tidewater has 40,000 leases and 4,00
   lease from its own apply. An expiry names the renewal that it saw, and is dropped if there has been another.
 - **The clock** advances only when it is read, by at most 400 ms a reading, and only while the replica is in touch with a leader. It
   is read every 200 ms while any lease exists. One rule thus covers an outage, a paused process and an expiry that is stuck waiting
-  for the log. Every error makes a lease later, never earlier.
+  for the log. Every error makes a lease later, never earlier. It also [runs slow](full-network.md) while renewals are late.
 - **A rebuild,** after a start or a swap, scans a view off the applier while renewals go on. Taking the scan's older stamp for a lease
   renewed meanwhile would leave a timer whose expiry is dropped for ever. So the rebuild skips every lease that the applier has reported
   since it began.
