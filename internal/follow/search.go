@@ -132,7 +132,10 @@ func (s *search) settles(o outcome) bool {
 	}
 	here, below := &s.levels[o.level], &s.levels[o.level+1]
 	here.declined++
-	here.urls, below.urls = append(here.urls, a.Beside...), append(below.urls, a.Below...)
+	here.urls = append(here.urls, a.Beside...)
+	if a.Beat.Current { // or else those below are behind too, even if they have yet to hear of it
+		below.urls = append(below.urls, a.Below...)
+	}
 	return false
 }
 

@@ -101,7 +101,7 @@ func TestASearchDoesNotWaitOutEachSilentReplica(t *testing.T) {
 	}
 	// Only one that declines knows of the one with room, so it is asked after all the silent ones.
 	roomy := answering(t, 1, func(string) answer { return answer{Accepted: true} })
-	full := answering(t, 1, func(string) answer { return answer{Below: []string{roomy}} })
+	full := answering(t, 1, func(string) answer { return answer{Below: []string{roomy}, Beat: beat{Position: Position{Current: true}}} })
 	ctx, cancel := context.WithTimeout(t.Context(), frozen*handshakeTimeout/2)
 	defer cancel()
 	s := search{network: networkOf(t, 1), stagger: leastStagger}
@@ -110,6 +110,15 @@ func TestASearchDoesNotWaitOutEachSilentReplica(t *testing.T) {
 		t.Fatalf("found %v after asking %d, want the replica with room", found, len(s.asked))
 	}
 	_ = found.conn.Close()
+}
+
+func TestASearchDoesNotGoBelowAReplicaThatIsBehind(t *testing.T) {
+	unaware := answering(t, 1, func(string) answer { return answer{Accepted: true} })
+	behind := answering(t, 1, func(string) answer { return answer{Below: []string{unaware}} })
+	s := search{network: networkOf(t, 1)}
+	if found := s.run(t.Context(), []string{behind}); found != nil {
+		t.Errorf("attached to %s, below a replica that is behind", found.address.URL)
+	}
 }
 
 func TestTheStaggerAllowsForASlowLink(t *testing.T) {

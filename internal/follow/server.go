@@ -194,6 +194,7 @@ func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) 
 func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resume <-chan uint64) error {
 	var sent uint64
 	for ctx.Err() == nil {
+		_, sameRoute := s.Routes.Get()
 		frame, err := s.beat().frame()
 		if err == nil {
 			err = conn.WriteFrames(frame)
@@ -202,6 +203,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 			return err
 		}
 		untilBeat, cancel := context.WithTimeout(ctx, beatInterval-time.Since(s.started)%beatInterval)
+		stop := context.AfterFunc(sameRoute, cancel) // news of a leader does not wait for a beat at every hop
 		if sent == 0 {
 			select {
 			case sent = <-resume:
@@ -212,6 +214,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 		for err == nil && untilBeat.Err() == nil && s.Store.Applier.Await(untilBeat, sent+1) == nil {
 			sent, err = s.sendEntries(conn, d, sent)
 		}
+		stop()
 		cancel()
 		if err != nil {
 			return err

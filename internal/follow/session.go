@@ -165,12 +165,12 @@ func (s *session) hear(b beat) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	s.position.Store(&Position{
 		Path:    append(slices.Clone(b.Path), self),
 		Current: b.Current && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied,
 		Audit:   b.Audit,
 	})
+	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	return nil
 }
 
