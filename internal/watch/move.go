@@ -18,14 +18,24 @@ var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot k
 func (h *Hub) Ready() bool { return h.opts.Ready() || h.borrowing.Load() }
 
 // MoveAll ends, within MoveGrace, every stream whose client will resume. It returns at once.
-func (h *Hub) MoveAll() {
-	h.inbox.post(func() {
-		for s := range h.streams {
-			if s.out.sink.Resumes() {
-				s.move()
-			}
+func (h *Hub) MoveAll() { h.inbox.post(func() { h.move(h.movable()) }) }
+
+func (h *Hub) movable() (streams []*Stream) {
+	for s := range h.streams {
+		if s.out.sink.Resumes() {
+			streams = append(streams, s)
 		}
-	})
+	}
+	return streams
+}
+
+// move skips the streams that have ended meanwhile.
+func (h *Hub) move(streams []*Stream) {
+	for _, s := range streams {
+		if _, open := h.streams[s]; open {
+			s.move()
+		}
+	}
 }
 
 // A client resumes after the last revision that it was told of, which for a

@@ -23,6 +23,10 @@ const (
 	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
 	moveAfter = time.Second
 	lastMove  = 30 * time.Second
+	// They move over moveSteps checks, but leastMoved at a time. All at once, they
+	// would hold up the reads here, and where they go.
+	moveSteps  = 8
+	leastMoved = 128
 	// longestCheck is the most that one check counts towards a move or a cancellation. One
 	// that took longer probably spans a pause, in which no peer was really tried.
 	longestCheck = time.Second
@@ -76,6 +80,9 @@ type tender struct {
 	firstMove, patience time.Duration
 	unserved            stopwatch // since the watchers last had all that they could, or were moved
 
+	moving    []*Stream // yet to be moved, moveShare at each check
+	moveShare int
+
 	turn   uint64
 	head   int64 // the hub's, after the last loan
 	misses int   // fruitless requests in a row
@@ -112,13 +119,18 @@ func (t *tender) doze(ctx context.Context) {
 	}
 }
 
-func (t *tender) served() { t.unserved, t.patience = startStopwatch(), t.firstMove }
+func (t *tender) served() { t.unserved, t.patience, t.moving = startStopwatch(), t.firstMove, nil }
 
 func (t *tender) failed() {
 	t.hub.borrowing.Store(false)
 	if t.unserved.read() >= t.patience {
-		t.hub.MoveAll()
+		t.hub.await(func() { t.moving = t.hub.movable() })
+		t.moveShare = max(len(t.moving)/moveSteps+1, leastMoved)
 		t.unserved, t.patience = startStopwatch(), min(2*t.patience, lastMove)
+	}
+	if share := t.moving[:min(t.moveShare, len(t.moving))]; len(share) > 0 {
+		t.moving = t.moving[len(share):]
+		t.hub.inbox.post(func() { t.hub.move(share) })
 	}
 }
 
