@@ -114,5 +114,9 @@ func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
 }
 
 // GiveWay is for one goroutine that hands out deferrable work. It lets every other
-// run that is ready, and then rests as that work would.
-func GiveWay() { Deferrable.rest(yield()) }
+// run that is ready, and then rests as that work would. It reports whether it found a
+// shortage that has outlasted its onset.
+func GiveWay() (lasting bool) {
+	owed, _ := Deferrable.rest(yield())
+	return owed > 0
+}

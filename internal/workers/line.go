@@ -8,9 +8,13 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-// abreast is how many of a line's tasks join the scheduler's queue at a time.
-// That is about a millisecond of work.
-const abreast = 16
+const (
+	// abreast is how many of a line's tasks join the scheduler's queue at a time.
+	// That is about a millisecond of work.
+	abreast = 16
+	// Patience is for bursts. In a lasting shortage it is divided by this.
+	impatience = 5
+)
 
 // A Line keeps a crowd of tasks out of the scheduler's queue. That queue has no
 // priorities, so work that takes several turns on a processor would wait for the
@@ -82,13 +86,16 @@ type usher Line
 func (u *usher) Run() {
 	l := (*Line)(u)
 	for {
-		cores.GiveWay()
+		patience := l.patience
+		if cores.GiveWay() {
+			patience /= impatience
+		}
 		for started := 0; started < abreast; {
 			next, ok := l.next()
 			if !ok {
 				return
 			}
-			if time.Since(next.since) < l.patience || !next.waiter.GiveUp() {
+			if time.Since(next.since) < patience || !next.waiter.GiveUp() {
 				l.Skip(next.waiter)
 				started++
 			}
