@@ -27,6 +27,8 @@ const (
 	maxSearchPause = 400 * time.Millisecond
 	// desperateAfter is how long a replica does without before it asks the leader.
 	desperateAfter = 2 * time.Second
+	// leaderlessNews outlasts the pause between the searches of a replica three hops down.
+	leaderlessNews = 1500 * time.Millisecond
 	// logInterval is how often the log is synced and trimmed. A read replica
 	// promises nothing, so this only bounds the memory that the log holds.
 	logInterval = 500 * time.Millisecond
@@ -51,6 +53,8 @@ type Follower struct {
 	// Below feeds the replicas under this one. It must be set before Run.
 	Below    *Server
 	position atomic.Pointer[Position]
+	// leaderless is when a search last found most voters without a leader.
+	leaderless atomic.Pointer[time.Time]
 	// received is the last index handed to the applier.
 	received atomic.Uint64
 	// applying has a token for each frame that the applier has yet to finish.
@@ -80,6 +84,22 @@ func New(o Options) *Follower {
 
 // Position returns this replica's place in the tree.
 func (f *Follower) Position() Position { return *f.position.Load() }
+
+// Leaderless reports whether most voters have just been found without a leader,
+// so that no other replica has one either.
+func (f *Follower) Leaderless() bool {
+	found := f.leaderless.Load()
+	return found != nil && time.Since(*found) < leaderlessNews
+}
+
+// look runs a search from the top of the tree.
+func (f *Follower) look(ctx context.Context, s *search) *feed {
+	found := s.run(ctx, f.entryPoints())
+	if s.mostLeaderless {
+		f.leaderless.Store(new(time.Now()))
+	}
+	return found
+}
 
 // Helpers returns nobody: a read replica that is behind turns to its upstream.
 func (f *Follower) Helpers() []peer.Address { return nil }
@@ -127,7 +147,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			s.request.TakesFile, s.stagger = true, 0
 		}
 		s.request.Desperate = time.Since(hopeful) > desperateAfter
-		if found := s.run(ctx, f.entryPoints()); found != nil {
+		if found := f.look(ctx, s); found != nil {
 			return found, nil
 		}
 		if s.foundedAgain() {

@@ -40,6 +40,9 @@ type search struct {
 	// ownVoters and strangers count who answered at the top of the tree: voters
 	// of this replica's cluster, and replicas of another.
 	ownVoters, strangers int
+	// leaderless counts the voters that knew of no leader, and mostLeaderless is set once that is a majority.
+	leaderless     int
+	mostLeaderless bool
 }
 
 // level is the replicas at one depth that have yet to be asked, and how many have declined.
@@ -123,7 +126,10 @@ func (s *search) settles(o outcome) bool {
 	}
 	_ = o.feed.conn.Close()
 	if len(a.Beside) > 0 {
-		s.ownVoters++
+		if s.ownVoters++; a.Beat.Leader == 0 {
+			s.leaderless++
+		}
+		s.mostLeaderless = 2*s.leaderless > len(a.Beside)
 	}
 	s.tooOld, s.busy = s.tooOld || a.TooOld, s.busy || a.Busy
 	s.turn = max(s.turn, min(a.Turn, maxTurn))

@@ -101,7 +101,9 @@ func TestASearchDoesNotWaitOutEachSilentReplica(t *testing.T) {
 	}
 	// Only one that declines knows of the one with room, so it is asked after all the silent ones.
 	roomy := answering(t, 1, func(string) answer { return answer{Accepted: true} })
-	full := answering(t, 1, func(string) answer { return answer{Below: []string{roomy}, Beat: beat{Position: Position{Current: true}}} })
+	full := answering(t, 1, func(string) answer {
+		return answer{Below: []string{roomy}, Beat: beat{Position: Position{Current: true}}}
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), frozen*handshakeTimeout/2)
 	defer cancel()
 	s := search{network: networkOf(t, 1), stagger: leastStagger}
@@ -118,6 +120,19 @@ func TestASearchDoesNotGoBelowAReplicaThatIsBehind(t *testing.T) {
 	s := search{network: networkOf(t, 1)}
 	if found := s.run(t.Context(), []string{behind}); found != nil {
 		t.Errorf("attached to %s, below a replica that is behind", found.address.URL)
+	}
+}
+
+func TestOnlyMostVotersProveThatThereIsNoLeader(t *testing.T) {
+	for leaders, want := range map[[3]uint64]bool{{0, 0, 7}: true, {0, 7, 7}: false} {
+		urls := make([]string, len(leaders))
+		for i, leader := range leaders {
+			urls[i] = answering(t, 1, func(url string) answer { return answer{Beside: []string{url, url, url}, Beat: beat{Leader: leader}} })
+		}
+		s := search{network: networkOf(t, 1)}
+		if s.run(t.Context(), urls); s.mostLeaderless != want {
+			t.Errorf("with leaders %v, most are leaderless: %v", leaders, s.mostLeaderless)
+		}
 	}
 }
 

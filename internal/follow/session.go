@@ -275,7 +275,7 @@ func (s *session) review(ctx context.Context) *feed {
 		default:
 			continue
 		}
-		if better := look.run(ctx, s.entryPoints()); better != nil {
+		if better := s.look(ctx, look); better != nil {
 			s.end(errBetter)
 			return better
 		}
@@ -292,7 +292,7 @@ func (s *session) replaceQuiet(ctx context.Context) *feed {
 	}
 	look := s.newSearch()
 	look.avoid(s.feed)
-	other := look.run(ctx, s.entryPoints())
+	other := s.look(ctx, look)
 	if other != nil && !s.quiet.Load() {
 		_ = other.conn.Close()
 		return nil

@@ -103,7 +103,9 @@ func (r *Replica) late(d consensus.Delay) consensus.Extent {
 
 func (r *Replica) congested(d consensus.Delay) bool { return r.late(d) == consensus.AtMost }
 
-func (r *Replica) renewalsCongested() bool { return r.congested(consensus.LateRenewals) }
+func (r *Replica) renewalsCongested() bool {
+	return r.congested(consensus.LateRenewals) || r.follower != nil && r.follower.Leaderless()
+}
 
 // refusal returns the error for a read that failed for this reason.
 func (r *Replica) refusal(why error) error {

@@ -52,6 +52,8 @@ type Replica struct {
 	listeners []net.Listener
 	routes    *route.Table
 	source    source
+	// follower is nil on a member.
+	follower *follow.Follower
 	// node and timers are nil on a read replica.
 	node    *consensus.Node
 	timers  *lease.Timers
@@ -163,7 +165,7 @@ func (r *Replica) wireReadReplica() {
 		Seeds: c.Follow, URL: c.PeerURLs[0],
 		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
 	})
-	r.source = follower
+	r.source, r.follower = follower, follower
 	r.wireFeeds(follower.Position)
 	follower.Below = r.feeds
 }
