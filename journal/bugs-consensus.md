@@ -73,7 +73,7 @@ The list was then filtered twice, since it went stale when the leader changed. I
 
 ## A full network
 
-All but the last row were found by [runs on a saturated network](full-network.md).
+Unless a row says otherwise, these were found by [runs on a saturated network](full-network.md).
 
 | Bug | Fix | Test |
 |---|---|---|
@@ -82,4 +82,5 @@ All but the last row were found by [runs on a saturated network](full-network.md
 | Keep-alive streams ended on every replica at once, and their clients all connected again | They wait while renewals are as slow elsewhere | `TestClientsAreNotSentAwayWhileRenewalsAreAsSlowElsewhere` |
 | The slower the network, the more rounds and repeated questions a replica sent | Spacings widen, and polls share their repeats | `TestBatchesLeaveLessOftenAsTheirTripsLengthen` |
 | A follower on a slow link stayed 4 MB behind for ever. When raft took over from a refill, one of its appends began below the follower's commit index. Raft drops such an append whole, so the next ones were rejected and the window was sent again | The follower skips the part that it has committed | `TestAnAppendThatStraddlesTheCommitIndexIsTaken` |
+| After a leader's power cut on separate machines, the election took 2.1 s and two terms. The voters saw it go up to 88 ms apart, which is more than their stagger, so the vote probably split. Nobody hurried once the term had moved | A candidate that is refused a vote stands again in turn, for up to three terms | `TestASplitVoteIsTriedAgainWithoutWaitingForTheTimeout`; not run again on those machines |
 | The first version of the reports took a distant new leader for congestion, and recoded the refusals of serializable reads. Found by reading | The quickest round is forgotten with its leader, and only linearizable reads are recoded | `TestRoundsAreLateOnlyBesideTheQuickest`, for the first |

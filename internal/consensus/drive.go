@@ -148,6 +148,9 @@ func (n *Node) receive(m *raftpb.Message) {
 		n.step(m)
 		n.settle()
 		n.needlessAck = false
+	case m.GetType() == raftpb.MsgVoteResp && m.GetReject():
+		n.step(m)
+		n.voteRefused(m.GetTerm())
 	case m.GetType() == raftpb.MsgHeartbeat:
 		n.step(m)
 		if n.raft.BasicStatus().Lead == m.GetFrom() {

@@ -18,6 +18,8 @@ const (
 	campaignDelay   = 10 * time.Millisecond
 	campaignStagger = 50 * time.Millisecond
 	campaignRounds  = 3
+	// splitDelay lets a vote that has two candidates finish, if it can.
+	splitDelay = 2 * campaignStagger
 )
 
 // peerHungUp starts an election early if the leader's process has ended. If it
@@ -25,13 +27,23 @@ const (
 func (n *Node) peerHungUp(id uint64) {
 	if n.raft.BasicStatus().Lead == id {
 		_ = n.raft.ForgetLeader()
-		n.hurryElection(id)
+		n.hurryElection(id, campaignDelay)
+	}
+}
+
+// voteRefused stands again soon, in case the vote is split. Voters that saw the
+// leader go at different moments can stand together in spite of their turns, but
+// they hear of their refusals together. After a few terms raft's own timer takes over.
+func (n *Node) voteRefused(term uint64) {
+	if term == n.raft.BasicStatus().GetTerm() && term > n.refusedTerm && term <= n.ledTerm+campaignRounds {
+		n.refusedTerm = term
+		n.hurryElection(raft.None, splitDelay)
 	}
 }
 
 // hurryElection campaigns in turn with the voters other than gone, instead of
 // waiting out the election timeout, until the term moves or a leader is heard.
-func (n *Node) hurryElection(gone uint64) {
+func (n *Node) hurryElection(gone uint64, delay time.Duration) {
 	voters := slices.DeleteFunc(confState(n.members).GetVoters(), func(id uint64) bool { return id == gone })
 	slices.Sort(voters)
 	rank, term := slices.Index(voters, n.id), n.raft.BasicStatus().GetTerm()
@@ -39,7 +51,7 @@ func (n *Node) hurryElection(gone uint64) {
 		return
 	}
 	n.tasks.Go(func() {
-		pause, leaderless := campaignDelay+time.Duration(rank)*campaignStagger, true
+		pause, leaderless := delay+time.Duration(rank)*campaignStagger, true
 		for round := 0; round < campaignRounds && leaderless && wait.Sleep(n.ctx, pause); round++ {
 			n.drive(func() {
 				status := n.raft.BasicStatus()

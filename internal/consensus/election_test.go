@@ -53,6 +53,18 @@ func TestALeaderThatIsBehindWithItsFollowersMessagesStays(t *testing.T) {
 	storetest.Equal(t, "leads once all are silent", r.timeOut() == raft.StateLeader, false)
 }
 
+// The rig's election timeout is ten minutes.
+func TestASplitVoteIsTriedAgainWithoutWaitingForTheTimeout(t *testing.T) {
+	r := newRig(t)
+	r.stand()
+	r.sync()
+	r.hear(raftpb.MsgVoteResp, 2, 2, &raftpb.Message{Reject: new(true)})
+	r.await(func() bool {
+		status := r.raft.BasicStatus()
+		return status.GetTerm() == 2 && status.RaftState == raft.StatePreCandidate
+	})
+}
+
 // link opens a link to the node as a member would, and returns what closes it and waits for the node to notice.
 func (r *rig) link(from uint64, hello greeting) (hangUp func()) {
 	network, served := newNetwork(r.t, r.id), make(chan struct{})

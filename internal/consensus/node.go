@@ -90,6 +90,8 @@ type Node struct {
 	termStart uint64
 	// ledTerm is the last term in which a leader was seen.
 	ledTerm uint64
+	// refusedTerm is the last term in which this node was refused a vote.
+	refusedTerm uint64
 	// committedTerm is that of the last entry handed to the applier.
 	committedTerm uint64
 
@@ -229,7 +231,7 @@ func (n *Node) startRaft() error {
 	n.mu.Unlock()
 	n.drive(func() {
 		n.publishRoute()
-		n.hurryElection(raft.None)
+		n.hurryElection(raft.None, campaignDelay)
 	})
 	return nil
 }
