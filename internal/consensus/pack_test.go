@@ -83,3 +83,21 @@ func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
 	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthPacking(), false)
 	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthPacking(), true)
 }
+
+func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {
+	r := newRig(t)
+	var e encoder
+	for i, size := range []int{4 * leastPacked, 3 * leastPacked, leastPacked / 2} {
+		m := textAppend()
+		m.Entries[0].Data = bytes.Repeat([]byte{byte(i)}, size)
+		for _, mayPack := range []bool{true, false, true} {
+			storetest.Equal(t, "sent", e.send(r.links.outbox(2), m, mayPack), true)
+			got := <-r.heard[2]
+			for got.GetType() != raftpb.MsgApp {
+				got = <-r.heard[2]
+			}
+			storetest.Equal(t, "arrived as it was sent", proto.Equal(got, m), true)
+		}
+		storetest.Equal(t, "packed", len(e.packer.packed) > 0, size >= leastPacked)
+	}
+}
