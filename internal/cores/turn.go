@@ -11,7 +11,7 @@ type Rank int
 const (
 	// Deferrable work can wait, and there may be any amount of it at once.
 	Deferrable Rank = iota
-	// Upkeep is the few tasks that keep the file up to date. Each gets a fifth of a processor or so.
+	// Upkeep is the few tasks that keep the file up to date, or let clients in. Each gets a fifth of a processor or so.
 	Upkeep
 )
 

@@ -105,7 +105,7 @@ func TestPoolsAreSizedForEveryProcessor(t *testing.T) {
 	runtime.GOMAXPROCS(4 * processorsPerShare)
 	cores.Use(2)
 	f := start(t, setup{})
-	if shares, turns := len(f.poller.shares), cap(f.handshakes); shares != 4 || turns != 2*processorsPerShare {
+	if shares, turns := len(f.poller.shares), len(f.handshakes.free); shares != 4 || turns != 2*processorsPerShare {
 		t.Errorf("a server that starts on few processors has %d shares and %d turns for handshakes", shares, turns)
 	}
 }

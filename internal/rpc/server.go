@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )
@@ -52,15 +51,14 @@ type Options struct {
 
 // Server serves gRPC and HTTP. Register every service before calling Serve.
 type Server struct {
-	opts    Options
-	methods map[string]*method
-	metrics *metrics
-	poller  *poller
-	workers *workers.Pool
-	http1   *http1Server
-	refusal encodedStatus
-	// handshakes has an element for each TLS handshake that is computing.
-	handshakes chan struct{}
+	opts       Options
+	methods    map[string]*method
+	metrics    *metrics
+	poller     *poller
+	workers    *workers.Pool
+	http1      *http1Server
+	refusal    encodedStatus
+	handshakes *handshakeTurns
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge
@@ -86,7 +84,7 @@ func NewServer(opts Options) (*Server, error) {
 	if s.poller, err = newPoller(s.workers); err != nil {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
-	s.handshakes = make(chan struct{}, max(cores.Most()/2, 1))
+	s.handshakes = newHandshakeTurns()
 	s.refusal = newEncodedStatus(opts.Refusal)
 	s.metrics = newMetrics(s)
 	s.http1 = newHTTP1Server(opts)

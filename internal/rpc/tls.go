@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 // withProtocols returns config, and any that it hands out per client, set up
@@ -53,10 +55,10 @@ func (s *Server) greetTLS(accepted *countedConn, config *tls.Config) error {
 // seconds of work, ahead of heartbeats and of the clients already connected.
 func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
 	raw := accepted.Conn
-	accepted.Conn = handshakeConn{raw, s.handshakes}
-	s.handshakes <- struct{}{}
+	paced := &handshakeConn{raw, s.handshakes, s.handshakes.take()}
+	accepted.Conn = paced
 	defer func() {
-		<-s.handshakes
+		s.handshakes.give(paced.turn)
 		accepted.Conn = raw
 	}()
 	return secure.Handshake()
@@ -65,14 +67,15 @@ func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
 // handshakeConn gives its turn up while it waits for the network.
 type handshakeConn struct {
 	net.Conn
-	turns chan struct{}
+	turns *handshakeTurns
+	turn  *cores.Turn
 }
 
-func (c handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }
-func (c handshakeConn) Write(p []byte) (int, error) { return c.await(c.Conn.Write, p) }
+func (c *handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }
+func (c *handshakeConn) Write(p []byte) (int, error) { return c.await(c.Conn.Write, p) }
 
-func (c handshakeConn) await(transfer func([]byte) (int, error), p []byte) (int, error) {
-	<-c.turns
-	defer func() { c.turns <- struct{}{} }()
+func (c *handshakeConn) await(transfer func([]byte) (int, error), p []byte) (int, error) {
+	c.turns.give(c.turn)
+	defer func() { c.turn = c.turns.take() }()
 	return transfer(p)
 }
