@@ -51,6 +51,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [grpc-front-end](grpc-front-end.md) | Tuned grpc-go against a small server of our own |
 | [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
+| [reads-first](reads-first.md) | Why reads waited in Go's run queue on a short processor, and how other work gives way |
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator |
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |

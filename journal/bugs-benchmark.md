@@ -11,5 +11,7 @@
 | The peer proxy read all of `/proc/net/tcp` for each connection. With many sockets and quick redials it took the machine over. | Load averages above 100 during fault tests. | Ask the kernel for the one socket (0f6c18c). |
 | etcd repeats a watcher's notice of compaction when over 512 watchers are behind. The fleet restarted the watch for each notice, and then blamed etcd for the overlapping events. It also overcounted etcd's cancelled watches, and loaded it with extra reads. | A wrong answer from etcd in `crowded-swap`. | Drop whatever comes for a watch that has ended, as clientv3 does. etcd's swap figures from before this are void. |
 | `large-values` built its text corpus inside the timed part, so whichever server ran first, always Swapline, paid 115 ms. | A trace of each request showed the first ten waiting for their values. | Build it first (7ed29ff). |
+| The 500 ms gate did not look before the fault. | An 8 GB run that passed with a read of 654 ms. | It covers all but the warm-up. |
+| The lean client sent reads before the server's settings, as grpc-go does not, and the wait for a connection was in no figure. | Pacing accepts, and a review of the first fix. | It waits (216baf8), and the report has "connection made" (3ac4dbb). |
 
 **A stall whenever a partition healed** was the proxy's, and not the server's: see [read-rounds](read-rounds.md).

@@ -12,3 +12,8 @@
 | Read rounds counted in a profile | With 24 processors there were two pollers, each starting 500 rounds a second. | One poller. |
 | `TestReadersThatStopReadingAreBounded`, on a busy machine | 574 MiB against a limit of 512. The collector's pacer sets a GOGC of up to 1,300 for a small heap, and hears late that the heap has grown. That cause is from the code and a trace of a passing run; the failure was seen once. | A soft memory limit goes with any raised GOGC. The test is unchanged. |
 | Twice the load on eight cores | Refusing one-key reads made the poller's laps longer, which caused more refusals: goodput fell from 105,000 to 59,000 a second. | They are refused only after a lap of a second. See `overload.md`. |
+| A trace of a restart on a third of a core | Reads waited for Go's whole run queue at each step, and a transfer kept the poller off the processor for a second at a time. | See `reads-first.md`. |
+| The same, with clients that retry | One pass took every waiting read, so each round timed out behind the next pass, for as long as the retries lasted. | The poller yields within a pass. |
+| The same, with TLS | Handshakes took turns in order of arrival, so all outlasted their clients and almost none finished. | The latest goes first. |
+| Reading the poller | A full pass that left no socket ready did not end its lap, so the idle time after it counted as a slow lap. | An idle poller drops the lap. |
+| A review | Pools were sized from `GOMAXPROCS`, which follows the load. | `cores.Most`. |

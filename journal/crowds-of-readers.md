@@ -57,3 +57,37 @@ The rise is now 1-6%, but mostly because the level is higher: a busy replica col
 of that (`tuning-the-runtime.md`). With that turned off by `GOGC=100`, the largest replica still rose by 21%, and the swapping one
 by 5%, from 97 to 102 MB. So the swapping replica no longer grows, and what does is another replica, perhaps the donor or
 one that answers its scans. That was not profiled.
+
+### The rise was free pages
+
+A trace of the collector through a swap (0.86 GB, seven cores, busy shared machine) had every replica's heap at 250-265 MB before each
+collection, with 30-81 MB live, swap or no swap. Anonymous memory still went from 311 to 347 MB. So what grows is memory outside the heap's
+objects, most likely free pages between large replies, and only the soft limit of 384 MiB stopped it. At 304 MiB (`4b9d92f`) the
+runtime gives them back.
+
+| Commit | Run | Longest read, steady and swap | Anonymous memory, steady and swap |
+|---|---|---|---|
+| Before `f00518d` | That load | 314, 371 ms | 312, 327 MB |
+| `ec7afca` | The same | 414, 342 ms | 311, 347 MB |
+| `4b9d92f` | The same | 395, 317 ms | 309, 316 MB |
+| `bd2eebb` | 8 GB on a quiet machine, 16 cores and 16 workers | 323, **607 ms** | 312, 314 MB |
+
+In the first three the generator was saturated, and its laps reached 200-220 ms. They also failed the gate on scans, at 2.7-3.3 s against
+2.0-2.3 s, with and without [reads-first](reads-first.md). The workers fetch the scans on their own full cores. A profile of a worker has
+half of its time in system calls and nothing else over 10%, so no cheaper generator was tried.
+
+At 8 GB the memory goal is met and the 500 ms limit is not. The 607 ms was on the swapping replica, whose p99.9 was 303 ms. Catch-up took 63 s.
+
+### On top of the full load
+
+With the full load as well, at 8 GB, the replicas' 16 cores were saturated at 310,000 requests a second, and **both goals are missed**.
+
+| Commit | Longest read | Anonymous memory, steady and swap | Catch-up |
+|---|---|---|---|
+| `b9ed5fa` | 3.19 s | 329 MB, 1.5 GB | 51 s |
+| `bd2eebb` | 1.81 s | 326 MB, 1.4 GB | 75 s |
+| `f6f1fbd` | 2.26 s | 314, 764 MB | 85 s |
+
+The peak is on the returning replica, within 3 s of its return. A heap profile at 678 MB had 299 MB live, 139 MB of it replies waiting to be
+sent (218 MB at `b9ed5fa`). Most writes were refused, so the outage, which is counted in writes, outlasted compaction, and 8,000 watchers
+read their ranges again at once. That those are the replies is inference.

@@ -91,10 +91,38 @@ Every run was back to normal within a second of the end. The longest single atte
 
 On five cores and with no swap, `e57814f` answered every read of twice the load and 2% of the writes. Its longest read was 869 ms.
 
-## What is still missed
+## What was still missed then
 
 - With 1.6 cores a replica at twice the load, no version kept the 500 ms limit. Refusing reads gave the shorter tail and
   sparing them the higher goodput. The run with 2.83 s also had 7,999 watches cancelled by compaction, as the one with 1.85 s
   had 15,998. Each cancelled watcher lists its keys again, which may be the cause; it was not traced.
 - Nothing slows writes for the sake of a replica that is catching up. At three times the load it did not catch up in 30 s.
 - Far past its capacity a replica refuses nearly all writes, and many scans.
+
+## With reads first
+
+[Reads-first](reads-first.md) keeps handlers and bulk work out of the reads' way. Twice the load on eight cores needs more load
+generators than were at hand, so most runs were at half that size: the full rates on 20,000 connections, five replicas on four cores of a
+busy shared VM. The host's load moved the steady stretch's longest read between 0.11 and 1.0 s.
+
+| Design | Longest read through a swap | Catch-up |
+|---|---|---|
+| Before `f00518d` | 2.08 s, with 4,000 watches compacted; 908 ms | 8.3, 11.8 s |
+| `ec7afca`, where applying rests for up to 200 ms | 1.02 s | Not in 20 s |
+| Applying never rests | 541 ms; 873 ms with `GOMAXPROCS=2` | 8.4, 9.4 s |
+| Bulk work rests even when Go has a free processor | 591 ms | Not in 15 s |
+| `2be5dac` | 599, 653 ms | 11.6, 14.2 s |
+| `39fa1de`, which ships: a line refuses after 200 ms | 566, 691, 655, 630 ms | Not in 15 s; 14.1, 13.5, 11.5 s |
+| The write throttle's floor falls with the square of the delay | 617, 599 ms | 12.6, 14.1 s |
+| The time for forwarding is cut by the last lap | 486, 825 ms | 11.6, 15.3 s |
+
+`39fa1de` took the write p99, refusals included, from 0.9-1.2 s to 0.5 s. At full size on a quiet machine, one pair gave 540 ms at
+`b9ed5fa` and 607 ms at `bd2eebb`: **no gain there**, and more writes were refused. The 2.83 s did not recur on either.
+
+**The limit is still missed by 10 to 40%.** A profile of all five under that load has 37% answering reads of one key, 22% in the poller, 6%
+applying, 5% in other handlers and 3% flushing. Of the whole, 26% is the sockets' system calls, which a refusal needs too, and 13% is
+looking keys up. So reads alone nearly fill the cores, and laps settle near 300 ms, where a socket holds enough requests to share a call.
+With five processes on four cores the queue is also the kernel's, where a yield does nothing.
+
+**Recovery.** In the squeeze above, the longest attempt was 861 ms before and 584 ms at `39fa1de`. 11,560 linearizable reads failed
+before, and none after. Both were back under 20 ms in the next second, with no election or lost lease.

@@ -54,7 +54,8 @@ collected as before. The price is about 100 MB at a quarter of the load, and 200
 - The first pacer aimed at 2 s and used the last cycle's rate. One scan allocates some 30 MB at once, so GOGC swung up and down,
   and the collector's share stayed at 10%.
 - The pacer hears of a collection through a cleanup, which runs only when the sweep reaches it. Until then the old GOGC
-  applies to the new live heap. A fault test saw 574 MiB. A raised GOGC now comes with a soft limit of 384 MiB (`d5046be`).
+  applies to the new live heap. A fault test saw 574 MiB. A raised GOGC now comes with a soft limit of 384 MiB (`d5046be`), and
+  [since then 304](crowds-of-readers.md#the-rise-was-free-pages).
 - A ballast would need no such limit. It was not built: it counts against `GOMEMLIMIT`, and resizing it may touch its pages.
 
 ## Processors
