@@ -82,6 +82,7 @@ func (r *Replica) runReadRound(readers []reader, info batch.Info) {
 	if len(keys)+len(waiting) == 0 {
 		return
 	}
+	r.awaitFeed(round)
 	indexed := time.Now()
 	patience := applyPatience(indexed.Sub(round.opened))
 	if round.Here = round.Err == nil && r.reachWithin(round.Index, patience) && r.sound(); round.Here {

@@ -20,9 +20,6 @@ const (
 	shortcutLimit = 100 * time.Millisecond
 	// shortcutRest spares a voter that was slow, and the reads, if it is out of reach.
 	shortcutRest = 2 * time.Second
-	// entriesLimit is when a round stops waiting for the entries that its index has
-	// overtaken. Passing its reads up instead would slow the upstream further.
-	entriesLimit = 150 * time.Millisecond
 )
 
 // shortcut spaces the rounds that go straight to a voter.
@@ -62,8 +59,15 @@ func (r *Replica) roundIndex(reads int, info batch.Info) (uint64, error) {
 		return r.readIndex(info)
 	}
 	r.metrics.shortcuts.Inc()
-	if r.store.Applier.Applied() >= r.missed.Load() {
-		r.awaitApplied(r.life, index, entriesLimit-time.Since(info.Opened))
-	}
 	return index, nil
+}
+
+// awaitFeed waits, until indexLimit, on a read replica that follows closely. Its
+// only helper is its upstream, and a feed is usually late because that is busy.
+// Passing reads up would then make it later still.
+func (r *Replica) awaitFeed(round Round) {
+	if applied := r.store.Applier.Applied(); r.follower != nil && round.Err == nil &&
+		applied < round.Index && applied >= r.missed.Load() && r.follower.Position().Current {
+		r.awaitApplied(r.life, round.Index, indexLimit-time.Since(round.opened))
+	}
 }
