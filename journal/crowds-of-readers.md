@@ -73,8 +73,8 @@ runtime gives them back.
 | `bd2eebb` | 8 GB on a quiet machine, 16 cores and 16 workers | 323, **607 ms** | 312, 314 MB |
 
 In the first three the generator was saturated, and its laps reached 200-220 ms. They also failed the gate on scans, at 2.7-3.3 s against
-2.0-2.3 s, with and without [reads-first](reads-first.md). The workers fetch the scans on their own full cores. A profile of a worker has
-half of its time in system calls and nothing else over 10%, so no cheaper generator was tried.
+2.0-2.3 s, with and without [reads-first](reads-first.md). The workers fetch the scans on their own full cores. A profile of a worker under
+the fleet's load has half of its time in system calls, so no cheaper generator was tried.
 
 At 8 GB the memory goal is met and the 500 ms limit is not. The 607 ms was on the swapping replica, whose p99.9 was 303 ms. Catch-up took 63 s.
 

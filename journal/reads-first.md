@@ -11,7 +11,7 @@ Every figure here is from a busy shared VM, and is the longest single attempt at
 
 ## Where the time went
 
-I expected cold pages, the accept queue or the collector. A CPU profile was flat: 22% in the check of the file at start, 10% in
+I expected cold pages, the accept queue or the collector. A CPU profile, taken like the first trace beside two ordinary busy loops, was flat: 22% in the check of the file at start, 10% in
 watch replay, 8% flushing, 7% applying, 7% in the poller. The runtime's trace showed that the cause was order, not amount.
 
 - A read needs a processor about seven times: the poller, its round, the peer's writer and reader, the round again, the answer, a
@@ -54,7 +54,7 @@ The harsh form. The first ten rows used a client that sent reads before it was g
 | Rests through a burst, and a client that waits to be greeted | 617, 413 ms |
 | Paced accepts as well (`f00518d`) | 408, 397, 428, 737 ms; with an empty disk 272, 266, and 681 ms in a storm of retries that lasted |
 | That storm refused with a code that is not retried | 622, 690 ms, and thousands of reads failed |
-| Short stretches instead (`ec7afca`) | 418, 448 ms, and no linearizable read was refused for good by the server |
+| Short stretches instead, of 4 ms (`ec7afca` has 5) | 418, 448 ms, and no linearizable read was refused for good by the server |
 | No rests for applying and flushing | 1.61 s, 1.17 s, 487 ms |
 | Rests of 30 ms for those, made up for in longer turns (`5b88cce`) | 396 to 747 ms in six |
 | The same after an onset of 1.5 s (`2be5dac`) | Below |
@@ -70,6 +70,8 @@ Both sides used the same client. Pacing moves some waiting from reads to connect
 | Clients have a second endpoint | 413, 458, 513 ms; 0.27-0.34 s | 269-364 ms in six; 0.35-0.71 s |
 | The harsh form | 1.44, 1.89, 3.39 s; 0.96-2.3 s | Median 402 ms of 15; **five over 500**: 507, 515, 522, 533, 997 ms; 0.56-1.9 s |
 | The harsh form, empty disk | 5.0 s; 1,639 dials timed out | 236, 252, 454 ms; 0.18-0.52 s |
+
+In the run with 454 ms, 975 linearizable reads were refused until their deadline, so a storm of retries can still last some seconds.
 
 On 24 real one-core read replicas, restarts gave up to 0.79 s at `98b722c`, and were all under 500 ms at `4c5c6ec`.
 
