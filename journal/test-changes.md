@@ -107,7 +107,7 @@ them. No limit, load or seed of a fault test was loosened. Three changes let a w
 
 | Change | Finding | Now |
 |---|---|---|
-| `216baf8`: the lean client makes no call until the server's settings arrive | **Weaker.** A machine that has not been greeted sends its reads over another's connection, so a server that is slow to accept was in no figure and no gate. The commit before had just made accepting give way to reads. The stock client always had this gap | The benchmark reports the time from a dial to its greeting (`3ac4dbb`). No gate limits it, so figures for a crowd that reconnects cannot be compared across this commit |
+| `216baf8`: the lean client makes no call until the server's settings arrive | **Weaker.** A machine that has not been greeted sends its reads over another's connection, so a server that is slow to accept was in no figure and no gate. The commit before had just made accepting give way to reads. The stock client always had this gap | The benchmark reports the time from a dial to its greeting (`3ac4dbb`). A gate holds it to 500 ms, but it is not added to a read's wait, so figures for a crowd that reconnects cannot be compared across this commit |
 | `de8f64e`: live entries are not compressed on loopback | **Narrower,** with no test changed: every fault test runs on loopback. Before it, a server that corrupts what it unpacks failed 10 s of `swapline torture` | `TestEachRunOfEntriesArrivesWholePackedOrNot`. Under faults, only the [promise check](promise-check.md) covers live entries |
 | `690dd5c`: the test of overlapping batches has a round trip of three spacings, and not of a hundred | **Narrower on purpose.** Batches now leave less often on a long trip, and alone this test would pass a batcher that stops at three in flight | `TestBatchesLeaveLessOftenAsTheirTripsLengthen` fails one that stops at 3 or at 50 |
 | `8131d17`: the fixture of the three failures asks for its defragmentation before its compaction | As strict. It still requires both to be half done, and two more queued. Four broken servers failed it before and after: one that never ends the old flusher, one that publishes its late flush, one that forgets the queued defragmentation, and one that counts the new file as swept | Unchanged |

@@ -157,6 +157,7 @@ func TestEachGateCanFail(t *testing.T) {
 		"no wrong answer":     func(r *Result, _ observer) { r.Record.WrongAnswer(errors.New("stale")) },
 		"no read waits":       func(_ *Result, observe observer) { observe(record.Wait, 11*time.Second, 501*time.Millisecond, nil) },
 		"over 500 ms":         func(_ *Result, observe observer) { observe(record.Wait, time.Second, 501*time.Millisecond, nil) }, // before the fault
+		"no new connection":   func(_ *Result, observe observer) { observe(record.Connect, 11*time.Second, 501*time.Millisecond, nil) },
 		"no lease lost":       func(r *Result, _ observer) { r.Record.LeasesLost = 1 },
 		"to a scan":           func(_ *Result, observe observer) { observe(record.Scan, 11*time.Second, 1501*time.Millisecond, nil) },
 		"its share":           func(_ *Result, observe observer) { observe(record.VictimWait, time.Second, time.Millisecond, nil) },

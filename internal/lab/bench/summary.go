@@ -163,11 +163,15 @@ func coresBusy(samples []Sample) float64 {
 }
 
 func gates(r *Result, s Summary) []Gate {
-	wait := r.Record.Sum(record.Window{From: r.Timeline.Steady.From, To: r.Timeline.End}, record.Wait).Max
+	measured := record.Window{From: r.Timeline.Steady.From, To: r.Timeline.End}
+	wait, greeting := r.Record.Sum(measured, record.Wait).Max, r.Record.Sum(measured, record.Connect).Max
 	list := []Gate{
 		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %s checked", r.Record.Wrong, Count(r.Record.Checked()))},
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
 		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
+	}
+	if greeting > 0 { // a client with no other connection has its reads wait that long
+		list = append(list, Gate{"no new connection waits over 500 ms", greeting <= longestWait, "longest " + Short(greeting)})
 	}
 	if r.Broken != "" {
 		return append(list, Gate{"the run reaches its end", false, "it broke off after " + Short(r.Timeline.End)})
