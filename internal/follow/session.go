@@ -116,7 +116,11 @@ func (s *session) receive(ctx context.Context) error {
 		}
 	}
 	s.conn.OnBytes(alive)
-	for turn := (cores.Turn{Rank: cores.Upkeep}); ; turn.Stride() {
+	for turn := (cores.Turn{Rank: cores.Upkeep}); ; {
+		// Only the backlog gives way. Reads here and below are waiting for what follows it.
+		if s.received.Load() < s.answer.Beat.Applied {
+			turn.Stride()
+		}
 		alive()
 		frame, err := s.conn.ReadFrame()
 		if err != nil {
