@@ -103,16 +103,17 @@ begins. "Compacted" is then allowed below that floor alone, and an answer from b
 ## Changes made while overload and a full network were mended
 
 Every change to an existing test, to its clients or to the rig after `b9ed5fa` was read by a model that had written none of
-them. No limit, load or seed of a fault test was loosened. Three changes let a wrong server through, and each gap has a new test or figure.
+them. No limit, load or seed of a fault test was loosened. Three changes let a wrong server through, and each gap has a new test or gate.
 
 | Change | Finding | Now |
 |---|---|---|
-| `216baf8`: the lean client makes no call until the server's settings arrive | **Weaker.** A machine that has not been greeted sends its reads over another's connection, so a server that is slow to accept was in no figure and no gate. The commit before had just made accepting give way to reads. The stock client always had this gap | The benchmark reports the time from a dial to its greeting (`3ac4dbb`). A gate holds it to 500 ms, but it is not added to a read's wait, so figures for a crowd that reconnects cannot be compared across this commit |
+| `216baf8`: the lean client makes no call until the server's settings arrive | **Weaker.** A machine that has not been greeted sends its reads over another's connection, so a server that is slow to accept was in no figure and no gate. The commit before had just made accepting give way to reads. The stock client always had this gap | The benchmark reports the time from a dial to its greeting (`3ac4dbb`). A gate holds it to 500 ms, timeouts included (`beb7d78`). It is not added to a read's wait, so figures for a crowd that reconnects cannot be compared across this commit |
 | `de8f64e`: live entries are not compressed on loopback | **Narrower,** with no test changed: every fault test runs on loopback. Before it, a server that corrupts what it unpacks failed 10 s of `swapline torture` | `TestEachRunOfEntriesArrivesWholePackedOrNot`. Under faults, only the [promise check](promise-check.md) covers live entries |
 | `690dd5c`: the test of overlapping batches has a round trip of three spacings, and not of a hundred | **Narrower on purpose.** Batches now leave less often on a long trip, and alone this test would pass a batcher that stops at three in flight | `TestBatchesLeaveLessOftenAsTheirTripsLengthen` fails one that stops at 3 or at 50 |
 | `8131d17`: the fixture of the three failures asks for its defragmentation before its compaction | As strict. It still requires both to be half done, and two more queued. Four broken servers failed it before and after: one that never ends the old flusher, one that publishes its late flush, one that forgets the queued defragmentation, and one that counts the new file as swept | Unchanged |
 | `1e5c2fc`: the tests of a hasty search become those of a search that is cut short | As strict. The haste is gone, and a search that concludes from the voters that it has heard so far still fails. For a while none covered a search that leaves a voter out | `e079eec` added that case |
 | `c874246`: the full replica in a search's test says that it is current | As strict. A search no longer goes below one that is behind, which has a test of its own | Unchanged |
+| `03d2e69`: the test of stalled handshakes counts the turns of a new pool | As strict. It still stalls twice as many as there are turns | Unchanged |
 | `f3e99a5`: the benchmark's 500 ms gate also judges the steady stretch | Stricter | Unchanged |
 
 The rest follow a new name or signature, or add cases.
