@@ -12,6 +12,7 @@
 | A test of a partition with auth on | A moved Go client logs in again. On `no leader` from Authenticate it gives up all its watches, as it no longer sees a status code in an error that it recognises | Authenticate words its `Unavailable` differently |
 | Reading the write path | A forwarded write can be answered before this replica applies it, so a watch "from now" could report the client's own earlier write | Such a watch starts after the newest revision that the replica has reported |
 | The design review | A replica that was behind renewed leases for a user whose right had been revoked | See [design-review.md](design-review.md) |
+| The third design review | A login that was refused for overload made the Go client give up the watches that it was resuming | It is refused with `Unavailable`; see [design-review.md](design-review.md#the-third-review-at-e860e9f) |
 
 ## The differential test
 

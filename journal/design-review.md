@@ -1,6 +1,7 @@
 # Design reviews
 
-All but [the last section](#the-second-review-at-e57814f) is about the first version.
+Models made all three reviews. The [second](#the-second-review-at-e57814f) and the [third](#the-third-review-at-e860e9f) are at the end, and
+the rest is about the first version.
 
 A model that had written none of the code read it for its design, and against bbolt 1.5.1, the gRPC protocol and etcd's Go
 client 3.7.4. It read the swap, `api`, `rpc`, `replica`, `consensus`, `follow`, `watch`, `lease`, `peer` and `backup` whole,
@@ -84,16 +85,16 @@ says to accept those directories too. Meanwhile `swapline status` called the wai
 ## The second review, at e57814f
 
 Another model that had written none of it read the server's changes since `80e89cc`, and the manual against them. The server
-was frozen by then, so only its comments were changed. **Everything in this table stands.** None of it gives a client a
-wrong answer.
+was frozen by then, so what it found was fixed later. None of it gave a client a wrong answer.
 
-| Found | How | Effect, and the cure |
+| Found | How | Now |
 |---|---|---|
-| A defragmentation waits for spared garbage, but not for the sweep's first pass | Reproduced: 328,000 deleted keys, then `compact` and `defrag` at once. A compacted value was in the new file | It stays in a free page, though in no backup. The manual had promised otherwise, and now says `compact --physical` first. The copy should wait for the whole sweep |
-| "Feed" names three unrelated things, in `consensus`, `follow` and `watch`. "Spare" names garbage that is left, leaves that are not rewritten, and room after a value | By reading | Slower to learn. The architecture page now tells the feeds apart |
-| `backend/sweep.go` also holds a rate meter | By reading | Tidiness |
-
-Two more findings have been fixed since: pools that were sized from `GOMAXPROCS` now use `cores.Most`, and `rpc.Stream.Reply` is gone.
+| A defragmentation waited for spared garbage, but not for the sweep's first pass | Reproduced: 328,000 deleted keys, then `compact` and `defrag` at once. A compacted value was in a free page of the new file | The copy waits for the whole sweep (`8131d17`) |
+| "Feed" named three unrelated things | By reading | A voter gets a *refill*, watchers *borrow*, and only read replicas have a *feed* |
+| "Spare" named garbage that is left, leaves that are not rewritten, and room after a value | By reading | In `backend` and `state` it names the first. The others are *saved* and *tailroom* |
+| `backend/sweep.go` also held a rate meter | By reading | `backend/rate.go` |
+| Pools that were sized once followed a `GOMAXPROCS` that changes | By reading | They use `cores.Most` |
+| Only tests used `rpc.Stream.Reply` | By reading | Deleted |
 
 The swap is still about 1,250 lines in the order that the architecture page gives, and needs none of the new work on flushes.
 Imports point one way, no file outside the tests has 400 lines, and every flag of `serve` is in the manual. The hardest part to follow is now the flusher:
@@ -104,3 +105,42 @@ under mutual TLS and authentication, a wiped disk, a replaced member, the three 
 etcd 3.7.4 with and without its revision. Those that need systemd or several machines were not run, nor the timed runs of
 `docs/performance.md` and `docs/scaling.md`, and of the test suites only samples. It also found
 [a false alarm in the recorder](bugs-faults.md#in-the-test-rig), which is fixed.
+
+## The third review, at e860e9f
+
+A model that had written none of it read each change to the server since `b9ed5fa` as it landed, with the sources of raft and
+etcd's Go client 3.7.4 beside it. It found no stale or mixed read, lost write or early lease. All that follows was found by
+reading and has been fixed. Only the first row was reproduced by the review.
+
+| Found | Effect | Fix |
+|---|---|---|
+| The Go client logs in before each stream that it opens, and stops resuming on any error but an `Unavailable` that it does not recognise. Overload and congestion refused logins with `too many requests` | A client with a password lost its watches for good, just when a fleet reconnects. Overload did that before these changes too | A login has its own refusal (`98b722c`). `TestTheGoClientKeepsItsWatchOnlyIfALoginIsPostponed` shows both outcomes with the real client |
+| A search that left out the last upstream could conclude that the cluster had been founded again | With the other voters down and one address reused, a read replica would have set a good disk aside | Such a search proves nothing (`e079eec`) |
+| The quickest round was remembered across a change of leader | A move to a distant leader would have counted as congestion, and held writes back, for up to 10 minutes | It is forgotten with the leader |
+| Congestion refused serializable reads with the code that clients do not retry | They failed where any other replica could have answered | Only linearizable reads get it |
+| A donor checked its file as deferrable work, though the transfer ends only after the check | On a busy donor it queued behind every scan, and a receiver waits two minutes | It has the rank of the sending (`d644fdb`) |
+| Deferrable work rested while it held one of the few places in the run queue | Rests of 200 ms added up, in front of the watch hub and of new connections | The place is held only to yield |
+| A follower acknowledges a compaction before it applies it | A `defrag` straight after could start from the old floor | It takes a read round first (`6ec4928`). A replica that is behind still goes ahead |
+| The Go client stops renewing after one TTL without an answer | The slow lease clock keeps a lease that its holder has given up | Nothing to fix here; the guarantees say so |
+
+| Assumption | Checked against | Result |
+|---|---|---|
+| An append may be cut to start at the follower's commit index | raft's `handleAppendEntries` and `maybeAppend` | Safe: raft still compares the term there, which it would have skipped |
+| A round may ask the voter above its upstream | The round's code | The voter answers from a round that starts after the call, as for any read replica |
+| Unpacking is bounded | `unpack` and the decoder's options | 2 MiB if the frame declares its size, and 4 MiB if not |
+| The new frames and fields need no new protocol version | A mixed cluster: 3 voters and 11 read replicas, moved between `b9ed5fa` and this commit in both directions, three of them onto empty disks, under `torture record` | Every promise held, in 50 s with 22,683 writes and 26,704 reads. It ran on loopback, where a leader packs only refills. An earlier run, at `d7adf2b`, packed live entries too and also passed |
+
+Imports point one way, `deadcode` finds nothing, no file outside the tests has 340 lines, and the swap is still about 1,250.
+What stands:
+
+- **Overload now has five mechanisms,** in four packages: turns in `cores`, lines in `workers`, laps in `rpc`, and the throttle and
+  congestion in `replica`. Each is short, but their time limits interact, and only runs show how. This is now the hardest part to follow.
+- "Turn" names a slice of a processor, a TLS handshake's place, the sweep's place beside a flush, and a place in the queue for a file.
+- `follow` takes its compression from `consensus/pack.go`. It would sit better in `peer`.
+- Compressing writes before TLS lets their length say something about their content. Tokens travel in those writes. No attack was
+  tried; [security](../docs/security.md#the-peer-port) states it.
+- One voter whose renewals stay late halves the speed of every lease for as long as that lasts.
+
+The manual's commands were run from a fresh clone on one machine, the long ones at a smaller size, and none failed. That covered the same
+procedures as the second review, and `host`, `bench` in two copies and the example agent. Those that need systemd or several machines were
+not run, nor the timed runs of `docs/performance.md` and `docs/scaling.md`, nor the tests behind `faults` and `crashpoints`.
