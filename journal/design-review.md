@@ -114,7 +114,7 @@ reading and has been fixed. Only the first row was reproduced by the review.
 
 | Found | Effect | Fix |
 |---|---|---|
-| The Go client logs in before each stream that it opens, and stops resuming on any error but an `Unavailable` that it does not recognise. Overload and congestion refused logins with `too many requests` | A client with a password lost its watches for good, just when a fleet reconnects. Overload did that before these changes too | A login has its own refusal (`98b722c`). `TestTheGoClientKeepsItsWatchOnlyIfALoginIsPostponed` shows both outcomes with the real client |
+| The Go client logs in before each stream that it opens, and stops resuming on any error but an `Unavailable` that it does not recognise. Overload and congestion refused logins with `too many requests` | A client with a password lost its watches for good, just when a fleet reconnects. Overload did that before these changes too | A login has its own refusal (`98b722c`). `TestTheGoClientKeepsItsWatchOnlyIfALoginIsPostponed` shows both outcomes, with the real client against a stub |
 | A search that left out the last upstream could conclude that the cluster had been founded again | With the other voters down and one address reused, a read replica would have set a good disk aside | Such a search proves nothing (`e079eec`) |
 | The quickest round was remembered across a change of leader | A move to a distant leader would have counted as congestion, and held writes back, for up to 10 minutes | It is forgotten with the leader |
 | Congestion refused serializable reads with the code that clients do not retry | They failed where any other replica could have answered | Only linearizable reads get it |
@@ -128,7 +128,7 @@ reading and has been fixed. Only the first row was reproduced by the review.
 | An append may be cut to start at the follower's commit index | raft's `handleAppendEntries` and `maybeAppend` | Safe: raft still compares the term there, which it would have skipped |
 | A round may ask the voter above its upstream | The round's code | The voter answers from a round that starts after the call, as for any read replica |
 | Unpacking is bounded | `unpack` and the decoder's options | 2 MiB if the frame declares its size, and 4 MiB if not |
-| The new frames and fields need no new protocol version | A mixed cluster: 3 voters and 11 read replicas, moved between `b9ed5fa` and this commit in both directions, three of them onto empty disks, under `torture record` | Every promise held, in 50 s with 22,683 writes and 26,704 reads. It ran on loopback, where a leader packs only refills. An earlier run, at `d7adf2b`, packed live entries too and also passed |
+| The new frames and fields need no new protocol version | A mixed cluster: 3 voters and 11 read replicas, moved between `b9ed5fa` and this commit in both directions, four times onto an empty disk, under `torture record` | Every promise held, in 50 s with 22,683 writes and 26,704 reads. It ran on loopback, where a leader packs only refills. An earlier run, before `de8f64e`, packed live entries too and also passed |
 
 Imports point one way, `deadcode` finds nothing, no file outside the tests has 340 lines, and the swap is still about 1,250.
 What stands:
