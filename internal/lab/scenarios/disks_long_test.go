@@ -84,6 +84,9 @@ func TestEachBadDiskHealsByItself(t *testing.T) {
 					disk := s.picture(victim)
 					s.lead(map[bool]*node{false: s.Node(0), true: victim}[victimLeads])
 					s.fill(s.Node(0), "since/", 1000, 1000)
+					if name == "file speckled" { // before its first flush, the flips can miss all that a file holds
+						s.awaitMetric(victim, "etcd_mvcc_db_total_size_in_use_in_bytes", 1<<20)
+					}
 					victim.Kill()
 					s.must(spoil(victim, disk))
 					s.must(os.RemoveAll(victim.DataDir + ".saved"))
