@@ -2,7 +2,7 @@
 
 Three costs of having an inner replica between a read replica and the voters. The figures here are from one shared
 32-core machine, whose speed varied by a quarter from minute to minute, so versions were run alternately.
-[many-machines](many-machines.md) has the runs on separate machines.
+[a-thousand-machines](a-thousand-machines.md) has the runs on separate machines, where the shortcut alone was not enough.
 
 ## Rounds that wait behind the upstream's own clients
 
@@ -34,7 +34,7 @@ two such looks, one for the question and one for the answer from above. The medi
   calls a second each. About 55% of rounds took the shortcut. Deeper replicas do not, since there is no bound on how many they are.
 
 The index now overtakes the entries, which still pass through the inner replica. With the usual 15 ms of patience the
-prototype passed some reads up to that very replica, so a round that took the shortcut waits up to 150 ms. A voter that
+prototype passed some reads up to that very replica, so a round that took the shortcut waited up to 150 ms. (Since `9433eea` every round of a read replica that follows closely waits, up to 220 ms.) A voter that
 is slow or out of reach costs one round 100 ms, and is then left alone for 2 s.
 
 ## Several frozen at once

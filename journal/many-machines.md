@@ -5,7 +5,7 @@
 The tree and `swapline host` had run on one machine only ([read-replica-tree](read-replica-tree.md)). The plan was 50
 machines under faults, then the read curve, then 1,000 machines.
 
-**The run on 1,000 did not take place.** Three attempts to get any machines failed, at 8, 2 and 2. The fourth worked.
+**The run on 1,000 did not take place** then; [a later entry](a-thousand-machines.md) has it. Three attempts to get any machines failed, at 8, 2 and 2. The fourth worked.
 Requests for 166 and for 112 more were refused, and one for 80 gave 68. So the largest run had 115.
 
 The machines were virtual, and joined by user-space tunnels that run on their own cores. Four voters had 8 cores. The
