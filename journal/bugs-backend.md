@@ -27,3 +27,10 @@
   longer count, and the test is unchanged.
 - **A flood of writes outran defragmentation.** Seen in the same runs: a step copied 4 MB while a flush appended 12. A step
   now also copies what the flushes before it put ahead.
+
+## Found by flipping every bit
+
+- **A flipped flag made a replica exit at every start.** Checksums cover keys and values, but not the word of flags that
+  bbolt keeps for each entry. With its lowest bit set, the file passed its check, and bbolt then refused to change the
+  entry, with an error that did not count as damage. So the replica never fetched a new file. It was the one such case among
+  9,640 single flips in a blank file's live pages. An entry with flags is now damage, to readers and to a commit.

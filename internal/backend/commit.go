@@ -1,10 +1,12 @@
 package backend
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/swapline/swapline/internal/disk"
 )
@@ -41,7 +43,9 @@ func (f *file) transact(from *base, mark Mark, w *writes) (err error) {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // does nothing after Commit
-	if err := store(tx, &from.tree, mark, w); err != nil {
+	if err := store(tx, &from.tree, mark, w); errors.Is(err, bolterrors.ErrIncompatibleValue) {
+		return damaged("an entry is flagged as a bucket").error
+	} else if err != nil {
 		return err
 	}
 	return tx.Commit()

@@ -40,14 +40,15 @@ func historyRoot(t *tree) node { return t.roots[historyBucket] }
 
 // entryHarms are those that a read or a write of the history runs into.
 var entryHarms = map[string]harm{
-	"flipped value":  inPage((*tree).middleLeaf, func(n node) { n.value(3)[0] ^= 1 }),
-	"flipped key":    inPage((*tree).middleLeaf, func(n node) { n.key(3)[2] ^= 1 }),
-	"zeroed leaf":    inPage((*tree).middleLeaf, func(n node) { clear(n) }),
-	"lower count":    inPage((*tree).middleLeaf, func(n node) { n[10]-- }),
-	"huge overflow":  inPage((*tree).middleLeaf, func(n node) { n[15] = 0x7F }),
-	"huge value":     inPage((*tree).middleLeaf, func(n node) { n[pageHeaderSize+15] = 0x7F }),
-	"raised divider": inPage(historyRoot, func(n node) { n.key(5)[7]++ }),
-	"lower divider":  inPage(historyRoot, func(n node) { n.key(5)[7]-- }),
+	"flipped value":             inPage((*tree).middleLeaf, func(n node) { n.value(3)[0] ^= 1 }),
+	"flipped key":               inPage((*tree).middleLeaf, func(n node) { n.key(3)[2] ^= 1 }),
+	"entry flagged as a bucket": inPage((*tree).middleLeaf, func(n node) { n[pageHeaderSize+3*elementSize] = 1 }),
+	"zeroed leaf":               inPage((*tree).middleLeaf, func(n node) { clear(n) }),
+	"lower count":               inPage((*tree).middleLeaf, func(n node) { n[10]-- }),
+	"huge overflow":             inPage((*tree).middleLeaf, func(n node) { n[15] = 0x7F }),
+	"huge value":                inPage((*tree).middleLeaf, func(n node) { n[pageHeaderSize+15] = 0x7F }),
+	"raised divider":            inPage(historyRoot, func(n node) { n.key(5)[7]++ }),
+	"lower divider":             inPage(historyRoot, func(n node) { n.key(5)[7]-- }),
 	"branch points to itself": inPage(historyRoot, func(n node) {
 		copy(n[pageHeaderSize+8:], n[:8])
 	}),

@@ -53,6 +53,9 @@ func checksum(b Bucket, key, value []byte) uint32 {
 
 // entry returns element i of a leaf of bucket b, checked against its checksum.
 func (n node) entry(b Bucket, i int) (key, value []byte, sum uint32) {
+	if n.field(i, 0) != 0 { // bbolt would take it for a bucket, and refuse to change it
+		panic(damaged("entry %d of page %d has flags", i, order.Uint64(n)))
+	}
 	key, stored := n.key(i), n.value(i)
 	if size := len(stored) - checksumSize; size >= 0 {
 		value, sum = stored[:size:size], order.Uint32(stored[size:])
