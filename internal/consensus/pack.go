@@ -44,8 +44,8 @@ var (
 	})
 )
 
-// unpacks reports whether the peer can take packed entries. The inlet may be nil.
-func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks }
+// unpacks reports whether the peer may be sent packed entries. The inlet may be nil.
+func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks && !in.conn.Encrypted() }
 
 // worthPacking reports whether that is also worth holding raft's lock for.
 func (in *inlet) worthPacking() bool { return in.unpacks() && !peer.OnLoopback(in.conn) }

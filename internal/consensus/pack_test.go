@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"net"
 	"slices"
 	"testing"
@@ -82,6 +83,9 @@ func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
 	storetest.Equal(t, "an earlier version", from(far, greeting{}).worthPacking(), false)
 	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthPacking(), false)
 	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthPacking(), true)
+	secure := from(far, greeting{Unpacks: true})
+	secure.conn.Conn = tls.Server(secure.conn.Conn, nil)
+	storetest.Equal(t, "a peer under TLS", secure.unpacks(), false)
 }
 
 func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {

@@ -104,6 +104,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	if err != nil {
 		return
 	}
+	req.Unpacks = req.Unpacks && !conn.Encrypted()
 	d, reply := s.consider(conn.Remote.Member, req)
 	if d != nil {
 		defer s.drop(d)
