@@ -1,6 +1,6 @@
 # The baseline, and how far the final code moved from it
 
-The baseline is commit f0c38e8, which served clients with stock grpc-go. The final code is e57814f, whose benchmark
+The baseline is commit f0c38e8, which served clients with stock grpc-go. "Final" is e57814f, whose benchmark
 drove all the servers. They took turns, three runs each, on seeds not used before.
 [docs/performance.md](../docs/performance.md) has the machine and the commands; for the baseline, add
 `--server "PATH/swapline serve"`. "Wait" is how long the 32 virtual cores together waited for their host.
@@ -46,3 +46,18 @@ The baseline ran with `--steady 10s --catch-up 20s` and was given 120 s. The fin
 
 No run with a report had a wrong answer. etcd was not run at these rates again: in its one earlier run, with a wait of
 137 s, every read and write failed before the swap.
+
+## Again at e860e9f
+
+A quarter of the rates with clientv3, in turns with etcd, on seeds 40021-40023. Every gate passed for both.
+
+| | Baseline | e860e9f, medians |
+|---|---|---|
+| Late-read seconds | 0.0001, 0.12, 0.001 | 0.0001 |
+| Longest read in the swap | 53, 338, 57 ms | 54 ms |
+| Catch-up | 2.5, 2.5, 2.6 s | 1.8 s |
+| Steady read p99 | 20, 13, 12 ms | 5.3 ms |
+| Steady write p50 and p99 | 4.5, 4.0, 4.0 ms and 28, 17, 17 ms | 7.4 and 14 ms |
+| CPU for a request | 779, 784, 765 µs | 220 µs |
+| Anonymous memory | 751, 737, 746 MB | 309 MB |
+| Wait | 59, 2, 1 s | Under 1 s |

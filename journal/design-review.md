@@ -137,9 +137,11 @@ What stands:
   congestion in `replica`. Each is short, but their time limits interact, and only runs show how. This is now the hardest part to follow.
 - "Turn" names a slice of a processor, a TLS handshake's place, the sweep's place beside a flush, and a place in the queue for a file.
 - `follow` takes its compression from `consensus/pack.go`. It would sit better in `peer`.
-- Compressing writes before TLS lets their length say something about their content. Tokens travel in those writes. No attack was
-  tried; [security](../docs/security.md#the-peer-port) states it.
 - One voter whose renewals stay late halves the speed of every lease for as long as that lasts.
+
+The review also found that compressing writes before TLS lets their length say something about their content, and tokens travel in them.
+It was first only stated in the manual. A warning is no fix, so since `f608fd3` entries are not compressed under TLS. That gives up the
+saving in bandwidth there, and its effect on latency was not measured. Compressing each entry alone, without its credential, might win it back. No attack was tried.
 
 The manual's commands were run from a fresh clone on one machine, the long ones at a smaller size, and none failed. That covered the same
 procedures as the second review, and `host`, `bench` in two copies and the example agent. Those that need systemd or several machines were

@@ -101,3 +101,8 @@ same log entry, at up to half of their flushers' time. [Pacing the sweep](pacing
 
 A benchmark that ends 30 s after loading measures a store that has never compacted. [An hour of load](../docs/performance.md#an-hour-of-load)
 is measured for that reason.
+
+## The figures before the sweep was paced
+
+Three runs at `e57814f` with 8 GB passed every gate, with 0.098, 0.004 and 0.019 late-read seconds and a steady write p99 of 1,840, 754
+and 377 ms. The first also refused 8,754 writes, and had a read of 654 ms before its fault, where the gate did not then look.
