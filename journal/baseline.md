@@ -61,3 +61,15 @@ A quarter of the rates with clientv3, in turns with etcd, on seeds 40021-40023. 
 | CPU for a request | 779, 784, 765 µs | 220 µs |
 | Anonymous memory | 751, 737, 746 MB | 309 MB |
 | Wait | 59, 2, 1 s | Under 1 s |
+
+## And at f608fd3
+
+Two small fixes later, on seeds 50021-50023 and another machine of the same kind. Waits were up to 44 s for the baseline and etcd, and under 5 s for f608fd3.
+
+| | etcd 3.7.4 | Baseline | f608fd3 |
+|---|---|---|---|
+| Every gate passed | No, no, no | No, yes, no | Yes, yes, yes |
+| Late-read seconds | 3.1, 3.3, 3.4 | 0.40, 0.16, 0.42 | 0, 0, 0 |
+| Longest read in the swap | 5.2, 5.8, 6.4 s | 545, 499, 849 ms | 34, 30, 41 ms |
+| Catch-up | 8.9, 9.6, 9.4 s | 3.0, 2.7, 2.6 s | 2.0, 2.0, 1.9 s |
+| CPU for a request | 833, 849, 802 µs | 800, 817, 804 µs | 248, 251, 213 µs |

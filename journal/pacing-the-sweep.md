@@ -41,6 +41,9 @@ It halves the peak and made four steady stretches of five quiet, but it is no cu
 **Slower staging lost.** It doubled the catch-up and the stalls stayed. They were worst at the end of the swap, when the
 receiver replays the log into a file that has just been written, which is the script's worst case.
 
+Four later runs (`e860e9f` and `f608fd3`) had a steady write p99 of 344, 20, 19 and 516 ms. The last also had 0.26 late-read
+seconds, beside writes that stalled for 1.5 s. The disk's counters were not read in those.
+
 Not built: sweeping on one replica at a time. A paced sweep fills most of the period, so there are no turns to take.
 
 ## What pacing uncovered: files that grew with each restart
