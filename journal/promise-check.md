@@ -1,11 +1,11 @@
 # The promise check
 
-The check has been made twice: on `e57814f`, the last change to the server, and [earlier](#the-earlier-check) on `2f1da35`.
-Each is model-made, by a model that wrote none of the server. It lists the promises afresh, from the requirements, the README
-and `docs/`, and then holds recorded runs against them. The second also added the ballast's check to the rig.
+The check has been made three times: on `f608fd3`, the last change to the server, and before that on
+[`e57814f`](#the-second-check) and [`2f1da35`](#the-first-check). Each is model-made, by a model that wrote none of the server.
+It lists the promises afresh, from the requirements, the README and `docs/`, and then holds recorded runs against them.
 
-**On `e57814f` no write was lost and no answer was wrong. On separate machines every promise held.** With eight processes
-on six shared cores, 22 reads missed the 500 ms limit, by up to 0.2 s.
+**On `f608fd3` no write was lost and no answer was wrong. The 500 ms limit was missed once:** 26 reads took up to 0.59 s on a
+read replica that had just restarted. The check also found [a damaged file that never healed](#a-flipped-flag), which is fixed.
 
 ## The promises, and what sees them break
 
@@ -25,6 +25,8 @@ on six shared cores, 22 reads missed the 500 ms limit, by up to 0.2 s.
 | No lease ends early, none comes back, and an abandoned one ends | *no lease ends early*, *an ended lease stays ended*, *the cluster recovers* |
 | Deferred entries and spared garbage change no answer | Each read of the ballast must find its newest acknowledged put, and all its keys are listed at the end |
 | A write refused for overload had no effect | *each write applies at most once* |
+| A full network costs time, and ends no lease early | All of these, while the links between replicas are capped |
+| Compressed entries, and a round that skips its upstream, change no answer | All of these, in a run that reaches them |
 | Replicas can be upgraded one at a time | All of these, during an upgrade |
 | All replicas hold one state at one index | *replicas converge* |
 | Nothing is answered without a credential | *no answer without a credential*, for reads |
@@ -45,11 +47,125 @@ No history can show the following, so only tests hold them. Every test that `doc
 | Older directories and backups open whole | `TestStoredDirectoryReadsBack`, `TestRestoreKeepsEverything`, `TestBusyBackupRestoresAndSweeps` |
 | A lagging replica's watchers wait on no stopped peer | `TestWatchersOutliveTheirReplicasTroubles` |
 | A replica that has not heard of authentication renews no stranger's lease | `TestAReplicaThatHasNotHeardOfAuthRenewsForNoStranger` |
+| While keep-alives are held up, leases age slowly, by ten times at most | `TestCloggedLinksEndNoLiveLease`, `TestLeaseAgesSlowlyWhileRenewalsAreLateAndStillEnds` |
+| A refusal invites a retry only if another replica would do better | `TestRefusalsInviteARetryOnlyIfAnotherReplicaWouldDoBetter` |
+| A defragmentation copies nothing that was compacted before it | `TestDefragmentationWaitsForTheCompactionBeforeIt` |
 | A rolling restart fails no request | `TestARollingRestartFailsNoRequest` |
 | A full or stalled disk, overload and a lack of descriptors cost only time | The last table of [guarantees](../docs/guarantees.md#hostile-surroundings) |
 | etcd's clients and Kubernetes work unchanged | `TestEtcdctl`, `TestKubernetes`, `TestPythonEtcd3` |
 
 ## Separate machines
+
+Five voters had a 4-core virtual machine each, three read replicas a 2-core one, and the recorder an 8-core one. The replicas'
+machines were 35-61% busy on average. TLS was mutual for clients and peers, with authentication on. The log was trimmed to 4,000
+entries. A power cut killed a machine's processes without closing their sockets, and dropped its unsynced writes. One read
+replica started below another, and got 2,000 more reads a second in bursts, so that the recorder's reads shared crowded rounds.
+
+```sh
+swapline torture record --seed 9103 --rate 2000 --ballast-mib 1000 --ballast-rate 2000 --ballast-value 1024 ...   # run 3
+```
+
+Runs 1 and 2 shared a cluster, with 1,100 MiB of ballast and seeds 9101 and 9102. There were no other runs.
+
+| | Run 1, `e860e9f` | Run 2, `e860e9f` | Run 3, `f608fd3` |
+|---|---|---|---|
+| Seconds recorded | 302 | 191 | 370 |
+| Power cuts; replicas that they stopped | 7; 18 | 5; 9 | 10; 25 |
+| Of all five voters at once | 2 | 1 | 3 |
+| Partitions, one of them one-way; pauses | 2; 2 | 0; 0 | 2; 2 |
+| Links between replicas cut to 12 Mbit/s and 1% loss for 25 s, with the leader killed meanwhile | 1 | 0 | 1 |
+| A voter's machine destroyed and replaced; disks emptied | 0; 0 | 1; 2 | 1; 2 |
+| Transfers begun; installs | 10; 7 | 7; 4 | 17; 10 |
+| Their files, in GB; seconds to receive one | 1.5-1.9; 11-26 | 2.0-2.6; 13-23 | 1.3-2.1; 9-26 |
+| Acknowledged writes; of ballast | 130,322; 437,138 | 89,288; 308,083 | 170,415; 578,359 |
+| Writes of unknown outcome; those that applied | 12,006; 2,466 | 4,593; 18 | 17,057; 2,609 |
+| Reads answered; of ballast, with the closing list | 306,897; 1,232,337 | 208,511; 1,202,074 | 397,878; 1,165,165 |
+| Reads refused or unanswered | 59,315 | 26,845 | 77,955 |
+| Watch events | 488,593 | 315,971 | 604,314 |
+| Lease renewals; leases ended | 11,109; 5,676 | 7,995; 4,244 | 15,121; 7,535 |
+| Compactions; hashes compared | 36; 45 | 19; 29 | 45; 57 |
+| Rounds that skipped an upstream | 1,745 | 205 | 3,459 |
+| Slowest answer or refusal for one key, while its replica answered pings | 331 ms | 325 ms | 335 ms |
+| The checker's verdict | Pass | Pass | Pass |
+| **Reads over 500 ms on a running replica** | **0** | **0** | **26** |
+
+- **The miss.** The recorder does not judge a slow read at a silent replica, so each machine noted every 50 ms whether its
+  replica ran. Of 12,450 slow reads, all but 26 met a replica that was down or paused within 500 ms. Those 26 were sent to one read replica
+  0.7-1.1 s after it restarted from a cut of all eight, on a connection that was already answering. They took 0.50-0.59 s, and it
+  missed pings for 0.4 s. Its file was 2.2 GB. A cold file and a lack of processors are both likely; we did not find out which.
+- **The capped links reached the new code.** Every voter reported a full network and a tenth of the lease clock's speed, for about as
+  long as the cap lasted. In run 3, 21,558 reads and 37,473 writes were refused with `too many requests`. No such write of a checked key applied.
+- **Power cuts in a swap.** Four replicas were frozen within 5 ms of logging the commit or the publication of a file, and then lost
+  power. Each had both files on disk, and restarted at exactly the snapshot's index.
+- The replaced machines had caught up 14 and 20 s after they started.
+
+## One machine
+
+On eight cores of a busy shared machine. `swapline torture` also judges freezes. No run failed.
+
+| Commit | Options | Runs | Faults | Installs | Acknowledged writes; of ballast | Slowest read |
+|---|---|---|---|---|---|---|
+| `f608fd3` | `--duration 60s --rate 500 --read-replicas 3 --seed 9200`, two at a time | 6 | 619 | 328 | 45,217 | 314 ms |
+| `f608fd3` | `--duration 90s --rate 500 --read-replicas 3 --secure --ballast-mib 8 --ballast-value 128 --ballast-rate 2000 --rest 4s --seed 9240` | 2 | 162 | 79 | 23,706; 289,258 | 311 ms |
+| `e860e9f` | The first, with seed 9000 | 6 | 607 | 319 | 45,440 | 314 ms |
+| `e860e9f` | The second, with seed 9040 | 2 | 155 | 83 | 24,370; 302,787 | 322 ms |
+| `dbb303e` | The first, with `--secure` and seed 8700 | 6 | 620 | 305 | 44,734 | 308 ms |
+| `1ef72c9` | The first, with seed 8100 | 4 | 382 | 197 | 31,283 | 301 ms |
+| `1ef72c9` | The second, with seed 8200 | 2 | 147 | 70 | 24,923; 319,511 | 313 ms |
+| `f6f1fbd`, made eager | Three voters and six read replicas, seed 8400 | 4 | 320 | 186 | 31,194 | 313 ms |
+| The same, with the race detector | Three voters and four read replicas, seed 8500. No race | 1 | 80 | 52 | 5,670 | 313 ms |
+
+The eager server had its thresholds lowered, to reach rare code: any round may skip its upstream, the tree is narrow and deep,
+entries are compressed from 100 bytes and on loopback too, and a line of calls has almost no patience.
+The scenarios and torture tests under the `faults` tag passed on `d0f5f11` and `e860e9f`, with [two new ones](test-changes.md#changes-made-while-overload-and-a-full-network-were-mended).
+
+One more run, on `f6f1fbd`, had seven replicas in network namespaces, each on its own ext4 image, with a file of 0.6 GB. It had 22 power
+cuts that stopped 44 replicas, and 10 installs, and the checker passed it. It had 365 reads of over 0.5 s that were sent within 0.81 s of a restart, many of them on
+the connection from before the cut; we did not separate the rest. Twice a replica that was probably the leader lost power and was back within a second,
+and all voters then reported a full network for about 3 s. Five reads got the refusal that clients do not retry. That was not fixed.
+
+## The upgrade from b9ed5fa to f608fd3
+
+| Test | Result |
+|---|---|
+| A killed replica's directory; a backup restored by the new version, and by the old | The same keys now and at three past revisions, events, leases and `HashKV` |
+| The old version on a directory that the new one has written | It starts. No stored format has changed, so the checked-in samples of format 2 are current |
+| Five voters and two read replicas, restarted one at a time under load, with TLS and authentication. Between steps, 6 pauses of 7 s and 3 power cuts of the leader | Every promise held: 214,073 writes, 6 installs |
+
+Three more rolling upgrades passed on earlier commits, with entries compressed. Between them, an old read replica followed a new one
+and a new one an old one. A first attempt was stopped without a verdict, because our script's readiness probe had no credential.
+
+## A flipped flag
+
+A scenario that speckles a file failed once, and [the review of its repair](test-changes.md#a-speckled-file-that-was-blank) asked
+whether a flip that goes unnoticed can matter. We flipped each bit of a blank file's two live pages in turn, and wrote to every bucket of those that passed the check.
+
+| Of 9,640 flips | `e860e9f` | `f608fd3` |
+|---|---|---|
+| Found when the file is opened and checked | 5,934 | 6,030 |
+| Reported as damage later | 529 | 529 |
+| Without effect | 3,176 | 3,081 |
+| A wrong answer | 0 | 0 |
+| An error that does not count as damage | **1** | 0 |
+
+The one was the flag that makes bbolt take an entry for a bucket. Every entry of every file has it, and no check read it. With it set on a key
+that was then written, a replica exited at each start and never healed, on `b9ed5fa` too. Since `1694517` that replica sets its disk aside and rejoins.
+
+## Not covered
+
+- The final server ran on separate machines once, for six minutes and 10 installs. No power cut there tore a 4 KiB block.
+- It does not compress entries under TLS, and live ones not on loopback. So only runs on earlier commits had live entries compressed under faults.
+- The load was about 6,500 requests a second on nine connections, and no file was 8 GB. Bulk work that gives way, and a crowd
+  of new connections, were hardly exercised. No run set the time.
+- The recorder bounds how late an abandoned lease ends only once the faults have stopped.
+- A put of ballast whose outcome is unknown could apply twice, or a refused one once, unnoticed.
+
+## The second check
+
+On `e57814f` no write was lost and no answer was wrong. On separate machines every promise held. With eight processes
+on six shared cores, 22 reads missed the 500 ms limit, by up to 0.2 s. This check added the ballast's check to the rig.
+
+### The runs on separate machines
 
 Five voters and the recorder had a 4-core virtual machine each, and two read replicas a 2-core one. TLS was mutual for
 clients and peers, with authentication on. The log was trimmed to 4,000 entries, and replicas compared hashes every minute.
@@ -60,7 +176,7 @@ swapline torture record --seed 7302 --rate 2000 --ballast-mib 1200 --ballast-rat
 swapline torture record --seed 7303 --rate 2000 --ballast-mib 1000 --ballast-rate 1500 --ballast-value 1024 ...   # run 2
 ```
 
-Run 1 has the earlier check's load, and reads of the ballast on top. Run 3 went on with run 2's cluster, with seed 7304. There
+Run 1 has the first check's load, and reads of the ballast on top. Run 3 went on with run 2's cluster, with seed 7304. There
 were no other runs.
 
 | | Run 1 | Run 2 | Run 3 |
@@ -98,7 +214,7 @@ were no other runs.
   same rewrites of a 300 MiB ballast left 6% more in use than on `80e89cc`.
 - Defragmenting 2.1 GB under load took 58 s, of which the copy was 33. Another had not ended at a power cut after 38 s.
 
-## One machine
+### Its runs on one machine
 
 All on `e57814f`, on six cores of a busy shared machine. `swapline torture` also judges freezes.
 
@@ -121,7 +237,7 @@ on the same six cores, and every process was slow in that second, the recorder t
 Before the last changes to the server, two runs used servers built with the race detector, for 270 s and 144 faults. They
 found no race. One broke *a replica does not freeze* with four reads of up to 585 ms, while all four replicas were missing pings.
 
-## The upgrade from 80e89cc
+### The upgrade from 80e89cc
 
 | Test | Result |
 |---|---|
@@ -134,12 +250,12 @@ Three more rolling upgrades passed on an earlier commit. An old replica that nee
 donor before it refuses it, and then tries the next: 21 times in that run. It keeps running, but once no old donor is left it
 stays behind until it is upgraded.
 
-## The review
+### The review
 
 The server's changes since `80e89cc` were read for lost writes, wrong answers, hangs and reused buffers. That found no bug. It found two
 gaps in the tests, which [are closed](test-changes.md#changes-made-while-the-large-swap-was-mended).
 
-## Not covered
+### Not covered by it
 
 - No machine was replaced, as no new one could be had. Emptying a voter's disk after a power cut stood in for that.
 - The three runs on separate machines come to 23 minutes and 23 installs. Their power cuts never tore a 4 KiB block, and none
@@ -149,7 +265,7 @@ gaps in the tests, which [are closed](test-changes.md#changes-made-while-the-lar
 - A put of ballast whose outcome is unknown could apply twice, or a refused one once, unnoticed.
 - The time was only set forward, and back to where it was.
 
-## The earlier check
+## The first check
 
 ### Two changes to the rig after failed runs
 

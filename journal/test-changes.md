@@ -108,7 +108,7 @@ them. No limit, load or seed of a fault test was loosened. Three changes let a w
 | Change | Finding | Now |
 |---|---|---|
 | `216baf8`: the lean client makes no call until the server's settings arrive | **Weaker.** A machine that has not been greeted sends its reads over another's connection, so a server that is slow to accept was in no figure and no gate. The commit before had just made accepting give way to reads. The stock client always had this gap | The benchmark reports the time from a dial to its greeting (`3ac4dbb`). A gate holds it to 500 ms, timeouts included (`beb7d78`). It is not added to a read's wait, so figures for a crowd that reconnects cannot be compared across this commit |
-| `de8f64e`: live entries are not compressed on loopback | **Narrower,** with no test changed: every fault test runs on loopback. Before it, a server that corrupts what it unpacks failed 10 s of `swapline torture` | `TestEachRunOfEntriesArrivesWholePackedOrNot`. Under faults, only the [promise check](promise-check.md) covers live entries |
+| `de8f64e`: live entries are not compressed on loopback | **Narrower,** with no test changed: every fault test runs on loopback. Before it, a server that corrupts what it unpacks failed 10 s of `swapline torture` | `TestEachRunOfEntriesArrivesWholePackedOrNot`. Under faults, only the [promise check](promise-check.md) covered live entries, and only until `f608fd3` stopped compressing under TLS |
 | `690dd5c`: the test of overlapping batches has a round trip of three spacings, and not of a hundred | **Narrower on purpose.** Batches now leave less often on a long trip, and alone this test would pass a batcher that stops at three in flight | `TestBatchesLeaveLessOftenAsTheirTripsLengthen` fails one that stops at 3 or at 50 |
 | `8131d17`: the fixture of the three failures asks for its defragmentation before its compaction | As strict. It still requires both to be half done, and two more queued. Four broken servers failed it before and after: one that never ends the old flusher, one that publishes its late flush, one that forgets the queued defragmentation, and one that counts the new file as swept | Unchanged |
 | `1e5c2fc`: the tests of a hasty search become those of a search that is cut short | As strict. The haste is gone, and a search that concludes from the voters that it has heard so far still fails. For a while none covered a search that leaves a voter out | `e079eec` added that case |
@@ -122,3 +122,13 @@ The rest follow a new name or signature, or add cases.
 index passed 60 s of `swapline torture`, which has too few reads and read replicas. A full network was reached only by chance.
 `TestPromisesHoldWhenRoundsSkipTheirUpstream` and `TestPromisesHoldWhileEveryLinkIsClogged` (`bd2eebb`) check a recorded history, and fail
 unless the metrics show that state. The first catches that server, and the second one that answers from its own file when congested.
+
+### A speckled file that was blank
+
+`TestEachBadDiskHealsByItself` failed once: its victim was killed before its first flush, and no install followed the speckling.
+`93dd1c0` has that one case wait until the file holds 1 MiB. No limit changed, and an install is still required.
+
+**The test was wrong, and the repair is narrower.** A flip in each kilobyte can miss all that matters in a blank file, and a
+replica that then serves rightly owes no install. But a blank file is no longer speckled. Flipping each bit of one in turn gave no wrong
+answer, and found [one flip that a replica never recovered from](promise-check.md#a-flipped-flag). That was not this failure, in which
+the replica went on serving. `1694517` fixed it, and added it to the backend's damage tests.
