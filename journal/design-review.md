@@ -142,6 +142,8 @@ What stands:
 The review also found that compressing writes before TLS lets their length say something about their content, and tokens travel in them.
 It was first only stated in the manual. A warning is no fix, so since `f608fd3` entries are not compressed under TLS. That gives up the
 saving in bandwidth there, and its effect on latency was not measured. Compressing each entry alone, without its credential, might win it back. No attack was tried.
+It has a second cost, found by reading and not timed: `follow/framer.go` shares only packed frames, so under TLS each downstream's
+frame is read and encoded again, where `b9ed5fa` did that once for all. The framer should share plain frames too.
 
 The manual's commands were run from a fresh clone on one machine, the long ones at a smaller size, and none failed. That covered the same
 procedures as the second review, and `host`, `bench` in two copies and the example agent. Those that need systemd or several machines were
