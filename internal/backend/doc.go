@@ -20,7 +20,7 @@
 //  6. Handle.mu is never held across I/O or a wait.
 //  7. A file is closed only after its last pin is released.
 //
-// The flusher's loop is generation.run. rest.go says when it flushes, turns.go
+// The flusher's loop is generation.run. rest.go says when it flushes, pace.go
 // when compaction gets a step, and deferral.go and thin.go which pages it can
 // leave unwritten. A swap can be followed without them.
 //

@@ -11,7 +11,7 @@ func (g *generation) flush(withChanges bool) error {
 	if !live || (changes == noChanges && !g.sweeping && !g.spared) {
 		return nil
 	}
-	removals, err := g.sweepInTurn(changes, mark)
+	removals, err := g.pacedSweep(changes, mark)
 	if err != nil || g.ended() {
 		return err
 	}

@@ -44,7 +44,7 @@ type limits struct {
 	overlayBytes int
 	// minSaved is how many leaves of a bucket deferring must save a flush, or it defers nothing.
 	minSaved int
-	// sweepBytes bounds the work of compaction in one flush; see sweepInTurn.
+	// sweepBytes bounds the work of compaction in one flush; see pacedSweep.
 	sweepBytes int
 	// sweepLeaves is how many pages compaction may rewrite in one commit.
 	sweepLeaves int

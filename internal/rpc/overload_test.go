@@ -179,17 +179,17 @@ func TestALineThatIsOutOfPatienceRefusesCallsAndNoStream(t *testing.T) {
 	}
 }
 
-func TestTheLatestHandshakeGetsTheNextTurn(t *testing.T) {
-	h := newHandshakeTurns()
-	turn := h.take()
+func TestTheLatestHandshakeGetsTheNextSlot(t *testing.T) {
+	h := newHandshakeSlots()
+	slot := h.take()
 	for len(h.free) > 0 {
 		h.take()
 	}
 	stale, fresh := h.ask(), h.ask()
-	if h.give(turn); len(stale) != 0 || len(fresh) != 1 {
-		t.Fatalf("the first to ask got %d turns, and the last %d", len(stale), len(fresh))
+	if h.give(slot); len(stale) != 0 || len(fresh) != 1 {
+		t.Fatalf("the first to ask got %d slots, and the last %d", len(stale), len(fresh))
 	}
 	if h.give(<-fresh); len(stale) != 1 || len(h.free) != 0 {
-		t.Errorf("the first to ask then got %d turns, with %d free", len(stale), len(h.free))
+		t.Errorf("the first to ask then got %d slots, with %d free", len(stale), len(h.free))
 	}
 }

@@ -58,7 +58,7 @@ type Server struct {
 	workers    *workers.Pool
 	http1      *http1Server
 	refusal    encodedStatus
-	handshakes *handshakeTurns
+	handshakes *handshakeSlots
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge
@@ -84,7 +84,7 @@ func NewServer(opts Options) (*Server, error) {
 	if s.poller, err = newPoller(s.workers); err != nil {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
-	s.handshakes = newHandshakeTurns()
+	s.handshakes = newHandshakeSlots()
 	s.refusal = newEncodedStatus(opts.Refusal)
 	s.metrics = newMetrics(s)
 	s.http1 = newHTTP1Server(opts)

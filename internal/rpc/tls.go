@@ -50,7 +50,7 @@ func (s *Server) greetTLS(accepted *countedConn, config *tls.Config) error {
 	return s.http1.take(secure)
 }
 
-// handshake computes only while it holds one of a few turns. When a fleet
+// handshake computes only while it holds one of a few slots. When a fleet
 // reconnects, its handshakes would otherwise fill the scheduler's queues with
 // seconds of work, ahead of heartbeats and of the clients already connected.
 func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
@@ -58,24 +58,24 @@ func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
 	paced := &handshakeConn{raw, s.handshakes, s.handshakes.take()}
 	accepted.Conn = paced
 	defer func() {
-		s.handshakes.give(paced.turn)
+		s.handshakes.give(paced.slot)
 		accepted.Conn = raw
 	}()
 	return secure.Handshake()
 }
 
-// handshakeConn gives its turn up while it waits for the network.
+// handshakeConn gives its slot up while it waits for the network.
 type handshakeConn struct {
 	net.Conn
-	turns *handshakeTurns
-	turn  *cores.Turn
+	slots *handshakeSlots
+	slot  *cores.Turn
 }
 
 func (c *handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }
 func (c *handshakeConn) Write(p []byte) (int, error) { return c.await(c.Conn.Write, p) }
 
 func (c *handshakeConn) await(transfer func([]byte) (int, error), p []byte) (int, error) {
-	c.turns.give(c.turn)
-	defer func() { c.turn = c.turns.take() }()
+	c.slots.give(c.slot)
+	defer func() { c.slot = c.slots.take() }()
 	return transfer(p)
 }

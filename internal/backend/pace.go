@@ -33,8 +33,8 @@ const (
 	paceSlack = time.Second
 )
 
-// sweepInTurn returns the removals that go with a flush of changes.
-func (g *generation) sweepInTurn(changes *overlay, mark Mark) (*overlay, error) {
+// pacedSweep returns the removals that go with a flush of changes.
+func (g *generation) pacedSweep(changes *overlay, mark Mark) (*overlay, error) {
 	h := g.handle
 	g.unswept += int64(changes.bytes)
 	overdue := g.unswept >= min(g.base.inUse/unsweptShare, h.opts.Quota-g.base.inUse)

@@ -6,31 +6,32 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-// handshakeTurns lets a few TLS handshakes compute at a time, the latest to ask
+// handshakeSlots lets a few TLS handshakes compute at a time, the latest to ask
 // first. In order of arrival, each step of a handshake would wait for the whole
 // crowd, and once that took longer than clients wait, none would ever finish.
-type handshakeTurns struct {
+type handshakeSlots struct {
 	mu      sync.Mutex
 	free    []*cores.Turn
 	waiting []chan *cores.Turn
 }
 
-func newHandshakeTurns() *handshakeTurns {
-	h := &handshakeTurns{free: make([]*cores.Turn, max(cores.Most()/2, 1))}
+func newHandshakeSlots() *handshakeSlots {
+	h := &handshakeSlots{free: make([]*cores.Turn, max(cores.Most()/2, 1))}
 	for i := range h.free {
 		h.free[i] = &cores.Turn{Rank: cores.Upkeep}
 	}
 	return h
 }
 
-// take waits for a turn. The handshakes that pass one on count as one piece of bulk work.
-func (h *handshakeTurns) take() *cores.Turn {
-	turn := <-h.ask()
-	turn.Stride()
-	return turn
+// take waits for a slot. Each has one cores.Turn, so the handshakes that pass
+// it on count as one piece of bulk work.
+func (h *handshakeSlots) take() *cores.Turn {
+	slot := <-h.ask()
+	slot.Stride()
+	return slot
 }
 
-func (h *handshakeTurns) ask() <-chan *cores.Turn {
+func (h *handshakeSlots) ask() <-chan *cores.Turn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	granted := make(chan *cores.Turn, 1)
@@ -43,13 +44,13 @@ func (h *handshakeTurns) ask() <-chan *cores.Turn {
 	return granted
 }
 
-func (h *handshakeTurns) give(turn *cores.Turn) {
+func (h *handshakeSlots) give(slot *cores.Turn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if last := len(h.waiting) - 1; last >= 0 {
-		h.waiting[last] <- turn
+		h.waiting[last] <- slot
 		h.waiting[last], h.waiting = nil, h.waiting[:last]
 	} else {
-		h.free = append(h.free, turn)
+		h.free = append(h.free, slot)
 	}
 }
