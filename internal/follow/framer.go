@@ -17,8 +17,9 @@ const maxRelayed = 128 << 10
 type framer struct {
 	store *store.Store
 
-	mu     sync.Mutex
-	latest excerpt
+	mu sync.Mutex
+	// plain is the newest frame that was made here, and packed the newest for those that unpack.
+	plain, packed excerpt
 	// arrived holds the last frames from a read replica's own upstream, oldest first.
 	arrived []excerpt
 	packer  consensus.Packer
@@ -46,37 +47,43 @@ func (f *framer) relay(e excerpt) {
 // after returns the next frames for a downstream that has the entries through
 // index, and the last index in them.
 func (f *framer) after(index uint64, unpacks bool) (frames [][]byte, through uint64, err error) {
-	if !unpacks || f.store.Log.OnDiskOnly(index+1) { // nobody else should wait for the disk
+	if f.store.Log.OnDiskOnly(index + 1) { // nobody else should wait for the disk
 		e, err := f.read(index)
 		return [][]byte{e.frame}, e.through, err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, e := range f.arrived {
-		if e.after == index && e.through <= f.store.Applier.Applied() {
+		if e.after == index && e.through <= f.store.Applier.Applied() && (unpacks || e.frame[0] != framePacked) {
 			frames, index = append(frames, e.frame), e.through
 		}
 	}
 	if len(frames) > 0 {
 		return frames, index, nil
 	}
-	e, err := f.packLocked(index)
+	e, err := f.makeLocked(index, unpacks)
 	return [][]byte{e.frame}, e.through, err
 }
 
-func (f *framer) packLocked(index uint64) (excerpt, error) {
-	if f.latest.after == index && f.latest.frame != nil {
-		return f.latest, nil
+func (f *framer) makeLocked(index uint64, unpacks bool) (excerpt, error) {
+	latest := &f.plain
+	if unpacks {
+		latest = &f.packed
+	}
+	if latest.after == index && latest.frame != nil {
+		return *latest, nil
 	}
 	e, err := f.read(index)
 	if err != nil {
 		return excerpt{}, err
 	}
-	if packed, ok := f.packer.Pack([]byte{framePacked}, e.frame[1:]); ok {
-		e.frame = packed
+	if unpacks {
+		if packed, ok := f.packer.Pack([]byte{framePacked}, e.frame[1:]); ok {
+			e.frame = packed
+		}
 	}
-	if e.through >= f.latest.through {
-		f.latest = e
+	if e.through >= latest.through {
+		*latest = e
 	}
 	return e, nil
 }
