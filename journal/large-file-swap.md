@@ -60,7 +60,7 @@ ran side by side, and so did the last two.
 I expected small pages to cure it, and they were worse. They cut the bytes but not the number of scattered writes,
 added branch pages, and made the file 7 to 11% larger. What helped was to write fewer pages:
 
-- **The sweep gives way** (`turns.go`) when changes pile up, during the replay after a swap, and while a checkpoint
+- **The sweep gives way** (`pace.go`) when changes pile up, during the replay after a swap, and while a checkpoint
   pins the file, where it frees nothing and doubles the growth. It must finish before a quarter of the file has been
   written again, or the quota is near, so no rate of writes starves it.
 - [Deferring scattered changes](deferring-scattered-changes.md) spares most of the index's leaves.

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/store/storetest"
+	"github.com/swapline/swapline/internal/wait/waittest"
+)
+
+// filledDisk has a few megabytes in its file, with largeValue(i) under the key of the one byte i.
+func filledDisk(t *testing.T) storetest.Disk {
+	d := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	batch := d.Backend.Begin()
+	for i := range 20 {
+		put, err := state.Internal(&pb.PutRequest{Key: []byte{byte(i)}, Value: largeValue(i)})
+		storetest.Must(t, err)
+		_, err = state.Apply(batch, uint64(2+i), 1, put, false, new(state.Effects))
+		storetest.Must(t, err)
+	}
+	batch.Publish()
+	storetest.Must(t, d.Backend.Flush(t.Context()))
+	return d
+}
+
+// rebooted opens a disk again with its file out of memory, and returns once it is disk-bound.
+func rebooted(t *testing.T, d storetest.Disk) storetest.Disk {
+	d.Stop()
+	path, err := backend.NewestFile(d.Dir.Live().State())
+	storetest.Must(t, err)
+	file, err := os.Open(path)
+	storetest.Must(t, err)
+	defer file.Close()
+	storetest.Must(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	d, err = storetest.Open(t, d.Dir.Path(), store.Retention{})
+	storetest.Must(t, err)
+	for began := time.Now(); !d.Backend.DiskBound(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 5*time.Second {
+			t.Skip("this file system keeps files in memory")
+		}
+	}
+	return d
+}
+
+// readSince has a replica on d answer a read of key 1 that arrived then.
+func readSince(d storetest.Disk, arrived time.Time) *testRead {
+	r := &Replica{store: d.Store, auditor: newAuditor()}
+	r.metrics.refusedReads = prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"})
+	read := &testRead{request: &pb.RangeRequest{Key: []byte{1}}}
+	r.answerKeys(Round{Here: true, opened: arrived, consistency: Serializable}, []KeyRead{read})
+	return read
+}
+
+func TestOnlyASlowDiskHasALateReadRefused(t *testing.T) {
+	const cutOff = 300 * time.Millisecond
+	answered := func(read *testRead) bool {
+		return read.answers == 1 && read.err == nil && bytes.Equal(read.reply.Kvs[0].Value, largeValue(1))
+	}
+	d := filledDisk(t)
+	var late, timely *testRead
+	waittest.Until(t, "two reads fall within one spell of a slow disk", func() bool {
+		d = rebooted(t, d)
+		began := time.Now()
+		timely, late = readSince(d, began), readSince(d, began.Add(-cutOff))
+		return d.Backend.DiskBound() && time.Since(began) < cutOff/3
+	})
+	storetest.Equal(t, "a read that is in time is answered from a slow disk", answered(timely), true)
+	storetest.Equal(t, "the error of a late one", late.err, ErrBehind)
+	storetest.Equal(t, "its answers", late.answers, 1)
+
+	waittest.Until(t, "the file is in memory", func() bool { return !d.Backend.DiskBound() })
+	storetest.Equal(t, "a late read is answered from memory", answered(readSince(d, time.Now().Add(-cutOff))), true)
+}
