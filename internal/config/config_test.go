@@ -144,6 +144,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{yaml: "name:\n  data-dir: x", want: "check the indentation"},
 		{yaml: "# nothing", want: "holds no settings"},
 		{yaml: "name=a", want: "s.yaml:1: expected lines of the form"},
+		{yaml: "# pasted\nname:\u00a0a\ndata-dir: b", want: "line 2 has a no-break space"},
 		{yaml: "name: [", want: "s.yaml: yaml: line 1"},
 	} {
 		if _, _, err := parse(t, c.flags, c.yaml); err == nil || !strings.Contains(err.Error(), c.want) {

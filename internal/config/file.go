@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -35,18 +36,17 @@ type settingsFile struct {
 
 // readFile lists the settings in a YAML file. One with an empty value is left out.
 func readFile(path string) ([]entry, error) {
-	input, err := os.Open(path)
+	input, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("--config-file: %w", err)
 	}
-	defer input.Close()
 	file := settingsFile{path: path, lines: map[string]int{}}
-	for decoder := yaml.NewDecoder(input); ; {
+	for decoder := yaml.NewDecoder(bytes.NewReader(input)); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s: %w%s", path, err, pasteHint(input))
 		}
 		if err := file.addMapping(document.Content[0], func(key string) string { return key }); err != nil {
 			return nil, err
@@ -57,6 +57,15 @@ func readFile(path string) ([]entry, error) {
 		return nil, fmt.Errorf("%s holds no settings: restore the file, or leave out --config-file", path)
 	}
 	return file.entries, nil
+}
+
+// pasteHint names a cause of syntax errors that nobody can see, and that the parser puts on another line.
+func pasteHint(input []byte) string {
+	before, _, found := bytes.Cut(input, []byte("\u00a0"))
+	if !found {
+		return ""
+	}
+	return fmt.Sprintf("; line %d has a no-break space: replace it with an ordinary one", 1+bytes.Count(before, []byte("\n")))
 }
 
 func (f *settingsFile) addMapping(mapping *yaml.Node, flagFor func(key string) string) error {
