@@ -75,6 +75,17 @@ distance does not count. It must last three heartbeats while the leader is heard
 It runs at a tenth when most voters report late renewals, and at half when some do. Slowing only the leases of the slow replica's
 clients would be better, but needs each renewal's origin in the log. Go's client still gives up after one TTL of silence.
 
+**One sick voter therefore doubles every abandoned lease, and that stays.** Three ways out were weighed by reading, and none was timed.
+
+| Option | Why not |
+|---|---|
+| Slow only the leases last renewed through that voter | A holder that has just moved there has no renewal in the log to show it, and it is the one at risk |
+| Cap what a lease gains at the few seconds that a client needs to move | A holder with one endpoint cannot move. And "some" is also what a leader sees of a full network, when the others' reports do not reach it |
+| Stop believing a voter after a minute | Its clients are sent away only if a commit takes 2 s, so some stay, and new ones keep arriving |
+
+None would break the promise that counts from the last acknowledged keep-alive, but each ends leases whose holders are alive and
+renewing. A late end costs time, and an early one costs a lock. The guarantees state it, and `SwaplineLeasesAgingSlowly` tells the operator.
+
 **Fewer peer messages (`690dd5c`).** A batcher's spacing grows with the batches in flight, and waiting polls share their repeats.
 In a collapse a replica had made 700-800 rounds a second. It now makes about 120.
 

@@ -28,6 +28,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot prove that its reads are current."}
+      - alert: SwaplineLeasesAgingSlowly
+        expr: avg_over_time(swapline_lease_slowdown[10m]) > 1.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears that keep-alives are late, so abandoned leases outlast their TTL."}
       - alert: SwaplineTransferStuck
         expr: min_over_time(swapline_snapshot_transfer_size_bytes[30m]) > 0
         labels: {severity: warning}

@@ -10,6 +10,7 @@ tests:
       - {series: 'swapline_snapshot_transfer_size_bytes{instance="a"}', values: 0 0 0 9 9 0+0x58}
       - {series: 'swapline_snapshot_installs_total{instance="a"}', values: 0+0x4 1+0x58}
       - {series: 'swapline_backend_open_generations{instance="a"}', values: 1+0x4 2 1+0x57}
+      - {series: 'swapline_lease_slowdown{instance="a"}', values: 1+0x14 2 2 1+0x46}
     promql_expr_test:
       - {expr: 'count(max_over_time(ALERTS{alertstate="firing"}[1h]))', eval_time: 1h, exp_samples: []}
   - name: each alert fires on its fault
@@ -20,6 +21,7 @@ tests:
       - {series: 'etcd_server_has_leader{job="swapline"}', values: 0+0x60}
       - {series: 'etcd_server_leader_changes_seen_total{job="swapline"}', values: 0+1x60}
       - {series: swapline_refused_reads_total, values: 0+600x60}
+      - {series: swapline_lease_slowdown, values: 2+0x60}
       - {series: swapline_snapshot_transfer_size_bytes, values: 9+0x60}
       - {series: swapline_snapshot_installs_total, values: 0+1x60}
       - {series: swapline_backend_open_generations, values: 2+0x60}
@@ -32,4 +34,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]
