@@ -2,9 +2,12 @@ package certs
 
 import (
 	"crypto/tls"
+	"encoding/pem"
 	"errors"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -104,6 +107,44 @@ func TestCallersNeedACertificateWithAnAllowedName(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestNoListOrAuthorityInAFileIsPassedOver(t *testing.T) {
+	ca, other := certstest.Authority(t, "ca"), certstest.Authority(t, "other")
+	read := func(path string) string {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	path := filepath.Join(t.TempDir(), "joined")
+	expect := func(what, text string, files Files, want bool) {
+		t.Helper()
+		files.Cert, files.Key = ca.CertFile, ca.KeyFile
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(files, slog.New(slog.DiscardHandler)); (err == nil) != want || err != nil && !strings.Contains(err.Error(), path) {
+			t.Errorf("%s, in %+v: %v", what, files, err)
+		}
+	}
+	lists := [2]string{read(ca.Revoke(t)), read(other.Revoke(t, ca))}
+	for parts, files := range map[[2]string]Files{
+		lists: {Revocations: path},
+		{read(ca.CertFile), read(other.CertFile)}: {Authorities: path},
+	} {
+		a, b := parts[0], parts[1]
+		expect("both whole", a+"a remark\n"+b, files, true)
+		expect("Windows line ends", strings.ReplaceAll(a+b, "\n", "\r\n"), files, true)
+		expect("one commented out", a+"# "+strings.ReplaceAll(b, "\n", "\n# "), files, true)
+		expect("cut short", a+b[:len(b)/2], files, false)
+		expect("two joined on one line", strings.TrimSpace(a)+b+a, files, false)
+		expect("a byte order mark", "\ufeff"+a+b, files, false)
+	}
+	block, _ := pem.Decode([]byte(lists[0]))
+	expect("DER", string(block.Bytes), Files{Revocations: path}, true)
+	expect("two in DER", strings.Repeat(string(block.Bytes), 2), Files{Revocations: path}, false)
 }
 
 func TestABadFileIsNamed(t *testing.T) {

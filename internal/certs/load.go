@@ -80,7 +80,11 @@ func loadAuthorities(path string) ([]*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	authorities, err := x509.ParseCertificates(bytes.Join(pemBlocks(text, "CERTIFICATE"), nil))
+	blocks, err := pemBlocks(text, "CERTIFICATE")
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	authorities, err := x509.ParseCertificates(bytes.Join(blocks, nil))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -90,13 +94,23 @@ func loadAuthorities(path string) ([]*x509.Certificate, error) {
 	return authorities, nil
 }
 
-func pemBlocks(text []byte, kind string) (blocks [][]byte) {
+// pemBlocks returns every block of a kind, or fails. Alone, pem.Decode passes over
+// a broken one in silence, and the certificates that it revokes would be let in.
+func pemBlocks(text []byte, kind string) (blocks [][]byte, err error) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == kind {
 			blocks = append(blocks, block.Bytes)
 		}
 	}
-	return blocks
+	begun := 0
+	for line := range bytes.Lines(text) {
+		uncommented, _, _ := bytes.Cut(line, []byte("#"))
+		begun += bytes.Count(uncommented, []byte("-----BEGIN "+kind+"-----"))
+	}
+	if len(blocks) < begun {
+		return nil, fmt.Errorf("only %d of its %d %s blocks can be read: each must be whole, with its BEGIN and END alone on their lines", len(blocks), begun, kind)
+	}
+	return blocks, nil
 }
 
 // revocations is a set of certificates. A serial number means nothing without its issuer.
@@ -112,7 +126,10 @@ func loadRevocations(path string) (revocations, error) {
 	if err != nil {
 		return nil, err
 	}
-	lists := pemBlocks(text, "X509 CRL")
+	lists, err := pemBlocks(text, "X509 CRL")
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if lists == nil {
 		lists = [][]byte{text} // etcd takes DER
 	}
@@ -121,6 +138,9 @@ func loadRevocations(path string) (revocations, error) {
 		list, err := x509.ParseRevocationList(der)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if len(bytes.TrimSpace(der[len(list.Raw):])) > 0 {
+			return nil, fmt.Errorf("%s holds more than one list in DER form: convert them to PEM", path)
 		}
 		for _, entry := range list.RevokedCertificateEntries {
 			revoked[revocation{list.Issuer.String(), entry.SerialNumber.String()}] = true
