@@ -243,6 +243,25 @@ func TestCutOffReplicaSendsStreamsAway(t *testing.T) {
 	h.expect("new call", second(client.Put(needsLeader, "key", "")), rpctypes.ErrNoLeader)
 }
 
+func TestATransactionThatOnlyComparesIsLinearizable(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true})
+	cutOff, others := h.follower(), h.client(must(h.Leader(h.ctx)))
+	holder := h.client(cutOff)
+	stillMine := clientv3.Compare(clientv3.CreateRevision("lock"), "=", must(holder.Put(h.ctx, "lock", "mine")).Header.Revision)
+	if !must(holder.Txn(h.ctx).If(stillMine).Commit()).Succeeded {
+		t.Fatal("the holder does not find its lock")
+	}
+
+	h.Partition(cluster.Reset, cutOff)
+	must(others.Delete(h.ctx, "lock"))
+	if reply, err := holder.Txn(h.ctx).If(stillMine).Commit(); err == nil {
+		t.Errorf("a replica that is cut off answered that the lock is held: %v", reply.Succeeded)
+	}
+	if !must(holder.Txn(h.ctx).If(stillMine).Then(clientv3.OpGet("lock", clientv3.WithSerializable())).Commit()).Succeeded {
+		t.Error("a transaction that asks to be serializable was not answered from the replica's own file")
+	}
+}
+
 func TestStoppingReplicaHandsItsWatchersOver(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3})
 	stopping := h.follower()

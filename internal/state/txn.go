@@ -194,9 +194,11 @@ func ReadOnly(t *pb.TxnRequest) bool {
 	return everyOp(t, func(op *pb.RequestOp) bool { return op.GetRequestRange() != nil })
 }
 
-// Serializable reports whether t holds only serializable ranges.
+// Serializable reports whether t holds serializable ranges and nothing else. One
+// that only compares has not asked for a stale answer, though etcd gives it one.
 func Serializable(t *pb.TxnRequest) bool {
-	return everyOp(t, func(op *pb.RequestOp) bool { return op.GetRequestRange().GetSerializable() })
+	return len(t.GetSuccess())+len(t.GetFailure()) > 0 &&
+		everyOp(t, func(op *pb.RequestOp) bool { return op.GetRequestRange().GetSerializable() })
 }
 
 func hasPut(t *pb.TxnRequest) bool {
