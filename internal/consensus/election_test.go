@@ -101,3 +101,12 @@ func TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone(t *testing.T) {
 	endNew()
 	storetest.Equal(t, "leader after the newest link", leader(), raft.None)
 }
+
+func TestALinkFromTheLeadersNextRunSaysThatItLeadsNoMore(t *testing.T) {
+	r := newRig(t)
+	close(r.joined)
+	defer r.link(2, greeting{Boot: 1})()
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	defer r.link(2, greeting{Boot: 2})()
+	r.await(func() bool { return r.raft.BasicStatus().RaftState == raft.StatePreCandidate })
+}

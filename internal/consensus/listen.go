@@ -40,6 +40,10 @@ func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
 	}
 	n.links.introduce(from, hello)
 	n.inlets.Store(from, in)
+	if n.peers.restarted(from, hello) {
+		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
+		n.drive(func() { n.peerHungUp(from) })
+	}
 
 	err := n.listen(in)
 	n.inlets.CompareAndDelete(from, in)

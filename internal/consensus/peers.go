@@ -89,6 +89,7 @@ type peers struct {
 	mu      sync.Mutex
 	reports map[uint64]heardReport
 	passed  map[uint64]bool
+	boots   map[uint64]uint64 // from each peer's last greeting
 	// witnessed is kept in the log's note, so it outlives a restart.
 	witnessed map[uint64]witnessed
 	unsaved   bool
@@ -102,7 +103,8 @@ type heardReport struct {
 func loadPeers(log *raftlog.Log) (*peers, error) {
 	p := &peers{
 		log: log, boot: datadir.NewID(), bootCounter: log.Counter(),
-		reports: map[uint64]heardReport{}, passed: map[uint64]bool{}, witnessed: map[uint64]witnessed{},
+		reports: map[uint64]heardReport{}, passed: map[uint64]bool{}, boots: map[uint64]uint64{},
+		witnessed: map[uint64]witnessed{},
 	}
 	p.helpers.Store(new([]peer.Address))
 	p.audit.Store(new(Audit))
@@ -129,6 +131,15 @@ func (p *peers) rolledBack(from uint64, hello greeting) bool {
 	return seen.Boot != hello.Boot && seen.Counter > hello.Counter
 }
 
+// restarted takes a peer's greeting, and reports whether its last came from another run.
+func (p *peers) restarted(from uint64, hello greeting) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last, met := p.boots[from]
+	p.boots[from] = hello.Boot
+	return met && last != hello.Boot
+}
+
 // saveNote hands new evidence to the log, and reports whether there was any.
 func (p *peers) saveNote() bool {
 	p.mu.Lock()
@@ -153,6 +164,7 @@ func (p *peers) forget(id uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.reports, id)
+	delete(p.boots, id)
 	delete(p.witnessed, id)
 }
 

@@ -102,6 +102,24 @@ func (n *Node) Kill() {
 	}
 }
 
+// Vanish is Kill, but as in a power cut a peer finds out only if it sends on one
+// of their connections. Unsynced writes survive. It needs Options.Proxy.
+func (n *Node) Vanish() {
+	if p := n.process.Load(); p != nil {
+		p.silent.Store(true)
+	}
+	n.Kill()
+}
+
+// vanished returns a function that reports whether Vanish has ended the present run. The node may be nil.
+func (n *Node) vanished() func() bool {
+	var p *process
+	if n != nil {
+		p = n.process.Load()
+	}
+	return func() bool { return p != nil && p.silent.Load() }
+}
+
 // Terminate asks the process to shut down and reports how it exited. If the
 // context ends first, the process is killed.
 func (n *Node) Terminate(ctx context.Context) error {

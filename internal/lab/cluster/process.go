@@ -19,6 +19,7 @@ type process struct {
 	err     error // from Wait; read only after exited is closed
 	paused  atomic.Bool
 	stopped atomic.Bool // its end was asked for
+	silent  atomic.Bool // its peers are not told of that end
 }
 
 func startProcess(argv, env []string, logPath string, cpus []int) (*process, error) {

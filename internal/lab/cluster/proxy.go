@@ -91,8 +91,8 @@ func (n *network) relay(near *net.TCPConn, target *Node, behind string) {
 	defer stop()
 
 	var directions sync.WaitGroup
-	directions.Go(func() { out.carry(ctx, abort, near, far) })
-	directions.Go(func() { back.carry(ctx, abort, far, near) })
+	directions.Go(func() { out.carry(ctx, abort, near, far, dialler.vanished()) })
+	directions.Go(func() { back.carry(ctx, abort, far, near, target.vanished()) })
 	directions.Wait()
 }
 
@@ -135,13 +135,16 @@ var chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // carry copies one direction of a connection until it ends. Reading runs
 // ahead of writing, so that a delay does not cost throughput.
-func (w *wire) carry(ctx context.Context, abort func(), from, to *net.TCPConn) {
+func (w *wire) carry(ctx context.Context, abort func(), from, to *net.TCPConn, vanished func() bool) {
 	chunks := make(chan chunk, chunksInFlight)
 	go func() {
 		defer close(chunks)
 		for {
 			buffer := chunkBuffers.Get().(*[chunkBytes]byte)
 			size, err := from.Read(buffer[:])
+			if err != nil && vanished() {
+				return
+			}
 			chunks <- chunk{buffer, size, err, time.Now()}
 			if err != nil {
 				return

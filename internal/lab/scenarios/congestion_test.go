@@ -77,3 +77,23 @@ func TestRefusalsInviteARetryOnlyIfAnotherReplicaWouldDoBetter(t *testing.T) {
 	s.Heal()
 	s.eventually("every replica answers again", everywhere(codes.OK))
 }
+
+// The followers hear from their leader again before they have missed it, but it leads no more.
+func TestALeaderThatIsSoonBackFromAPowerCutIsNoFullNetwork(t *testing.T) {
+	s := start(t, 5, patientElections)
+	s.put(s.Node(0), "saved", "yes")
+	leader, followers := s.roles()
+	leader.Vanish()
+	s.run(leader)
+	s.eventually("the followers answer again", func() (err error) {
+		got := s.readEverywhere()
+		for _, n := range followers {
+			if got[n] == codes.ResourceExhausted {
+				t.Fatalf("%s refused with %v", n.Name, got[n])
+			} else if got[n] != codes.OK {
+				err = fmt.Errorf("%s answered %v", n.Name, got[n])
+			}
+		}
+		return err
+	})
+}
