@@ -52,6 +52,11 @@ func (s Server) Run(ctx context.Context) error {
 	defer stopTuning()
 	paceCollector(tuning)
 	tuners.Go(func() { fitProcessors(tuning) })
+	tuners.Go(func() {
+		if err := reserveDescriptors(); err != nil {
+			s.Logger.Debug("cannot make room for descriptors", "error", err)
+		}
+	})
 	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
 		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
 	for ctx.Err() == nil {

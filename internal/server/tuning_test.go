@@ -1,12 +1,18 @@
 package server
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestOnlyASmallBusyHeapIsCollectedLessOften(t *testing.T) {
@@ -80,5 +86,18 @@ func TestProcessorsGrowWhenGoroutinesQueue(t *testing.T) {
 	fit := fitter{count: leastProcessors, most: 32}
 	if !fit.note(1, waits.queueing()) {
 		t.Errorf("still %d processors after %d long waits of %d", fit.count, waits.long, waits.all)
+	}
+}
+
+func TestTheKernelHasRoomForDescriptorsBeforeClientsCome(t *testing.T) {
+	var files unix.Rlimit
+	if err := errors.Join(reserveDescriptors(), unix.Getrlimit(unix.RLIMIT_NOFILE, &files)); err != nil {
+		t.Fatal(err)
+	}
+	status, err := os.ReadFile("/proc/self/status")
+	_, field, _ := strings.Cut(string(status), "FDSize:")
+	var room uint64
+	if _, scanErr := fmt.Sscan(field, &room); room < min(files.Cur, reservedDescriptors) {
+		t.Errorf("there is room for %d descriptors under a limit of %d: %v", room, files.Cur, errors.Join(err, scanErr))
 	}
 }
