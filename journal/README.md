@@ -78,7 +78,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [checker](checker.md) | Checking a whole history without a search |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
-| [design-review](design-review.md) | Three independent reviews of the design, its assumptions and the manual, and what stands |
+| [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |
 
 ## Bugs

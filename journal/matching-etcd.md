@@ -19,6 +19,7 @@ differential test. Clients are tested against etcd, so its behaviour is the defi
 |---|---|---|
 | With a sort target, no sort order and a limit, only the first limit + 1 keys are sorted | All keys are sorted, and then cut | It was copied at first, but "the two oldest keys" came back as two arbitrary ones. The differential test now names the order when it asks etcd. |
 | By its source, a transaction that deletes with an open end and then puts that key with `ignore_value` panics | The put takes the value from before the transaction | It would stop every replica |
+| A transaction with no operations is serializable | It is linearizable | It was copied at first, and [gave a stale answer](design-review.md#the-fourth-review) to a check of a lock |
 | Granting a range again can add a second permission, if another has the same start | It replaces the first | Narrowing a permission must narrow it |
 | A key may be as long as a request | At most 32,000 bytes | See below |
 | A reply may be 2 GiB, and any number are built at once | 1 GiB, and reads over 4 MiB take turns | Memory. A write whose reply is too large is still applied, as replicas with no client never build it. |

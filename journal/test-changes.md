@@ -129,6 +129,8 @@ unless the metrics show that state. The first catches that server, and the secon
 `93dd1c0` has that one case wait until the file holds 1 MiB. No limit changed, and an install is still required.
 
 **The test was wrong, and the repair is narrower.** A flip in each kilobyte can miss all that matters in a blank file, and a
-replica that then serves rightly owes no install. But a blank file is no longer speckled. Flipping each bit of one in turn gave no wrong
+replica that then serves rightly owes no install. But that scenario no longer speckles a blank file. Flipping each bit of one in turn gave no wrong
 answer, and found [one flip that a replica never recovered from](promise-check.md#a-flipped-flag). That was not this failure, in which
 the replica went on serving. `1694517` fixed it, and added it to the backend's damage tests.
+`TestFlipsInABlankFileAreFoundOrHarmless` (`f9a5d91`) now closes the gap in the backend: 2,436 flips in 2 s, each followed by a start, a write to
+every bucket and a restart. Without `1694517` it fails on that one flag. A first draft, which flipped one bit of each byte, missed it.
