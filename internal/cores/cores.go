@@ -11,6 +11,7 @@
 package cores
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 )
@@ -21,18 +22,18 @@ var (
 	given int
 )
 
-// Most returns the most processors that the process may have.
+// Most returns the processors that the process was given.
 func Most() int {
 	mu.Lock()
 	defer mu.Unlock()
-	return max(given, runtime.GOMAXPROCS(0))
+	return cmp.Or(given, runtime.GOMAXPROCS(0))
 }
 
 // Use runs the process on n processors, and leaves Most as it is.
 func Use(n int) {
 	mu.Lock()
 	defer mu.Unlock()
-	given = max(given, runtime.GOMAXPROCS(n))
+	given = cmp.Or(given, runtime.GOMAXPROCS(n))
 }
 
 // UseAll undoes Use. The process may have been given more or fewer since.

@@ -18,3 +18,11 @@ func TestMostOutlastsUsingFewer(t *testing.T) {
 		t.Errorf("using %d of %d, want all %d", runtime.GOMAXPROCS(0), Most(), all)
 	}
 }
+
+func TestMostOutlastsUsingMore(t *testing.T) {
+	defer UseAll()
+	runtime.GOMAXPROCS(1)
+	if Use(2); Most() != 1 || runtime.GOMAXPROCS(0) != 2 {
+		t.Errorf("using %d of %d, want 2 of 1", runtime.GOMAXPROCS(0), Most())
+	}
+}

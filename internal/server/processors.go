@@ -34,10 +34,16 @@ const (
 // does nothing if GOMAXPROCS is set.
 func fitProcessors(ctx context.Context) {
 	most := cores.Most()
-	if os.Getenv("GOMAXPROCS") != "" || most <= leastProcessors {
+	if os.Getenv("GOMAXPROCS") != "" || most > 1 && most <= leastProcessors {
 		return
 	}
 	defer cores.UseAll()
+	if most == 1 {
+		// bbolt's commit never yields. On a thread of its own, the kernel lets requests past it.
+		cores.Use(2)
+		<-ctx.Done()
+		return
+	}
 	fit := fitter{count: most, most: most}
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
 	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
