@@ -16,10 +16,12 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/datadir"
 	"github.com/swapline/swapline/internal/follow"
 	"github.com/swapline/swapline/internal/lease"
@@ -120,10 +122,10 @@ func Open(config Config) (_ *Replica, err error) {
 func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
-	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: readSpacing}, r.runReadRound)
+	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: r.thrift() * readSpacing}, r.runReadRound)
 	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
 	r.localReads = batch.New(batch.Spacing{}, r.runLocalReads)
-	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
+	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: r.thrift() * 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
 		Commit: r.commitRenewals, SlowElsewhere: r.renewalsCongested, Logger: c.Logger, Metrics: c.Metrics,
 	})
@@ -151,6 +153,16 @@ func (r *Replica) wire() error {
 		r.listeners = append(r.listeners, listener)
 	}
 	return r.guardAuth()
+}
+
+// thrift is how many times further apart a small read replica sends its relaxed batches.
+// One that feeds others would spend a seventh of a core on the packets.
+func (r *Replica) thrift() time.Duration {
+	const ampleCores = 4
+	if len(r.config.Follow) == 0 {
+		return 1
+	}
+	return time.Duration(max(ampleCores/cores.Most(), 1))
 }
 
 func (r *Replica) wireFeeds(position func() follow.Position) {
