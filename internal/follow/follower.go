@@ -161,7 +161,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			warned = true
 			f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked))
 		}
-		wait.Sleep(ctx, max(about(pause), s.turn))
+		wait.Sleep(ctx, max(about(pause), s.appointment))
 		if s.busy { // waiting in a crowd is no reason to trouble the leader
 			hopeful = time.Now()
 		}

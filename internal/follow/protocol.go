@@ -25,10 +25,6 @@ import (
 )
 
 const (
-	// A voter has other work, so it feeds fewer. Two levels hold 144 replicas
-	// under four followers, and three hold 1,168.
-	voterFanOut = 4
-	fanOut      = 8
 	// maxDepth ends a cycle even if its members' IDs were somehow missed.
 	maxDepth = 32
 
@@ -40,11 +36,6 @@ const (
 	// A downstream answers this often while it reads, and is dropped after downstreamSilence.
 	ackInterval       = time.Second
 	downstreamSilence = 3 * time.Second
-
-	// Replicas that wait for a file are given turns this far apart, so a crowd of
-	// a thousand asks a voter no more often than one of forty.
-	turnGap = 10 * time.Millisecond
-	maxTurn = 10 * time.Second
 
 	handshakeTimeout = 500 * time.Millisecond
 	// leastStagger is the least that a search waits for one replica before it also
@@ -60,7 +51,7 @@ type request struct {
 	After uint64
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
-	// Desperate also accepts the leader, which is otherwise spared.
+	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
 	Desperate bool
 	// Unpacks says that the replica can take packed entries, as earlier versions cannot.
 	Unpacks bool
@@ -77,8 +68,8 @@ type answer struct {
 	TooOld bool
 	// Busy adds that the answerer is sending its file to another, so sources are on their way.
 	Busy bool
-	// Turn is how long a replica that wants a file should wait before it asks again.
-	Turn time.Duration
+	// Appointment is how long a replica that wants a file should wait before it asks again.
+	Appointment time.Duration `json:"Turn"`
 	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
 	Beside, Below []string
 }
@@ -87,10 +78,15 @@ type answer struct {
 type beat struct {
 	Position
 	Leader, Term, Applied uint64
+	// Sent is the time on the sender's own clock, which starts at zero.
+	Sent time.Duration
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
 	// Voter is set by a read replica that follows one directly.
 	Voter peer.Address `json:",omitzero"`
+
+	// heldUp is the receiver's note that the sender or its link has kept the beat back.
+	heldUp bool
 }
 
 // Position is a replica's place in the tree.
@@ -99,6 +95,8 @@ type Position struct {
 	Path []uint64
 	// Current is set if all of them follow the leader closely.
 	Current bool
+	// Strained is set if the replica itself is too slow for that, whatever those above it do.
+	Strained bool
 	// Audit is the latest hash on which a majority of the voters agreed.
 	Audit consensus.Audit
 }

@@ -35,8 +35,8 @@ type search struct {
 	tooOld bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
-	// turn is the longest wait that any asked for.
-	turn time.Duration
+	// appointment is the longest wait that any asked for.
+	appointment time.Duration
 	// ownVoters and strangers count who answered at the top of the tree: voters
 	// of this replica's cluster, and replicas of another.
 	ownVoters, strangers int
@@ -132,7 +132,7 @@ func (s *search) settles(o outcome) bool {
 		s.mostLeaderless = 2*s.leaderless > len(a.Beside)
 	}
 	s.tooOld, s.busy = s.tooOld || a.TooOld, s.busy || a.Busy
-	s.turn = max(s.turn, min(a.Turn, maxTurn))
+	s.appointment = max(s.appointment, min(a.Appointment, lastAppointment))
 	if o.level == len(s.levels)-1 {
 		s.levels = append(s.levels, level{})
 	}

@@ -31,7 +31,9 @@ type Server struct {
 
 	mu    sync.Mutex
 	below []*downstream
-	turns turns
+	// strained is when this replica last lagged while it fed others.
+	strained     time.Time
+	appointments appointments
 
 	framer framer
 }
@@ -45,16 +47,6 @@ type downstream struct {
 	hold uint64
 	// fetching is set until it has its file.
 	fetching bool
-}
-
-// turns spaces out the replicas that will ask for a file again.
-type turns struct{ last time.Time }
-
-// next gives out the first free turn, as the wait until then.
-func (t *turns) next(now time.Time) time.Duration {
-	wait := min(max(t.last.Sub(now), 0)+turnGap, maxTurn)
-	t.last = now.Add(wait)
-	return wait
 }
 
 // NewServer registers the feed service with the network.
@@ -81,9 +73,18 @@ func (s *Server) Hold() uint64 {
 	return hold
 }
 
+// noteStrain learns that this replica cannot keep up with its own feed.
+func (s *Server) noteStrain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.below, func(d *downstream) bool { return !d.fetching }) {
+		s.strained = time.Now()
+	}
+}
+
 func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
-	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied()}
+	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
 	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
 		b.Voter = way.Upstream
 	}
@@ -131,13 +132,12 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 // consider answers a request, and returns the new downstream if it is accepted.
 func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply := answer{Beat: s.beat()}
-	room, spared := fanOut, reply.Beat.Spared && !req.Desperate
-	if !s.Store.Identity().ReadReplica {
+	voter := !s.Store.Identity().ReadReplica
+	if voter {
 		members, _, _ := s.Store.Members() // only a hint
 		for _, m := range members {
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
 		}
-		room = voterFanOut
 	}
 
 	s.mu.Lock()
@@ -153,10 +153,11 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply.TooOld = req.After < oldest
 	reply.Busy = reply.TooOld && sendingFile
 	path := reply.Beat.Path
-	if spared || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
+	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
+	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= fanOut(voter) || len(path) >= maxDepth || slices.Contains(path, id) ||
 		reply.Busy || reply.TooOld && !req.TakesFile {
 		if reply.TooOld && req.TakesFile {
-			reply.Turn = s.turns.next(time.Now())
+			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
 	}

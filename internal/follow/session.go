@@ -23,24 +23,11 @@ import (
 const (
 	// closeBehind is how many entries a replica may trail its upstream and still be current.
 	closeBehind = 5000
-	// A replica whose upstream is behind looks for another after this many
-	// beats for each hop up to a voter.
-	staleBeats = 2
-	// One that is more than shallow hops from a voter looks for a higher place, and
-	// one under the leader for any other. The intervals grow between these, since
-	// in a full tree there is none to find.
-	shallow          = 2
-	minClimbInterval = 2 * time.Second
-	maxClimbInterval = time.Minute
 	// failedFetchPause keeps a replica that cannot take a file from asking without end.
 	failedFetchPause = time.Second
 )
 
-var (
-	errCycle  = errors.New("the upstream is below this replica")
-	errQuiet  = errors.New("the upstream fell silent, and another had room")
-	errBetter = errors.New("found a better upstream")
-)
+var errCycle = errors.New("the upstream is below this replica")
 
 // session is the following of one upstream.
 type session struct {
@@ -52,6 +39,9 @@ type session struct {
 	// quiet is set from upstreamQuiet after one byte until the next, and fellQuiet tells review.
 	quiet     atomic.Bool
 	fellQuiet wait.Signal
+	lag       lagMeter
+	// caughtUp is set once the backlog is over. Until then beats queue behind it, on any link.
+	caughtUp bool
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
@@ -156,12 +146,20 @@ func (s *session) suspect() {
 	s.fellQuiet.Raise()
 }
 
+// hear takes this replica's position from a beat. If the beat is late, bytes that
+// lie unread show whose fault that is.
 func (s *session) hear(b beat) error {
 	self := s.Store.Identity().Member
 	if slices.Contains(b.Path, self) || len(b.Path) >= maxDepth {
 		return errCycle
 	}
-	if settled := b.Current && s.Position().Current && !b.worthLeaving(); !settled {
+	late := s.lag.late(beatTimes{b.Sent, time.Now()})
+	strained := late && s.conn.HasUnread()
+	if strained {
+		s.Below.noteStrain()
+	}
+	b.heldUp = late && !strained && s.caughtUp
+	if settled := b.timely() && s.Position().Current && !b.worthLeaving(); !settled {
 		select {
 		case s.beats <- b:
 		default:
@@ -169,11 +167,9 @@ func (s *session) hear(b beat) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.position.Store(&Position{
-		Path:    append(slices.Clone(b.Path), self),
-		Current: b.Current && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied,
-		Audit:   b.Audit,
-	})
+	current := b.Current && !late && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied
+	s.caughtUp = s.caughtUp || current
+	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
 	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	return nil
 }
@@ -243,63 +239,4 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 	s.mu.Unlock()
 	s.ack(ack{Resume: file.Mark().Index})
 	return nil
-}
-
-// worthLeaving reports whether there may be a better upstream, even if this one is current.
-func (b beat) worthLeaving() bool { return len(b.Path) > shallow || b.Spared }
-
-// review looks out for a better upstream, and ends the session if it finds one.
-func (s *session) review(ctx context.Context) *feed {
-	// The top of a stale branch moves first, and takes the rest along.
-	stale, climbInterval := 0, minClimbInterval
-	for climbAt := time.Now().Add(about(climbInterval)); ; {
-		var upstream beat
-		select {
-		case upstream = <-s.beats:
-		case <-s.fellQuiet:
-			if other := s.replaceQuiet(ctx); other != nil {
-				s.end(errQuiet)
-				return other
-			}
-			continue
-		case <-ctx.Done():
-			return nil
-		}
-		if stale++; upstream.Current {
-			stale = 0
-		}
-		look := s.newSearch()
-		switch depth := len(upstream.Path); {
-		case stale > 0 && stale >= staleBeats*depth:
-			stale, look.request.Desperate = 0, true
-		case upstream.worthLeaving() && time.Now().After(climbAt):
-			climbInterval = min(2*climbInterval, maxClimbInterval)
-			climbAt = time.Now().Add(about(climbInterval))
-			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
-		default:
-			continue
-		}
-		if better := s.look(ctx, look); better != nil {
-			s.end(errBetter)
-			return better
-		}
-		if (look.tooOld || look.foundedAgain()) && !upstream.Current {
-			s.end(errors.New("the upstream is behind, and only a file would help"))
-		}
-	}
-}
-
-// replaceQuiet returns another upstream, unless there is none or this one speaks first.
-func (s *session) replaceQuiet(ctx context.Context) *feed {
-	if !s.quiet.Load() {
-		return nil
-	}
-	look := s.newSearch()
-	look.avoid(s.feed)
-	other := s.look(ctx, look)
-	if other != nil && !s.quiet.Load() {
-		_ = other.conn.Close()
-		return nil
-	}
-	return other
 }

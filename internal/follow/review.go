@@ -1,0 +1,86 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	// A replica whose upstream is behind looks for another after this many
+	// beats for each hop up to a voter. If the upstream itself is too slow, it also looks at once.
+	staleBeats = 2
+	// One that is more than shallow hops from a voter looks for a higher place, and
+	// one under the leader for any other. The intervals grow between these, since
+	// in a full tree there is none to find.
+	shallow          = 2
+	minClimbInterval = 2 * time.Second
+	maxClimbInterval = time.Minute
+)
+
+var (
+	errQuiet  = errors.New("the upstream fell silent, and another had room")
+	errBetter = errors.New("found a better upstream")
+)
+
+// timely reports whether the upstream is current, and its entries get here promptly.
+func (b beat) timely() bool { return b.Current && !b.heldUp }
+
+// worthLeaving reports whether there may be a better upstream, even if this one is current.
+func (b beat) worthLeaving() bool { return len(b.Path) > shallow || b.Spared }
+
+// review looks out for a better upstream, and ends the session if it finds one.
+func (s *session) review(ctx context.Context) *feed {
+	// The top of a stale branch moves first, and takes the rest along.
+	stale, climbInterval := 0, minClimbInterval
+	for climbAt := time.Now().Add(about(climbInterval)); ; {
+		var upstream beat
+		select {
+		case upstream = <-s.beats:
+		case <-s.fellQuiet:
+			if other := s.replaceQuiet(ctx); other != nil {
+				s.end(errQuiet)
+				return other
+			}
+			continue
+		case <-ctx.Done():
+			return nil
+		}
+		if stale++; upstream.timely() {
+			stale = 0
+		}
+		look := s.newSearch()
+		switch depth := len(upstream.Path); {
+		case stale == 1 && (upstream.Strained || upstream.heldUp), stale > 0 && stale%(staleBeats*max(depth, 1)) == 0:
+			look.request.Desperate = time.Duration(stale)*beatInterval > desperateAfter
+		case upstream.worthLeaving() && time.Now().After(climbAt):
+			climbInterval = min(2*climbInterval, maxClimbInterval)
+			climbAt = time.Now().Add(about(climbInterval))
+			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
+		default:
+			continue
+		}
+		if better := s.look(ctx, look); better != nil {
+			s.end(errBetter)
+			return better
+		}
+		if (look.tooOld || look.foundedAgain()) && !upstream.Current {
+			s.end(errors.New("the upstream is behind, and only a file would help"))
+		}
+	}
+}
+
+// replaceQuiet returns another upstream, unless there is none or this one speaks first.
+func (s *session) replaceQuiet(ctx context.Context) *feed {
+	if !s.quiet.Load() {
+		return nil
+	}
+	look := s.newSearch()
+	look.avoid(s.feed)
+	other := s.look(ctx, look)
+	if other != nil && !s.quiet.Load() {
+		_ = other.conn.Close()
+		return nil
+	}
+	return other
+}
