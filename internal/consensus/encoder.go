@@ -15,7 +15,10 @@ type encoder struct {
 	// first and last are the entries in body. Entries never change, and the
 	// last one of a run decides all those before it.
 	first, last *raftpb.Entry
-	packer      packer
+	packer      peer.Packer
+	// packed is body's packed form, or empty if it should go as it is or nobody has tried.
+	packed []byte
+	tried  bool
 }
 
 // send reports whether an outbox, which may be nil, took the message.
@@ -33,12 +36,14 @@ func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) boo
 	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
 		e.first, e.last = first, last
 		e.body = appendMessage(e.body[:0], &raftpb.Message{Entries: entries})
-		e.packer.forget()
+		e.packed, e.tried = e.packed[:0], false
 	}
-	if mayPack {
-		if packed := e.packer.pack(e.body); packed != nil {
-			return outbox.SendAfter(packedHead(e.head[1:]), packed)
-		}
+	if mayPack && !e.tried {
+		e.packed, _ = e.packer.Pack(e.packed, e.body)
+		e.tried = true
+	}
+	if mayPack && len(e.packed) > 0 {
+		return outbox.SendAfter(packedHead(e.head[1:]), e.packed)
 	}
 	return outbox.SendAfter(e.head, e.body)
 }

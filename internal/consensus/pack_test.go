@@ -2,13 +2,10 @@ package consensus
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/tls"
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -19,18 +16,19 @@ import (
 
 func packedFrame(m *raftpb.Message) []byte {
 	head := &raftpb.Message{Type: m.Type, Index: m.Index}
-	return append(packedHead(appendMessage(nil, head)), new(packer).pack(appendMessage(nil, &raftpb.Message{Entries: m.Entries}))...)
+	frame, _ := new(peer.Packer).Pack(packedHead(appendMessage(nil, head)), appendMessage(nil, &raftpb.Message{Entries: m.Entries}))
+	return frame
 }
 
 func textAppend() *raftpb.Message {
-	entries := []*raftpb.Entry{{Index: new(uint64(8)), Data: bytes.Repeat([]byte("text"), leastPacked)}, {Index: new(uint64(9))}}
+	entries := []*raftpb.Entry{{Index: new(uint64(8)), Data: bytes.Repeat([]byte("text"), peer.LeastPacked)}, {Index: new(uint64(9))}}
 	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(7)), Entries: entries}
 }
 
 func TestPackedFrameDecodesWholeOrNotAtAll(t *testing.T) {
 	want := textAppend()
 	frame := packedFrame(want)
-	if got, _, err := decodeFrame(frame); err != nil || !proto.Equal(got, want) || len(frame) > leastPacked {
+	if got, _, err := decodeFrame(frame); err != nil || !proto.Equal(got, want) || len(frame) > peer.LeastPacked {
 		t.Fatalf("a frame of %d bytes gave %v, %v", len(frame), got, err)
 	}
 	for n := range frame {
@@ -38,22 +36,6 @@ func TestPackedFrameDecodesWholeOrNotAtAll(t *testing.T) {
 			t.Errorf("its first %d bytes were taken for a message", n)
 		}
 	}
-}
-
-func TestOnlyWhatIsWorthItIsPacked(t *testing.T) {
-	compressor().EncodeAll(make([]byte, 1), nil) // its channel must be made outside the bubble
-	synctest.Test(t, func(t *testing.T) {
-		var p packer
-		packs := func(body []byte) bool { p.forget(); return p.pack(body) != nil }
-		noise := make([]byte, 2*leastPacked)
-		_, _ = rand.Read(noise)
-		storetest.Equal(t, "too little", packs(make([]byte, leastPacked-1)), false)
-		storetest.Equal(t, "noise", packs(noise), false)
-		time.Sleep(time.Second)
-		storetest.Equal(t, "too much", packs(make([]byte, mostPacked+1)), false)
-		storetest.Equal(t, "the most", packs(make([]byte, mostPacked)), true)
-		storetest.Equal(t, "over the rate", packs(make([]byte, leastPacked)), false)
-	})
 }
 
 func TestReportOfAnEarlierVersionSaysNothingIsLate(t *testing.T) {
@@ -91,7 +73,7 @@ func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
 func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {
 	r := newRig(t)
 	var e encoder
-	for i, size := range []int{4 * leastPacked, 3 * leastPacked, leastPacked / 2} {
+	for i, size := range []int{4 * peer.LeastPacked, 3 * peer.LeastPacked, peer.LeastPacked / 2} {
 		m := textAppend()
 		m.Entries[0].Data = bytes.Repeat([]byte{byte(i)}, size)
 		for _, mayPack := range []bool{true, false, true} {
@@ -102,6 +84,6 @@ func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {
 			}
 			storetest.Equal(t, "arrived as it was sent", proto.Equal(got, m), true)
 		}
-		storetest.Equal(t, "packed", len(e.packer.packed) > 0, size >= leastPacked)
+		storetest.Equal(t, "packed", len(e.packed) > 0, size >= peer.LeastPacked)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/store"
 )
 
@@ -22,7 +22,7 @@ type framer struct {
 	plain, packed excerpt
 	// arrived holds the last frames from a read replica's own upstream, oldest first.
 	arrived []excerpt
-	packer  consensus.Packer
+	packer  peer.Packer
 }
 
 // excerpt is a frame of the entries after one index, through another.
@@ -78,7 +78,7 @@ func (f *framer) makeLocked(index uint64, unpacks bool) (excerpt, error) {
 		return excerpt{}, err
 	}
 	if unpacks {
-		if packed, ok := f.packer.Pack([]byte{framePacked}, e.frame[1:]); ok {
+		if packed, ok := f.packer.Pack([]byte{framePacked, 0}, e.frame[1:]); ok {
 			e.frame = packed
 		}
 	}

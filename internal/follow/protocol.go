@@ -111,7 +111,7 @@ type ack struct {
 const (
 	frameEntries byte = iota + 1
 	frameBeat
-	framePacked
+	framePacked // a zero follows, and then the packed entries
 )
 
 var errBadFrame = errors.New("malformed frame in a feed")
@@ -136,7 +136,9 @@ func decodeFrame(frame []byte) (*beat, []*raftpb.Entry, error) {
 		b := new(beat)
 		return b, nil, json.Unmarshal(body, b)
 	case framePacked:
-		m.Entries = consensus.UnpackEntries(body)
+		body = peer.Unpack(nil, body[min(1, len(body)):])
+		defer peer.Return(body)
+		fallthrough
 	case frameEntries:
 		if proto.Unmarshal(body, &m) != nil {
 			return nil, nil, errBadFrame

@@ -1,0 +1,31 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyWhatIsWorthItIsPacked(t *testing.T) {
+	// The coders' channels must be made outside the bubble.
+	Unpack(nil, compressor().EncodeAll(make([]byte, 1), nil))
+	synctest.Test(t, func(t *testing.T) {
+		var p Packer
+		expect := func(name string, body []byte, want bool) {
+			packed, got := p.Pack([]byte("head"), body)
+			if got != want || !got && string(packed) != "head" || got && !bytes.Equal(Unpack(nil, packed[len("head"):]), body) {
+				t.Errorf("%s: packed %v into %d bytes, want %v", name, got, len(packed), want)
+			}
+		}
+		noise := make([]byte, 2*LeastPacked)
+		_, _ = rand.Read(noise)
+		expect("too little", make([]byte, LeastPacked-1), false)
+		expect("noise", noise, false)
+		time.Sleep(time.Second)
+		expect("too much", make([]byte, mostPacked+1), false)
+		expect("the most", make([]byte, mostPacked), true)
+		expect("over the rate", make([]byte, LeastPacked), false)
+	})
+}
