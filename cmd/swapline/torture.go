@@ -25,19 +25,23 @@ type tortureCommand struct {
 }
 
 type tortureLoad struct {
-	Duration     time.Duration `default:"30s" help:"How long the load runs."`
-	Seed         uint64        `help:"Fixes the choice of requests and faults. Default: a random one."`
-	Rate         int           `default:"1000" help:"Checked reads and writes a second."`
-	BallastMiB   int64         `name:"ballast-mib" help:"MiB of other data to load first, to make the file large."`
-	BallastRate  int           `help:"Values of that other data to rewrite each second. A quarter as many are read back."`
-	BallastValue uint16        `default:"3072" help:"Bytes in each of those values. Small ones make the index large."`
+	Duration      time.Duration `default:"30s" help:"How long the load runs."`
+	Seed          uint64        `help:"Fixes the choice of requests and faults. Default: a random one."`
+	Rate          int           `default:"1000" help:"Checked reads and writes a second."`
+	BallastMiB    int64         `name:"ballast-mib" help:"MiB of other data to load first, to make the file large."`
+	BallastRate   int           `help:"Values of that other data to rewrite each second. A quarter as many are read back."`
+	BallastValue  uint16        `default:"3072" help:"Bytes in each of those values. Small ones make the index large."`
+	StaleCompares bool          `help:"Let a transaction that only compares be stale, as it is in etcd."`
 }
 
 func (l tortureLoad) load() torture.Load {
 	if l.Seed == 0 {
 		l.Seed = rand.Uint64N(1e9)
 	}
-	return torture.Load{Seed: l.Seed, Rate: l.Rate, Ballast: l.BallastMiB << 20, BallastRate: l.BallastRate, BallastValue: int(l.BallastValue)}
+	return torture.Load{
+		Seed: l.Seed, Rate: l.Rate, StaleCompares: l.StaleCompares,
+		Ballast: l.BallastMiB << 20, BallastRate: l.BallastRate, BallastValue: int(l.BallastValue),
+	}
 }
 
 type tortureRun struct {

@@ -94,6 +94,9 @@ func (c *checker) checkReplies() {
 		if r.Txn.Anonymous {
 			c.fail(Guarded, r, "it was answered")
 		}
+		if r.Txn.OnlyCompares() {
+			c.Counts[Compares]++
+		}
 		base := r.Revision
 		if r.Txn.wrote() {
 			base--

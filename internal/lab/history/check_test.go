@@ -88,6 +88,7 @@ func rightStory() *story {
 	s.add("racing read", 32, 45, Record{Revision: 2, Txn: get(keyA, 0, a2)})
 	s.add("next event", 46, 46, Record{Revision: 3, Watch: &Watch{ID: 2, Events: []Event{{KV: a3, Prev: a2}}}})
 	s.add("read", 50, 55, Record{Revision: 3, Txn: get(keyA, 0, a3)})
+	s.add("comparison", 32, 45, Record{Revision: 2, Txn: &Txn{If: slices.Clone(swap.If)}})
 	s.add("stale local read", 50, 55, Record{Node: 1, Revision: 2, Txn: local(get(keyA, 0, a2))})
 	s.add("local read", 60, 65, Record{Node: 1, Revision: 3, Txn: local(get(keyA, 0, a3))})
 	s.add("unknown put", 70, 80, Record{Outcome: Unknown, Txn: &Txn{Then: put(b4).Then}})
@@ -154,6 +155,7 @@ var doctorings = []doctoring{
 	{"a write fails with a code that clients resend on", WritesOnce, func(s *story) { s.named["unknown put"].Outcome = Resend }},
 
 	{"a read is stale", Linearizable, func(s *story) { s.move("racing read", 41, 45) }},
+	{"a comparison alone is stale", Linearizable, func(s *story) { s.move("comparison", 41, 45) }},
 	{"a read sees a write before it is sent", Linearizable, func(s *story) { s.move("unknown put", 111, 112) }},
 	{"writes are out of order", Linearizable, func(s *story) { s.move("swap", 1, 5) }},
 	{"a revision that exists is called future", Linearizable, func(s *story) { s.refuse("past read", rpctypes.ErrFutureRev) }},
@@ -168,6 +170,7 @@ var doctorings = []doctoring{
 	{"a past read gives the present", OneState, func(s *story) { s.named["past read"].Txn = get(Span{Key: "k/a"}, 2, a3) }},
 	{"a local read is newer than its revision", OneState, func(s *story) { s.named["local read"].Revision = 2 }},
 	{"a comparison goes the wrong way", OneState, func(s *story) { s.named["swap"].Txn.If[0].Mod = 1 }},
+	{"a comparison alone is older than its revision", OneState, func(s *story) { s.named["comparison"].Revision = 3 }},
 
 	{"a put of ballast is lost", NoLostWrite, func(s *story) { s.named["ballast read"].Ballast.Mod = 1 }},
 	{"a key of ballast is gone", NoLostWrite, func(s *story) { *s.named["ballast read"].Ballast = Ballast{Key: 1} }},

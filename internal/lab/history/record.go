@@ -197,6 +197,9 @@ func Digest(value []byte) string {
 	return fmt.Sprintf("%s#%08x", value[:digestPrefix], crc32.ChecksumIEEE(value))
 }
 
+// OnlyCompares reports whether neither branch has an Op.
+func (t *Txn) OnlyCompares() bool { return len(t.Then)+len(t.Else) == 0 }
+
 // ran returns the branch that the reply says was taken.
 func (t *Txn) ran() []Op {
 	if t.Failed {

@@ -58,6 +58,7 @@ const (
 	UnknownWrites   = "writes of unknown outcome"
 	UnknownApplied  = "writes of unknown outcome that applied"
 	Reads           = "reads"
+	Compares        = "reads that only compare"
 	BallastWrites   = "acknowledged writes of ballast"
 	BallastReads    = "reads of ballast"
 	Refusals        = "refused or unanswered reads"

@@ -22,7 +22,7 @@ type request struct {
 // do sends a request by the simplest call that can carry it, and records it.
 func (w *Workload) do(r *replica, req *request) *history.Record {
 	timeout := writeTimeout
-	if len(req.If) == 0 && req.Then[0].Verb == history.Get {
+	if req.OnlyCompares() || (len(req.If) == 0 && req.Then[0].Verb == history.Get) {
 		timeout = readTimeout
 	}
 	var kv pb.KVClient = r

@@ -46,6 +46,10 @@ func (w *Workload) sendRequests(r *replica, random *rand.Rand) {
 			m.learn(w.do(r, req))
 			<-inFlight
 		})
+		if len(req.If) > 0 {
+			// A lock's holder asks this. It takes no draw and no place in flight from the other requests.
+			w.clients.Go(func() { w.do(r, &request{Txn: history.Txn{If: req.If, Serializable: w.load.StaleCompares}}) })
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func holds(t *testing.T, options torture.Options) {
 	if !report.Passed() {
 		t.Fail()
 	}
-	for _, kind := range []string{history.Writes, history.Reads, history.WatchEvents, history.HashesCompared} {
+	for _, kind := range []string{history.Writes, history.Reads, history.Compares, history.WatchEvents, history.HashesCompared} {
 		if report.Counts[kind] == 0 {
 			t.Errorf("no %s", kind)
 		}

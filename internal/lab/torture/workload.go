@@ -55,6 +55,8 @@ type Load struct {
 	User, Password string
 	// OthersCompact leaves compaction to someone else, who must keep several seconds of history.
 	OthersCompact bool
+	// StaleCompares is for a server that answers a transaction with no operations as a serializable read.
+	StaleCompares bool
 
 	// hasPast is set for someone else's cluster, which may have been compacted
 	// already. One that a run starts itself gets no say in where its floor is.
