@@ -62,7 +62,7 @@ func (c *pageCache) probe(part []byte, coldUntil int64) {
 		return
 	}
 	began := sinceStart()
-	c.coldUntil.Store(began + int64(coldFor))
+	c.noteCold()
 	c.diskReads <- struct{}{}
 	c.fetch(part)
 	<-c.diskReads
@@ -71,14 +71,17 @@ func (c *pageCache) probe(part []byte, coldUntil int64) {
 	}
 }
 
-// load brings a part of the map into memory ahead of its readers.
+// load brings a part of the map into memory ahead of its readers. They need not
+// find out by faults of their own that the file is cold, while it fills the disk's queue.
 func (c *pageCache) load(part []byte) {
 	if !resident(part) {
+		c.noteCold()
 		c.noteDiskBound()
 		c.fetch(part)
 	}
 }
 
+func (c *pageCache) noteCold()      { c.coldUntil.Store(sinceStart() + int64(coldFor)) }
 func (c *pageCache) noteDiskBound() { c.boundUntil.Store(sinceStart() + int64(boundFor)) }
 
 // DiskBound reports whether reads of the live file are queueing for the disk,

@@ -153,6 +153,20 @@ func TestColdFileIsNoticedAndFetchedBeforeItIsTouched(t *testing.T) {
 	}
 }
 
+func TestWarmingAFileKeepsItCold(t *testing.T) {
+	r := newReplica(t)
+	r.install(r.stage(snapshotAt(t, 40_000, 0)))
+	v := r.Pin()
+	defer v.Release()
+	if !evict(v.base) {
+		t.Skip("this file system keeps files in memory")
+	}
+	v.base.cache.coldUntil.Store(0)
+	if v.base.cache.load(v.base.data); v.base.cache.coldUntil.Load() == 0 {
+		t.Fatal("readers are left to find out by their faults")
+	}
+}
+
 func TestOpenReadsLittleOfTheFile(t *testing.T) {
 	r := newReplica(t)
 	r.applyTo(40_000)
@@ -171,6 +185,9 @@ func TestOpenReadsLittleOfTheFile(t *testing.T) {
 	f, b, err := openFile(path, minMapSize, false)
 	check(t, err)
 	defer func() { b.release(); check(t, r.closeFile(f)) }()
+	if f.cache.coldUntil.Load() == 0 {
+		t.Error("opening did not find the file cold")
+	}
 	read := 0
 	for id := range b.count() {
 		if resident(b.data[id*pageSize:][:pageSize]) {

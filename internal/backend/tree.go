@@ -34,14 +34,14 @@ func loadTree(mapped []byte, m meta, cache *pageCache) (t tree, err error) {
 }
 
 func (t *tree) findRoot(b Bucket) node {
-	leaf, _ := t.leafFor(asNode(t.page(t.meta.Root)), b.name())
+	leaf, _ := t.leafFor(t.rootPage(t.meta.Root), b.name())
 	i := leaf.after(b.name()) - 1
 	if i < 0 || !bytes.Equal(leaf.key(i), b.name()) || len(leaf.value(i)) < bucketHeaderSize {
 		panic(damaged("bucket %d is missing, or this is not a Swapline state file", b))
 	}
 	record := leaf.value(i)
 	if id := pageID(order.Uint64(record)); id != 0 {
-		root := asNode(t.page(id))
+		root := t.rootPage(id)
 		if root.count() == 0 { // an empty bucket is always inline
 			panic(damaged("page %d has lost its entries", id))
 		}
@@ -52,6 +52,14 @@ func (t *tree) findRoot(b Bucket) node {
 		panic(damaged("bucket %d is broken", b))
 	}
 	return root
+}
+
+// rootPage brings all of a root into memory, since readers start there unchecked.
+// After a reboot, this is also what finds the file cold before they do.
+func (t *tree) rootPage(id pageID) node {
+	root := t.page(id)
+	t.cache.probe(root, 0)
+	return asNode(root)
 }
 
 // get returns a key's value and checksum, or nil and zero.

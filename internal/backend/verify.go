@@ -39,7 +39,7 @@ func (b *base) verify(ctx context.Context, e effort) (err error) {
 	if err != nil {
 		return err
 	}
-	b.warm(ctx, free)
+	b.warm(ctx, free, e.rank)
 
 	v := &verifier{tree: &b.tree, claimed: free, rank: e.rank}
 	v.group, v.ctx = errgroup.WithContext(ctx)
@@ -60,8 +60,10 @@ func (b *base) verify(ctx context.Context, e effort) (err error) {
 
 // warm reads what is not in memory, in file order: the tree's order would take
 // a disk read for each page.
-func (b *base) warm(ctx context.Context, free pageSet) {
+func (b *base) warm(ctx context.Context, free pageSet, rank cores.Rank) {
+	turn := cores.Turn{Rank: rank} // on a quick disk, no read lasts long enough to give its processor up
 	for run := range free.gaps(b.meta.Pages, warmStep/pageSize) {
+		turn.Stride()
 		if ctx.Err() != nil {
 			return
 		}
