@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -79,4 +80,36 @@ func TestOnlyASlowDiskHasALateReadRefused(t *testing.T) {
 
 	waittest.Until(t, "the file is in memory", func() bool { return !d.Backend.DiskBound() })
 	storetest.Equal(t, "a late read is answered from memory", answered(readSince(d, time.Now().Add(-cutOff))), true)
+}
+
+func TestAReadThatWaitsForTheDiskIsGivenUpAtItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const eachRead = forwardLimit * 2 / 3
+		var cold coldReads
+		// try returns how many reads were given up, and how long that took.
+		try := func(reads ...KeyRead) (int, time.Duration) {
+			began := time.Now()
+			late := cold.await(reads, began.Add(forwardLimit), func(reads []KeyRead) {
+				for _, read := range reads {
+					time.Sleep(eachRead)
+					read.Answer(&pb.RangeResponse{}, nil)
+				}
+			})
+			return len(late), time.Since(began)
+		}
+		first, second, third := new(testRead), new(testRead), new(testRead)
+		late, took := try(first, second)
+		storetest.Equal(t, "reads given up", late, 1)
+		storetest.Equal(t, "after", took, forwardLimit)
+
+		late, took = try(third)
+		storetest.Equal(t, "reads given up while a lookup is overdue", late, 1)
+		storetest.Equal(t, "after", took, 0)
+
+		time.Sleep(eachRead)
+		late, took = try(third)
+		storetest.Equal(t, "reads given up once it has ended", late, 0)
+		storetest.Equal(t, "after", took, eachRead)
+		storetest.Equal(t, "answers from the lookups", [...]int{first.answers, second.answers, third.answers}, [...]int{1, 0, 1})
+	})
 }

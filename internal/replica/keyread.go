@@ -81,7 +81,7 @@ func (r *Replica) answerInTurn(round Round, reads []KeyRead) {
 		reads = r.forwardKeys(round, reads)
 	}
 	if len(reads) > 0 && round.Err == nil && r.store.Applier.Applied() >= round.Index && !r.auditor.diverged.Load() {
-		reads = r.lookUp(reads, round.opened.Add(forwardLimit))
+		reads = r.lookUpInTime(reads, round.opened.Add(forwardLimit))
 	}
 	if len(reads) > 0 {
 		time.Sleep(r.throttle.refusalPause(round.opened, time.Now()))

@@ -83,6 +83,7 @@ type Replica struct {
 	throttle    throttle
 	shortcut    shortcut
 	roundTimes  roundTimes
+	coldReads   coldReads
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
 	// ready is set once the replica has caught up.

@@ -1,0 +1,82 @@
+package replica
+
+// A lookup that waits for the disk cannot be interrupted. So while the disk is
+// slow, lookups run on a goroutine of their own, and their reads can be refused in time.
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+// lookUpInTime is lookUp, but does not wait past the deadline for a slow disk.
+func (r *Replica) lookUpInTime(reads []KeyRead, deadline time.Time) []KeyRead {
+	if !r.store.Backend.DiskBound() {
+		return r.lookUp(reads, deadline)
+	}
+	return r.coldReads.await(reads, deadline, func(reads []KeyRead) { r.lookUp(reads, deadline) })
+}
+
+// coldReads waits for lookups on a slow disk.
+type coldReads struct {
+	// overdue counts the lookups that nobody waits for any more. No other starts
+	// meanwhile: it would be late too, and the disk's queue would never clear.
+	overdue atomic.Int32
+}
+
+// await returns the reads that lookUp has not answered by the deadline. Its later answers are dropped.
+func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]KeyRead)) (late []KeyRead) {
+	if c.overdue.Load() > 0 || time.Until(deadline) <= 0 {
+		return reads
+	}
+	stakes, offered := make([]stake, len(reads)), make([]KeyRead, len(reads))
+	for i, read := range reads {
+		stakes[i].read, offered[i] = read, &stakes[i]
+		stakes[i].credential, stakes[i].request = read.Request()
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		lookUp(offered)
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Until(deadline)):
+		c.overdue.Add(1)
+		go func() {
+			<-done
+			c.overdue.Add(-1)
+		}()
+	}
+	for i := range stakes {
+		if stakes[i].claim() {
+			late = append(late, reads[i])
+		}
+	}
+	return late
+}
+
+// A stake is a read that goes to whoever claims it first: its lookup, or its deadline.
+type stake struct {
+	read       KeyRead
+	credential state.Credential
+	request    *pb.RangeRequest
+	claimed    atomic.Bool
+}
+
+func (s *stake) claim() bool { return !s.claimed.Swap(true) }
+
+func (s *stake) Request() (state.Credential, *pb.RangeRequest) { return s.credential, s.request }
+
+// Answer delivers at once, since the next lookup may wait for the disk.
+func (s *stake) Answer(reply *pb.RangeResponse, err error) {
+	if s.claim() {
+		s.read.Answer(reply, err)
+		s.read.Deliver()
+	}
+}
+
+func (*stake) Deliver() {}
