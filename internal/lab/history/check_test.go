@@ -180,6 +180,12 @@ var doctorings = []doctoring{
 	{"a read of ballast is stale", Linearizable, func(s *story) { s.named["past ballast read"].Revision = 6 }},
 
 	{"a replica goes back", NeverBack, func(s *story) { s.move("stale local read", 66, 67) }},
+	{"a comparison that may be stale is ahead of its replica", "", func(s *story) {
+		s.add("forwarded", 41, 45, Record{Node: 1, Revision: 3, Txn: local(&Txn{If: []Compare{{Key: "k/a", Mod: 3}}})})
+	}},
+	{"a comparison that may be stale goes back", NeverBack, func(s *story) {
+		s.add("back", 66, 67, Record{Node: 1, Revision: 2, Txn: local(&Txn{If: []Compare{{Key: "k/a", Mod: 2}}})})
+	}},
 	{"a read is compacted before any compaction", TrueCompaction, func(s *story) { s.refuse("past read", rpctypes.ErrCompacted) }},
 	{"a read at the floor is compacted", TrueCompaction, func(s *story) { s.named["compacted read"].Txn.Then[0].Revision = 4 }},
 	{"the store was compacted before the history", "", func(s *story) { s.compactedAtFirst(3) }},

@@ -98,7 +98,10 @@ func (c *checker) checkNeverBack() {
 	for _, reads := range reads {
 		var served highWater
 		for _, r := range reads {
-			served.add(r.Return, r.Revision)
+			// A comparison that is allowed to be stale may still be linearizable, and so come from a peer's state.
+			if !r.Txn.OnlyCompares() {
+				served.add(r.Return, r.Revision)
+			}
 		}
 		served.seal()
 		for _, r := range reads {
