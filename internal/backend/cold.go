@@ -18,7 +18,7 @@ const (
 	coldFor = 2 * time.Second
 	// maxDiskReads bounds the threads that wait for one file's pages.
 	maxDiskReads = 32
-	// A wait of slowRead for a page makes the file disk-bound for boundFor.
+	// A wait of slowRead for a page makes the file disk-bound, until boundFor after it ends.
 	slowRead = 10 * time.Millisecond
 	boundFor = 250 * time.Millisecond
 )
@@ -36,6 +36,7 @@ type pageCache struct {
 	file       *os.File
 	coldUntil  atomic.Int64 // on the sinceStart clock; zero when warm
 	boundUntil atomic.Int64 // on the same clock
+	slowReads  atomic.Int32 // that have yet to end
 	diskReads  chan struct{}
 }
 
@@ -61,13 +62,21 @@ func (c *pageCache) probe(part []byte, coldUntil int64) {
 		}
 		return
 	}
-	began := sinceStart()
 	c.noteCold()
+	defer c.watchRead()()
 	c.diskReads <- struct{}{}
 	c.fetch(part)
 	<-c.diskReads
-	if sinceStart()-began > int64(slowRead) {
-		c.noteDiskBound()
+}
+
+// watchRead makes the file disk-bound as soon as a read turns out slow, however long it then takes.
+func (c *pageCache) watchRead() (ended func()) {
+	timer := time.AfterFunc(slowRead, func() { c.slowReads.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			c.noteDiskBound()
+			c.slowReads.Add(-1)
+		}
 	}
 }
 
@@ -77,6 +86,7 @@ func (c *pageCache) load(part []byte) {
 	if !resident(part) {
 		c.noteCold()
 		c.noteDiskBound()
+		defer c.watchRead()()
 		c.fetch(part)
 	}
 }
@@ -88,7 +98,7 @@ func (c *pageCache) noteDiskBound() { c.boundUntil.Store(sinceStart() + int64(bo
 // as after a reboot. A read that another replica can answer is better sent there.
 func (h *Handle) DiskBound() bool {
 	cache := h.view.Load().generation.file.cache
-	return sinceStart() < cache.boundUntil.Load()
+	return cache.slowReads.Load() > 0 || sinceStart() < cache.boundUntil.Load()
 }
 
 // fetch brings a part of the map into memory, and returns when its last byte

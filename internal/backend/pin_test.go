@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -165,6 +166,32 @@ func TestWarmingAFileKeepsItCold(t *testing.T) {
 	if v.base.cache.load(v.base.data); v.base.cache.coldUntil.Load() == 0 {
 		t.Fatal("readers are left to find out by their faults")
 	}
+}
+
+func TestAFileIsDiskBoundWhileAReadIsStuck(t *testing.T) {
+	r := newReplica(t)
+	r.install(r.stage(snapshotAt(t, 40_000, 0)))
+	v := r.Pin()
+	defer v.Release()
+	cache := v.base.cache
+	if !evict(v.base) {
+		t.Skip("this file system keeps files in memory")
+	}
+	for range maxDiskReads {
+		cache.diskReads <- struct{}{}
+	}
+	var stuck sync.WaitGroup
+	stuck.Go(func() { cache.probe(v.base.data, 0) })
+	waittest.Until(t, "the file is disk-bound", r.DiskBound)
+	time.Sleep(2 * boundFor)
+	if !r.DiskBound() {
+		t.Error("the file is no longer disk-bound, though the read has not ended")
+	}
+	for range maxDiskReads {
+		<-cache.diskReads
+	}
+	stuck.Wait()
+	waittest.Until(t, "that has passed", func() bool { return !r.DiskBound() })
 }
 
 func TestOpenReadsLittleOfTheFile(t *testing.T) {
