@@ -23,6 +23,7 @@ const (
 type Line struct {
 	pool     *Pool
 	patience time.Duration
+	giveWay  func() (lasting bool)
 	starting atomic.Int32 // tasks that have been started, and have yet to run
 
 	mu       sync.Mutex
@@ -45,7 +46,9 @@ type place struct {
 }
 
 // NewLine returns a line whose tasks run in the pool.
-func (p *Pool) NewLine(patience time.Duration) *Line { return &Line{pool: p, patience: patience} }
+func (p *Pool) NewLine(patience time.Duration) *Line {
+	return &Line{pool: p, patience: patience, giveWay: cores.GiveWay}
+}
 
 // Crowded reports whether a task would have to wait.
 func (l *Line) Crowded() bool {
@@ -87,7 +90,7 @@ func (u *usher) Run() {
 	l := (*Line)(u)
 	for {
 		patience := l.patience
-		if cores.GiveWay() {
+		if l.giveWay() {
 			patience /= impatience
 		}
 		for started := 0; started < abreast; {

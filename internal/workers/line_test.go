@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -66,5 +67,27 @@ func TestOnlyWillingTasksThatWaitedGiveUp(t *testing.T) {
 		if ran, gaveUp := c.ran.Load(), c.gaveUp.Load(); ran < abreast || ran+gaveUp != size || (gaveUp > 0) != willing {
 			t.Errorf("willing %t: %d ran and %d gave up", willing, ran, gaveUp)
 		}
+	}
+}
+
+func TestALastingShortageShortensPatience(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		lasting bool
+		waited  time.Duration
+		gaveUp  int32
+	}{{false, 999 * ms, 0}, {false, 1000 * ms, 1}, {true, 199 * ms, 0}, {true, 200 * ms, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool()
+			defer pool.Close()
+			task := &crowd{line: pool.NewLine(time.Second), willing: true}
+			task.line.giveWay = func() bool { time.Sleep(c.waited); return c.lasting }
+			task.line.starting.Store(abreast)
+			task.settled.Add(1)
+			task.line.Join(task)
+			if task.settled.Wait(); task.gaveUp.Load() != c.gaveUp {
+				t.Errorf("%+v: %d gave up", c, task.gaveUp.Load())
+			}
+		})
 	}
 }
