@@ -65,6 +65,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | Entry | About |
 |---|---|
 | [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
+| [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
 | [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port |
 

@@ -65,7 +65,7 @@ are never forwarded, and still waited for the disk.
 
 Since `a4a84f5` a one-key read of either kind that has waited 300 ms is refused while the file is disk-bound, and not looked up. That
 has not been timed on a slow disk. On a fast one (three replicas on four cores of a busy machine, a 680 MB file dropped from the
-cache, one run each) the longest read of a restart was 122 ms, and 106 ms before.
+cache, one run each) the longest read of a restart was 122 ms, and 106 ms before. On a slow disk it [later proved too little](the-first-seconds.md#slow-reads-on-a-cold-file).
 
 ## 20,000 reads in flight
 
