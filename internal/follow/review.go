@@ -60,11 +60,14 @@ func (s *session) review(ctx context.Context) *feed {
 		default:
 			continue
 		}
+		if upstream.heldUp {
+			look.avoid(s.feed)
+		}
 		if better := s.look(ctx, look); better != nil {
 			s.end(errBetter)
 			return better
 		}
-		if (look.tooOld || look.foundedAgain()) && !upstream.Current {
+		if (look.tooOld && look.request.Desperate || look.foundedAgain()) && !upstream.Current {
 			s.end(errors.New("the upstream is behind, and only a file would help"))
 		}
 	}

@@ -154,7 +154,7 @@ func (s *session) hear(b beat) error {
 		return errCycle
 	}
 	late := s.lag.late(beatTimes{b.Sent, time.Now()})
-	strained := late && s.conn.HasUnread()
+	strained := late && s.caughtUp && s.conn.HasUnread()
 	if strained {
 		s.Below.noteStrain()
 	}
