@@ -29,9 +29,10 @@ type Server struct {
 	// started times the beats, so that one wake-up serves every downstream.
 	started time.Time
 
-	mu           sync.Mutex
-	below        []*downstream
-	rest         rest
+	mu    sync.Mutex
+	below []*downstream
+	// strained is when this replica last lagged while it fed others.
+	strained     time.Time
 	appointments appointments
 
 	framer framer
@@ -77,7 +78,7 @@ func (s *Server) noteStrain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.ContainsFunc(s.below, func(d *downstream) bool { return !d.fetching }) {
-		s.rest.begin(time.Now())
+		s.strained = time.Now()
 	}
 }
 
@@ -152,7 +153,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply.TooOld = req.After < oldest
 	reply.Busy = reply.TooOld && sendingFile
 	path := reply.Beat.Path
-	spared := reply.Beat.Spared || !reply.TooOld && time.Now().Before(s.rest.until)
+	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
 	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= fanOut(voter) || len(path) >= maxDepth || slices.Contains(path, id) ||
 		reply.Busy || reply.TooOld && !req.TakesFile {
 		if reply.TooOld && req.TakesFile {
