@@ -30,6 +30,7 @@ type Membership struct {
 	InitialClusterState string `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
 	InitialClusterToken string `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
 	Follow              URLs   `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
+	FanOut              uint8  `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
 	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
 	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election."`
 

@@ -67,15 +67,19 @@ func lateSession(t *testing.T) (s *session, upstream net.Conn) {
 	}, upstream
 }
 
-var currentBeat = beat{Sent: 2 * time.Second, Position: Position{Path: []uint64{7}, Current: true}}
-
-func TestASlowReplicaSendsOthersAwayAndTakesOnlyTheDesperate(t *testing.T) {
-	s, upstream := lateSession(t)
+func leaveUnread(t *testing.T, s *session, upstream net.Conn) {
 	_, err := upstream.Write([]byte("unread"))
 	storetest.Must(t, err)
 	for !s.conn.HasUnread() {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+var currentBeat = beat{Sent: 2 * time.Second, Position: Position{Path: []uint64{7}, Current: true}}
+
+func TestASlowReplicaSendsOthersAwayAndTakesOnlyTheDesperate(t *testing.T) {
+	s, upstream := lateSession(t)
+	leaveUnread(t, s, upstream)
 	storetest.Must(t, s.hear(currentBeat))
 	storetest.Equal(t, "current", s.Position().Current, false)
 	storetest.Equal(t, "strained", s.Position().Strained, true)
@@ -87,6 +91,14 @@ func TestASlowReplicaSendsOthersAwayAndTakesOnlyTheDesperate(t *testing.T) {
 		_, reply := s.Below.consider(9, request{After: s.received.Load(), Desperate: desperate})
 		storetest.Equal(t, "accepted once it has caught up", reply.Accepted, desperate)
 	}
+}
+
+func TestABacklogIsNoStrain(t *testing.T) {
+	s, upstream := lateSession(t)
+	leaveUnread(t, s, upstream)
+	s.caughtUp = false
+	storetest.Must(t, s.hear(currentBeat))
+	storetest.Equal(t, "strained", s.Position().Strained, false)
 }
 
 func TestAnUpstreamIsBlamedForLateBeatsOnlyAfterTheBacklog(t *testing.T) {

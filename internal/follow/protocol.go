@@ -8,7 +8,7 @@
 //     change its upstream at any index.
 //  2. The tree's shape only affects speed. A read is linearizable because of
 //     its read index, which comes from the leader by whatever path.
-//  3. A replica has at most fanOut others below it, and sends one of them a
+//  3. A replica feeds no more others than its fan-out, and sends one of them a
 //     file at a time.
 package follow
 

@@ -1,17 +1,16 @@
 package follow
 
-import (
-	"time"
-
-	"github.com/swapline/swapline/internal/cores"
-)
+import "time"
 
 const (
-	// A voter has other work, so it feeds fewer than a read replica.
-	voterFanOut = 4
 	// At the Tidewater rates a downstream takes a twentieth of a core, and the log and the file a third.
 	fanOutPerCore = 3
-	mostFanOut    = 8
+	// Each hop from a voter adds the delays of one more busy machine, so a large voter feeds many.
+	voterFanOutPerCore = 2
+	leastVoterFanOut   = 4
+	// These leave room on a link of 1 Gbit/s.
+	mostFanOut       = 8
+	mostPackedFanOut = 16
 
 	// strainRest keeps others from climbing back into the places that a slow replica has just lost.
 	strainRest = time.Minute
@@ -22,12 +21,24 @@ const (
 	lastAppointment = 10 * time.Second
 )
 
-// fanOut returns how many read replicas this process may feed.
-func fanOut(voter bool) int {
-	if voter {
-		return voterFanOut
+// role is what decides how many read replicas a replica may feed.
+type role struct {
+	cores int
+	voter bool
+	// leads is set for a leader that has followers, and packs for a feed that takes a third of the bytes.
+	leads, packs bool
+}
+
+func (r role) fanOut() int {
+	switch {
+	case !r.voter:
+		return min(fanOutPerCore*r.cores, mostFanOut)
+	case r.leads:
+		return leastVoterFanOut
+	case r.packs:
+		return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), mostPackedFanOut)
 	}
-	return min(fanOutPerCore*cores.Most(), mostFanOut)
+	return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), mostFanOut)
 }
 
 // appointments spaces out the replicas that will ask for a file again.

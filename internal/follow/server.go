@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/route"
@@ -20,7 +22,9 @@ type ServerOptions struct {
 	Network  *peer.Network
 	Routes   *route.Table
 	Position func() Position
-	Metrics  prometheus.Registerer
+	// FanOut is the most downstreams to take. Zero goes by the cores.
+	FanOut  int
+	Metrics prometheus.Registerer
 }
 
 // Server feeds the read replicas directly below this replica.
@@ -133,6 +137,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply := answer{Beat: s.beat()}
 	voter := !s.Store.Identity().ReadReplica
+	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, packs: req.Unpacks}.fanOut())
 	if voter {
 		members, _, _ := s.Store.Members() // only a hint
 		for _, m := range members {
@@ -154,7 +159,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply.Busy = reply.TooOld && sendingFile
 	path := reply.Beat.Path
 	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
-	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= fanOut(voter) || len(path) >= maxDepth || slices.Contains(path, id) ||
+	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
 		reply.Busy || reply.TooOld && !req.TakesFile {
 		if reply.TooOld && req.TakesFile {
 			reply.Appointment = s.appointments.next(time.Now())

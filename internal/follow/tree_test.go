@@ -29,6 +29,7 @@ type tree struct {
 func grow(t testing.TB, options cluster.Options, readReplicas int) (*tree, []*cluster.Node) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
+	options.SmallTree = true
 	tr := &tree{TB: t, Cluster: clustertest.Start(t, options), ctx: ctx}
 	tr.write(tr.Node(0))
 	var added []*cluster.Node

@@ -36,6 +36,8 @@ type Config struct {
 	// Follow, if not empty, makes this a read replica of the cluster that
 	// answers at these peer URLs.
 	Follow []string
+	// FanOut is the most read replicas to feed. Zero goes by the cores.
+	FanOut int
 
 	HeartbeatInterval, ElectionTimeout time.Duration
 

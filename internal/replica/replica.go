@@ -168,7 +168,7 @@ func (r *Replica) thrift() time.Duration {
 
 func (r *Replica) wireFeeds(position func() follow.Position) {
 	r.feeds = follow.NewServer(follow.ServerOptions{
-		Store: r.store, Network: r.network, Routes: r.routes, Position: position, Metrics: r.config.Metrics,
+		Store: r.store, Network: r.network, Routes: r.routes, Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
 	})
 }
 

@@ -13,8 +13,8 @@ import (
 const (
 	// shortcutCrowd is how many reads make a round worth a voter's attention.
 	shortcutCrowd = 32
-	// shortcutGap bounds what a voter is asked. Only the 32 replicas two hops below
-	// it may, so that is at most 16,000 calls a second however large the tree is.
+	// shortcutGap bounds what a voter is asked. Only the replicas two hops below it
+	// may, so that is at most 500 calls a second from each of 128, however large the tree is.
 	shortcutGap = 2 * time.Millisecond
 	// shortcutLimit leaves time to ask the upstream after all.
 	shortcutLimit = 100 * time.Millisecond

@@ -141,6 +141,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		Existing:              set.InitialClusterState == "existing",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
+		FanOut:                int(set.FanOut),
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,
 		Quota:                 set.QuotaBackendBytes,

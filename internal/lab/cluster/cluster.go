@@ -42,6 +42,8 @@ type Options struct {
 	Env       []string                 // NAME=value, for every node
 	NodeEnv   func(index int) []string // for one node; asked again at each start
 
+	// SmallTree holds each voter to four downstreams, so that a few read replicas make a deep tree on any machine.
+	SmallTree bool
 	// Proxy routes peer traffic through this process, which SetLink needs.
 	Proxy bool
 	// CPUs confines the servers to these processors. Empty means any.

@@ -50,6 +50,9 @@ func (n *Node) StartWith(flags, env []string) error {
 	options := n.cluster.options
 	argv := slices.Concat(options.Command, n.Flags(), flags)
 	env = slices.Concat(os.Environ(), options.Env, forNode(options.NodeEnv, n), env)
+	if options.SmallTree && !n.ReadReplica {
+		env = append(env, "SWAPLINE_FAN_OUT=4") // not a flag, which other servers would refuse
+	}
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -65,7 +65,7 @@ func layOut(t *testing.T, options cluster.Options) *stage {
 
 func newStage(t *testing.T, options cluster.Options) *stage {
 	t.Helper()
-	options.Proxy, options.Dir = true, t.ArtifactDir()
+	options.Proxy, options.SmallTree, options.Dir = true, true, t.ArtifactDir()
 	return &stage{Cluster: clustertest.New(t, options), t: t}
 }
 

@@ -102,7 +102,7 @@ func startCluster(ctx context.Context, options *Options) (*cluster.Cluster, erro
 	defer cancel()
 	c, err := cluster.Start(ctx, cluster.Options{
 		Command: options.Command, Dir: options.Dir, Size: options.Voters,
-		Flags: ShortLog(options.Load), NodeEnv: options.Disks.Env, Proxy: true, TLS: options.Secure,
+		Flags: ShortLog(options.Load), NodeEnv: options.Disks.Env, SmallTree: true, Proxy: true, TLS: options.Secure,
 	})
 	if err != nil {
 		return nil, err
