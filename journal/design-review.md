@@ -157,3 +157,26 @@ each has a test that failed first.
 | A no-break space in the settings file, found by running 60 variants of two files | The error named no cause, and the wrong line. No variant was misread | The message names it (`265eec5`) |
 
 A search for runs of six repeated lines found 82 pairs. Those that were read, the longest, were imports, declarations or one-line handlers, and nothing was merged.
+
+It then read each change since `ec4d12f` that others made, as it landed. It found no stale or mixed read, lost write, early lease, hang or leak
+in them, and nothing that `b9ed5fa` would misread. It ran no mixed cluster. These were found by reading, and none was reproduced by the review.
+
+| Found | Effect | Fix |
+|---|---|---|
+| An upstream 150 ms late now counts as not current, and a replica left such a one at once if any log was too short for it | One that had just swapped would drop a working feed, and need a second file | It waits 2 s first (`59c8bd3`, no test) |
+| The search for a quicker upstream could end at the present one | A new session every few beats, which forgot the lag | That one is left out (`59c8bd3`, no test) |
+| Working off a backlog counted as being too slow to feed others | Its downstreams left, and it took none for a minute | `59c8bd3`. A backlog of under 5,000 entries can still count |
+| A slow disk read was noted only when it ended | During one of over 250 ms, reads waited with no deadline | `f028049` |
+| The deadline on a slow disk covers neither a past revision nor a transaction | They can miss the 500 ms limit | Not fixed. The guarantees say so |
+
+What stands:
+
+- **Overload has five mechanisms.** [One table](../docs/architecture.md#overload) now gives their signals and limits, but only runs show how they interact.
+- One sick voter halves the speed of every lease, [on purpose](full-network.md#remedies). It is stated, and has an alert.
+- Of the four meanings of "turn", only the slice of a processor is left. The others are a handshake's *slot*, the sweep's *pace* and an *appointment* for a
+  file. But the word also names the poller's visit to a socket, a large read's share of memory and a member's leave to defragment.
+- A read replica's health now has six flags: `Current`, `Strained`, `Spared`, `heldUp`, `caughtUp` and `quiet`. They affect only speed, but are hard to follow.
+- A follower that becomes the leader keeps up to 16 feeds until they have moved. That was not timed.
+- `swapline host` sets `GOMAXPROCS`, so on a machine with one core its replicas do not get the second thread of `114302a`.
+
+Compression has moved to `peer` (`3b1ea4d`).

@@ -134,3 +134,17 @@ answer, and found [one flip that a replica never recovered from](promise-check.m
 the replica went on serving. `1694517` fixed it, and added it to the backend's damage tests.
 `TestFlipsInABlankFileAreFoundOrHarmless` (`f9a5d91`) now closes the gap in the backend: 2,436 flips in 2 s, each followed by a start, a write to
 every bucket and a restart. Without `1694517` it fails on that one flag. A first draft, which flipped one bit of each byte, missed it.
+
+## Changes made for slow upstreams and the first seconds
+
+A model that had written none of them read every change to an existing test or to the rig after `ec4d12f`, other than its own renaming. It broke no
+server to try them. No limit or seed of a fault test was changed.
+
+| Change | Finding |
+|---|---|
+| `1fe944d`: scenarios, `torture` and the tree's tests hold each voter to four downstreams | As strict: that was every voter's limit, and the trees stay as deep. But **no fault test runs the default of a large voter,** which is 8 or 16 |
+| `9303226`: each compare-and-swap in `torture` has a twin that only compares | Stricter. It takes no random draw, so seeds keep their requests and faults |
+| `c8a39f0`: a comparison that may be stale no longer raises its replica's high-water mark | Looser only under `--stale-compares`, which is off by default. Such a comparison still may not go back |
+| `3f75a2c`: the proxy can hide a node's end | Unchanged unless a test calls `Vanish` |
+| `3b1ea4d`: the test of what is worth packing moves to `peer` | Stricter: it also unpacks |
+| `edb0f08`, `319f44f` | They add checks |
