@@ -44,6 +44,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [busy-and-frozen-upstreams](busy-and-frozen-upstreams.md) | Rounds that skip a busy inner replica, leaving a silent one early, and packed feeds |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again |
+| [small-read-replicas](small-read-replicas.md) | Why 200 one-core read replicas collapsed: fan-out by cores, timed beats and a second thread |
 
 ## Clients
 

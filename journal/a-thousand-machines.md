@@ -112,7 +112,7 @@ seconds, before any fault. The inner machines were 100% busy, with 34% for the s
 replicas changed upstream about 900 times in 36 s. Each copy retried at its one replica, which made 15.7 million attempts
 of 1.3 million reads. 86% of linearizable reads failed, and attempts took up to 1.5 s before the faults. No answer was wrong, no lease
 was lost, and every event arrived, up to 33 s late. The tree has no brake here: a read replica hears nothing of the voters'
-congestion reports, and leaves a busy upstream for another that is as busy. Nothing was tried against it.
+congestion reports, and leaves a busy upstream for another that is as busy. [small-read-replicas](small-read-replicas.md) has the later work.
 
 ## 984 machines under faults
 
