@@ -1,13 +1,121 @@
 # The promise check
 
-The check has been made three times: on `f608fd3`, the last change to the server, and before that on
+The check has been made four times: on `1fe944d`, the last change to the server, and before that on [`f608fd3`](#the-third-check),
 [`e57814f`](#the-second-check) and [`2f1da35`](#the-first-check). Each is model-made, by a model that wrote none of the server.
 It lists the promises afresh, from the requirements, the README and `docs/`, and then holds recorded runs against them.
+
+## The fourth check
+
+**On `1fe944d` no write was lost and no answer was wrong. A one-core read replica missed the 500 ms limit** after two of its five
+restarts: 42 reads took up to 0.65 s. Voters and two-core read replicas kept it.
+
+### The verdicts
+
+These are for the run on separate machines. [The third check's tables](#the-promises-and-what-sees-them-break) still say which check or test holds each older promise.
+
+| Promise | Verdict |
+|---|---|
+| No acknowledged write is lost. None applies twice, and no refused one at all | Held |
+| A linearizable read is fresh or refused, and every reply is one state | Held |
+| New: a transaction that only compares is linearizable | Held, in 86,660 |
+| Serializable reads on one replica never go back | Held |
+| After an install the applied index is the snapshot's, and compaction removes nothing that is needed | Held |
+| A crash in a swap restarts cleanly, an empty disk heals, and replicas converge | Held |
+| Watches are exact. No lease ends early or comes back | Held |
+| Nothing is answered without a credential | Held |
+| A one-key read takes at most 500 ms | **Missed on one core,** just after a restart. Held elsewhere |
+| New: a leader that is back at once is replaced at once, and is not taken for a full network | Held three times: by the logs, a leader within 0.13 s of its start. No read got `too many requests` |
+| New: moving in the tree, a smaller fan-out and a second thread change no answer | Held, over 21 moves to a better upstream and depths of 1 to 3 |
+
+No history shows the other new promises, so only tests hold them. Every test that `docs/` names exists.
+
+| Promise | Held by |
+|---|---|
+| A read replica leaves an upstream that lags | `TestAReadReplicaLeavesAnUpstreamThatCannotSendFastEnough` |
+| A serializable read that a slow disk cannot serve is refused in time | `TestAReadThatWaitsForTheDiskIsGivenUpAtItsDeadline` |
+| A broken block in a file of authorities or revocations stops the start | `TestNoListOrAuthorityInAFileIsPassedOver` |
+
+### The run on eleven machines
+
+Five voters had a 4-core virtual machine each, four read replicas a 2-core one, a fifth a 1-core one, and the recorder an 8-core one.
+TLS was mutual for clients and peers, with authentication on. A power cut killed a machine's processes without closing their sockets,
+and dropped its unsynced writes. There was one run.
+
+```sh
+swapline serve --snapshot-count 4000 --snapshot-catchup-entries 4000 --corrupt-check-time 1m ...   # and --fan-out 1 on voters
+swapline torture record --seed 60300 --rate 2000 --ballast-mib 1000 --ballast-rate 2000 --ballast-value 1024 ...
+```
+
+| | `1fe944d` |
+|---|---|
+| Seconds of load | 509 |
+| Power cuts; replicas that they stopped | 16; 56 |
+| Of all ten at once; of all five read replicas | 4; 1 |
+| Of the leader alone; with it back within a second | 4; 3 |
+| Partitions, one of them one-way; pauses of the leader; disks emptied | 3; 1; 1 |
+| Links between voters and read replicas cut to 12 Mbit/s for 8 s | 1 |
+| Transfers begun; installs; their files, in GB | 12; 10; 1.4-2.2 |
+| Seconds to receive one: on a voter; on two cores; on one | 6-11; 17; 31-39 |
+| Acknowledged writes; of ballast | 277,745; 961,874 |
+| Writes of unknown outcome; those that applied | 13,093; 586 |
+| Reads answered; of ballast, with the closing list | 742,242; 1,258,104 |
+| Reads refused or unanswered | 67,900 |
+| Watch events | 1,131,105 |
+| Lease renewals; leases ended | 25,980; 12,789 |
+| Compactions; hashes compared | 48; 104 |
+| Slowest answer or refusal for one key, while its replica answered pings | 380 ms |
+| The checker's verdict | Pass |
+| Slowest on a running replica, pings or not: a voter; two cores; one core | 294 ms; 467 ms; **647 ms** |
+
+- **The miss.** The recorder does not judge a slow read at a silent replica, so each machine noted every 50 ms whether its replica ran.
+  Of 4,759 reads and comparisons that took over 500 ms, all but 192 met a replica that was down or paused within 500 ms. All 192 were on the one-core replica.
+  - 42 reads and 8 comparisons were sent on a connection that was already answering, 0.85-1.4 s after a start, and in one burst 6.3 s after. The replica had
+    yet to catch up, and missed pings for 0.3-0.55 s at a time. None of the 23 reads of checked keys was serializable, and 18 were of the present, so the
+    stated exception for a slow disk does not cover them. The machine, which also ran its network's tunnel, was fully busy when sampled after the last cut. We did not isolate the cause.
+  - The other 142 were sent before the restarted replica's first answer, nearly all while it was down. They failed at most 0.52 s after its start. The limit does not cover those.
+  - The third check's miss, on two cores, did not recur in 22 restarts.
+- **A power cut in a swap.** A voter was frozen within 1 ms of logging the commit of a file, and then lost power. It had both files on disk, and restarted at
+  exactly the snapshot's index. Another lost power 1 s after it published one.
+- **A power cut of a sender,** 40 s into a transfer to the one-core replica, cost a second transfer.
+
+### The runs on one machine
+
+The server was that of `3b1ea4d`, on eight shared cores. Each row is two runs of `swapline torture --duration 60s --rate 500`. In a mixed run, each start
+of a replica drew that server or `b9ed5fa` at random, and the recorder had `--stale-compares`.
+
+| Seeds from | Cluster | Faults | Installs | Acknowledged writes | Slowest read | Verdict |
+|---|---|---|---|---|---|---|
+| 60000 | 3 voters, 6 read replicas; no comparisons yet | 160 | 89 | 14,903 | 236 ms | Pass |
+| 60100 | 3 voters, 14 one-core read replicas, up to 4 deep | 207 | 135 | 15,554 | 245 ms | Pass |
+| 60110 | 3 voters, 12 read replicas, `--secure`, up to 3 deep | 169 | 94 | 15,077 | 232 ms | Pass |
+| 60120 | Mixed: 3 voters, 12 one-core read replicas, up to 5 deep | 177 | 97 | 15,793 | 301 ms | Pass |
+| 60130 | Mixed: 5 voters, 3 one-core read replicas, `--secure` | 202 | 95 | 15,070 | 304 ms | Both failed, by the checker's fault |
+
+A rolling upgrade from `b9ed5fa` (seed 60200) had five voters, two read replicas, TLS and authentication. Each step was followed by a pause of 5 s and a
+kill of the leader. It had 137,098 writes and 8 installs, and its slowest read took 223 ms. It failed in the same way.
+
+**The rig's two changes.**
+
+- `9303226`: each compare-and-swap has a twin that only compares. It takes no random draw, so a seed keeps its other requests and its faults, with 9% more
+  requests. On `ec4d12f`, seed 60010, 165 of 1,305 were stale, and the run failed as *linearizable*. With `--stale-compares` that server passed.
+- `c8a39f0`, after the three failures: 37 replies had broken *a replica never goes back*. `--stale-compares` made the checker take a comparison for a
+  serializable read. An upgraded replica that lags passes it to a peer, so its revision was not that replica's. Comparisons now must not go back, but set no
+  floor for later reads. Nothing changes without the flag, or for the reads that were checked before. No run was repeated: the same three histories pass.
+
+### Not covered by the fourth check
+
+- `1fe944d` ran under the recorder once. Mixed versions, deep trees, damaged disks and links without TLS were run only on `3b1ea4d`, before the last changes to the tree and to cold reads.
+- No receiver lost power while a file was arriving: that cut came 1 s after the swap. The read replica that was to be frozen at its swap caught up from the log.
+- Voters fed one read replica each, not their default. No disk was slow, no machine was replaced, no clock was set, and no 4 KiB block was torn.
+- The load was about 7,000 requests a second on ten connections, and no file was 8 GB. A crowd of reconnecting clients was not exercised.
+- The checker does not hold a comparison to the 500 ms limit, or bound how late a lease ends while faults go on.
+
+## The third check
 
 **On `f608fd3` no write was lost and no answer was wrong. The 500 ms limit was missed once:** 26 reads took up to 0.59 s on a
 read replica that had just restarted. The check also found [a damaged file that never healed](#a-flipped-flag), which is fixed.
 
-## The promises, and what sees them break
+### The promises, and what sees them break
 
 | Promise | Check on a recorded history |
 |---|---|
@@ -54,7 +162,7 @@ No history can show the following, so only tests hold them. Every test that `doc
 | A full or stalled disk, overload and a lack of descriptors cost only time | The last table of [guarantees](../docs/guarantees.md#hostile-surroundings) |
 | etcd's clients and Kubernetes work unchanged | `TestEtcdctl`, `TestKubernetes`, `TestPythonEtcd3` |
 
-## Separate machines
+### Separate machines
 
 Five voters had a 4-core virtual machine each, three read replicas a 2-core one, and the recorder an 8-core one. The replicas'
 machines were 35-61% busy on average. TLS was mutual for clients and peers, with authentication on. The log was trimmed to 4,000
@@ -99,7 +207,7 @@ Runs 1 and 2 shared a cluster, with 1,100 MiB of ballast and seeds 9101 and 9102
   power. Each had both files on disk, and restarted at exactly the snapshot's index.
 - The replaced machines had caught up 14 and 20 s after they started.
 
-## One machine
+### One machine
 
 On eight cores of a busy shared machine. `swapline torture` also judges freezes. No run failed.
 
@@ -124,7 +232,7 @@ cuts that stopped 44 replicas, and 10 installs, and the checker passed it. It ha
 the connection from before the cut; we did not separate the rest. Twice a replica that was probably the leader lost power and was back within a second,
 and all voters then reported a full network for about 3 s. Five reads got the refusal that clients do not retry. That was not fixed.
 
-## The upgrade from b9ed5fa to f608fd3
+### The upgrade from b9ed5fa to f608fd3
 
 | Test | Result |
 |---|---|
@@ -135,7 +243,7 @@ and all voters then reported a full network for about 3 s. Five reads got the re
 Three more rolling upgrades passed on earlier commits, with entries compressed. Between them, an old read replica followed a new one
 and a new one an old one. A first attempt was stopped without a verdict, because our script's readiness probe had no credential.
 
-## A flipped flag
+### A flipped flag
 
 A scenario that speckles a file failed once, and [the review of its repair](test-changes.md#a-speckled-file-that-was-blank) asked
 whether a flip that goes unnoticed can matter. We flipped each bit of a blank file's two live pages in turn, and wrote to every bucket of those that passed the check.
@@ -151,7 +259,7 @@ whether a flip that goes unnoticed can matter. We flipped each bit of a blank fi
 The one was the flag that makes bbolt take an entry for a bucket. Every entry of every file has it, and no check read it. With it set on a key
 that was then written, a replica exited at each start and never healed, on `b9ed5fa` too. Since `1694517` that replica sets its disk aside and rejoins.
 
-## Not covered
+### Not covered by the third check
 
 - The final server ran on separate machines once, for six minutes and 10 installs. No power cut there tore a 4 KiB block.
 - It does not compress entries under TLS, and live ones not on loopback. So only runs on earlier commits had live entries compressed under faults.
