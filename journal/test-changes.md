@@ -144,7 +144,7 @@ server to try them. No limit or seed of a fault test was changed.
 |---|---|
 | `1fe944d`: scenarios, `torture` and the tree's tests hold each voter to four downstreams | As strict: that was every voter's limit, and the trees stay as deep. But **no fault test runs the default of a large voter,** which is 8 or 16 |
 | `9303226`: each compare-and-swap in `torture` has a twin that only compares | Stricter. It takes no random draw, so seeds keep their requests and faults |
-| `c8a39f0`: a comparison that may be stale no longer raises its replica's high-water mark | Looser only under `--stale-compares`, which is off by default. Such a comparison still may not go back |
+| `c8a39f0`, after three mixed runs failed: a comparison that may be stale no longer sets a floor for later reads | **The checker was wrong:** an upgraded replica may answer it from a peer. It is looser only under `--stale-compares`, which is off by default. Such a comparison still may not go back |
 | `3f75a2c`: the proxy can hide a node's end | Unchanged unless a test calls `Vanish` |
 | `3b1ea4d`: the test of what is worth packing moves to `peer` | Stricter: it also unpacks |
 | `edb0f08`, `319f44f` | They add checks |
