@@ -73,3 +73,21 @@ Two small fixes later, on seeds 50021-50023 and another machine of the same kind
 | Longest read in the swap | 5.2, 5.8, 6.4 s | 545, 499, 849 ms | 34, 30, 41 ms |
 | Catch-up | 8.9, 9.6, 9.4 s | 3.0, 2.7, 2.6 s | 2.0, 2.0, 1.9 s |
 | CPU for a request | 833, 849, 802 µs | 800, 817, 804 µs | 248, 251, 213 µs |
+
+## And at 1fe944d
+
+Seeds 71021-71023, in turns with the baseline and etcd. The host was very busy in the third round, and more so for those two.
+[Performance](../docs/performance.md#beside-etcd) has the other columns.
+
+| | Baseline |
+|---|---|
+| Every gate passed | Yes, yes, no |
+| Late-read seconds | 0.34, 0.02, 1.8 |
+| Longest read in the swap | 473, 205, 862 ms |
+| Catch-up | 2.5, 2.8, 3.5 s |
+| Steady read p99 | 22, 16, 250 ms |
+| CPU for a request | 799, 810, 689 µs |
+| Anonymous memory | 745, 737, 769 MB |
+
+At the full load, `e860e9f` had taken 111-115 µs a request, and its longest reads in the swap were 26-30 ms. `1fe944d` took 118 µs on the quiet
+host, and 45-47 ms. The two did not take turns, so this may be the machine.

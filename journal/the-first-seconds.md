@@ -99,3 +99,26 @@ so that run says little about the server.
   read that first finds the disk slow.
 - A file that loses pages later, when memory is short, is still found cold only by sampling.
 - A start reads the whole log before it opens its port. With 1.5 GB of log on the slow disk that took over 5 s. Clients are refused meanwhile.
+
+## One slow core after a power cut
+
+[The fourth promise check](promise-check.md#the-fourth-check) found reads of up to 0.65 s on a one-core read replica that had just restarted.
+That machine was slow: after outages of about a second it took 7 to 17 s to catch up, where those with two cores mostly took under 3 s.
+
+**The rig** had twelve one-core read replicas on separate machines, with TLS, authentication, a 1 GB ballast and the recorder's load. All lost
+power together, and a probe sent each 100 reads a second as soon as it was connected. Four machines ran each design. A busy loop stood in for a
+slow machine. Each cell is the median and the worst, over the starts, of the longest read. None of these designs was committed.
+
+| The busy loop | Starts of each | `1fe944d` | Other designs |
+|---|---|---|---|
+| None | 20 | 203, 394 ms | One thread: 376, 473 ms. A second only for commits: 348, 465 ms |
+| Nice 0 | 16 | 160, 253 ms | Warming the file a quarter of the time: 144, 248 ms. And the feed's backlog half of it: 142, 284 ms |
+| Nice −7 | 16 | 223, **505 ms** | The same two: 235, **613 ms**, and 211, **570 ms** |
+| Nice −11, for less time | 16 | 214, 344 ms | No collection below 300 MiB: 245, 492 ms. Warming a tenth of the time and the backlog a quarter: 127, 317 ms |
+
+I first suspected the new second thread, but it halves these waits. The miss came back only with most of the core taken away, once in 16 starts
+of each design, and within 1.1 s of connecting. No trace caught a miss, and those of other starts show no single cause. The backlog's frames take 15-30 ms each to decode, warming and
+cold lookups spend up to 50 ms at a time in the kernel on threads of their own, and a collection lasts 50-100 ms. A read that waits 220 or 300 ms
+by design has too little slack for all of that.
+
+Only the heaviest pacing moved the median, in a run where nothing missed. It would slow every catch-up, so the server was left as it is, and **this miss stands**.
