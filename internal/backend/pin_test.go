@@ -128,14 +128,20 @@ func evict(b *base) bool {
 		unix.Fadvise(int(b.file.raw.Fd()), 0, 0, unix.FADV_DONTNEED) == nil && !resident(b.data[len(b.data)/2:])
 }
 
-func TestColdFileIsNoticedAndFetchedBeforeItIsTouched(t *testing.T) {
+// pinColdFile returns a replica whose file of 40,000 revisions is not in memory, and a view of it.
+func pinColdFile(t *testing.T) (*replica, *View) {
 	r := newReplica(t)
 	r.install(r.stage(snapshotAt(t, 40_000, 0)))
 	v := r.Pin()
-	defer v.Release()
+	t.Cleanup(v.Release)
 	if !evict(v.base) {
 		t.Skip("this file system keeps files in memory")
 	}
+	return r, v
+}
+
+func TestColdFileIsNoticedAndFetchedBeforeItIsTouched(t *testing.T) {
+	_, v := pinColdFile(t)
 	faults := func() int64 {
 		var usage unix.Rusage
 		check(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
@@ -155,13 +161,7 @@ func TestColdFileIsNoticedAndFetchedBeforeItIsTouched(t *testing.T) {
 }
 
 func TestWarmingAFileKeepsItCold(t *testing.T) {
-	r := newReplica(t)
-	r.install(r.stage(snapshotAt(t, 40_000, 0)))
-	v := r.Pin()
-	defer v.Release()
-	if !evict(v.base) {
-		t.Skip("this file system keeps files in memory")
-	}
+	_, v := pinColdFile(t)
 	v.base.cache.coldUntil.Store(0)
 	if v.base.cache.load(v.base.data); v.base.cache.coldUntil.Load() == 0 {
 		t.Fatal("readers are left to find out by their faults")
@@ -169,14 +169,8 @@ func TestWarmingAFileKeepsItCold(t *testing.T) {
 }
 
 func TestAFileIsDiskBoundWhileAReadIsStuck(t *testing.T) {
-	r := newReplica(t)
-	r.install(r.stage(snapshotAt(t, 40_000, 0)))
-	v := r.Pin()
-	defer v.Release()
+	r, v := pinColdFile(t)
 	cache := v.base.cache
-	if !evict(v.base) {
-		t.Skip("this file system keeps files in memory")
-	}
 	for range maxDiskReads {
 		cache.diskReads <- struct{}{}
 	}

@@ -35,10 +35,12 @@ func (r role) fanOut() int {
 		return min(fanOutPerCore*r.cores, mostFanOut)
 	case r.leads:
 		return leastVoterFanOut
-	case r.packs:
-		return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), mostPackedFanOut)
 	}
-	return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), mostFanOut)
+	most := mostFanOut
+	if r.packs {
+		most = mostPackedFanOut
+	}
+	return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), most)
 }
 
 // appointments spaces out the replicas that will ask for a file again.

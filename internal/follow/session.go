@@ -154,11 +154,14 @@ func (s *session) hear(b beat) error {
 		return errCycle
 	}
 	late := s.lag.late(beatTimes{b.Sent, time.Now()})
-	strained := late && s.caughtUp && s.conn.HasUnread()
+	var strained bool
+	if late && s.caughtUp {
+		strained = s.conn.HasUnread()
+		b.heldUp = !strained
+	}
 	if strained {
 		s.Below.noteStrain()
 	}
-	b.heldUp = late && !strained && s.caughtUp
 	if settled := b.timely() && s.Position().Current && !b.worthLeaving(); !settled {
 		select {
 		case s.beats <- b:
