@@ -26,5 +26,5 @@ With 600,000 keys of 1 KB (one run, four cores of a busy shared machine):
 | `snapshot restore` | 4.5 s | 2.7 s |
 
 Real etcd 3.5.21, 3.6.4 and 3.7.4 were given one history and gave identical answers about it. Those answers and the three
-snapshots are in `internal/backup/testdata`. Two cases came from reading etcd and not from a run, and are tested on edited
+snapshots are in `internal/storage/backup/testdata`. Two cases came from reading etcd and not from a run, and are tested on edited
 files: a compaction that was scheduled and not finished, and the empty record with which `etcdutl` marks a raised revision.

@@ -13,7 +13,7 @@ wanted real processes to lose what they had not synced, at any named step, in an
 | The dying process undoes its own unsynced changes | The first plan, dropped before it was built. Other threads would go on reading mapped files while they were being cut. It also forgets, at each restart, what is still unsynced. |
 | A shadow on disk, applied from outside once the process is dead | Chosen. |
 
-The shadow (`internal/disk/fault`) needs only two hooks. A directory sync saves a hard link to each
+The shadow (`internal/storage/vfs/fault`) needs only two hooks. A directory sync saves a hard link to each
 file in that directory. A write saves the bytes that it replaces, until the file is synced. A power cut
 rebuilds the tree from those. Create, rename and remove need no undo code at all, and files keep their
 inodes, so the log does not take itself for a copy.
@@ -23,7 +23,7 @@ crash, then a restart that trusts something unsynced, and only then a power cut.
 
 ## The suite
 
-`internal/crashtest` has 19 scenarios. Each listed pass of a step meets five faults: a crash after it, a
+`internal/lab/crashtest` has 19 scenarios. Each listed pass of a step meets five faults: a crash after it, a
 power cut before it, a torn power cut after it, ENOSPC before it, and EIO after it has in fact succeeded.
 The replica must recover, converge, and do so again after another power cut.
 

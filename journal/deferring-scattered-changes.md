@@ -29,7 +29,7 @@ flush that would spare under 64 leaves defers nothing, so small or quiet stores 
 
 ## Pages written, by flush period
 
-`go test ./internal/backend -run '^$' -bench ScatteredFlushes -benchtime 1x`: four million keys and 6,000 changes a
+`go test ./internal/storage/backend -run '^$' -bench ScatteredFlushes -benchtime 1x`: four million keys and 6,000 changes a
 second, the index alone. These are counts, so the machine does not matter.
 
 | Pages a second | Every 0.25 s | Every second | Every 4 s |

@@ -4,7 +4,7 @@ Replicas trade many small messages: raft traffic, read rounds and forwarded requ
 system calls and goroutine wake-ups cost more than their contents. A forwarded write also has a need that is about
 correctness: it may be sent again only if it certainly never ran.
 
-Figures are from `go test ./internal/peer -bench .` over loopback, on a shared 32-core machine at a load average of about
+Figures are from `go test ./internal/cluster/peer -bench .` over loopback, on a shared 32-core machine at a load average of about
 12. Both ends are in one process.
 
 ## Why not gRPC or HTTP

@@ -5,7 +5,7 @@
 Catch-up is almost all transfer. It should take little more than the link and the disk need, and no log on the same disk
 should notice it. Commit ef39339 has every variant below behind a switch.
 
-`BenchmarkTransfer` in `internal/snapshot` sends a 1,108 MiB file, a fifth of it free, over loopback TCP. Beside it a
+`BenchmarkTransfer` in `internal/storage/snapshot` sends a 1,108 MiB file, a fifth of it free, over loopback TCP. Beside it a
 loop appends and syncs 12 KB, as a log does. Times run from the request to a verified file.
 
 ## What to send

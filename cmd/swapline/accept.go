@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 type acceptCommand struct {
@@ -22,7 +22,7 @@ disk. Writes that were only on the lost disks are gone.`
 
 func (c acceptCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	mark, err := consensus.Accept(ctx, c.DataDir, c.KeepRevision, logger)
+	mark, err := raftnode.Accept(ctx, c.DataDir, c.KeepRevision, logger)
 	if err != nil {
 		return err
 	}

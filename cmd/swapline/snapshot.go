@@ -8,8 +8,8 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"github.com/swapline/swapline/internal/backup"
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 // snapshotCommand works on the files that `etcdctl snapshot save` writes, whether

@@ -7,10 +7,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/datadir"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 type clusterService struct {

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/backend"
-	"github.com/swapline/swapline/internal/backup"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 type maintenanceService struct {

@@ -13,9 +13,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // lateness is the most that a lease outlives its TTL while there is a leader.

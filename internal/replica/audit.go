@@ -8,10 +8,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/backend"
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // An audit finds a replica whose state differs from the others'. The leader
@@ -29,14 +29,14 @@ type auditor struct {
 	// views has room for the one view that waits to be hashed.
 	views chan *backend.View
 	// agreed is the latest hash of a majority, for read replicas to compare with.
-	agreed atomic.Pointer[consensus.Audit]
+	agreed atomic.Pointer[raftnode.Audit]
 	// diverged is set once this replica is known to differ.
 	diverged atomic.Bool
 }
 
 func newAuditor() *auditor {
 	a := &auditor{views: make(chan *backend.View, 1)}
-	a.agreed.Store(new(consensus.Audit))
+	a.agreed.Store(new(raftnode.Audit))
 	return a
 }
 
@@ -75,7 +75,7 @@ func (r *Replica) callAudits() chore {
 // audit hashes the view at each marker, and compares the hash with the majority's.
 func (r *Replica) audit(ctx context.Context) {
 	var (
-		own     consensus.Audit
+		own     raftnode.Audit
 		compare <-chan time.Time
 	)
 	for {
@@ -85,7 +85,7 @@ func (r *Replica) audit(ctx context.Context) {
 		case view := <-r.auditor.views:
 			// Damage stops the replica by itself. Any other failure skips this audit.
 			if hash, err := state.Hash(ctx, view); err == nil {
-				own, compare = consensus.Audit{Index: view.Mark().Index, Hash: hash}, time.After(0)
+				own, compare = raftnode.Audit{Index: view.Mark().Index, Hash: hash}, time.After(0)
 			}
 			view.Release()
 		case <-compare:
@@ -105,7 +105,7 @@ func (r *Replica) audit(ctx context.Context) {
 }
 
 // resign stops a replica whose state is wrong, so that it rejoins with the majority's.
-func (r *Replica) resign(ctx context.Context, own, agreed consensus.Audit) {
+func (r *Replica) resign(ctx context.Context, own, agreed raftnode.Audit) {
 	r.auditor.diverged.Store(true)
 	r.ready.Store(false)
 	if r.node != nil {

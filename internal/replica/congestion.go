@@ -12,7 +12,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 const (
@@ -75,7 +75,7 @@ func (r *Replica) noteRound(round Round) {
 	if r.node == nil {
 		return
 	}
-	now, congested := time.Now(), r.congested(consensus.LateRounds)
+	now, congested := time.Now(), r.congested(raftnode.LateRounds)
 	if !congested && !r.node.InTouch() {
 		r.roundTimes.forgetQueue()
 		return
@@ -83,33 +83,33 @@ func (r *Replica) noteRound(round Round) {
 	way, _ := r.routes.Get()
 	queued, lateFor := r.roundTimes.note(way.Leader, now.Sub(round.opened), round.Err != nil, now)
 	if lateFor >= lateBeats*r.config.HeartbeatInterval {
-		r.node.NoteLate(consensus.LateRounds)
+		r.node.NoteLate(raftnode.LateRounds)
 	}
 	if !congested {
 		queued = 0
 	} else if round.Err != nil {
-		r.node.NoteLate(consensus.LateRenewals) // those that the network drops are never seen here
+		r.node.NoteLate(raftnode.LateRenewals) // those that the network drops are never seen here
 	}
 	r.throttle.note(onLinks, queued-lateRound+slowDelay, now)
 }
 
 // late is what the voters report. A read replica hears none of it.
-func (r *Replica) late(d consensus.Delay) consensus.Extent {
+func (r *Replica) late(d raftnode.Delay) raftnode.Extent {
 	if r.node == nil {
-		return consensus.Nowhere
+		return raftnode.Nowhere
 	}
 	return r.node.Late(d)
 }
 
-func (r *Replica) congested(d consensus.Delay) bool { return r.late(d) == consensus.AtMost }
+func (r *Replica) congested(d raftnode.Delay) bool { return r.late(d) == raftnode.AtMost }
 
 func (r *Replica) renewalsCongested() bool {
-	return r.congested(consensus.LateRenewals) || r.follower != nil && r.follower.Leaderless()
+	return r.congested(raftnode.LateRenewals) || r.follower != nil && r.follower.Leaderless()
 }
 
 // refusal returns the error for a read that failed for this reason.
 func (r *Replica) refusal(why error) error {
-	if r.congested(consensus.LateRounds) {
+	if r.congested(raftnode.LateRounds) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return why
@@ -117,7 +117,7 @@ func (r *Replica) refusal(why error) error {
 
 // watchRenewal reports a renewal that is slow to end.
 func (r *Replica) watchRenewal() (ended func()) {
-	late := func() { r.node.NoteLate(consensus.LateRenewals) }
+	late := func() { r.node.NoteLate(raftnode.LateRenewals) }
 	timer := time.AfterFunc(lateRenewal, late)
 	return func() {
 		if !timer.Stop() {
@@ -127,10 +127,10 @@ func (r *Replica) watchRenewal() (ended func()) {
 }
 
 func (r *Replica) leaseSlowdown() int {
-	switch r.late(consensus.LateRenewals) {
-	case consensus.AtMost:
+	switch r.late(raftnode.LateRenewals) {
+	case raftnode.AtMost:
 		return slowdownForMost
-	case consensus.AtSome:
+	case raftnode.AtSome:
 		return slowdownForSome
 	default:
 		return 1

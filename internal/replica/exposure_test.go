@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/store/storetest"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
 	"github.com/swapline/swapline/internal/wait"
 )
 

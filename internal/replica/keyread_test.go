@@ -13,10 +13,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/store"
-	"github.com/swapline/swapline/internal/store/storetest"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 type testRead struct {

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -58,7 +58,7 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 		here: func(ctx context.Context) error {
 			round := r.AwaitRound(batch.Prompt)
 			if !round.Here {
-				return consensus.ErrNotLeader
+				return raftnode.ErrNotLeader
 			}
 			result.Reply, result.Err = r.query(ctx, c, req)
 			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {

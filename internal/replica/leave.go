@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 // handOverTimeout and settleTimeout bound what a replica adds to its own shutdown.
@@ -29,7 +29,7 @@ func (r *Replica) HandOver() {
 func (r *Replica) settling(handler callHandler) callHandler {
 	return func(ctx context.Context, body []byte) ([]byte, error) {
 		if !r.unsettled.TryRLock() {
-			return nil, consensus.ErrNotLeader
+			return nil, raftnode.ErrNotLeader
 		}
 		defer r.unsettled.RUnlock()
 		return handler(ctx, body)

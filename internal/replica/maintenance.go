@@ -3,8 +3,8 @@ package replica
 import (
 	"context"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // Defragment rewrites this replica's file, while it goes on serving. The round

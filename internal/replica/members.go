@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -66,7 +66,7 @@ func (r *Replica) publish(ctx context.Context) error {
 // MoveLeader passes the lead from this replica to another voter.
 func (r *Replica) MoveLeader(ctx context.Context, to uint64) error {
 	if r.node == nil {
-		return consensus.ErrNotLeader
+		return raftnode.ErrNotLeader
 	}
 	return r.node.MoveLeader(ctx, to)
 }

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // observer passes what the applier does on to the parts that follow the state.

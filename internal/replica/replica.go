@@ -18,18 +18,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/follow"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/cores"
-	"github.com/swapline/swapline/internal/datadir"
-	"github.com/swapline/swapline/internal/follow"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/memory"
-	"github.com/swapline/swapline/internal/peer"
-	"github.com/swapline/swapline/internal/route"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/store"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/watch"
 )
 
@@ -43,7 +43,7 @@ type source interface {
 	// Helpers returns other replicas that can answer reads while this one is behind.
 	Helpers() []peer.Address
 	// AgreedAudit returns the hash that a majority of the voters has.
-	AgreedAudit(own consensus.Audit) (agreed consensus.Audit, disputed int)
+	AgreedAudit(own raftnode.Audit) (agreed raftnode.Audit, disputed int)
 }
 
 // Replica is one running replica.
@@ -57,7 +57,7 @@ type Replica struct {
 	// follower is nil on a member.
 	follower *follow.Follower
 	// node and timers are nil on a read replica.
-	node    *consensus.Node
+	node    *raftnode.Node
 	timers  *lease.Timers
 	renewer *lease.Renewer
 	watches *watch.Hub
@@ -188,7 +188,7 @@ func (r *Replica) wireMember() (err error) {
 	r.wireFeeds(func() follow.Position {
 		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.node.Current(), Audit: *r.auditor.agreed.Load()}
 	})
-	r.node, err = consensus.New(consensus.Options{
+	r.node, err = raftnode.New(raftnode.Options{
 		Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs,
 		Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token, Hold: r.feeds.Hold,
 		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout,

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 // A one-key read is answered or refused within 500 ms. Counted from when it arrived:
@@ -114,7 +114,7 @@ func (r *Replica) readIndex(info batch.Info) (index uint64, err error) {
 		},
 		there: func(ctx context.Context, to peer.Address) (err error) {
 			if r.node != nil {
-				if index, err = r.node.ReadIndex(ctx); !errors.Is(err, consensus.ErrAskLeader) {
+				if index, err = r.node.ReadIndex(ctx); !errors.Is(err, raftnode.ErrAskLeader) {
 					return err
 				}
 			}

@@ -7,10 +7,10 @@ import (
 	"sync"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/peer"
-	"github.com/swapline/swapline/internal/snapshot"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/snapshot"
 )
 
 // callHandler answers one kind of call from another replica.
@@ -32,7 +32,7 @@ func (r *Replica) servePeers() {
 	} {
 		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
 			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
-				return nil, consensus.ErrNotLeader
+				return nil, raftnode.ErrNotLeader
 			}
 			return handler(ctx, body)
 		})
@@ -57,7 +57,7 @@ func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
 func (r *Replica) forLeader(handler callHandler) callHandler {
 	return func(ctx context.Context, body []byte) ([]byte, error) {
 		if len(body) == 0 || !r.relays(body[0]&fromVoter != 0) {
-			return nil, consensus.ErrNotLeader
+			return nil, raftnode.ErrNotLeader
 		}
 		if body[0]&relaxed != 0 {
 			ctx = batch.WithPace(ctx, batch.Relaxed)

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/swapline/swapline/internal/backend"
-	"github.com/swapline/swapline/internal/snapshot"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/snapshot"
 )
 
 // Status is a replica's account of itself. Applied and Revision come from one view.

@@ -10,10 +10,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/backend"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/status"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // surveyLimit is how long a member has to answer before it counts as unreachable.

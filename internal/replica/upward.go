@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -33,7 +33,7 @@ type errand struct {
 func (r *Replica) run(ctx context.Context, e errand) error {
 	for began := time.Now(); ; {
 		way, valid := r.routes.Get()
-		err := consensus.ErrNotLeader
+		err := raftnode.ErrNotLeader
 		switch {
 		case way.Leading:
 			err = e.here(ctx)
@@ -72,14 +72,14 @@ func (e errand) ask(ctx, valid context.Context, upstream peer.Address) error {
 		return err
 	}
 	if e.repeatable || errors.Is(err, peer.ErrNotSent) {
-		return consensus.ErrNotLeader
+		return raftnode.ErrNotLeader
 	}
 	return errUnknown
 }
 
 // refused reports whether err says that nothing happened and that it is worth asking again.
 func refused(err error) bool {
-	return err != nil && (errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, rpctypes.ErrGRPCNoLeader) || errors.Is(err, rpctypes.ErrGRPCStopped))
+	return err != nil && (errors.Is(err, raftnode.ErrNotLeader) || errors.Is(err, rpctypes.ErrGRPCNoLeader) || errors.Is(err, rpctypes.ErrGRPCStopped))
 }
 
 // relays reports whether this replica takes a request meant for the leader. A

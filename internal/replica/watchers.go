@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/watch"
 )
 

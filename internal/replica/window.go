@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 const (
@@ -66,7 +66,7 @@ func (w *window) await(leading context.Context, cost int64, opened time.Time) er
 	case w.room.Acquire(ctx, cost) == nil:
 		return nil
 	case leading.Err() != nil:
-		return consensus.ErrNotLeader
+		return raftnode.ErrNotLeader
 	}
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }

@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/consensus"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/store/storetest"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 func TestAFullWindowHoldsBackOnlyOrdinaryWrites(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAFullWindowHoldsBackOnlyOrdinaryWrites(t *testing.T) {
 	deposed, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err = w.enter(deposed, small, time.Now())
-	storetest.Equal(t, "a write on a deposed leader", err, consensus.ErrNotLeader)
+	storetest.Equal(t, "a write on a deposed leader", err, raftnode.ErrNotLeader)
 	_, err = w.enter(t.Context(), []write{{command: state.Expire(nil)}}, longAgo)
 	storetest.Must(t, err)
 

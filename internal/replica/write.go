@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/consensus"
-	"github.com/swapline/swapline/internal/peer"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -203,7 +203,7 @@ func (r *Replica) attempt(writes []write, send func([]state.Command) ([]state.Re
 	again := writes[:0]
 	for i, w := range writes {
 		if refused(results[i].Err) {
-			again, err = append(again, w), consensus.ErrNotLeader
+			again, err = append(again, w), raftnode.ErrNotLeader
 		} else {
 			r.finish(w, results[i])
 		}

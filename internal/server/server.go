@@ -23,8 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/config"
-	"github.com/swapline/swapline/internal/peer"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 )

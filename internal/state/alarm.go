@@ -6,7 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // Alarms returns the raised alarms, oldest first.

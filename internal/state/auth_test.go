@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const password = "open sesame"

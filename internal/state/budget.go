@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // A Command is one log entry, and the wire form of a forwarded request. It is a
@@ -61,7 +61,7 @@ func (c Command) open() (envelope, error) {
 	}
 	if c[0] != commandVersion || !kind(c[1]).known() {
 		// Refusing it would let this replica drift from those that understand it.
-		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", disk.ErrVersion, c[0], c[1])
+		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", vfs.ErrVersion, c[0], c[1])
 	}
 	d := decoder{rest: c[commandPrefix:]}
 	e := envelope{kind: kind(c[1]), grows: c.Grows()}

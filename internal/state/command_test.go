@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 func TestCommandsRoundTrip(t *testing.T) {
@@ -38,7 +38,7 @@ func TestCommandOfALaterVersionStopsTheReplica(t *testing.T) {
 	n := newNode(t)
 	for _, cmd := range []Command{{commandVersion + 1, byte(kindPut), 0}, {commandVersion, byte(len(messages)), 0}} {
 		_, err := Apply(n.Begin(), 2, 1, cmd, false, &Effects{})
-		wantError(t, err, disk.ErrVersion)
+		wantError(t, err, vfs.ErrVersion)
 	}
 }
 
@@ -71,7 +71,7 @@ func FuzzCommand(f *testing.F) {
 		apply := func(wantReply bool) (Result, uint64) {
 			b := n.Begin() // never published, so every input meets the same state
 			result, err := Apply(b, b.Mark().Index+1, 1, cmd, wantReply, &Effects{})
-			if errors.Is(err, disk.ErrVersion) {
+			if errors.Is(err, vfs.ErrVersion) {
 				t.SkipNow()
 			}
 			wantError(t, err, nil)

@@ -3,7 +3,7 @@ package state
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A keyspace finds versions of keys in one view or batch.

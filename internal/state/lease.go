@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // etcd's bounds on a TTL, in seconds, at its default election timeout.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (

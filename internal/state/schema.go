@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/swapline/swapline/internal/backend"
-	"github.com/swapline/swapline/internal/disk"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // The numbers are stored in the file.
@@ -34,7 +34,7 @@ var (
 const MaxKeyBytes = 32_000
 
 func damaged(what string) error {
-	return fmt.Errorf("%w: %s", disk.ErrDamaged, what)
+	return fmt.Errorf("%w: %s", vfs.ErrDamaged, what)
 }
 
 // A decoder reads fields from stored or received bytes. After a field that

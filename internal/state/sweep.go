@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 
-	"github.com/swapline/swapline/internal/backend"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // One step of the sweep shares the flusher with new writes. These bounds keep

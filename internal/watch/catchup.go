@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (

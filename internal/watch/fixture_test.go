@@ -15,9 +15,9 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // patience is how long a test waits for something that must happen.

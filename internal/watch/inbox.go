@@ -3,8 +3,8 @@ package watch
 import (
 	"sync"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 

@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/disk/fault"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
 func empty(n *node, _ *torture.Disk) error { return n.Wipe() }

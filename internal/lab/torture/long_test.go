@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/disk/fault"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/history"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
 // tearingDisks lose a random part of what was not synced.

@@ -11,9 +11,9 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/swapline/swapline/internal/backend"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A flush defers changes only in a large index, and compaction spares garbage

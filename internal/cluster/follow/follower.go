@@ -1,0 +1,222 @@
+package follow
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A failed search is repeated after a random pause that grows between these.
+	minSearchPause = 20 * time.Millisecond
+	maxSearchPause = 400 * time.Millisecond
+	// desperateAfter is how long a replica does without before it asks the leader.
+	desperateAfter = 2 * time.Second
+	// leaderlessNews outlasts the pause between the searches of a replica three hops down.
+	leaderlessNews = 1500 * time.Millisecond
+	// logInterval is how often the log is synced and trimmed. A read replica
+	// promises nothing, so this only bounds the memory that the log holds.
+	logInterval = 500 * time.Millisecond
+)
+
+// Options configures a Follower.
+type Options struct {
+	// Seeds are peer URLs of the cluster, and URL is this replica's own.
+	Seeds []string
+	URL   string
+
+	Store   *store.Store
+	Network *peer.Network
+	Routes  *route.Table
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Follower keeps a read replica attached to the tree and fed.
+type Follower struct {
+	Options
+	// Below feeds the replicas under this one. It must be set before Run.
+	Below    *Server
+	position atomic.Pointer[Position]
+	// leaderless is when a search last found most voters without a leader.
+	leaderless atomic.Pointer[time.Time]
+	// received is the last index handed to the applier.
+	received atomic.Uint64
+	// applying has a token for each frame that the applier has yet to finish.
+	applying chan struct{}
+	// appended has a token while the log has entries to sync.
+	appended wait.Signal
+	// logMu keeps a swap apart from syncing and trimming.
+	logMu sync.Mutex
+	// searches counts the searches so far, which run one at a time.
+	searches int
+	// latest is the feed that is being followed or was last left, if there has been one.
+	latest *feed
+}
+
+// maxApplying bounds the frames that wait for the applier. The rest wait in the socket.
+const maxApplying = 16
+
+// New returns a Follower that continues from the store's applied index.
+func New(o Options) *Follower {
+	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: wait.NewSignal()}
+	f.position.Store(new(Position))
+	f.received.Store(o.Store.Applier.Applied())
+	metric.In(o.Metrics).GaugeFunc("swapline_tree_depth", "Hops from this read replica up to a voter; 0 while it has no upstream.",
+		func() float64 { return float64(max(0, len(f.Position().Path)-1)) })
+	return f
+}
+
+// Position returns this replica's place in the tree.
+func (f *Follower) Position() Position { return *f.position.Load() }
+
+// Leaderless reports whether most voters have just been found without a leader,
+// so that no other replica has one either.
+func (f *Follower) Leaderless() bool {
+	found := f.leaderless.Load()
+	return found != nil && time.Since(*found) < leaderlessNews
+}
+
+// look runs a search from the top of the tree.
+func (f *Follower) look(ctx context.Context, s *search) *feed {
+	found := s.run(ctx, f.entryPoints())
+	if s.mostLeaderless {
+		f.leaderless.Store(new(time.Now()))
+	}
+	return found
+}
+
+// Helpers returns nobody: a read replica that is behind turns to its upstream.
+func (f *Follower) Helpers() []peer.Address { return nil }
+
+// AgreedAudit returns the voters' hash, as passed down the tree.
+func (f *Follower) AgreedAudit(raftnode.Audit) (agreed raftnode.Audit, disputed int) {
+	return f.Position().Audit, 0
+}
+
+// Run follows one upstream after another until ctx ends or the disk fails.
+func (f *Follower) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return f.keepLog(ctx) })
+	tasks.Go(func() (err error) {
+		defer f.Routes.Set(route.Route{})
+		var next *feed
+		for err == nil && ctx.Err() == nil {
+			if next == nil {
+				next, err = f.attach(ctx)
+			} else {
+				next, err = f.follow(ctx, next)
+			}
+		}
+		return err
+	})
+	return tasks.Wait()
+}
+
+// attach searches until it finds an upstream. It asks for a file only once a
+// search has shown that the log will not do.
+func (f *Follower) attach(ctx context.Context) (*feed, error) {
+	f.position.Store(new(Position))
+	way, _ := f.Routes.Get()
+	f.Routes.Set(route.Route{Leader: way.Leader, Term: way.Term})
+
+	began, takesFile, warned := time.Now(), f.received.Load() == 0, false
+	hopeful := began
+	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
+		s := f.newSearch()
+		if pause == minSearchPause && f.latest != nil {
+			s.avoid(f.latest)
+		}
+		if takesFile {
+			// Each donor that accepted would turn others away until it was let go.
+			s.request.TakesFile, s.stagger = true, 0
+		}
+		s.request.Desperate = time.Since(hopeful) > desperateAfter
+		if found := f.look(ctx, s); found != nil {
+			return found, nil
+		}
+		if s.foundedAgain() {
+			return nil, &store.Doubt{Reason: "the cluster was founded again, and this file is from before"}
+		}
+		takesFile = takesFile || s.tooOld
+		if time.Since(began) > upstreamSilence {
+			f.Routes.Set(route.Route{Term: way.Term})
+		}
+		if s.request.Desperate && !warned {
+			warned = true
+			f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked))
+		}
+		wait.Sleep(ctx, max(about(pause), s.appointment))
+		if s.busy { // waiting in a crowd is no reason to trouble the leader
+			hopeful = time.Now()
+		}
+	}
+	return nil, nil
+}
+
+func (f *Follower) newSearch() *search {
+	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true}, asked: []string{f.URL}}
+	if f.latest != nil {
+		s.stagger = f.latest.stagger()
+	}
+	return s
+}
+
+// entryPoints returns where a search starts: the seeds if this replica has just
+// started, and after that also the voters, since seeds can be gone for good.
+func (f *Follower) entryPoints() []string {
+	urls := slices.Clone(f.Seeds)
+	if f.searches++; f.searches > 1 {
+		members, _, _ := f.Store.Members() // only a hint
+		for _, m := range members {
+			urls = append(urls, m.PeerURLs...)
+		}
+	}
+	return urls
+}
+
+// adopt notes the cluster of a blank replica's first upstream.
+func (f *Follower) adopt(cluster uint64) error {
+	if f.Store.Identity().Cluster != 0 {
+		return nil
+	}
+	return f.Store.UpdateIdentity(func(id *datadir.Identity) { id.Cluster = cluster })
+}
+
+func (f *Follower) keepLog(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-f.appended:
+		}
+		if !wait.Sleep(ctx, about(logInterval)) {
+			return nil
+		}
+		f.logMu.Lock()
+		err := f.Store.SyncLog(ctx)
+		f.Store.Trim(f.Store.Applier.Applied(), f.Below.Hold())
+		f.logMu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// about varies d at random, so that replicas do not move in step.
+func about(d time.Duration) time.Duration { return d/2 + rand.N(d) }

@@ -1,0 +1,163 @@
+// Package follow builds the tree of read replicas. Each one follows the
+// committed log of an upstream, a voter or another read replica, and is an
+// upstream in turn. None is known to raft, so none costs the leader anything.
+//
+// Invariants:
+//  1. A feed carries only entries that its sender has applied. They are
+//     committed, so any two feeds of one cluster agree, and a replica can
+//     change its upstream at any index.
+//  2. The tree's shape only affects speed. A read is linearizable because of
+//     its read index, which comes from the leader by whatever path.
+//  3. A replica feeds no more others than its fan-out, and sends one of them a
+//     file at a time.
+package follow
+
+import (
+	"encoding/json"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+)
+
+const (
+	// maxDepth ends a cycle even if its members' IDs were somehow missed.
+	maxDepth = 32
+
+	// An upstream sends a beat this often. After upstreamQuiet without a byte its
+	// downstream looks for another, and after upstreamSilence leaves it anyway.
+	beatInterval    = 200 * time.Millisecond
+	upstreamQuiet   = 350 * time.Millisecond
+	upstreamSilence = 2 * upstreamQuiet
+	// A downstream answers this often while it reads, and is dropped after downstreamSilence.
+	ackInterval       = time.Second
+	downstreamSilence = 3 * time.Second
+
+	handshakeTimeout = 500 * time.Millisecond
+	// leastStagger is the least that a search waits for one replica before it also
+	// asks the next. Whatever silenced one upstream may have silenced several.
+	leastStagger  = 25 * time.Millisecond
+	maxFrameBytes = 1 << 20
+)
+
+// request opens a feed.
+type request struct {
+	URL string
+	// After is the last index that the replica has.
+	After uint64
+	// TakesFile accepts an upstream whose log starts later than that.
+	TakesFile bool
+	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
+	Desperate bool
+	// Unpacks says that the replica can take packed entries, as earlier versions cannot.
+	Unpacks bool
+}
+
+// answer accepts a request, or says where else to ask.
+type answer struct {
+	Accepted bool
+	// NeedsFile, if not zero, is the index of the oldest file that would do. The
+	// entries then start once an ack has said which file was swapped in.
+	NeedsFile uint64
+	Beat      beat
+	// TooOld declines because the log does not reach back far enough.
+	TooOld bool
+	// Busy adds that the answerer is sending its file to another, so sources are on their way.
+	Busy bool
+	// Appointment is how long a replica that wants a file should wait before it asks again.
+	Appointment time.Duration `json:"Turn"`
+	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
+	Beside, Below []string
+}
+
+// beat is an upstream's account of itself.
+type beat struct {
+	Position
+	Leader, Term, Applied uint64
+	// Sent is the time on the sender's own clock, which starts at zero.
+	Sent time.Duration
+	// Spared is set by a leader that has followers, who should do the feeding.
+	Spared bool
+	// Voter is set by a read replica that follows one directly.
+	Voter peer.Address `json:",omitzero"`
+
+	// heldUp is the receiver's note that the sender or its link has kept the beat back.
+	heldUp bool
+}
+
+// Position is a replica's place in the tree.
+type Position struct {
+	// Path holds the IDs from a voter down to the replica.
+	Path []uint64
+	// Current is set if all of them follow the leader closely.
+	Current bool
+	// Strained is set if the replica itself is too slow for that, whatever those above it do.
+	Strained bool
+	// Audit is the latest hash on which a majority of the voters agreed.
+	Audit raftnode.Audit
+}
+
+// ack tells an upstream that its downstream lives, and how far it is.
+type ack struct {
+	// Resume, if not zero, is the index of the file that was swapped in.
+	Resume uint64
+}
+
+// After its answer an upstream sends frames that start with one of these bytes.
+const (
+	frameEntries byte = iota + 1
+	frameBeat
+	framePacked // a zero follows, and then the packed entries
+)
+
+var errBadFrame = errors.New("malformed frame in a feed")
+
+func entriesFrame(entries []*raftpb.Entry) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend([]byte{frameEntries}, &raftpb.Message{Entries: entries})
+}
+
+func (b beat) frame() ([]byte, error) {
+	body, err := json.Marshal(b)
+	return append([]byte{frameBeat}, body...), err
+}
+
+// decodeFrame returns the beat in a frame, or else its entries.
+func decodeFrame(frame []byte) (*beat, []*raftpb.Entry, error) {
+	if len(frame) == 0 {
+		return nil, nil, errBadFrame
+	}
+	var m raftpb.Message
+	switch kind, body := frame[0], frame[1:]; kind {
+	case frameBeat:
+		b := new(beat)
+		return b, nil, json.Unmarshal(body, b)
+	case framePacked:
+		body = peer.Unpack(nil, body[min(1, len(body)):])
+		defer peer.Return(body)
+		fallthrough
+	case frameEntries:
+		if proto.Unmarshal(body, &m) != nil {
+			return nil, nil, errBadFrame
+		}
+	}
+	if len(m.Entries) == 0 {
+		return nil, nil, errBadFrame
+	}
+	return nil, m.Entries, nil
+}
+
+// feed is an open connection to an upstream.
+type feed struct {
+	conn    *peer.Conn
+	address peer.Address
+	answer  answer
+	// took is how long the handshake did.
+	took time.Duration
+}
+
+// stagger returns how long a healthy replica should need to answer, going by this one.
+func (f *feed) stagger() time.Duration { return min(max(2*f.took, leastStagger), handshakeTimeout) }

@@ -1,0 +1,181 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+)
+
+// levelSample is how many replicas of one level of the tree a search asks
+// before it goes down a level. It covers all the voters.
+const levelSample = 7
+
+// search is one walk down the tree, from the top, for a replica with room.
+type search struct {
+	network *peer.Network
+	request request
+	// maxPath, if not zero, is the longest path that an upstream may have.
+	maxPath int
+	// stagger, if not zero, is how long one replica is waited for before the next is asked too.
+	stagger time.Duration
+
+	asked []string
+	// levels holds what is known of the tree, from the top.
+	levels []level
+	// complete is set once all who were asked have answered or timed out.
+	complete bool
+	// avoided is set if the last upstream, perhaps a voter, was not asked.
+	avoided bool
+	// tooOld is set if some replica's log did not reach back far enough.
+	tooOld bool
+	// busy is set if some replica would have to finish sending a file first.
+	busy bool
+	// appointment is the longest wait that any asked for.
+	appointment time.Duration
+	// ownVoters and strangers count who answered at the top of the tree: voters
+	// of this replica's cluster, and replicas of another.
+	ownVoters, strangers int
+	// leaderless counts the voters that knew of no leader, and mostLeaderless is set once that is a majority.
+	leaderless     int
+	mostLeaderless bool
+}
+
+// level is the replicas at one depth that have yet to be asked, and how many have declined.
+type level struct {
+	urls     []string
+	declined int
+}
+
+// outcome is what came of asking one replica. The top of the tree is level zero.
+type outcome struct {
+	level int
+	feed  *feed
+	err   error
+}
+
+// foundedAgain reports whether another cluster has taken this one's place. One
+// stranger proves nothing beside voters: its address may just have been reused.
+// Nor does a search that was cut short or left one out, which may not have heard the voters.
+func (s *search) foundedAgain() bool { return s.complete && !s.avoided && s.strangers > s.ownVoters }
+
+// avoid leaves out an upstream that fell silent, which others still list.
+func (s *search) avoid(silent *feed) { s.asked, s.avoided = append(s.asked, silent.address.URL), true }
+
+// run returns a feed from the first replica that accepts, or nil. It asks the highest first.
+func (s *search) run(ctx context.Context, top []string) *feed {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.levels = []level{{urls: top}}
+	outcomes := make(chan outcome)
+	for pending := 0; ctx.Err() == nil; {
+		var overdue <-chan time.Time
+		if url, level, ok := s.next(); ok {
+			pending++
+			asking.Go(func() { s.report(ctx, url, level, outcomes) })
+			if s.stagger > 0 {
+				overdue = time.After(s.stagger)
+			}
+		} else if s.complete = pending == 0; s.complete {
+			break
+		}
+		select {
+		case o := <-outcomes:
+			if pending--; s.settles(o) {
+				return o.feed
+			}
+		case <-overdue:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// next draws a replica to ask from the highest level that has not been sampled.
+func (s *search) next() (url string, level int, ok bool) {
+	for level := 0; level < len(s.levels) && (s.maxPath == 0 || level < s.maxPath); level++ {
+		for l := &s.levels[level]; len(l.urls) > 0 && l.declined < levelSample; {
+			pick := rand.IntN(len(l.urls))
+			url := l.urls[pick]
+			if l.urls = slices.Delete(l.urls, pick, pick+1); !slices.Contains(s.asked, url) {
+				s.asked = append(s.asked, url)
+				return url, level, true
+			}
+		}
+	}
+	return "", 0, false
+}
+
+// settles reports whether an outcome ends the search, and otherwise learns from it.
+func (s *search) settles(o outcome) bool {
+	if o.err != nil {
+		if o.level == 0 && errors.Is(o.err, peer.ErrOtherCluster) {
+			s.strangers++
+		}
+		return false
+	}
+	a := o.feed.answer
+	if a.Accepted && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
+		return true
+	}
+	_ = o.feed.conn.Close()
+	if len(a.Beside) > 0 {
+		if s.ownVoters++; a.Beat.Leader == 0 {
+			s.leaderless++
+		}
+		s.mostLeaderless = 2*s.leaderless > len(a.Beside)
+	}
+	s.tooOld, s.busy = s.tooOld || a.TooOld, s.busy || a.Busy
+	s.appointment = max(s.appointment, min(a.Appointment, lastAppointment))
+	if o.level == len(s.levels)-1 {
+		s.levels = append(s.levels, level{})
+	}
+	here, below := &s.levels[o.level], &s.levels[o.level+1]
+	here.declined++
+	here.urls = append(here.urls, a.Beside...)
+	if a.Beat.Current { // or else those below are behind too, even if they have yet to hear of it
+		below.urls = append(below.urls, a.Below...)
+	}
+	return false
+}
+
+// report asks one replica. If the search is over by then, it gives back the place that it got.
+func (s *search) report(ctx context.Context, url string, level int, to chan<- outcome) {
+	f, err := s.ask(ctx, url)
+	select {
+	case to <- outcome{level, f, err}:
+	case <-ctx.Done():
+		if err == nil {
+			_ = f.conn.Close()
+		}
+	}
+}
+
+func (s *search) ask(ctx context.Context, url string) (*feed, error) {
+	began := time.Now()
+	dialling, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := s.network.Dial(dialling, peer.Address{URL: url}, peer.Feed)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	f := &feed{conn: conn, address: peer.Address{URL: url, Member: conn.Remote.Member}}
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err = peer.WriteJSON(conn, s.request); err == nil {
+		f.answer, err = peer.ReadJSON[answer](conn)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	_ = conn.SetDeadline(time.Time{})
+	f.took = time.Since(began)
+	return f, nil
+}

@@ -1,0 +1,243 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Store    *store.Store
+	Network  *peer.Network
+	Routes   *route.Table
+	Position func() Position
+	// FanOut is the most downstreams to take. Zero goes by the cores.
+	FanOut  int
+	Metrics prometheus.Registerer
+}
+
+// Server feeds the read replicas directly below this replica.
+type Server struct {
+	ServerOptions
+	// started times the beats, so that one wake-up serves every downstream.
+	started time.Time
+
+	mu    sync.Mutex
+	below []*downstream
+	// strained is when this replica last lagged while it fed others.
+	strained     time.Time
+	appointments appointments
+
+	framer framer
+}
+
+// downstream is one replica being fed. Its fields are guarded by Server.mu.
+type downstream struct {
+	id      uint64
+	url     string
+	unpacks bool
+	// hold is the index after which it still needs the log.
+	hold uint64
+	// fetching is set until it has its file.
+	fetching bool
+}
+
+// NewServer registers the feed service with the network.
+func NewServer(o ServerOptions) *Server {
+	s := &Server{ServerOptions: o, started: time.Now(), framer: framer{store: o.Store}}
+	o.Network.Handle(peer.Feed, s.serve)
+	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
+		func() float64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return float64(len(s.below))
+		})
+	return s
+}
+
+// Hold returns the index past which trimming would cost a downstream another file.
+func (s *Server) Hold() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hold := uint64(store.NoHold)
+	for _, d := range s.below {
+		hold = min(hold, d.hold)
+	}
+	return hold
+}
+
+// noteStrain learns that this replica cannot keep up with its own feed.
+func (s *Server) noteStrain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.below, func(d *downstream) bool { return !d.fetching }) {
+		s.strained = time.Now()
+	}
+}
+
+func (s *Server) beat() beat {
+	way, _ := s.Routes.Get()
+	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
+	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
+		b.Voter = way.Upstream
+	}
+	if way.Leading {
+		members, _, _ := s.Store.Members() // only a hint
+		b.Spared = len(members) > 1
+	}
+	return b
+}
+
+func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+
+	_ = conn.SetDeadline(time.Now().Add(downstreamSilence))
+	req, err := peer.ReadJSON[request](conn)
+	if err != nil {
+		return
+	}
+	req.Unpacks = req.Unpacks && !conn.Encrypted()
+	d, reply := s.consider(conn.Remote.Member, req)
+	if d != nil {
+		defer s.drop(d)
+	}
+	if peer.WriteJSON(conn, reply) != nil || d == nil {
+		return
+	}
+	_ = conn.SetDeadline(time.Time{})
+
+	resume := make(chan uint64, 1)
+	if reply.NeedsFile == 0 {
+		resume <- req.After
+	}
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		defer cancel()
+		_ = s.send(ctx, conn, d, resume) // whatever went wrong, the downstream looks for an upstream again
+	})
+	s.hearAcks(conn, d, resume)
+	cancel()
+	sending.Wait()
+}
+
+// consider answers a request, and returns the new downstream if it is accepted.
+func (s *Server) consider(id uint64, req request) (*downstream, answer) {
+	reply := answer{Beat: s.beat()}
+	voter := !s.Store.Identity().ReadReplica
+	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, packs: req.Unpacks}.fanOut())
+	if voter {
+		members, _, _ := s.Store.Members() // only a hint
+		for _, m := range members {
+			reply.Beside = append(reply.Beside, m.PeerURLs...)
+		}
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sendingFile := false
+	for _, d := range s.below {
+		sendingFile = sendingFile || d.fetching
+		if !d.fetching && d.id != id {
+			reply.Below = append(reply.Below, d.url)
+		}
+	}
+	oldest := s.Store.FirstIndex() - 1
+	reply.TooOld = req.After < oldest
+	reply.Busy = reply.TooOld && sendingFile
+	path := reply.Beat.Path
+	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
+	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
+		reply.Busy || reply.TooOld && !req.TakesFile {
+		if reply.TooOld && req.TakesFile {
+			reply.Appointment = s.appointments.next(time.Now())
+		}
+		return nil, reply
+	}
+	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, hold: max(req.After, oldest), fetching: reply.TooOld}
+	if reply.Accepted = true; reply.TooOld {
+		reply.NeedsFile = oldest
+	}
+	s.below = append(s.below, d)
+	return d, reply
+}
+
+func (s *Server) drop(d *downstream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.below = slices.DeleteFunc(s.below, func(other *downstream) bool { return other == d })
+}
+
+// hearAcks returns when the downstream has gone.
+func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) {
+	for {
+		_ = conn.SetReadDeadline(time.Now().Add(downstreamSilence))
+		a, err := peer.ReadJSON[ack](conn)
+		if err != nil {
+			return
+		}
+		s.mu.Lock()
+		if d.fetching && a.Resume != 0 {
+			d.fetching = false
+			resume <- a.Resume
+		}
+		s.mu.Unlock()
+	}
+}
+
+// send streams beats, and the applied entries after the index that resume gives.
+func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resume <-chan uint64) error {
+	var sent uint64
+	for ctx.Err() == nil {
+		_, sameRoute := s.Routes.Get()
+		frame, err := s.beat().frame()
+		if err == nil {
+			err = conn.WriteFrames(frame)
+		}
+		if err != nil {
+			return err
+		}
+		untilBeat, cancel := context.WithTimeout(ctx, beatInterval-time.Since(s.started)%beatInterval)
+		stop := context.AfterFunc(sameRoute, cancel) // news of a leader does not wait for a beat at every hop
+		if sent == 0 {
+			select {
+			case sent = <-resume:
+			case <-untilBeat.Done():
+			}
+			cancel() // a beat comes first, so that a replica with a new file can pass it on at once
+		}
+		for err == nil && untilBeat.Err() == nil && s.Store.Applier.Await(untilBeat, sent+1) == nil {
+			sent, err = s.sendEntries(conn, d, sent)
+		}
+		stop()
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendEntries sends some of the entries after sent, and returns the last index among them.
+func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint64, error) {
+	frames, through, err := s.framer.after(sent, d.unpacks)
+	if err != nil {
+		return 0, err
+	}
+	s.mu.Lock()
+	d.hold = through
+	s.mu.Unlock()
+	return through, conn.WriteFrames(frames...)
+}

@@ -1,0 +1,245 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// closeBehind is how many entries a replica may trail its upstream and still be current.
+	closeBehind = 5000
+	// failedFetchPause keeps a replica that cannot take a file from asking without end.
+	failedFetchPause = time.Second
+)
+
+var errCycle = errors.New("the upstream is below this replica")
+
+// session is the following of one upstream.
+type session struct {
+	*Follower
+	*feed
+	end context.CancelCauseFunc
+	// beats passes the upstream's beats to review, unless that is busy or all is well.
+	beats chan beat
+	// quiet is set from upstreamQuiet after one byte until the next, and fellQuiet tells review.
+	quiet     atomic.Bool
+	fellQuiet wait.Signal
+	lag       lagMeter
+	// caughtUp is set once the backlog is over. Until then beats queue behind it, on any link.
+	caughtUp bool
+
+	mu       sync.Mutex // orders writes to the connection, and guards the rest
+	fetching bool
+	// over keeps a late timer from changing the next session's position.
+	over bool
+}
+
+// follow takes entries from an upstream until it fails or a better one is
+// found, which it then returns. An error means that the disk has failed.
+func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err error) {
+	defer from.conn.Close()
+	if err := f.adopt(from.conn.Remote.Cluster); err != nil {
+		return nil, err
+	}
+	attached, end := context.WithCancelCause(ctx)
+	defer context.AfterFunc(attached, func() { _ = from.conn.Close() })()
+	f.latest = from
+	s := &session{
+		Follower: f, feed: from, end: end,
+		beats: make(chan beat), fellQuiet: wait.NewSignal(), fetching: from.answer.NeedsFile != 0,
+	}
+	f.Logger.Info("following an upstream", "url", from.address.URL, "depth", len(from.answer.Beat.Path), "needsFile", s.fetching)
+
+	var side sync.WaitGroup
+	side.Go(func() {
+		if from.answer.NeedsFile != 0 {
+			err = s.swapInFile(ctx, attached)
+		}
+		if err != nil {
+			end(err)
+		}
+		better = s.review(attached)
+	})
+	end(s.receive(attached))
+	side.Wait()
+	if ctx.Err() == nil {
+		f.Logger.Info("left an upstream", "url", from.address.URL, "reason", context.Cause(attached))
+	}
+	return better, err
+}
+
+// receive reads the feed until it breaks.
+func (s *session) receive(ctx context.Context) error {
+	if err := s.hear(s.answer.Beat); err != nil {
+		return err
+	}
+	var acked time.Time
+	silence := time.AfterFunc(upstreamQuiet, s.suspect)
+	defer func() {
+		silence.Stop()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.over = true
+	}()
+	alive := func() {
+		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence))
+		silence.Reset(upstreamQuiet)
+		s.quiet.Store(false)
+		if time.Since(acked) > ackInterval {
+			acked = time.Now()
+			s.ack(ack{})
+		}
+	}
+	s.conn.OnBytes(alive)
+	for turn := (cores.Turn{Rank: cores.Upkeep}); ; {
+		// Only the backlog gives way. Reads here and below are waiting for what follows it.
+		if s.received.Load() < s.answer.Beat.Applied {
+			turn.Stride()
+		}
+		alive()
+		frame, err := s.conn.ReadFrame()
+		if err != nil {
+			return err
+		}
+		b, entries, err := decodeFrame(frame)
+		switch {
+		case err != nil:
+		case b == nil:
+			s.relay(frame, entries)
+			err = s.take(ctx, entries)
+		default:
+			err = s.hear(*b)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// suspect starts the search for another upstream, and takes in no downstream until
+// the next beat. Bytes that lie unread show that it is this replica that is slow.
+func (s *session) suspect() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.over || s.conn.HasUnread() {
+		return
+	}
+	position := s.Position()
+	position.Current = false
+	s.position.Store(&position)
+	s.quiet.Store(true)
+	s.fellQuiet.Raise()
+}
+
+// hear takes this replica's position from a beat. If the beat is late, bytes that
+// lie unread show whose fault that is.
+func (s *session) hear(b beat) error {
+	self := s.Store.Identity().Member
+	if slices.Contains(b.Path, self) || len(b.Path) >= maxDepth {
+		return errCycle
+	}
+	late := s.lag.late(beatTimes{b.Sent, time.Now()})
+	var strained bool
+	if late && s.caughtUp {
+		strained = s.conn.HasUnread()
+		b.heldUp = !strained
+	}
+	if strained {
+		s.Below.noteStrain()
+	}
+	if settled := b.timely() && s.Position().Current && !b.worthLeaving(); !settled {
+		select {
+		case s.beats <- b:
+		default:
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	current := b.Current && !late && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied
+	s.caughtUp = s.caughtUp || current
+	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
+	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
+	return nil
+}
+
+// ack ends the session if the upstream cannot be told.
+func (s *session) ack(a ack) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.conn.SetWriteDeadline(time.Now().Add(upstreamSilence))
+	if err := peer.WriteJSON(s.conn, a); err != nil {
+		s.end(err)
+	}
+}
+
+// relay keeps a frame for the replicas below, who get it once it has been applied here.
+func (s *session) relay(frame []byte, entries []*raftpb.Entry) {
+	after := entries[0].GetIndex() - 1
+	s.Below.framer.relay(excerpt{after: after, through: after + uint64(len(entries)), frame: frame})
+}
+
+// take logs entries, for the replicas below, and applies them.
+func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
+	// A feed that was opened while another still ran starts with entries seen before.
+	received := s.received.Load()
+	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= received })
+	commands := make([]apply.Entry, len(entries))
+	for i, e := range entries {
+		if commands[i] = raftnode.ToApply(e); e.GetIndex() != received+1+uint64(i) {
+			return fmt.Errorf("%w: entry %d is out of order", errBadFrame, e.GetIndex())
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	select {
+	case s.applying <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// The log keeps in memory whatever it does not know to be committed.
+	hard := s.Store.Log.HardState()
+	hard.Commit = new(received + uint64(len(entries)))
+	s.Store.Log.Append(entries, hard)
+	s.received.Add(uint64(len(entries)))
+	s.appended.Raise()
+	s.Store.Applier.Enqueue(commands, func([]state.Member) { <-s.applying })
+	return nil
+}
+
+// swapInFile fetches the upstream's file while attached, and swaps it in. No
+// entries arrive until it has told the upstream where to resume.
+func (s *session) swapInFile(ctx, attached context.Context) error {
+	file, err := s.Store.Fetch(attached, s.Network, s.address, max(s.answer.NeedsFile, s.received.Load()+1))
+	if err != nil {
+		s.end(fmt.Errorf("fetch a file: %w", err))
+		wait.Sleep(ctx, about(failedFetchPause))
+		return nil
+	}
+	s.logMu.Lock()
+	defer s.logMu.Unlock()
+	if err := s.Store.Swap(ctx, file.Staged); err != nil {
+		return err
+	}
+	s.received.Store(file.Mark().Index)
+	s.mu.Lock()
+	s.fetching = false
+	s.mu.Unlock()
+	s.ack(ack{Resume: file.Mark().Index})
+	return nil
+}

@@ -1,0 +1,202 @@
+package raftnode
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// drive runs event with raft to itself, and then does what raft asks for. It
+// reports false if raft is not running. Whoever has an event drives, which
+// saves a goroutine switch for every message.
+func (n *Node) drive(event func()) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.raft == nil || n.ctx.Err() != nil { // a disk in doubt must not vote while the node winds down
+		return false
+	}
+	defer n.stopIfUnreadable()
+	event()
+	n.settle()
+	return true
+}
+
+func (n *Node) stopIfUnreadable() {
+	switch cause := recover().(type) {
+	case nil:
+	case unreadable:
+		n.stop(fmt.Errorf("read the log: %w", cause.err))
+		n.halt()
+	default:
+		panic(cause)
+	}
+}
+
+// halt lets go of raft for good.
+func (n *Node) halt() {
+	n.abandonRequests()
+	n.raft = nil
+}
+
+func (n *Node) settle() {
+	for n.raft.HasReady() {
+		n.storage.applying = true
+		ready := n.raft.Ready()
+		n.storage.applying = false
+		n.handle(ready)
+	}
+	if n.refillsDue {
+		n.steerRefills()
+	}
+}
+
+func (n *Node) handle(ready raft.Ready) {
+	var voteRequests []*raftpb.Message
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			n.append(m)
+		case raftpb.MsgStorageApply:
+			n.apply(m)
+		case raftpb.MsgVote:
+			voteRequests = append(voteRequests, m)
+		case raftpb.MsgSnap:
+			n.offerFile(m)
+		default:
+			n.send(m)
+		}
+	}
+	// Raft would let a candidate win on a term that it has not synced. After a
+	// power cut it could then win that term again, with other entries.
+	if len(voteRequests) > 0 {
+		n.writer.afterSync(voteRequests)
+	}
+	if ready.SoftState != nil || ready.HardState != nil {
+		n.publishRoute()
+	}
+}
+
+// append puts entries and hard state into the log's memory. Raft hears at once
+// that they are stored, which lets it apply what a majority has synced. The
+// messages that count towards a majority wait for the sync.
+func (n *Node) append(m *raftpb.Message) {
+	switch {
+	case n.transfer.swapping:
+		n.deferred = append(n.deferred, m)
+		return
+	case m.GetSnapshot() != nil:
+		n.beginSwap(m)
+		return
+	}
+	n.writer.append(m.GetEntries(), hardState(m))
+	var promises []*raftpb.Message
+	for _, response := range m.GetResponses() {
+		switch {
+		case response.GetType() == raftpb.MsgStorageAppendResp:
+			n.step(response)
+		case n.needlessAck && response.GetType() == raftpb.MsgAppResp && !response.GetReject():
+		default:
+			promises = append(promises, response)
+		}
+	}
+	n.writer.afterSync(promises)
+}
+
+// hardState returns the hard state that an append carries, or nil.
+func hardState(m *raftpb.Message) *raftpb.HardState {
+	if m.Term == nil {
+		return nil
+	}
+	return &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+}
+
+// send delivers a message to its addressee, which may be this node.
+func (n *Node) send(m *raftpb.Message) {
+	if m.GetTo() == n.id {
+		n.step(m)
+	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).worthPacking()) {
+		n.raft.ReportUnreachable(m.GetTo())
+	}
+}
+
+// step hands raft a message. Raft refuses only replies from members that it
+// no longer has, which need no handling.
+func (n *Node) step(m *raftpb.Message) { _ = n.raft.Step(m) }
+
+// receive takes a message from a peer.
+func (n *Node) receive(m *raftpb.Message) {
+	if m.GetTerm() >= n.raft.BasicStatus().GetTerm() {
+		n.lastHeard[m.GetFrom()] = time.Now()
+		// A heartbeat's commit index is never past what this ID acknowledged.
+		if last := n.Store.LastIndex(); m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > last {
+			n.stop(&store.Doubt{Reason: fmt.Sprintf("the leader knows that this replica saved index %d, but its log ends at %d", m.GetCommit(), last)})
+			return
+		}
+	}
+	switch {
+	case m.GetType() == raftpb.MsgSnap:
+		n.takeOffer(m)
+	case m.GetType() == raftpb.MsgApp && n.transfer.swapping:
+		// It would pile up behind a slow disk. The leader sends it again.
+	case n.onlyCommits(m):
+		n.needlessAck = true
+		n.step(m)
+		n.settle()
+		n.needlessAck = false
+	case m.GetType() == raftpb.MsgVoteResp && m.GetReject():
+		n.step(m)
+		n.voteRefused(m.GetTerm())
+	case m.GetType() == raftpb.MsgHeartbeat:
+		n.step(m)
+		if n.raft.BasicStatus().Lead == m.GetFrom() {
+			n.tickWithLeader()
+		}
+	default:
+		skipCommitted(m, n.raft.BasicStatus().GetCommit())
+		n.step(m)
+		n.refillsDue = n.refillsDue || n.refills[m.GetFrom()] != nil
+	}
+}
+
+// onlyCommits reports whether m is the leader's news that entries which this
+// node has acknowledged are committed. That needs no reply. If the first
+// acknowledgement was lost, the leader asks again, and then it is no news.
+func (n *Node) onlyCommits(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0 {
+		return false
+	}
+	status := n.raft.BasicStatus()
+	return m.GetTerm() == status.GetTerm() && status.GetCommit() < min(m.GetCommit(), m.GetIndex())
+}
+
+func (n *Node) publishRoute() {
+	status := n.raft.BasicStatus()
+	now := route.Route{Leader: status.Lead, Term: status.GetTerm(), Leading: status.RaftState == raft.StateLeader}
+	if !now.Leading {
+		now.Upstream, _ = n.links.address(now.Leader)
+	}
+	before, _ := n.Routes.Get()
+	if now == before {
+		return
+	}
+	if now.Leading != before.Leading || now.Term != before.Term {
+		n.termStart = n.Store.LastIndex()
+		clear(n.offers)
+	}
+	if now.Leader != raft.None && now.Term != n.ledTerm {
+		n.ledTerm = now.Term
+		n.metrics.leaderChanges.Inc()
+		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)
+	}
+	n.Routes.Set(now)
+	n.chooseHelpers()
+	n.polls.abandon()
+}
+
+// hexID prints an ID as etcdctl does.
+func hexID(id uint64) string { return fmt.Sprintf("%x", id) }

@@ -1,0 +1,54 @@
+package raftnode
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+)
+
+// encoder sends messages, and remembers the encoding of the last entries: a
+// leader sends the same ones to each follower in turn. Two encodings of a
+// protobuf type, end to end, decode as one message with the fields of both.
+type encoder struct {
+	head, body []byte
+	// first and last are the entries in body. Entries never change, and the
+	// last one of a run decides all those before it.
+	first, last *raftpb.Entry
+	packer      peer.Packer
+	// packed is body's packed form, or empty if it should go as it is or nobody has tried.
+	packed []byte
+	tried  bool
+}
+
+// send reports whether an outbox, which may be nil, took the message.
+func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bool {
+	if outbox == nil {
+		return false
+	}
+	entries := m.GetEntries()
+	m.Entries = nil
+	e.head = appendMessage(append(e.head[:0], frameMessage), m)
+	m.Entries = entries
+	if len(entries) == 0 {
+		return outbox.Send(e.head)
+	}
+	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
+		e.first, e.last = first, last
+		e.body = appendMessage(e.body[:0], &raftpb.Message{Entries: entries})
+		e.packed, e.tried = e.packed[:0], false
+	}
+	if mayPack && !e.tried {
+		e.packed, _ = e.packer.Pack(e.packed, e.body)
+		e.tried = true
+	}
+	if mayPack && len(e.packed) > 0 {
+		return outbox.SendAfter(packedHead(e.head[1:]), e.packed)
+	}
+	return outbox.SendAfter(e.head, e.body)
+}
+
+func appendMessage(to []byte, m *raftpb.Message) []byte {
+	to, _ = proto.MarshalOptions{}.MarshalAppend(to, m) // it has no required field and no string
+	return to
+}

@@ -1,0 +1,250 @@
+// Package raftnode makes a replica a member of a raft cluster: it founds or
+// joins one, elects, replicates, and fetches a file when the log is not enough.
+//
+// Invariants:
+//  1. Raft is only touched inside drive, which never waits for a disk write, a
+//     peer or the applier, and reads no run of old entries (see storage.go). So
+//     nothing slow can delay a heartbeat.
+//  2. No vote, request for votes or acknowledgement leaves before the log that
+//     it speaks for is synced. Entries are applied as soon as a majority has
+//     synced them, whether or not this replica has.
+//  3. Only the leader proposes. Followers forward whole requests instead.
+//  4. Raft does not start until the peers have had the chance to say that they
+//     remember more of this replica than its disk does.
+package raftnode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// ErrRemoved ends a node that an operator has removed from the cluster.
+var ErrRemoved = errors.New("this member has been removed from the cluster: to bring the machine back, add it with `etcdctl member add` and start it on an empty data directory")
+
+// Options configures a Node.
+type Options struct {
+	Name                 string
+	PeerURLs, ClientURLs []string
+	// Founders maps each founder's name to its peer URLs. Existing forbids founding.
+	Founders map[string][]string
+	Existing bool
+	Token    string
+
+	HeartbeatInterval, ElectionTimeout time.Duration
+
+	// Hold returns the index past which read replicas need the log.
+	Hold func() uint64
+
+	Store   *store.Store
+	Network *peer.Network
+	Routes  *route.Table
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Node is one raft member.
+type Node struct {
+	Options
+	id      uint64
+	metrics metrics
+
+	// ctx ends with the first fatal error, and tasks are all the goroutines.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	links    *links
+	peers    *peers
+	writer   *writer
+	storage  *storage
+	joined   chan struct{} // closed once the node knows its cluster
+	inTouch  atomic.Bool
+	lateness lateness
+	nextTick *time.Timer
+	// inlets maps each peer's ID to the newest *inlet from it.
+	inlets sync.Map
+	// changingMembers lets one membership change be decided at a time.
+	changingMembers chan struct{}
+
+	mu sync.Mutex // guards raft and all below
+	// raft is nil before the node has started and after it has stopped.
+	raft *raft.RawNode
+	// members is raft's configuration, as of membersIndex.
+	members      []state.Member
+	voters       []uint64
+	membersIndex uint64
+	// termStart is the index of the first entry of this node's leadership.
+	termStart uint64
+	// ledTerm is the last term in which a leader was seen.
+	ledTerm uint64
+	// refusedTerm is the last term in which this node was refused a vote.
+	refusedTerm uint64
+	// committedTerm is that of the last entry handed to the applier.
+	committedTerm uint64
+
+	proposals map[uint64]proposal
+	polls     polls
+	// lastHeard is when each peer last sent a raft message of the current term.
+	lastHeard map[uint64]time.Time
+	// offers is when each follower was last told that it needs a file.
+	offers   map[uint64]offer
+	transfer transfer
+	// refills serve the followers that need old entries. refillsDue is set when that may have changed.
+	refills    map[uint64]*refill
+	refillsDue bool
+	lastUpkeep time.Time
+	// stuckTicks counts the ticks for which the applier has stood at lastApplied with work to do.
+	lastApplied uint64
+	stuckTicks  int
+	// needlessAck is set while raft handles an append that only moves the commit index.
+	needlessAck bool
+	// encoded spares the leader encoding the same entries for each follower.
+	encoded encoder
+	// deferred holds the appends that wait behind a swap.
+	deferred []*raftpb.Message
+}
+
+// New prepares a node and registers its services with the network.
+func New(o Options) (*Node, error) {
+	n := &Node{
+		Options:         o,
+		id:              o.Store.Identity().Member,
+		metrics:         newMetrics(o.Metrics),
+		nextTick:        time.NewTimer(o.HeartbeatInterval),
+		joined:          make(chan struct{}),
+		changingMembers: make(chan struct{}, 1),
+		proposals:       map[uint64]proposal{},
+		polls:           polls{waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
+		lastHeard:       map[uint64]time.Time{},
+		offers:          map[uint64]offer{},
+		refills:         map[uint64]*refill{},
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	var err error
+	if n.peers, err = loadPeers(o.Store.Log); err != nil {
+		return nil, err
+	}
+	n.links = newLinks(n)
+	n.writer = newWriter(n)
+	n.storage = &storage{node: n}
+	o.Network.Handle(peer.Raft, n.serveLink)
+	o.Network.HandleCall(peer.CallStanding, n.serveStanding)
+	o.Network.HandleCall(peer.CallAdmit, n.serveAdmit)
+	return n, nil
+}
+
+// Run takes part in the cluster until ctx ends, or until the node cannot go
+// on: its disk failed or is in doubt, or it was removed.
+func (n *Node) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { n.stop(context.Canceled) })()
+	if err := n.run(); err != nil {
+		n.stop(err)
+	}
+	n.finish()
+	if err := context.Cause(n.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// finish frees what a stopped node holds.
+func (n *Node) finish() {
+	n.mu.Lock()
+	n.halt()
+	n.mu.Unlock()
+	n.Routes.Set(route.Route{})
+	n.links.close()
+	n.tasks.Wait()
+	n.transfer.discard()
+}
+
+func (n *Node) run() error {
+	if err := n.join(); err != nil {
+		return err
+	}
+	close(n.joined)
+	if err := n.awaitVetting(); err != nil {
+		return err
+	}
+	n.tasks.Go(n.writer.run)
+	if err := n.startRaft(); err != nil {
+		return err
+	}
+	n.keepTime()
+	return nil
+}
+
+// Limits on what raft keeps in flight.
+const (
+	maxMessageBytes  = 1 << 20
+	maxInflightCount = 1024
+	// maxInflightBytes is what a heartbeat may queue behind: 40 ms at 200 MB/s.
+	maxInflightBytes = 8 << 20
+	maxApplyingBytes = 4 << 20
+	// maxUnappliedBytes is a backstop: writes are refused well before it.
+	maxUnappliedBytes = 256 << 20
+)
+
+func (n *Node) startRaft() error {
+	members, applied, err := n.Store.Members()
+	if err != nil {
+		return err
+	}
+	n.storage.initial = confState(members)
+	n.storage.handed.Store(applied)
+	raw, err := raft.NewRawNode(&raft.Config{
+		ID:                        n.id,
+		HeartbeatTick:             1,
+		ElectionTick:              int(n.ElectionTimeout / n.HeartbeatInterval),
+		Storage:                   n.storage,
+		Applied:                   applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxUncommittedEntriesSize: maxUnappliedBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(n.Logger),
+	})
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	n.raft, n.members, n.voters, n.membersIndex = raw, members, confState(members).GetVoters(), applied
+	n.mu.Unlock()
+	n.drive(func() {
+		n.publishRoute()
+		n.hurryElection(raft.None, campaignDelay)
+	})
+	return nil
+}
+
+// Status is a member's own account of its place in raft.
+type Status struct {
+	Committed uint64
+	Learner   bool
+}
+
+// Status returns the node's state now.
+func (n *Node) Status() Status {
+	status := Status{Learner: true}
+	n.drive(func() { status = Status{Committed: n.raft.BasicStatus().GetCommit(), Learner: n.isLearner()} })
+	return status
+}

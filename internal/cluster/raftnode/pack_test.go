@@ -1,0 +1,89 @@
+package raftnode
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func packedFrame(m *raftpb.Message) []byte {
+	head := &raftpb.Message{Type: m.Type, Index: m.Index}
+	frame, _ := new(peer.Packer).Pack(packedHead(appendMessage(nil, head)), appendMessage(nil, &raftpb.Message{Entries: m.Entries}))
+	return frame
+}
+
+func textAppend() *raftpb.Message {
+	entries := []*raftpb.Entry{{Index: new(uint64(8)), Data: bytes.Repeat([]byte("text"), peer.LeastPacked)}, {Index: new(uint64(9))}}
+	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(7)), Entries: entries}
+}
+
+func TestPackedFrameDecodesWholeOrNotAtAll(t *testing.T) {
+	want := textAppend()
+	frame := packedFrame(want)
+	if got, _, err := decodeFrame(frame); err != nil || !proto.Equal(got, want) || len(frame) > peer.LeastPacked {
+		t.Fatalf("a frame of %d bytes gave %v, %v", len(frame), got, err)
+	}
+	for n := range frame {
+		if _, _, err := decodeFrame(slices.Clone(frame[:n])); err == nil {
+			t.Errorf("its first %d bytes were taken for a message", n)
+		}
+	}
+}
+
+func TestReportOfAnEarlierVersionSaysNothingIsLate(t *testing.T) {
+	sent := report{Applied: 7, Audit: Audit{1, 2}, Late: [delays]bool{true, true}}
+	frame := sent.frame()
+	_, got, err := decodeFrame(frame)
+	must(t, err)
+	storetest.Equal(t, "report", got, sent)
+	_, got, err = decodeFrame(frame[:len(frame)-len(sent.Late)])
+	must(t, err)
+	storetest.Equal(t, "earlier report", got, report{Applied: 7, Audit: Audit{1, 2}})
+}
+
+type addressedConn struct {
+	net.Conn
+	ip net.IP
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.ip} }
+
+func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
+	from := func(ip net.IP, hello greeting) *inlet {
+		return &inlet{conn: &peer.Conn{Conn: addressedConn{ip: ip}}, hello: hello}
+	}
+	near, far := net.IPv4(127, 0, 0, 1), net.IPv4(192, 0, 2, 1)
+	storetest.Equal(t, "a peer that has not greeted", (*inlet)(nil).worthPacking(), false)
+	storetest.Equal(t, "an earlier version", from(far, greeting{}).worthPacking(), false)
+	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthPacking(), false)
+	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthPacking(), true)
+	secure := from(far, greeting{Unpacks: true})
+	secure.conn.Conn = tls.Server(secure.conn.Conn, nil)
+	storetest.Equal(t, "a peer under TLS", secure.unpacks(), false)
+}
+
+func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {
+	r := newRig(t)
+	var e encoder
+	for i, size := range []int{4 * peer.LeastPacked, 3 * peer.LeastPacked, peer.LeastPacked / 2} {
+		m := textAppend()
+		m.Entries[0].Data = bytes.Repeat([]byte{byte(i)}, size)
+		for _, mayPack := range []bool{true, false, true} {
+			storetest.Equal(t, "sent", e.send(r.links.outbox(2), m, mayPack), true)
+			got := <-r.heard[2]
+			for got.GetType() != raftpb.MsgApp {
+				got = <-r.heard[2]
+			}
+			storetest.Equal(t, "arrived as it was sent", proto.Equal(got, m), true)
+		}
+		storetest.Equal(t, "packed", len(e.packed) > 0, size >= peer.LeastPacked)
+	}
+}

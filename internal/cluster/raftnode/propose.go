@@ -1,0 +1,146 @@
+package raftnode
+
+import (
+	"context"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+)
+
+var (
+	// ErrNotLeader is a definite refusal: nothing happened, and the request
+	// may be sent again, to whoever leads by then.
+	ErrNotLeader = rpctypes.ErrGRPCNotLeader
+	// errUnknown means that a proposal may or may not take effect.
+	errUnknown = rpctypes.ErrGRPCTimeout
+)
+
+// proposal is a request that waits for the entry at its index.
+type proposal struct {
+	term uint64
+	done func(state.Result)
+}
+
+// Propose replicates commands in one batch, and returns their results once
+// they are applied here. Both the error and a result's can be ErrNotLeader.
+func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
+	entries := make([]*raftpb.Entry, len(commands))
+	for i, command := range commands {
+		entries[i] = &raftpb.Entry{Data: command}
+	}
+	return n.propose(ctx, entries, func(raft.BasicStatus) error { return nil })
+}
+
+// propose lets vet refuse the entries, in the very state in which the leader would take them.
+func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
+	var (
+		results  = make([]state.Result, len(entries))
+		finished = make(chan struct{})
+		missing  atomic.Int64
+		refusal  = ErrNotLeader
+	)
+	missing.Store(int64(len(entries)))
+	n.drive(func() {
+		status, first := n.raft.BasicStatus(), n.Store.LastIndex()+1
+		if status.RaftState != raft.StateLeader {
+			return
+		}
+		if refusal = vet(status); refusal != nil {
+			return
+		}
+		if n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.id, Entries: entries}) != nil {
+			refusal = ErrNotLeader
+			return
+		}
+		for i := range entries {
+			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
+				results[i] = r
+				if missing.Add(-1) == 0 {
+					close(finished)
+				}
+			}})
+		}
+	})
+	if refusal != nil {
+		return nil, refusal
+	}
+	select {
+	case <-finished:
+		return results, nil
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	n.metrics.proposalsFailed.Add(float64(len(entries)))
+	return nil, errUnknown
+}
+
+func (n *Node) await(index uint64, p proposal) {
+	// An entry that was overwritten here may survive on a peer, and win yet.
+	if earlier, ok := n.proposals[index]; ok {
+		earlier.done(state.Result{Err: errUnknown})
+	}
+	n.proposals[index] = p
+}
+
+// apply hands committed entries to the applier.
+func (n *Node) apply(m *raftpb.Message) {
+	entries := make([]apply.Entry, len(m.GetEntries()))
+	for i, e := range m.GetEntries() {
+		entries[i] = ToApply(e)
+		p, ok := n.proposals[e.GetIndex()]
+		if !ok {
+			continue
+		}
+		delete(n.proposals, e.GetIndex())
+		// Another leader's entry took the index, or raft blanked a second
+		// membership change: the proposal can never be applied.
+		if p.term != e.GetTerm() || len(e.GetData()) == 0 {
+			p.done(state.Result{Err: ErrNotLeader})
+		} else {
+			entries[i].Done = p.done
+		}
+	}
+	n.refuseProposalsBefore(entries[len(entries)-1].Term)
+	last := entries[len(entries)-1].Index
+	n.storage.handed.Store(last)
+	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
+		n.storage.readAhead()
+		n.drive(func() {
+			if members != nil {
+				n.reconfigure(members, last)
+			}
+			for _, response := range m.GetResponses() {
+				n.step(response)
+			}
+		})
+	})
+}
+
+// refuseProposalsBefore ends the proposals that an entry of this term has shut
+// out by committing ahead of them: terms never fall along a log.
+func (n *Node) refuseProposalsBefore(term uint64) {
+	if term == n.committedTerm {
+		return
+	}
+	n.committedTerm = term
+	for index, p := range n.proposals {
+		if p.term < term {
+			delete(n.proposals, index)
+			p.done(state.Result{Err: ErrNotLeader})
+		}
+	}
+}
+
+// abandonRequests gives up on all that waits for raft.
+func (n *Node) abandonRequests() {
+	n.polls.abandon()
+	for _, p := range n.proposals {
+		p.done(state.Result{Err: errUnknown})
+	}
+	clear(n.proposals)
+}

@@ -1,0 +1,123 @@
+package raftnode
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// The state machine decides membership, and raft's configuration follows it.
+// A change travels in a configuration entry only so that raft lets just one be
+// under way, and does not campaign with one unapplied.
+
+// farewellDelay lets a removed leader tell the others that the removal is committed.
+const farewellDelay = time.Second
+
+func packMemberChange(command state.Command) (*raftpb.Entry, error) {
+	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: command})
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, err
+}
+
+// ToApply returns the command in a log entry.
+func ToApply(e *raftpb.Entry) apply.Entry {
+	entry := apply.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Command: e.GetData()}
+	if e.GetType() == raftpb.EntryConfChange {
+		var change raftpb.ConfChange
+		_ = proto.Unmarshal(e.GetData(), &change) // the leader's raft has decoded it before
+		entry.Command = change.GetContext()
+	}
+	return entry
+}
+
+func confState(members []state.Member) *raftpb.ConfState {
+	conf := new(raftpb.ConfState)
+	for _, m := range members {
+		if m.Learner {
+			conf.Learners = append(conf.Learners, m.ID)
+		} else {
+			conf.Voters = append(conf.Voters, m.ID)
+		}
+	}
+	return conf
+}
+
+// reconfigure brings raft in line with the membership applied at index.
+func (n *Node) reconfigure(members []state.Member, index uint64) {
+	if index <= n.membersIndex {
+		return // a swapped-in file has overtaken these entries
+	}
+	change := func(kind raftpb.ConfChangeType, id uint64) {
+		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &id})
+	}
+	for _, m := range members {
+		switch old, known := findMember(n.members, m.ID); {
+		case !m.Learner && (!known || old.Learner):
+			change(raftpb.ConfChangeAddNode, m.ID)
+		case !known:
+			change(raftpb.ConfChangeAddLearnerNode, m.ID)
+		}
+	}
+	for _, old := range n.members {
+		if _, stays := findMember(members, old.ID); !stays {
+			change(raftpb.ConfChangeRemoveNode, old.ID)
+		}
+	}
+	n.adoptMembers(members, index)
+}
+
+// adoptMembers tells everything but raft of a new membership.
+func (n *Node) adoptMembers(members []state.Member, index uint64) {
+	for _, old := range n.members {
+		if _, stays := findMember(members, old.ID); !stays {
+			n.peers.forget(old.ID)
+			delete(n.lastHeard, old.ID)
+			delete(n.polls.heard, old.ID)
+		}
+	}
+	n.members, n.voters, n.membersIndex = members, confState(members).GetVoters(), index
+	n.peers.membership.Store(&roster{members, index})
+	n.links.setMembers(members, index)
+	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {
+		n.tasks.Go(func() {
+			wait.Sleep(n.ctx, farewellDelay)
+			n.stop(err)
+		})
+		return
+	}
+	n.tasks.Go(func() {
+		err := n.Store.UpdateIdentity(func(id *datadir.Identity) { id.Members = n.peers.membership.Load().members })
+		if err != nil {
+			n.Logger.Warn("cannot note the new membership; the storage file still has it", "error", err)
+		}
+	})
+}
+
+func (n *Node) isLearner() bool {
+	self, listed := findMember(n.members, n.id)
+	return !listed || self.Learner
+}
+
+func findMember(members []state.Member, id uint64) (state.Member, bool) {
+	return firstMember(members, func(m state.Member) bool { return m.ID == id })
+}
+
+// memberAt returns the member that has any of these peer URLs.
+func memberAt(members []state.Member, peerURLs []string) (state.Member, bool) {
+	return firstMember(members, func(m state.Member) bool {
+		return slices.ContainsFunc(m.PeerURLs, func(url string) bool { return slices.Contains(peerURLs, url) })
+	})
+}
+
+func firstMember(members []state.Member, matches func(state.Member) bool) (state.Member, bool) {
+	if i := slices.IndexFunc(members, matches); i >= 0 {
+		return members[i], true
+	}
+	return state.Member{}, false
+}

@@ -1,0 +1,182 @@
+package raftnode
+
+// A follower that needs entries which have left the leader's memory is refilled:
+//
+//  1. Raft finds no entries in storage, and sends empty appends meanwhile.
+//  2. A goroutine reads the entries and sends them as ordinary appends, on a
+//     connection of its own. So neither the reads nor the bytes hold up a
+//     heartbeat, a poll or another follower.
+//  3. The follower acknowledges to raft, which moves its progress on. Once that
+//     reaches the entries in memory, raft sends them itself and the refill ends.
+//
+// Each append is one that raft could have sent: a leader's log only grows, and
+// the refill checks after each read that the node still leads in the same term.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// refillBytes is one append, which the follower takes inside its own drive.
+	refillBytes = 256 << 10
+	// refillWindow appends may be unacknowledged: 200 MB/s at a round trip of 20 ms.
+	refillWindow = 16
+	// refillNudge is how long a refill waits before it sends an empty append, which
+	// keeps its connection open and is rejected if earlier ones were dropped.
+	refillNudge = 250 * time.Millisecond
+)
+
+// refill sends old entries to one follower, during one term.
+type refill struct {
+	to, term uint64
+	// match is how far the follower has acknowledged, and moved is raised with it.
+	match  atomic.Uint64
+	moved  wait.Signal
+	cancel context.CancelFunc
+}
+
+// steerRefills keeps a refill running for each follower that raft has nothing more to send to.
+func (n *Node) steerRefills() {
+	n.refillsDue = false
+	status, starved := n.raft.BasicStatus(), map[uint64]uint64{}
+	if status.RaftState == raft.StateLeader {
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if id != n.id && p.State == tracker.StateReplicate && p.Next == p.Match+1 && n.Store.Log.OnDiskOnly(p.Next) {
+				starved[id] = p.Match
+			}
+		})
+	}
+	for id, r := range n.refills {
+		if _, still := starved[id]; !still || r.term != status.GetTerm() {
+			r.cancel()
+			delete(n.refills, id)
+		}
+	}
+	for id, match := range starved {
+		if r := n.refills[id]; r == nil {
+			n.startRefill(id, status.GetTerm(), match)
+		} else if r.match.Swap(match) != match {
+			r.moved.Raise()
+		}
+	}
+}
+
+func (n *Node) startRefill(to, term, match uint64) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	r := &refill{to: to, term: term, moved: wait.NewSignal(), cancel: cancel}
+	r.match.Store(match)
+	n.refills[to] = r
+	n.tasks.Go(func() {
+		defer cancel()
+		for ctx.Err() == nil {
+			if err := n.connectRefill(ctx, r); err != nil && ctx.Err() == nil { // a former leader's log may be gone
+				n.stop(fmt.Errorf("read the log: %w", err))
+			}
+			wait.Sleep(ctx, redialPause)
+		}
+	})
+}
+
+// connectRefill runs a refill for the life of one connection. A follower that takes
+// no new connection, perhaps for want of descriptors, is refilled on its link.
+func (n *Node) connectRefill(ctx context.Context, r *refill) error {
+	address, ok := n.links.address(r.to)
+	if !ok {
+		return nil
+	}
+	hello := n.greeting()
+	hello.Refill = true
+	conn, err := n.greet(ctx, address, hello)
+	if err != nil {
+		return n.runRefill(ctx, r, n.links.sendMessage)
+	}
+	outbox := peer.NewOutbox(conn, outboxBytes)
+	defer outbox.Close()
+	n.tasks.Go(conn.AwaitClose)
+	var encoded encoder
+	return n.runRefill(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).unpacks()) })
+}
+
+// runRefill sends appends until one is refused or ctx ends. Its error is the disk's.
+func (n *Node) runRefill(ctx context.Context, r *refill, send func(*raftpb.Message) bool) error {
+	var (
+		sent     uint64   // the last index that is on its way
+		inFlight []uint64 // where each unacknowledged append ends
+	)
+	for ctx.Err() == nil {
+		match, last := r.match.Load(), n.Store.LastIndex()
+		for len(inFlight) > 0 && inFlight[0] <= match {
+			inFlight = inFlight[1:]
+		}
+		sent = max(sent, match)
+		if len(inFlight) == refillWindow || sent >= last {
+			if r.awaitMove(ctx) {
+				continue
+			}
+			last = sent // a nudge has no entries
+		}
+		entries, err := n.Store.Log.Entries(sent+1, last+1, refillBytes)
+		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if m := n.refillAppend(r, sent, entries); m == nil || !send(m) {
+			return nil
+		}
+		if len(entries) > 0 {
+			sent += uint64(len(entries))
+			inFlight = append(inFlight, sent)
+		}
+	}
+	return nil
+}
+
+// awaitMove reports false if it is time for a nudge.
+func (r *refill) awaitMove(ctx context.Context) bool {
+	select {
+	case <-r.moved:
+	case <-ctx.Done():
+	case <-time.After(refillNudge):
+		return false
+	}
+	return true
+}
+
+// refillAppend returns the append of the entries that follow prev, or nil if the
+// log may have changed since the refill began.
+func (n *Node) refillAppend(r *refill, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
+	n.drive(func() {
+		status := n.raft.BasicStatus()
+		prevTerm, err := n.Store.Log.Term(prev)
+		if err == nil && status.RaftState == raft.StateLeader && status.GetTerm() == r.term {
+			m = &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), From: &n.id, To: &r.to, Term: &r.term,
+				Index: &prev, LogTerm: &prevTerm, Entries: entries, Commit: new(status.GetCommit()),
+			}
+		}
+	})
+	return m
+}
+
+// skipCommitted makes an append that straddles the follower's commit index start
+// there, as the leader could have sent it. Raft would drop it whole, and reject all
+// that follow. Such an append comes when raft takes over from a refill.
+func skipCommitted(m *raftpb.Message, commit uint64) {
+	if m.GetType() != raftpb.MsgApp || commit <= m.GetIndex() || commit-m.GetIndex() >= uint64(len(m.GetEntries())) {
+		return
+	}
+	known := commit - m.GetIndex()
+	m.Index, m.LogTerm, m.Entries = &commit, m.Entries[known-1].Term, m.Entries[known:]
+}

@@ -1,0 +1,103 @@
+package raftnode
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// readAheadBytes is what the applier takes at a time from a backlog on disk:
+// about 10 ms of its work.
+const readAheadBytes = 1 << 20
+
+// storage shows the log to raft, which reads it inside drive. Entries that have
+// left memory are read outside: by a refill for a follower (see refill.go), and by
+// readAhead for the applier.
+type storage struct {
+	node *Node
+	// initial is the membership at the index that raft starts from.
+	initial *raftpb.ConfState
+	// applying is set while raft collects entries for the applier.
+	applying bool
+	// handed is the last index that raft has given to the applier.
+	handed atomic.Uint64
+	// ahead holds committed entries that raft is about to ask for.
+	ahead atomic.Pointer[[]*raftpb.Entry]
+}
+
+func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.node.Store.Log.HardState(), s.initial, nil
+}
+
+// Entries returns nothing when a leader wants old entries for a follower. Raft
+// then sends an empty append, as it does when the follower's window is full.
+func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	n := s.node
+	entries, err := n.Store.Log.Recent(lo, hi, maxSize)
+	switch {
+	case err != nil || len(entries) > 0:
+		return entries, err
+	case s.applying:
+		return s.forApplier(lo, hi)
+	case n.raft.BasicStatus().RaftState == raft.StateLeader:
+		n.refillsDue = true
+		return nil, nil
+	}
+	return s.read(lo, hi, maxSize) // a node that is told to campaign looks for membership changes
+}
+
+// forApplier must return an entry, so the first of a backlog is read here.
+// Raft then waits for the applier, which reads ahead before it reports.
+func (s *storage) forApplier(lo, hi uint64) ([]*raftpb.Entry, error) {
+	if ahead := s.ahead.Swap(nil); ahead != nil && (*ahead)[0].GetIndex() == lo {
+		return (*ahead)[:min(uint64(len(*ahead)), hi-lo)], nil
+	}
+	return s.read(lo, lo+1, 0)
+}
+
+// read stops the node on an unreadable entry. Raft must not go on without it,
+// so the error unwinds to drive.
+func (s *storage) read(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.node.Store.Log.Entries(lo, hi, maxSize)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		panic(unreadable{err})
+	}
+	return entries, err
+}
+
+// readAhead fetches the applier's next entries if they have left memory. The
+// applier calls it, outside drive. They are committed, so they cannot change.
+func (s *storage) readAhead() {
+	log, next := s.node.Store.Log, s.handed.Load()+1
+	if !log.OnDiskOnly(next) {
+		s.ahead.Store(nil)
+		return
+	}
+	if ahead := s.ahead.Load(); ahead != nil && (*ahead)[0].GetIndex() == next {
+		return
+	}
+	// After a failure, raft's own read meets it again.
+	if entries, _ := log.Entries(next, log.HardState().GetCommit()+1, readAheadBytes); len(entries) > 0 {
+		s.ahead.Store(&entries)
+	}
+}
+
+func (s *storage) Term(index uint64) (uint64, error) { return s.node.Store.Log.Term(index) }
+func (s *storage) FirstIndex() (uint64, error)       { return s.node.Store.Log.FirstIndex() }
+func (s *storage) LastIndex() (uint64, error)        { return s.node.Store.Log.LastIndex() }
+
+// Snapshot names no file, only the oldest index from which the log can
+// continue. The follower fetches a file at least that new (see transfer.go).
+func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
+	index := s.node.Store.FirstIndex() - 1
+	term, err := s.node.Store.Log.Term(index)
+	if err != nil || index == 0 {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}}, nil
+}
+
+// unreadable is the panic that carries a failed read out through raft.
+type unreadable struct{ err error }

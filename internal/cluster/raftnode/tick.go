@@ -1,0 +1,96 @@
+package raftnode
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// keepTime ticks until the node stops. The ticks that a paused process missed
+// are not made up for, so a pause does not end in an election.
+func (n *Node) keepTime() {
+	n.nextTick.Reset(n.HeartbeatInterval)
+	defer n.nextTick.Stop()
+	for {
+		select {
+		case <-n.nextTick.C:
+			n.nextTick.Reset(n.HeartbeatInterval)
+			n.drive(func() {
+				n.tickClocks()
+				n.upkeep()
+			})
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// tickWithLeader lets a heartbeat stand in for a follower's tick, which halves
+// its wake-ups while it is idle.
+func (n *Node) tickWithLeader() {
+	n.nextTick.Reset(n.HeartbeatInterval * 3 / 2)
+	if time.Since(n.lastUpkeep) > n.HeartbeatInterval/2 {
+		n.upkeep()
+	}
+}
+
+// tickClocks moves raft's clocks on, but takes no silence for a peer's that is
+// this node's own. In a process that is short of processors, timers fire on
+// time while the goroutines that read sockets wait behind thousands of others.
+func (n *Node) tickClocks() {
+	status := n.raft.BasicStatus()
+	unheard := func(id uint64) bool {
+		return time.Since(n.lastHeard[id]) > 2*n.HeartbeatInterval && n.inlet(id).backlogged()
+	}
+	// A response without a context tells raft only that its sender is alive.
+	alive := func(from, to uint64) *raftpb.Message {
+		return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &to, Term: new(status.GetTerm())}
+	}
+	switch {
+	case status.RaftState == raft.StateLeader:
+		for _, id := range n.voters {
+			if id != n.id && unheard(id) {
+				n.step(alive(id, n.id))
+			}
+		}
+	case status.Lead != raft.None && unheard(status.Lead):
+		n.send(alive(n.id, status.Lead))
+		return
+	}
+	n.raft.Tick()
+}
+
+// upkeep is the work that is due about once a heartbeat.
+func (n *Node) upkeep() {
+	n.lastUpkeep = time.Now()
+	n.refillsDue = n.refillsDue || len(n.refills) > 0
+	n.settle()
+	status := n.raft.BasicStatus()
+	n.inTouch.Store(n.heardFromCluster(status))
+	if status.RaftState == raft.StateLeader {
+		n.expireOffers()
+		n.promoteLearners(status)
+		n.handOverIfStalled()
+	}
+	n.steerTransfer(status)
+	n.trim()
+	n.publishRoute()
+	n.announce()
+	n.countLate()
+	if n.peers.saveNote() {
+		n.writer.syncSoon()
+	}
+	n.metrics.observe(status, len(n.proposals), n.isLearner())
+}
+
+func (n *Node) trim() {
+	if n.transfer.swapping {
+		return
+	}
+	hold := min(n.peers.hold(), n.Hold())
+	for _, o := range n.offers {
+		hold = min(hold, o.index)
+	}
+	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), hold)
+}

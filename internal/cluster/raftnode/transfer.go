@@ -1,0 +1,273 @@
+package raftnode
+
+// A follower that needs entries which the leader has trimmed gets a file:
+//
+//  1. The leader offers: its MsgSnap carries only the oldest index that would do.
+//  2. The follower fetches a file that new from any peer that is up to date,
+//     while every voter holds its log for it. Leaders may change meanwhile.
+//  3. It shows raft the staged file as a MsgSnap from the current leader.
+//  4. Only if raft hands that snapshot back does the writer swap the file in.
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/snapshot"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// offerLifetime is how long the leader waits before it probes again. The
+	// follower reports nothing back, so no lost report can wedge it.
+	offerLifetime = 500 * time.Millisecond
+	// A failed fetch is tried again after a pause that grows between these.
+	minFetchPause = 50 * time.Millisecond
+	maxFetchPause = 2 * time.Second
+	// helperPauses is how many redials a fetch waits before it settles for the leader.
+	helperPauses = 6
+)
+
+// offer is the leader's note that it told a follower to fetch a file.
+type offer struct {
+	index uint64
+	at    time.Time
+}
+
+func (n *Node) offerFile(m *raftpb.Message) {
+	if n.links.sendMessage(m) {
+		n.offers[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
+	} else {
+		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (n *Node) expireOffers() {
+	for to, o := range n.offers {
+		if time.Since(o.at) > offerLifetime {
+			delete(n.offers, to)
+			n.raft.ReportSnapshot(to, raft.SnapshotFailure)
+		}
+	}
+}
+
+// transfer is the follower's side. At most one file is on its way at a time.
+type transfer struct {
+	// needs is the oldest index that a file may have, or zero if none is needed.
+	needs uint64
+	// cancel is set while a file is being fetched.
+	cancel context.CancelFunc
+	// staged waits for raft's answer, and accepted for the writer.
+	staged, accepted *fetchedFile
+	// swapping is set from raft's acceptance until the file is published.
+	swapping bool
+	// replaying is set from then until the log has caught up with the peers'.
+	replaying bool
+}
+
+type fetchedFile struct {
+	snapshot.File
+	members []state.Member
+	// append is raft's order to store the file.
+	append *raftpb.Message
+}
+
+func (t *transfer) busy() bool { return t.cancel != nil || t.staged != nil || t.swapping }
+
+func (t *transfer) takeAccepted() *fetchedFile {
+	file := t.accepted
+	t.accepted = nil
+	return file
+}
+
+func (t *transfer) discard() {
+	for _, file := range []*fetchedFile{t.staged, t.accepted} {
+		if file != nil {
+			file.Discard()
+		}
+	}
+}
+
+// takeOffer handles the leader's MsgSnap, which raft itself never sees.
+func (n *Node) takeOffer(m *raftpb.Message) {
+	status, oldest := n.raft.BasicStatus(), m.GetSnapshot().GetMetadata()
+	if m.GetTerm() < status.GetTerm() || n.transfer.swapping {
+		return
+	}
+	term, err := n.Store.Log.Term(oldest.GetIndex())
+	if oldest.GetIndex() <= status.GetCommit() || err == nil && term == oldest.GetTerm() {
+		// The leader is mistaken, perhaps for a lost acknowledgement. An empty
+		// append at that index makes raft tell it.
+		n.step(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: m.From, To: m.To, Term: m.Term,
+			Index: oldest.Index, LogTerm: oldest.Term, Commit: oldest.Index,
+		})
+		return
+	}
+	if n.transfer.busy() {
+		return
+	}
+	// Raft only takes a file whose membership lists this node.
+	needs := max(oldest.GetIndex(), n.Store.Identity().Since)
+	ctx, cancel := context.WithCancel(n.ctx)
+	n.transfer.needs, n.transfer.cancel = needs, cancel
+	n.Logger.Info("behind the trimmed log: fetching a file", "have", status.GetCommit(), "need", needs)
+	n.announce()
+	n.tasks.Go(func() {
+		defer cancel()
+		file := n.fetch(ctx, needs)
+		running := n.drive(func() {
+			n.transfer.cancel, n.transfer.staged = nil, file
+			n.steerTransfer(n.raft.BasicStatus())
+		})
+		if !running && file != nil {
+			file.Discard()
+		}
+	})
+}
+
+// fetch tries one donor after another. It returns nil only if ctx ends.
+func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
+	n.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
+	start := rand.IntN(1 << 16)
+	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
+		if donor, ok := n.pickDonor(start, attempt); ok {
+			file, err := n.fetchFrom(ctx, donor, needs)
+			if err == nil {
+				return file
+			}
+			if ctx.Err() == nil {
+				n.Logger.Warn("fetching a file failed; trying again", "donor", donor.URL, "error", err)
+			}
+		}
+		if !wait.Sleep(ctx, pause) {
+			return nil
+		}
+	}
+}
+
+// awaitHelper pauses a few times for a follower to report. After a partition,
+// the leader's link may be back a few redials before the followers'.
+func (n *Node) awaitHelper(pause func() bool) {
+	for pauses := 0; pauses < helperPauses && len(n.Helpers()) == 0 && pause(); {
+		pauses++
+	}
+}
+
+// pickDonor goes through the followers that are up to date, and then the
+// leader, whose disk and link every write depends on.
+func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
+	followers := n.Helpers()
+	if attempt%(len(followers)+1) < len(followers) {
+		return followers[(start+attempt)%len(followers)], true
+	}
+	way, _ := n.Routes.Get()
+	return way.Upstream, way.Upstream.URL != ""
+}
+
+func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
+	n.setDonor(donor.Member)
+	defer n.setDonor(raft.None)
+	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
+	if err != nil {
+		return nil, err
+	}
+	members, err := state.Members(file.View())
+	if err != nil {
+		file.Discard()
+		return nil, err
+	}
+	return &fetchedFile{File: file, members: members}, nil
+}
+
+func (n *Node) setDonor(id uint64) {
+	n.peers.donor.Store(id)
+	n.chooseHelpers()
+}
+
+// steerTransfer moves the transfer on, as far as raft's state allows.
+func (n *Node) steerTransfer(status raft.BasicStatus) {
+	t := &n.transfer
+	switch {
+	case t.cancel != nil && status.GetCommit() >= t.needs:
+		t.cancel() // a new leader had the entries after all
+	case t.staged != nil:
+		n.showFile(status)
+	case t.replaying && n.Store.LastIndex() >= n.peers.newestApplied():
+		t.replaying = false
+		n.Logger.Info("caught up after the swap", "index", n.Store.LastIndex())
+	}
+}
+
+// showFile lets raft decide on the staged file.
+func (n *Node) showFile(status raft.BasicStatus) {
+	file, mark := n.transfer.staged, n.transfer.staged.Mark()
+	// The leader takes the acknowledgement on trust. One from a term older than
+	// the donor's might lack entries that the file has.
+	if status.Lead == raft.None || status.GetTerm() < file.DonorTerm {
+		return
+	}
+	if status.Lead != n.id {
+		n.step(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: &status.Lead, To: &n.id, Term: new(status.GetTerm()),
+			Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+				Index: &mark.Index, Term: &mark.Term, ConfState: confState(file.members),
+			}},
+		})
+		n.settle()
+	}
+	if n.transfer.staged != nil {
+		n.Logger.Info("the fetched file is no longer needed", "index", mark.Index)
+		n.transfer.staged = nil
+		n.tasks.Go(func() { file.Discard() })
+	}
+}
+
+// beginSwap takes raft's order to store the staged file. Later appends wait.
+func (n *Node) beginSwap(m *raftpb.Message) {
+	t := &n.transfer
+	if index := m.GetSnapshot().GetMetadata().GetIndex(); t.staged == nil || t.staged.Mark().Index != index {
+		panic(fmt.Sprintf("raft accepted a snapshot at index %d that is not staged", index))
+	}
+	t.staged.append = m
+	t.accepted, t.staged, t.swapping = t.staged, nil, true
+	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
+	n.storage.handed.Store(t.accepted.Mark().Index)
+	n.abandonRequests()
+	// The new commit index must not reach the disk beside the old log, whose
+	// last entries may be ones that lost.
+	if hard := hardState(m); hard != nil {
+		hard.Commit = new(n.Store.Log.HardState().GetCommit())
+		n.writer.append(nil, hard)
+	}
+	n.writer.syncSoon()
+}
+
+// endSwap runs once the file is durable and published.
+func (n *Node) endSwap(file *fetchedFile) {
+	n.transfer = transfer{replaying: true}
+	file.append.Snapshot = nil
+	waiting := append([]*raftpb.Message{file.append}, n.deferred...)
+	n.deferred = nil
+	for _, m := range waiting {
+		n.append(m)
+	}
+}
+
+// needsLogAfter returns the index after which peers should keep their logs
+// for this node, or zero.
+func (n *Node) needsLogAfter() uint64 {
+	switch t := &n.transfer; {
+	case t.busy():
+		return t.needs
+	case t.replaying:
+		return n.writer.synced.Load()
+	}
+	return 0
+}

@@ -1,0 +1,60 @@
+package raftnode
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// After a partition, a peer's report can arrive before the news that it leads.
+func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
+	r := newRig(t)
+	r.hearReport(2, 1, report{Current: true})
+	r.hearReport(3, 1, report{Current: true})
+	storetest.Equal(t, "helpers while no leader is known", len(r.Helpers()), 2)
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	for start := range 2 {
+		first, _ := r.pickDonor(start, 0)
+		storetest.Equal(t, "first donor", first.Member, 3)
+		second, _ := r.pickDonor(start, 1)
+		storetest.Equal(t, "second donor", second.Member, 2)
+	}
+}
+
+func TestAFetchWaitsForAFollowerToReport(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	r.hearReport(2, 1, report{Current: true})
+	pauses := 0
+	r.awaitHelper(func() bool {
+		if pauses++; pauses == 2 {
+			r.hearReport(3, 1, report{Current: true})
+		}
+		return true
+	})
+	storetest.Equal(t, "pauses until a follower reports", pauses, 2)
+}
+
+func TestAFetchSettlesForTheLeader(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	pauses := 0
+	r.awaitHelper(func() bool { pauses++; return true })
+	storetest.Equal(t, "pauses", pauses, helperPauses)
+	donor, _ := r.pickDonor(0, 0)
+	storetest.Equal(t, "donor", donor.Member, 2)
+}
+
+func TestTheDonorIsAHelperOnlyIfThereIsNoOther(t *testing.T) {
+	r := newRig(t)
+	r.hearReport(2, 1, report{Current: true})
+	r.setDonor(2)
+	storetest.Equal(t, "the only helper", r.Helpers()[0].Member, 2)
+	r.hearReport(3, 1, report{Current: true})
+	storetest.Equal(t, "helpers", len(r.Helpers()), 1)
+	storetest.Equal(t, "the other helper", r.Helpers()[0].Member, 3)
+	r.setDonor(0)
+	storetest.Equal(t, "helpers after the transfer", len(r.Helpers()), 2)
+}

@@ -1,0 +1,151 @@
+package raftnode
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// writer syncs the log, and holds back each message until the log that it
+// speaks for is durable. One sync covers all that arrived during the last.
+// Its methods, but for run, are called inside drive.
+type writer struct {
+	node *Node
+	wake wait.Signal
+	// synced is the log's last index as of the last sync.
+	synced atomic.Uint64
+
+	term, vote uint64
+	dirty      bool              // the log has something that must be synced
+	since      time.Time         // when the running sync began; zero if none is
+	held       []*raftpb.Message // waiting for the next sync
+	covered    []*raftpb.Message // waiting for the running one
+}
+
+func newWriter(n *Node) *writer {
+	w := &writer{node: n, wake: wait.NewSignal()}
+	w.synced.Store(n.Store.LastIndex())
+	return w
+}
+
+// append adds to the log. A new commit index alone is not worth a sync: it can
+// be learned again.
+func (w *writer) append(entries []*raftpb.Entry, hard *raftpb.HardState) {
+	voted := hard != nil && (hard.GetTerm() != w.term || hard.GetVote() != w.vote)
+	if voted {
+		w.term, w.vote = hard.GetTerm(), hard.GetVote()
+	}
+	if len(entries) > 0 || hard != nil {
+		w.node.Store.Log.Append(entries, hard)
+	}
+	if len(entries) > 0 || voted {
+		w.syncSoon()
+	}
+}
+
+func (w *writer) syncSoon() {
+	w.dirty = true
+	w.wake.Raise()
+}
+
+// afterSync sends messages once everything appended so far is durable.
+func (w *writer) afterSync(messages []*raftpb.Message) {
+	switch {
+	case w.dirty:
+		w.held = hold(w.held, messages)
+	case !w.since.IsZero():
+		w.covered = hold(w.covered, messages)
+	default:
+		w.release(messages)
+	}
+}
+
+func (w *writer) release(messages []*raftpb.Message) {
+	for _, m := range messages {
+		w.node.send(m)
+	}
+}
+
+// hold adds messages to those that wait, keeping one of each kind for each peer
+// and term: the furthest acknowledgement, or else the latest. So a disk that
+// has stalled costs no memory, however often the leader asks.
+func hold(waiting, messages []*raftpb.Message) []*raftpb.Message {
+	for _, m := range messages {
+		i := slices.IndexFunc(waiting, func(w *raftpb.Message) bool {
+			return w.GetType() == m.GetType() && w.GetTo() == m.GetTo() && w.GetTerm() == m.GetTerm() && w.GetReject() == m.GetReject()
+		})
+		if i < 0 {
+			waiting = append(waiting, m)
+		} else if m.GetReject() || m.GetIndex() >= waiting[i].GetIndex() {
+			waiting[i] = m
+		}
+	}
+	return waiting
+}
+
+// stalledFor returns how long the running sync has taken.
+func (w *writer) stalledFor() time.Duration {
+	if w.since.IsZero() {
+		return 0
+	}
+	return time.Since(w.since)
+}
+
+func (w *writer) run() {
+	for {
+		select {
+		case <-w.node.ctx.Done():
+			return
+		case <-w.wake:
+		}
+		if err := w.sync(); err != nil {
+			w.node.stop(fmt.Errorf("write the log: %w", err))
+			return
+		}
+	}
+}
+
+// sync does one sync, or the swap that stands in for it.
+func (w *writer) sync() error {
+	n := w.node
+	var (
+		dirty bool
+		file  *fetchedFile
+	)
+	n.drive(func() {
+		if dirty = w.dirty; dirty {
+			w.dirty, w.since, w.covered, w.held = false, time.Now(), w.held, nil
+			file = n.transfer.takeAccepted()
+		}
+	})
+	if !dirty {
+		return nil
+	}
+	last := n.Store.LastIndex()
+	var err error
+	if file == nil {
+		err = n.Store.SyncLog(n.ctx)
+	} else {
+		last = file.Mark().Index
+		err = n.Store.Swap(n.ctx, file.Staged)
+	}
+	if err != nil {
+		return err
+	}
+	w.synced.Store(last)
+	n.drive(func() {
+		covered := w.covered
+		w.since, w.covered = time.Time{}, nil
+		n.announce()
+		w.release(covered)
+		if file != nil {
+			n.endSwap(file)
+		}
+	})
+	return nil
+}

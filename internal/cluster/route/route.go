@@ -1,0 +1,78 @@
+// Package route says where a replica sends the requests that it cannot decide
+// itself: to the leader for a voter, and up the tree for a read replica.
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+)
+
+// Route is the way to the leader, as known at one moment.
+type Route struct {
+	// Leader is zero while there is none.
+	Leader, Term uint64
+	// Leading is set on the leader itself.
+	Leading bool
+	// Upstream is the next hop. Its URL is empty while there is none.
+	Upstream peer.Address
+	// Voter is the hop after that, for a read replica two hops from a voter.
+	Voter peer.Address
+}
+
+// Table holds the current Route. Create one with NewTable.
+type Table struct {
+	mu      sync.Mutex
+	current atomic.Pointer[entry]
+}
+
+type entry struct {
+	route Route
+	// led is when there last was a leader, if there is none now.
+	led      time.Time
+	validity context.Context
+	expire   context.CancelFunc
+}
+
+// NewTable returns a Table with no way to a leader.
+func NewTable() *Table {
+	t := new(Table)
+	t.store(Route{})
+	return t
+}
+
+// Get returns the route, and a context that ends when the route changes.
+func (t *Table) Get() (Route, context.Context) {
+	e := t.current.Load()
+	return e.route, e.validity
+}
+
+// LeaderlessFor returns how long there has been no leader, or zero if there is one.
+func (t *Table) LeaderlessFor() time.Duration {
+	if e := t.current.Load(); e.route.Leader == 0 {
+		return time.Since(e.led)
+	}
+	return 0
+}
+
+// Set replaces the route, if r differs from it.
+func (t *Table) Set(r Route) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.current.Load(); old.route != r {
+		t.store(r)
+		old.expire()
+	}
+}
+
+func (t *Table) store(r Route) {
+	validity, expire := context.WithCancel(context.Background())
+	led := time.Now()
+	if old := t.current.Load(); old != nil && old.route.Leader == 0 {
+		led = old.led
+	}
+	t.current.Store(&entry{r, led, validity, expire})
+}

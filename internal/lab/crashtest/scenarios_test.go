@@ -1,0 +1,225 @@
+//go:build crashpoints
+
+package crashtest
+
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/vfs/fault"
+)
+
+// A point is one pass of a step.
+type point struct {
+	step string
+	skip int
+}
+
+// A scenario takes the victim through some steps. A new step in the server
+// belongs in the points of a scenario that reaches it.
+type scenario struct {
+	name   string
+	voters int
+	points []point
+	// prepare runs on a healthy disk. What it returns runs once the fault is
+	// set, leads to the points, and must put up with the victim's death.
+	prepare func(*rig) (trigger func())
+	// resume, if set, is what an operator does after the fault.
+	resume func(*rig)
+	// newMember says that the victim is meant to come back under a new ID.
+	newMember bool
+}
+
+// at returns the first pass of each step.
+func at(steps ...string) []point { return passes(1, steps...) }
+
+// passes returns the first n passes of each step.
+func passes(n int, steps ...string) (points []point) {
+	for _, step := range steps {
+		for skip := range n {
+			points = append(points, point{step, skip})
+		}
+	}
+	return points
+}
+
+// The steps that vfs.WriteFile and vfs.Mkdir derive from one name.
+func writeFile(s string) []string {
+	return []string{s + ".create", s + ".write", s + ".sync", s + ".rename", s + ".syncdir"}
+}
+func mkdir(s string) []string { return []string{s, s + ".syncdir"} }
+
+var (
+	batchSteps   = []string{"log.write", "log.sync", "log.mark"}
+	segmentSteps = []string{
+		"log.segment.discard", "log.segment.create", "log.segment.fill", "log.segment.header",
+		"log.segment.sync", "log.segment.rename", "log.segment.syncdir",
+	}
+	trimSteps = []string{"log.trim.mark", "log.trim.sync", "log.trim.remove"}
+)
+
+func scenarios() []scenario {
+	return slices.Concat(startScenarios(), servingScenarios(), swapScenarios(), restoreScenarios())
+}
+
+// A sole voter has no peer to make up for what it loses, so it is the stricter
+// test wherever one voter reaches the step.
+func startScenarios() []scenario {
+	firstStart := func(r *rig) func() { return r.start }
+	return []scenario{
+		{name: "first start", voters: 1, prepare: firstStart, points: slices.Concat(
+			at(mkdir("datadir.layout")...), at(writeFile("log.open.marks")...), at(segmentSteps...), at(batchSteps...),
+			passes(2, "open.create"), at("open.rename", "open.syncdir", "flush.commit"), passes(2, writeFile("identity.write")...),
+		)},
+		{name: "founding", voters: 3, prepare: firstStart, points: slices.Concat(
+			passes(3, "identity.write.rename", "identity.write.syncdir"), passes(2, "log.sync"), at("flush.commit"),
+		)},
+		{name: "recovery of an unsynced batch", voters: 1, prepare: afterDeath("log.write", false), points: at(
+			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.sync", "open.syncdir",
+			"log.open.remove", "log.open.syncdir", "log.open.rewrite", "log.open.sync",
+		)},
+		{name: "recovery of a torn batch", voters: 1, prepare: afterDeath("log.write", true), points: at("log.cut", "log.cut.sync")},
+		{name: "recovery of a trim", voters: 1, prepare: dieInTrim, points: at("log.trim.mark", "log.trim.sync", "log.open.remove")},
+		{name: "rejoin from a copy", voters: 3, prepare: restoreCopy, newMember: true, points: slices.Concat(
+			at("rejoin.rename", "rejoin.syncdir", "rejoin.drop", "install.rename"), passes(2, "identity.write.rename", "log.sync"),
+		)},
+	}
+}
+
+func servingScenarios() []scenario {
+	steady := func(r *rig) func() { r.serve(); return func() {} }
+	return []scenario{
+		{name: "sole voter", voters: 1, prepare: steady, points: slices.Concat(
+			at(batchSteps...), at(segmentSteps...), at(trimSteps...), at("flush.commit"),
+		)},
+		{name: "leader", voters: 3, points: at("log.write", "log.sync", "flush.commit"), prepare: func(r *rig) func() {
+			r.serve()
+			r.victim = r.leader()
+			return func() {}
+		}},
+		{name: "shutdown", voters: 1, points: at("log.close"), prepare: func(r *rig) func() {
+			r.serve()
+			return func() { _ = r.victim.Terminate(r.t.Context()) }
+		}},
+	}
+}
+
+func swapScenarios() []scenario {
+	return []scenario{
+		{name: "install", voters: 3, prepare: fallBehind, points: slices.Concat(
+			at("stage.create", "stage.write", "stage.writeback", "stage.extend", "stage.sync"),
+			at("install.rename", "install.syncdir", "retire.remove", "log.trim.remove"), passes(2, batchSteps...),
+		)},
+		{name: "install over a divergent log", voters: 3, prepare: diverge, points: slices.Concat(
+			at("install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
+		)},
+		{name: "install on a read replica", voters: 1, prepare: followAndFallBehind, points: slices.Concat(
+			at("stage.sync", "install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
+		)},
+		{name: "recovery of an install", voters: 3, prepare: dieInInstall, points: at("open.syncdir", "open.remove", "log.write", "log.sync")},
+		{name: "defragmentation", voters: 1, prepare: defragment(0), points: slices.Concat(
+			passes(2, "defrag.create"), at("defrag.write", "defrag.sync", "defrag.rename", "defrag.syncdir", "retire.remove"),
+		)},
+		{name: "retiring a large file", voters: 1, prepare: retireLargeFile, points: at("retire.truncate")},
+	}
+}
+
+// dieAfter runs trigger, and waits until the victim has died just after a step.
+func (r *rig) dieAfter(step string, trigger func()) {
+	r.set(fault.Plan{Rules: []fault.Rule{{Step: step, Action: fault.Die, After: true}}})
+	trigger()
+	r.awaitFired(step)
+	r.awaitExit()
+}
+
+// afterDeath prepares the restart that follows a death just after a step.
+func afterDeath(step string, torn bool) func(*rig) func() {
+	return func(r *rig) func() {
+		r.serve()
+		r.stopLoad() // so that the batch is a write, which spans many sectors
+		r.dieAfter(step, func() { _, _ = r.ledger.write(r.t.Context(), r.victim, valueBytes) })
+		if torn {
+			r.must(r.disk().TornPowerCut(1))
+		}
+		return r.start
+	}
+}
+
+// dieInTrim leaves segments that only an unsynced mark disowns.
+func dieInTrim(r *rig) func() {
+	r.dieAfter("log.trim.mark", r.start)
+	return r.start
+}
+
+func restoreCopy(r *rig) func() {
+	r.serve()
+	r.victim.Kill()
+	r.copyDisk()
+	return r.start
+}
+
+func fallBehind(r *rig) func() {
+	r.serve()
+	r.lag()
+	return r.start
+}
+
+func followAndFallBehind(r *rig) func() {
+	r.serve()
+	r.addDisk(filepath.Join(filepath.Dir(r.victim.DataDir), "replica-2"))
+	follower, err := r.AddReadReplica()
+	r.must(err)
+	r.victim = follower
+	r.converge()
+	return fallBehind(r)
+}
+
+// diverge leaves a former leader with entries that were never committed, and
+// that reach past the file which it will be sent.
+func diverge(r *rig) func() {
+	r.serve()
+	r.stopLoad()
+	r.victim = r.leader()
+	led, err := r.victim.Status(r.t.Context())
+	r.must(err)
+	r.KillAll()
+	end := r.appendUnsent(1000, led.RaftTerm)
+	r.must(r.other(r.victim).Start())
+	r.must(r.other(r.other(r.victim)).Start())
+	r.lag()
+	status, err := r.other(r.victim).Status(r.t.Context())
+	r.must(err)
+	if end <= status.RaftAppliedIndex {
+		r.t.Fatalf("the old log ends at %d, and so does not reach past %d", end, status.RaftAppliedIndex)
+	}
+	return r.start
+}
+
+// dieInInstall leaves two generations, and a log that belongs to the older.
+func dieInInstall(r *rig) func() {
+	r.dieAfter("install.rename", fallBehind(r))
+	return r.start
+}
+
+func defragment(megabytes int) func(*rig) func() {
+	return func(r *rig) func() {
+		r.serve()
+		r.write(r.victim, megabytes, 1<<20)
+		r.write(r.victim, trimEvery, valueBytes)
+		return func() { _ = r.defragment() }
+	}
+}
+
+// retireLargeFile reaches the freeing of a file in pieces. That is skipped for a
+// file with a second link, so the shadow's link goes while the removal waits.
+func retireLargeFile(r *rig) func() {
+	trigger := defragment(36)(r)
+	old, err := backend.NewestFile(r.live().State())
+	r.must(err)
+	r.set(fault.Plan{Rules: []fault.Rule{{Step: "retire.remove", Action: fault.Stall}}})
+	trigger()
+	r.awaitFired("retire.remove")
+	r.must(r.disk().Unlink(filepath.Base(old)))
+	return func() {}
+}

@@ -1,0 +1,29 @@
+// Package backend is the handle in front of a replica's storage file, and the
+// place where that file is swapped for another.
+//
+// A generation is one bbolt file with its own name and its own flusher. A View
+// is one state at one applied index: a commit of a generation's file, under
+// the changes not yet flushed to it. The Handle publishes one View at a time.
+//
+// To follow a swap, read swap.go. It rests on these invariants:
+//
+//  1. A View never changes. A read pins one and reads nothing else, so it
+//     copies no buffer, takes no lock and cannot see two files.
+//  2. Only the applier changes the published state, by Batch.Publish and
+//     Handle.Install. A batch is therefore wholly before a swap, and covered
+//     by the snapshot, or wholly after it, and in the new generation.
+//  3. A file has one writer, its flusher. Compaction and defragmentation are
+//     steps that the flusher takes on its own file, so they cannot reach
+//     another, and a swap cancels them without waiting.
+//  4. The Mark is committed in the same transaction as the data it describes.
+//  5. Generation numbers only grow. After a crash the highest is the state.
+//  6. Handle.mu is never held across I/O or a wait.
+//  7. A file is closed only after its last pin is released.
+//
+// The flusher's loop is generation.run. rest.go says when it flushes, pace.go
+// when compaction gets a step, and deferral.go and thin.go which pages it can
+// leave unwritten. A swap can be followed without them.
+//
+// Every entry in a file has a checksum. Damage of any kind is reported as
+// vfs.ErrDamaged, to the reader that met it and once to Options.Fail.
+package backend

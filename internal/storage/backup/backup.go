@@ -1,0 +1,108 @@
+// Package backup writes backups, and turns a backup or a snapshot of etcd into
+// a data directory.
+//
+// Both kinds of file have one outer form, which is what `etcdctl snapshot save`
+// expects: a bbolt image, whose length is a multiple of 512, and then its SHA-256.
+//
+// Invariants:
+//
+//  1. The source file is only read.
+//  2. A restore that fails leaves nothing behind, and one that is killed leaves
+//     nothing that a replica would start from.
+//  3. One file and one set of options give one logical state, so the members of
+//     a cluster can each restore for themselves.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+const sectorSize = 512
+
+var errNoDigest = errors.New("it does not end in a checksum, so it is truncated or is not a snapshot " +
+	"(for a database file copied from a data directory, pass --skip-hash-check)")
+
+// Size returns how many bytes Write will write.
+func Size(c *backend.Checkpoint) int64 { return c.Size() + sha256.Size }
+
+// Write writes a checkpoint as a backup. The checksum comes last, and only if
+// the whole file passed verification, so a failed backup never looks complete.
+func Write(w io.Writer, c *backend.Checkpoint) error {
+	digest := sha256.New()
+	if _, err := c.WriteTo(io.MultiWriter(digest, w)); err != nil {
+		return err
+	}
+	_, err := w.Write(digest.Sum(nil))
+	return err
+}
+
+// A source is an open backup or etcd snapshot.
+type source struct {
+	file   *os.File
+	size   int64  // of the image
+	digest []byte // of the image, as computed
+}
+
+// openSource opens a file and reads it through to check its checksum.
+func openSource(ctx context.Context, path string, skipHashCheck bool) (*source, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &source{file: file}
+	if err := s.check(ctx, skipHashCheck); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return s, nil
+}
+
+func (s *source) check(ctx context.Context, skipHashCheck bool) error {
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return errors.New("it is not a regular file")
+	}
+	stored := make([]byte, sha256.Size)
+	if s.size = info.Size(); s.size%sectorSize == sha256.Size {
+		s.size -= sha256.Size
+		if _, err := s.file.ReadAt(stored, s.size); err != nil {
+			return err
+		}
+	} else if !skipHashCheck {
+		return errNoDigest
+	}
+	digest := sha256.New()
+	if err := s.copyTo(ctx, digest); err != nil {
+		return err
+	}
+	if s.digest = digest.Sum(nil); !skipHashCheck && !bytes.Equal(s.digest, stored) {
+		return fmt.Errorf("%w: its checksum does not match its contents", vfs.ErrDamaged)
+	}
+	return nil
+}
+
+// copyTo writes the image to w.
+func (s *source) copyTo(ctx context.Context, w io.Writer) error {
+	const piece = 16 << 20 // between looks at ctx
+	image := io.NewSectionReader(s.file, 0, s.size)
+	for left := s.size; left > 0; left -= piece {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(w, image, min(left, piece)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// Status describes a backup or an etcd snapshot. Where `etcdutl snapshot status`
+// has the same field, the JSON name is the same.
+type Status struct {
+	// Hash is the start of the file's SHA-256. It tells copies of a file apart.
+	Hash            uint32 `json:"hash"`
+	Revision        int64  `json:"revision"`
+	CompactRevision int64  `json:"compactRevision"`
+	Keys            int64  `json:"totalKey"` // that exist at Revision
+	Size            int64  `json:"totalSize"`
+	Format          string `json:"format"`
+}
+
+// Inspect checks a whole file and describes it.
+func Inspect(ctx context.Context, path string, skipHashCheck bool) (Status, error) {
+	s, err := openSource(ctx, path, skipHashCheck)
+	if err != nil {
+		return Status{}, fmt.Errorf("cannot read %s: %w", path, err)
+	}
+	defer s.file.Close()
+	status := Status{Hash: binary.BigEndian.Uint32(s.digest), Size: s.size}
+	err = s.read(
+		func() error { return status.readBackup(ctx, path) },
+		func(f etcdFile) error { return status.readEtcd(ctx, f) })
+	if err != nil {
+		return Status{}, fmt.Errorf("cannot read %s: %w", path, err)
+	}
+	return status, nil
+}
+
+func (s *Status) readBackup(ctx context.Context, path string) (err error) {
+	image, err := backend.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, image.Close()) }()
+	if err := image.Verify(ctx); err != nil {
+		return err
+	}
+	all, err := state.Query(ctx, image, state.Server, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
+	if err != nil {
+		return err
+	}
+	s.Format, s.Keys = "swapline", all.(*pb.RangeResponse).Count
+	s.Revision, s.CompactRevision = image.Mark().Revision, image.Mark().Floor
+	return nil
+}
+
+func (s *Status) readEtcd(ctx context.Context, f etcdFile) error {
+	s.Format = "etcd " + cmp.Or(f.version(), "3.5 or earlier")
+	s.Revision, s.CompactRevision = max(f.floor(), 1), f.floor()
+	live := map[string]struct{}{}
+	err := f.changes(func(kv *mvccpb.KeyValue, _ uint32) error {
+		s.Revision = max(s.Revision, kv.ModRevision)
+		if kv.Version == 0 {
+			delete(live, string(kv.Key))
+		} else {
+			live[string(kv.Key)] = struct{}{}
+		}
+		return ctx.Err()
+	})
+	s.Keys = int64(len(live))
+	return err
+}

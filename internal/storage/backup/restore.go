@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// Options say how to restore. Every member of a cluster must use the same.
+type Options struct {
+	// SkipHashCheck accepts a file whose final checksum is missing or wrong.
+	SkipHashCheck bool
+	// By default the founding raises the revision and compacts there, so that
+	// clients never see it go back, and their watches end instead of resuming
+	// over a history that has changed. BumpRevision raises it by just this much.
+	BumpRevision uint64
+	// KeepRevision is for a file that has every write that a client has seen.
+	KeepRevision bool
+	// Founders maps each voter's name to its peer URLs. If it is empty, the
+	// flags of `swapline serve` say.
+	Founders map[string][]string
+}
+
+const (
+	stepClear  vfs.Step = "restore.clear"
+	stepRename vfs.Step = "restore.rename"
+	stepSync   vfs.Step = "restore.syncdir"
+
+	// unfinished holds a restore until one rename makes it the live disk.
+	unfinished = "restoring"
+	lockName   = "lock"
+)
+
+// Restore makes a data directory from which a member will found a new cluster,
+// out of a backup or a snapshot of etcd. The directory must be empty or missing.
+// It returns the mark of the restored state.
+func Restore(ctx context.Context, path, dataDir string, opts Options) (mark backend.Mark, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("cannot restore %s: %w", path, err)
+		}
+	}()
+	if err := requireEmpty(dataDir); err != nil {
+		return mark, err
+	}
+	s, err := openSource(ctx, path, opts.SkipHashCheck)
+	if err != nil {
+		return mark, err
+	}
+	defer s.file.Close()
+	created := missingDirs(dataDir)
+	dir, err := datadir.Open(dataDir)
+	if err != nil {
+		return mark, err
+	}
+	defer dir.Close()
+	if err := requireEmpty(dataDir); err != nil { // again, now that it is locked
+		return mark, err
+	}
+	if mark, err = s.restoreInto(ctx, dir, opts); err != nil {
+		for _, ours := range []string{filepath.Join(dataDir, unfinished), string(dir.Live()), filepath.Join(dataDir, lockName)} {
+			err = errors.Join(err, os.RemoveAll(ours))
+		}
+		for _, path := range created {
+			_ = os.Remove(path) // unless something else has been put there
+		}
+	}
+	return mark, err
+}
+
+// requireEmpty allows for what a killed restore leaves, and for the root of a
+// file system.
+func requireEmpty(dataDir string) error {
+	entries, err := os.ReadDir(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		if !slices.Contains([]string{unfinished, lockName, "lost+found"}, e.Name()) {
+			return fmt.Errorf("%s is not empty: move it aside, or give another --data-dir", dataDir)
+		}
+	}
+	return err
+}
+
+// missingDirs lists path and those of its parents that do not exist, deepest first.
+func missingDirs(path string) (missing []string) {
+	for path = filepath.Clean(path); !datadir.Disk(path).Exists(); path = filepath.Dir(path) {
+		missing = append(missing, path)
+	}
+	return missing
+}
+
+func (s *source) restoreInto(ctx context.Context, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
+	work := datadir.Disk(filepath.Join(dir.Path(), unfinished))
+	if err := vfs.RemoveAll(stepClear, string(work)); err != nil {
+		return mark, err
+	}
+	if err := s.buildState(ctx, work.State(), opts); err != nil {
+		return mark, err
+	}
+	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision && opts.BumpRevision == 0}
+	if mark, err = work.MakeSeed(ctx, seed); err != nil {
+		return mark, err
+	}
+	if err := vfs.Rename(stepRename, string(work), string(dir.Live())); err != nil {
+		return mark, err
+	}
+	return mark, vfs.SyncDir(stepSync, dir.Path())
+}
+
+// buildState fills dir, which must be new, with one state file.
+func (s *source) buildState(ctx context.Context, dir string, opts Options) (err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	h, err := backend.Open(backend.Options{
+		Dir: dir, Quota: s.size, Sweep: state.Sweep, Fail: fail,
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.Close()) }()
+	err = s.read(
+		func() error { return s.install(ctx, h) },
+		func(f etcdFile) error { return f.importInto(ctx, h, s.digest) })
+	if err != nil {
+		return err
+	}
+	if err := bump(h, opts.BumpRevision); err != nil {
+		return err
+	}
+	return h.Flush(ctx)
+}
+
+// install takes a backup in as a replica takes a snapshot, verifying every entry.
+func (s *source) install(ctx context.Context, h *backend.Handle) error {
+	staging, err := h.Stage(s.size)
+	if err != nil {
+		return err
+	}
+	defer staging.Discard()
+	if err := s.copyTo(ctx, staging); err != nil {
+		return err
+	}
+	staged, err := staging.Finish(ctx)
+	if err != nil {
+		return err
+	}
+	defer staged.Discard()
+	if err := staged.Commit(); err != nil {
+		return err
+	}
+	h.Install(staged)
+	return nil
+}
+
+func bump(h *backend.Handle, by uint64) error {
+	if by == 0 {
+		return nil
+	}
+	const highest = math.MaxInt64 / 2 // leaves room for every later write
+	b := h.Begin()
+	mark := b.Mark()
+	if by > highest || mark.Revision > highest-int64(by) {
+		return errors.New("--bump-revision is too large")
+	}
+	state.SkipTo(b, mark.Revision+int64(by))
+	b.Publish()
+	return nil
+}

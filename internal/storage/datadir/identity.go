@@ -1,0 +1,106 @@
+package datadir
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+const identityVersion = 1
+
+// Identity says which member of which cluster a disk is.
+type Identity struct {
+	// Member is drawn at random when the disk is created. Cluster is zero
+	// until the disk has founded or joined one.
+	Member, Cluster uint64
+	// Since is a log index at which the membership listed Member.
+	Since uint64
+	// Members is the last membership seen: whom to call when the storage file
+	// is blank or cannot be trusted.
+	Members []state.Member `json:",omitempty"`
+	// Founding is kept by founders, for fellow founders that ask late.
+	Founding *Founding `json:",omitempty"`
+	// Seed marks a storage file that waits to start a new cluster.
+	Seed *Seed `json:",omitempty"`
+	// Genesis is set until the founding has been written to the storage file.
+	Genesis bool `json:",omitempty"`
+	// ReadReplica marks a disk that is outside raft.
+	ReadReplica bool `json:",omitempty"`
+}
+
+// Founding records who started a cluster, and from which contents.
+type Founding struct {
+	Members  []state.Member
+	Contents Contents
+	// Revision, unless it is zero, is where the cluster starts, with no history.
+	Revision int64 `json:",omitempty"`
+}
+
+// Seed describes a restored backup or an accepted disk.
+type Seed struct {
+	Contents Contents
+	// Peers maps each founder's name to its peer URLs. When empty, the
+	// replica's flags say.
+	Peers map[string][]string `json:",omitempty"`
+	// Raise has the cluster start above any revision that clients have seen,
+	// as the file may lack writes that were acknowledged.
+	Raise bool `json:",omitempty"`
+}
+
+// Contents identifies what a storage file holds. It is zero for a blank file.
+type Contents struct{ Term, Index, Hash uint64 }
+
+// Compare orders contents as raft orders logs, the most advanced last.
+func (c Contents) Compare(other Contents) int {
+	return cmp.Or(cmp.Compare(c.Term, other.Term), cmp.Compare(c.Index, other.Index), cmp.Compare(c.Hash, other.Hash))
+}
+
+// NewID draws a member or cluster ID. It is never zero, nor one of the two
+// highest numbers, which raft keeps for itself.
+func NewID() uint64 { return 1 + rand.Uint64N(1<<64-3) }
+
+// envelope is the file's outer form.
+type envelope struct {
+	Version  int
+	Checksum uint32
+	Identity json.RawMessage
+}
+
+func (d Disk) identityPath() string { return filepath.Join(string(d), "identity.json") }
+
+// Identity reads the disk's identity. It returns fs.ErrNotExist if there is none.
+func (d Disk) Identity() (Identity, error) {
+	data, err := os.ReadFile(d.identityPath())
+	if err != nil {
+		return Identity{}, err
+	}
+	var file envelope
+	if json.Unmarshal(data, &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Identity) || file.Version == 0 {
+		return Identity{}, fmt.Errorf("%s: %w", d.identityPath(), vfs.ErrDamaged)
+	}
+	if file.Version != identityVersion {
+		return Identity{}, fmt.Errorf("%s has version %d, and this build reads %d: %w", d.identityPath(), file.Version, identityVersion, vfs.ErrVersion)
+	}
+	var id Identity
+	return id, json.Unmarshal(file.Identity, &id)
+}
+
+// SaveIdentity replaces the disk's identity, atomically and durably.
+func (d Disk) SaveIdentity(id Identity) error {
+	body, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(envelope{Version: identityVersion, Checksum: crc32.ChecksumIEEE(body), Identity: body})
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile("identity.write", d.identityPath(), append(data, '\n'))
+}

@@ -1,0 +1,159 @@
+package raftlog
+
+import (
+	"fmt"
+	"sort"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+const (
+	// spanBytes trades memory against reading: 512 MB of log take under 1 MB of
+	// spans, and a lookup reads about this much more than it needs.
+	spanBytes = 32 << 10
+
+	// tailBytes of committed entries stay in memory, and all later ones. That is
+	// over half a second of 6,000 1 KB writes a second, so healthy followers
+	// never cause a read.
+	tailBytes = 4 << 20
+
+	// entryMemory is what an entry takes in memory besides its data.
+	entryMemory = 128
+)
+
+// terms lists where each term starts, in ascending order.
+type terms []position
+
+// position names an entry.
+type position struct{ index, term uint64 }
+
+// upTo counts the terms that start at or before index.
+func (t terms) upTo(index uint64) int {
+	return sort.Search(len(t), func(i int) bool { return t[i].index > index })
+}
+
+func (t terms) at(index uint64) uint64 { return t[t.upTo(index)-1].term }
+
+func (t *terms) add(index, term uint64) {
+	if (*t)[len(*t)-1].term != term {
+		*t = append(*t, position{index, term})
+	}
+}
+
+// cut drops the terms of entries after index.
+func (t *terms) cut(index uint64) { *t = (*t)[:t.upTo(index)] }
+
+// forget drops the terms of entries before index.
+func (t *terms) forget(index uint64) { *t = (*t)[t.upTo(index)-1:] }
+
+// span is a run of frames in one segment. The frames hold consecutive entries
+// up to last, and perhaps more that have since been replaced.
+type span struct {
+	segment    *segment
+	start, end int64
+	last       uint64
+}
+
+// read adds the span's entries in [lo, hi) to out.
+func (s span) read(lo, hi uint64, out *page) error {
+	data := make([]byte, s.end-s.start)
+	if err := s.segment.readAt(data, s.start); err != nil {
+		return err
+	}
+	hi = min(hi, s.last+1)
+	for at := s.start; at < s.end && !out.full; {
+		f, ok := s.segment.decodeFrame(data[at-s.start:], at)
+		if !ok || !f.collect(lo, hi, out) {
+			return fmt.Errorf("%s: frame at byte %d: %w", s.segment.path, at, vfs.ErrDamaged)
+		}
+		at = f.end
+	}
+	return nil
+}
+
+// spans finds entries on disk. It is in ascending order.
+type spans []span
+
+// before counts the spans that end before index.
+func (s spans) before(index uint64) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].last >= index })
+}
+
+func (s spans) holding(index uint64) span { return s[s.before(index)] }
+
+// forget drops the spans that hold nothing after index.
+func (s *spans) forget(index uint64) { *s = (*s)[s.before(index+1):] }
+
+// add records a durable frame, whose entries replace those after f.prev.
+func (s *spans) add(in *segment, f *frame) {
+	last := f.prev.index + f.count
+	if n := len(*s); n > 0 {
+		top := &(*s)[n-1]
+		switch {
+		case top.last > f.prev.index:
+			i := s.before(f.prev.index)
+			(*s)[i].last = f.prev.index
+			*s = (*s)[:i+1]
+		case top.segment == in && top.end == f.start && top.end-top.start < spanBytes:
+			top.end, top.last = f.end, last
+			return
+		}
+	}
+	if f.count > 0 {
+		*s = append(*s, span{segment: in, start: f.start, end: f.end, last: last})
+	}
+}
+
+// tail holds consecutive entries that end at the log's last index.
+type tail struct {
+	entries []*raftpb.Entry
+	bytes   int
+}
+
+func (t *tail) has(index uint64) bool {
+	return len(t.entries) > 0 && index >= t.entries[0].GetIndex()
+}
+
+// from returns the entries from index on.
+func (t *tail) from(index uint64) []*raftpb.Entry {
+	if !t.has(index) {
+		return t.entries
+	}
+	return t.entries[index-t.entries[0].GetIndex():]
+}
+
+func (t *tail) add(e *raftpb.Entry) {
+	t.entries = append(t.entries, e)
+	t.bytes += entryMemory + len(e.GetData())
+}
+
+// cut drops the entries after index.
+func (t *tail) cut(index uint64) {
+	gone := t.from(index + 1)
+	t.entries = t.entries[:len(t.entries)-len(gone)]
+	t.drop(gone)
+}
+
+// shrink drops the entries up to done, and those up to stable that do not fit.
+// Those after commit take no room: raft bounds them, and has yet to use them.
+func (t *tail) shrink(done, stable, commit uint64) {
+	room := tailBytes + memoryOf(t.from(commit+1))
+	for t.has(done) || t.has(stable) && t.bytes > room {
+		t.drop(t.entries[:1])
+		t.entries = t.entries[1:]
+	}
+}
+
+func (t *tail) drop(gone []*raftpb.Entry) {
+	t.bytes -= memoryOf(gone)
+	clear(gone)
+}
+
+func memoryOf(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += entryMemory + len(e.GetData())
+	}
+	return bytes
+}

@@ -1,0 +1,172 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// Options configure a [Log].
+type Options struct {
+	Dir string
+
+	// AllowCopy opens a log that would fail with [ErrCopied]. A replica must
+	// not vote with such a log.
+	AllowCopy bool
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Open opens the log in a directory, or creates an empty one. It checks every
+// batch and drops a torn last one. It fails with [vfs.ErrDamaged] if anything
+// that was synced is missing or wrong, and then changes no segment.
+func Open(opts Options) (*Log, error) {
+	dir := filepath.Clean(opts.Dir)
+	if err := vfs.Mkdir(stepMkdir, dir); err != nil {
+		return nil, err
+	}
+	marks, err := openMarks(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{
+		logger: opts.Logger,
+		marks:  marks,
+		keeper: &keeper{dir: dir, marks: marks, logger: opts.Logger, wake: wait.NewSignal()},
+		terms:  terms{{}},
+	}
+	if err := l.load(dir, opts.AllowCopy); err != nil {
+		return nil, errors.Join(fmt.Errorf("open log: %w", err), l.keeper.close(), marks.file.Close())
+	}
+	l.metrics = newMetrics(opts.Metrics)
+	l.keeper.start()
+	return l, nil
+}
+
+func (l *Log) load(dir string, allowCopy bool) error {
+	synced, err := l.marks.get(markSynced)
+	if err != nil {
+		return err
+	}
+	leftovers, err := l.openSegments(dir, allowCopy, synced)
+	if err != nil {
+		return err
+	}
+	r := replay{log: l}
+	if err := r.run(l.keeper.segments, synced); err != nil {
+		return err
+	}
+	if err := l.removeLeftovers(dir, leftovers); err != nil {
+		return err
+	}
+	w := &l.writer
+	if w.batch > synced {
+		if err := w.secure(r.lastStart); err != nil {
+			return err
+		}
+	}
+	if w.soiled {
+		l.logger.Info("dropping a log batch that was never synced", "segment", w.segment.path, "offset", w.end)
+		return w.cut()
+	}
+	return nil
+}
+
+func segmentPaths(dir string) ([]string, error) {
+	names, err := os.ReadDir(dir)
+	var paths []string
+	for _, name := range names {
+		if filepath.Ext(name.Name()) == segmentSuffix {
+			paths = append(paths, filepath.Join(dir, name.Name()))
+		}
+	}
+	return paths, err
+}
+
+// openSegments gives the keeper an unbroken row of one or more segments. It
+// returns the paths of those that had been freed.
+func (l *Log) openSegments(dir string, allowCopy bool, synced uint64) (freed []string, err error) {
+	next, err := l.marks.get(markOldest)
+	if err != nil {
+		return nil, err
+	}
+	paths, err := segmentPaths(dir)
+	if err != nil {
+		return nil, err
+	}
+	k := l.keeper
+	for _, path := range paths {
+		if len(k.segments) == 0 && path < segmentPath(dir, next) {
+			freed = append(freed, path)
+			continue
+		}
+		s, err := openSegment(path, allowCopy)
+		if err != nil {
+			return nil, err
+		}
+		k.segments = append(k.segments, s)
+		if next != 0 && s.number != next {
+			return nil, fmt.Errorf("%s is missing: %w", segmentPath(dir, next), vfs.ErrDamaged)
+		}
+		next = s.number + 1
+	}
+	if len(k.segments) > 0 {
+		return freed, nil
+	}
+	if synced > 0 || next > 1 {
+		return nil, fmt.Errorf("%s has lost its segments: %w", dir, vfs.ErrDamaged)
+	}
+	first, err := createSegment(context.Background(), dir, 1, minSegmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	k.segments = []*segment{first}
+	return freed, nil
+}
+
+// removeLeftovers removes the freed segments at paths, and the segments that hold no batch.
+func (l *Log) removeLeftovers(dir string, paths []string) error {
+	k := l.keeper
+	if len(paths) > 0 { // the run that freed them may have died before it synced the mark
+		if err := l.marks.keepFrom(k.segments[0].number); err != nil {
+			return err
+		}
+	}
+	paths = append(paths, filepath.Join(dir, spareName))
+	for last := len(k.segments) - 1; k.segments[last] != l.writer.segment; last-- {
+		unused := k.segments[last]
+		k.segments, paths = k.segments[:last], append(paths, unused.path)
+		if err := unused.file.Close(); err != nil {
+			return err
+		}
+	}
+	for _, path := range paths {
+		if err := removeIfThere(stepOpenRemove, path); err != nil {
+			return err
+		}
+	}
+	return vfs.SyncDir(stepOpenSyncDir, dir)
+}
+
+// secure makes the last batch, which starts at the given offset, durable. It
+// may be in the page cache alone, and after a failed fsync it is marked clean
+// there, so it is written again before the sync.
+func (w *writer) secure(start int64) error {
+	data := make([]byte, w.end-start)
+	if err := w.segment.readAt(data, start); err != nil {
+		return err
+	}
+	if err := w.segment.file.WriteAt(stepOpenRewrite, data, start); err != nil {
+		return err
+	}
+	return w.segment.file.Sync(stepOpenSync)
+}

@@ -1,0 +1,116 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// ErrCopied reports a segment that is not the file it was created as. The log
+// has been copied or restored, so it may have forgotten entries or votes.
+var ErrCopied = errors.New("the log is a copy of the original files")
+
+const (
+	segmentMagic  = "swplnlog"
+	formatVersion = 1
+	segmentSuffix = ".log"
+
+	// sectorSize is the most that a disk is trusted to write atomically.
+	sectorSize = 512
+
+	// firstFrame is where frames start. The sector before it holds a
+	// segmentHeader, zeros, and in its last four bytes a checksum.
+	firstFrame = sectorSize
+)
+
+// segmentHeader opens a segment. Every format version keeps Magic, Version and
+// the checksum in place, which tells a newer format from a flipped bit.
+type segmentHeader struct {
+	Magic    [len(segmentMagic)]byte
+	Version  uint32
+	Salt     uint32
+	Number   uint64
+	Identity vfs.Identity
+}
+
+// segment is one file of the log. It stays open for as long as it exists.
+type segment struct {
+	file   *vfs.File
+	path   string
+	number uint64
+	salt   uint32
+	size   int64 // when it was opened or created; batches may run past it
+}
+
+func segmentPath(dir string, number uint64) string {
+	return filepath.Join(dir, fmt.Sprintf("%012d%s", number, segmentSuffix))
+}
+
+// writeHeader records the file's identity. It does not sync.
+func (s *segment) writeHeader() error {
+	identity, err := s.file.Identity()
+	if err != nil {
+		return err
+	}
+	header := segmentHeader{Version: formatVersion, Salt: s.salt, Number: s.number, Identity: identity}
+	copy(header.Magic[:], segmentMagic)
+	sector := make([]byte, firstFrame)
+	if _, err := binary.Encode(sector, le, header); err != nil {
+		return err
+	}
+	le.PutUint32(sector[firstFrame-4:], checksum(sector[:firstFrame-4]))
+	return s.file.WriteAt(stepSegmentHeader, sector, 0)
+}
+
+// openSegment opens a segment and checks its header.
+func openSegment(path string, allowCopy bool) (*segment, error) {
+	file, err := vfs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &segment{file: file, path: path}
+	if err := s.readHeader(allowCopy); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return s, nil
+}
+
+func (s *segment) readHeader(allowCopy bool) error {
+	sector := make([]byte, firstFrame)
+	if err := s.readAt(sector, 0); err != nil {
+		return err
+	}
+	var header segmentHeader
+	if _, err := binary.Decode(sector, le, &header); err != nil {
+		return err
+	}
+	identity, err := s.file.Identity()
+	switch {
+	case err != nil:
+		return err
+	case le.Uint32(sector[firstFrame-4:]) != checksum(sector[:firstFrame-4]) || string(header.Magic[:]) != segmentMagic:
+		return fmt.Errorf("%s: header: %w", s.path, vfs.ErrDamaged)
+	case header.Version != formatVersion:
+		return fmt.Errorf("%s: version %d, want %d: %w", s.path, header.Version, formatVersion, vfs.ErrVersion)
+	case segmentPath(filepath.Dir(s.path), header.Number) != s.path:
+		return fmt.Errorf("%s: holds segment %d: %w", s.path, header.Number, vfs.ErrDamaged)
+	case header.Identity != identity && !allowCopy:
+		return fmt.Errorf("%s: %w", s.path, ErrCopied)
+	}
+	s.number, s.salt = header.Number, header.Salt
+	s.size, err = s.file.Size()
+	return err
+}
+
+// readAt reads bytes that must be there.
+func (s *segment) readAt(p []byte, at int64) error {
+	_, err := s.file.ReadAt(p, at)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: ends before byte %d: %w", s.path, at+int64(len(p)), vfs.ErrDamaged)
+	}
+	return err
+}

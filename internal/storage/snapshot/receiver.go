@@ -1,0 +1,212 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// ReceiverOptions configure a Receiver.
+type ReceiverOptions struct {
+	Backend *backend.Handle
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A File is a fetched snapshot. The caller must Commit or Discard it.
+type File struct {
+	*backend.Staged
+	// DonorTerm is the donor's raft term, no earlier than the file's last entry.
+	DonorTerm uint64
+}
+
+// The phases of a Fetch.
+const (
+	PhaseWaiting   = "waiting"
+	PhaseReceiving = "receiving"
+	PhaseVerifying = "verifying"
+)
+
+// Progress is how far a Fetch has got. It is zero between fetches.
+type Progress struct {
+	Active          bool
+	Phase           string
+	Index           uint64
+	Received, Total int64 // bytes of the file, whether sent or skipped
+	Started         time.Time
+}
+
+// A Receiver fetches files from donors, one at a time.
+type Receiver struct {
+	opts     ReceiverOptions
+	patience patience
+	fetches  *prometheus.CounterVec
+
+	mu       sync.Mutex
+	progress Progress
+}
+
+// NewReceiver returns a Receiver.
+func NewReceiver(opts ReceiverOptions) *Receiver {
+	r := &Receiver{opts: opts, patience: defaultPatience}
+	declare := metric.In(opts.Metrics)
+	r.fetches = declare.Counters("swapline_snapshot_fetches_total", "Attempts to fetch a snapshot that have ended.", "result")
+	declare.GaugeFunc("swapline_snapshot_transfer_received_bytes", "How much of the snapshot being fetched has arrived.",
+		func() float64 { return float64(r.Progress().Received) })
+	declare.GaugeFunc("swapline_snapshot_transfer_size_bytes", "Size of the snapshot being fetched, or zero.",
+		func() float64 { return float64(r.Progress().Total) })
+	return r
+}
+
+// Progress reports on the running Fetch.
+func (r *Receiver) Progress() Progress {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.progress
+}
+
+func (r *Receiver) update(change func(*Progress)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.progress)
+}
+
+// Fetch gets a file at minIndex or later from the donor on conn, and closes
+// conn. Its errors never match vfs.ErrDamaged: a bad file is ErrCorrupt, and
+// the fault of the donor or the link.
+func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (File, error) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	r.update(func(p *Progress) { *p = Progress{Active: true, Phase: PhaseWaiting, Started: time.Now()} })
+	defer r.update(func(p *Progress) { *p = Progress{} })
+
+	t := &transfer{
+		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience},
+		buffer: make([]byte, backend.MaxPiece),
+	}
+	file, err := t.run(ctx, minIndex)
+	r.fetches.WithLabelValues(result(err)).Inc()
+	switch {
+	case err == nil:
+		return file, nil
+	case ctx.Err() != nil:
+		err = ctx.Err()
+	case errors.Is(err, vfs.ErrDamaged):
+		err = fmt.Errorf("%w: %s", ErrCorrupt, err.Error())
+	}
+	return File{}, fmt.Errorf("fetch a snapshot: %w", err)
+}
+
+// A transfer is one Fetch.
+type transfer struct {
+	*Receiver
+	from   *watchedConn
+	buffer []byte
+	waits  int
+}
+
+func (t *transfer) run(ctx context.Context, minIndex uint64) (File, error) {
+	offered, err := t.ask(minIndex)
+	if err != nil {
+		return File{}, err
+	}
+	staging, err := t.opts.Backend.Stage(offered.Size)
+	if err != nil {
+		return File{}, err
+	}
+	defer staging.Discard()
+	t.opts.Logger.Info("swap: receive", "index", offered.Mark.Index, "bytes", offered.Size)
+	t.update(func(p *Progress) { p.Phase, p.Index, p.Total = PhaseReceiving, offered.Mark.Index, offered.Size })
+	if err := t.receive(ctx, staging, offered.Size); err != nil {
+		return File{}, err
+	}
+	t.update(func(p *Progress) { p.Phase, p.Received = PhaseVerifying, p.Total })
+	staged, err := staging.Finish(ctx)
+	if err != nil {
+		return File{}, err
+	}
+	if stored := staged.Mark(); stored != offered.Mark {
+		staged.Discard()
+		return File{}, fmt.Errorf("%w: the file holds %+v, and was offered as %+v", ErrCorrupt, stored, offered.Mark)
+	}
+	return File{Staged: staged, DonorTerm: offered.DonorTerm}, nil
+}
+
+func (t *transfer) ask(minIndex uint64) (offer, error) {
+	asking := encode(requestFrame, request{Version: protocolVersion, MinIndex: minIndex})
+	if err := writeFrame(t.from.conn, asking, t.patience.silence); err != nil {
+		return offer{}, err
+	}
+	answer, err := t.next()
+	if err != nil {
+		return offer{}, err
+	}
+	offered, err := decode[offer](answer, offerFrame)
+	if err == nil && offered.Mark.Index < minIndex {
+		err = fmt.Errorf("%w: index %d was offered, and %d asked for", ErrCorrupt, offered.Mark.Index, minIndex)
+	}
+	return offered, err
+}
+
+// receive writes pieces to the file until the donor says that it is complete.
+func (t *transfer) receive(ctx context.Context, staging *backend.Staging, size int64) error {
+	var offset int64
+	write := func(f frame) error {
+		if err := staging.Skip(f.offset - offset); err != nil {
+			return err
+		}
+		if _, err := staging.Write(f.body); err != nil {
+			return err
+		}
+		offset = f.offset + int64(len(f.body))
+		t.update(func(p *Progress) { p.Received = offset })
+		return nil
+	}
+	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
+		return err
+	}
+	return staging.Skip(size - offset)
+}
+
+func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
+	for {
+		f, err := t.next()
+		if err != nil || f.kind == endFrame {
+			return err
+		}
+		if err := pass(f); err != nil {
+			return err
+		}
+	}
+}
+
+// next returns the donor's next frame that is neither a wait nor a refusal.
+func (t *transfer) next() (frame, error) {
+	for {
+		f, err := readFrame(t.from, t.buffer)
+		switch {
+		case err != nil:
+			return f, err
+		case f.kind == busyFrame:
+			return f, ErrBusy
+		case f.kind == refusalFrame:
+			return f, fmt.Errorf("%w: %q", ErrRefused, f.body[:min(len(f.body), maxTextSize)])
+		case f.kind != waitFrame:
+			return f, nil
+		}
+		if t.waits++; t.waits > t.patience.waits {
+			return f, fmt.Errorf("%w: the donor is alive but sends nothing", ErrStalled)
+		}
+		t.from.newWindow()
+	}
+}

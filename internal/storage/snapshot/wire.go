@@ -1,0 +1,128 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+const protocolVersion = 1
+
+var (
+	// ErrCorrupt means that what arrived is not a whole and intact snapshot. It
+	// says nothing about the receiver's own disk.
+	ErrCorrupt = errors.New("the snapshot stream is corrupt")
+	// ErrRefused means that the donor could not or would not send its file.
+	ErrRefused = errors.New("the donor refused")
+	// ErrBusy is the refusal of a donor that is sending to enough replicas.
+	ErrBusy = errors.New("the donor is busy with other snapshots")
+)
+
+// A kind says what a frame's body is.
+type kind uint8
+
+const (
+	requestFrame kind = iota + 1 // a request
+	offerFrame                   // an offer
+	rawFrame                     // bytes of the file, at the frame's offset
+	packedFrame                  // the same, as one S2 block
+	endFrame                     // nothing: the file is complete and sound
+	waitFrame                    // nothing: the donor is flushing or checking
+	busyFrame                    // nothing: ErrBusy
+	refusalFrame                 // the reason, as text
+)
+
+type request struct {
+	Version  uint32
+	MinIndex uint64
+}
+
+type offer struct {
+	Mark      backend.Mark
+	DonorTerm uint64
+	Size      int64
+}
+
+type frame struct {
+	kind   kind
+	offset int64
+	body   []byte
+}
+
+// A frame on the wire is checksum u32, kind u8, length u32, offset u64 and the
+// body. The checksum covers all that follows it.
+const headerSize = 17
+
+var (
+	order      = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// encode returns the frame whose body is a request or an offer.
+func encode[T request | offer](k kind, message T) frame {
+	body, _ := binary.Append(nil, order, message) // fails only for types of no fixed size
+	return frame{kind: k, body: body}
+}
+
+func decode[T request | offer](f frame, want kind) (message T, err error) {
+	if _, err := binary.Decode(f.body, order, &message); err != nil || f.kind != want {
+		return message, fmt.Errorf("%w: expected a frame of kind %d, got %d bytes of kind %d", ErrCorrupt, want, len(f.body), f.kind)
+	}
+	return message, nil
+}
+
+// pack compresses a raw frame, if that makes it shorter.
+func pack(f frame, scratch *[]byte) (frame, error) {
+	if *scratch = s2.Encode((*scratch)[:cap(*scratch)], f.body); len(*scratch) < len(f.body) {
+		f.kind, f.body = packedFrame, *scratch
+	}
+	return f, nil
+}
+
+// unpack returns a piece of the file as a raw frame.
+func unpack(f frame, scratch *[]byte) (frame, error) {
+	if f.kind == rawFrame && len(f.body) > 0 {
+		return f, nil
+	}
+	if size, err := s2.DecodedLen(f.body); f.kind == packedFrame && err == nil && size > 0 && size <= backend.MaxPiece {
+		if *scratch, err = s2.Decode((*scratch)[:cap(*scratch)], f.body); err == nil {
+			return frame{kind: rawFrame, offset: f.offset, body: *scratch}, nil
+		}
+	}
+	return f, fmt.Errorf("%w: a frame of kind %d is not a piece of the file", ErrCorrupt, f.kind)
+}
+
+func (f frame) header() []byte {
+	header := make([]byte, headerSize)
+	header[4] = byte(f.kind)
+	order.PutUint32(header[5:], uint32(len(f.body)))
+	order.PutUint64(header[9:], uint64(f.offset))
+	order.PutUint32(header, crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, f.body))
+	return header
+}
+
+// readFrame reads a frame whose body fits in buffer, and leaves the body there.
+func readFrame(r io.Reader, buffer []byte) (frame, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return frame{}, err
+	}
+	length := int(order.Uint32(header[5:]))
+	if length > len(buffer) {
+		return frame{}, fmt.Errorf("%w: a frame of %d bytes", ErrCorrupt, length)
+	}
+	f := frame{kind: kind(header[4]), offset: int64(order.Uint64(header[9:])), body: buffer[:length]}
+	if _, err := io.ReadFull(r, f.body); err != nil {
+		return frame{}, err
+	}
+	if [headerSize]byte(f.header()) != header {
+		return frame{}, fmt.Errorf("%w: a frame fails its checksum", ErrCorrupt)
+	}
+	return f, nil
+}

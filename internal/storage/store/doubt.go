@@ -1,0 +1,32 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// Doubt is evidence that a disk may have lost something that it once held.
+type Doubt struct {
+	Reason string
+	// Successor, if set, is the identity that the next disk starts with.
+	Successor *datadir.Identity
+}
+
+func (d *Doubt) Error() string { return d.Reason }
+
+// Doubted reports whether err calls for setting the disk aside.
+func Doubted(err error) bool {
+	_, doubt := errors.AsType[*Doubt](err)
+	return doubt || errors.Is(err, vfs.ErrDamaged) || errors.Is(err, raftlog.ErrCopied)
+}
+
+// SetAside disowns the live disk, which must be closed, because of cause.
+func SetAside(dir *datadir.Dir, cause error) error {
+	if doubt, ok := errors.AsType[*Doubt](cause); ok && doubt.Successor != nil {
+		return dir.Replace(*doubt.Successor)
+	}
+	return dir.SetAside()
+}

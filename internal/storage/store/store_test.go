@@ -1,0 +1,126 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+var (
+	must = storetest.Must
+	self = state.Member{ID: 1}
+)
+
+// logPuts appends writes from first to last, with a vote for member 9 in their term.
+func logPuts(d storetest.Disk, first, last, term uint64) {
+	for i := first; i <= last; i++ {
+		d.Log.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Vote: new(uint64(9))})
+	}
+}
+
+// enqueuePuts returns a channel that is closed once the applier is done with the writes.
+func enqueuePuts(d storetest.Disk, first, last, term uint64, done func(state.Result)) <-chan struct{} {
+	var entries []apply.Entry
+	for i := first; i <= last; i++ {
+		entries = append(entries, apply.Entry{Index: i, Term: term, Command: storetest.Put(i), Done: done})
+	}
+	finished := make(chan struct{})
+	d.Applier.Enqueue(entries, func([]state.Member) { close(finished) })
+	return finished
+}
+
+func reopen(t *testing.T, d storetest.Disk) (storetest.Disk, error) {
+	d.Stop()
+	return storetest.Open(t, d.Dir.Path(), store.Retention{})
+}
+
+func TestARestartContinuesTheLogFromTheFile(t *testing.T) {
+	type position struct{ first, last, term, vote, commit uint64 }
+	for name, c := range map[string]struct {
+		crash func(*testing.T, storetest.Disk)
+		want  position
+	}{
+		"the log is ahead": {
+			func(_ *testing.T, d storetest.Disk) { <-enqueuePuts(d, 2, 3, 2, nil) },
+			position{first: 2, last: 5, term: 2, vote: 9, commit: 3},
+		},
+		"applied entries were never synced": {
+			func(_ *testing.T, d storetest.Disk) { logPuts(d, 6, 8, 2); <-enqueuePuts(d, 2, 8, 2, nil) },
+			position{first: 9, last: 8, term: 2, vote: 9, commit: 8},
+		},
+		"and had overwritten the log's end": {
+			func(_ *testing.T, d storetest.Disk) { logPuts(d, 2, 3, 4); <-enqueuePuts(d, 2, 3, 4, nil) },
+			position{first: 4, last: 3, term: 4, commit: 3},
+		},
+		"a swap stopped after its commit point": {
+			func(t *testing.T, d storetest.Disk) { must(t, d.Stage(t, 20, 2, self).Commit()) },
+			position{first: 21, last: 20, term: 2, vote: 9, commit: 20},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := storetest.Found(t, store.Retention{}, self)
+			logPuts(d, 2, 5, 2)
+			must(t, d.Log.Sync())
+			c.crash(t, d)
+			d, err := reopen(t, d)
+			must(t, err)
+			hard := d.Log.HardState()
+			storetest.Equal(t, "log", position{d.FirstIndex(), d.LastIndex(), hard.GetTerm(), hard.GetVote(), hard.GetCommit()}, c.want)
+		})
+	}
+}
+
+func TestADiskThatLacksAPartIsDoubted(t *testing.T) {
+	for name, lose := range map[string]func(datadir.Disk) error{
+		"log":      func(d datadir.Disk) error { return os.RemoveAll(d.Log()) },
+		"file":     func(d datadir.Disk) error { return os.RemoveAll(d.State()) },
+		"identity": func(d datadir.Disk) error { return os.Remove(string(d) + "/identity.json") },
+		"restored file, before its first start": func(d datadir.Disk) error {
+			_, err := d.MakeSeed(context.Background(), datadir.Seed{})
+			return errors.Join(err, os.RemoveAll(d.Log()), os.RemoveAll(d.State()))
+		},
+	} {
+		d := storetest.Found(t, store.Retention{}, self)
+		d.Stop()
+		must(t, lose(d.Dir.Live()))
+		for range 2 { // the first start must not cover the loss up
+			if _, err := reopen(t, d); !store.Doubted(err) {
+				t.Errorf("opening a disk without its %s gave %v", name, err)
+			}
+		}
+	}
+}
+
+func TestEntriesThatASwapOvertookAreSkipped(t *testing.T) {
+	d := storetest.Found(t, store.Retention{}, self)
+	must(t, d.Swap(t.Context(), d.Stage(t, 20, 2, self)))
+	var results []state.Result
+	<-enqueuePuts(d, 19, 21, 2, func(r state.Result) { results = append(results, r) })
+	if len(results) != 3 || results[0].Err == nil || results[1].Err == nil || results[2].Revision != 21 {
+		t.Errorf("results are %+v, want two unknown outcomes and then revision 21", results)
+	}
+}
+
+func TestTrimmingSparesWhatTheFileOrAPeerNeeds(t *testing.T) {
+	d := storetest.Found(t, store.Retention{Every: 10, Keep: 2}, self)
+	logPuts(d, 2, 30, 2)
+	must(t, d.Log.Sync())
+	d.Trim(30, store.NoHold)
+	storetest.Equal(t, "first index with nothing in the file", d.FirstIndex(), 2)
+
+	<-enqueuePuts(d, 2, 30, 2, nil)
+	must(t, d.Backend.Flush(t.Context()))
+	d.Trim(30, 12)
+	storetest.Equal(t, "first index under a hold", d.FirstIndex(), 13)
+	d.Trim(30, store.NoHold)
+	storetest.Equal(t, "first index", d.FirstIndex(), 29)
+}

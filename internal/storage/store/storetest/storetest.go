@@ -1,0 +1,115 @@
+// Package storetest opens real stores for the tests of the packages that drive them.
+package storetest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// Cluster is the ID of the cluster that Found starts.
+const Cluster = 7
+
+// Disk is an open store whose applier runs.
+type Disk struct {
+	*store.Store
+	// Stop closes it, as the end of the test does. What the log has not synced is lost.
+	Stop func()
+}
+
+// Open opens the data directory at path.
+func Open(t *testing.T, path string, retention store.Retention) (Disk, error) {
+	dir, err := datadir.Open(path)
+	if err != nil {
+		return Disk{}, err
+	}
+	s, err := store.Open(store.Options{
+		Dir: dir, Quota: 1 << 20, Retention: retention, Fail: func(err error) { t.Error(err) },
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	if err != nil {
+		return Disk{}, errors.Join(err, dir.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- s.Applier.Run(ctx, nobody{}) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
+		Must(t, errors.Join(<-stopped, s.Close(), dir.Close()))
+	})
+	t.Cleanup(stop)
+	return Disk{s, stop}, nil
+}
+
+type nobody struct{}
+
+func (nobody) Applied(*backend.View, state.Effects) {}
+func (nobody) Swapped()                             {}
+func (nobody) Audited(*backend.View)                {}
+
+// Found returns the disk of a new cluster's first member, at index 1 and term 1.
+func Found(t *testing.T, retention store.Retention, members ...state.Member) Disk {
+	d, err := Open(t, t.TempDir(), retention)
+	Must(t, err)
+	Must(t, d.Applier.Found(Cluster, members, 0))
+	Must(t, d.Backend.Flush(t.Context()))
+	Must(t, d.AlignLog())
+	Must(t, d.UpdateIdentity(func(id *datadir.Identity) {
+		*id = datadir.Identity{Member: members[0].ID, Cluster: Cluster, Since: 1, Members: members}
+	}))
+	return d
+}
+
+// Put returns a command that gives the one key of these tests a value.
+func Put(value uint64) state.Command {
+	command, _ := state.Internal(&pb.PutRequest{Key: []byte("key"), Value: fmt.Append(nil, value)}) // a known request
+	return command
+}
+
+// Stage stages another replica's file, which has a Put at each index from 2 to last.
+func (d Disk) Stage(t *testing.T, last, term uint64, members ...state.Member) *backend.Staged {
+	donor := Found(t, store.Retention{}, members...)
+	batch := donor.Backend.Begin()
+	for index := uint64(2); index <= last; index++ {
+		_, err := state.Apply(batch, index, term, Put(index), false, new(state.Effects))
+		Must(t, err)
+	}
+	batch.Publish()
+	image, err := donor.Backend.Checkpoint(t.Context())
+	Must(t, err)
+	defer image.Release()
+	staging, err := d.Backend.Stage(image.Size())
+	Must(t, err)
+	_, err = image.WriteTo(staging)
+	Must(t, err)
+	staged, err := staging.Finish(t.Context())
+	Must(t, err)
+	return staged
+}
+
+// Must ends the test on an error.
+func Must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Equal fails the test unless got is want.
+func Equal[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}

@@ -1,0 +1,15 @@
+//go:build !crashpoints
+
+package vfs
+
+import "os"
+
+// In a release build a step is just its operation.
+
+func allocate(_ Step, op func() error) error                          { return op() }
+func change(_ Step, op func() error) error                            { return op() }
+func write(_ Step, _ *os.File, _ int64, _ int, op func() error) error { return op() }
+func truncate(_ Step, _ *os.File, _ int64, op func() error) error     { return op() }
+func syncFile(_ Step, _ *os.File, op func() error) error              { return op() }
+func syncDir(_ Step, _ string, op func() error) error                 { return op() }
+func room(free int64) int64                                           { return free }
