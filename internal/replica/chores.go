@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/upkeep"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -16,8 +17,13 @@ const (
 // chore is background work that is tried once a second on a replica that has caught up.
 type chore func(context.Context) error
 
+func (r *Replica) wireUpkeep() {
+	self := upkeep.Replica{Store: r.store, Leading: r.leading, Commit: r.commit, Logger: r.config.Logger, Metrics: r.config.Metrics}
+	r.upgrade = upkeep.NewUpgrade(self, r.Survey)
+}
+
 func (r *Replica) keepHouse(ctx context.Context) {
-	chores := []chore{r.publish, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits()}
+	chores := []chore{r.publish, r.upgrade.Tend, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits()}
 	for pause := catchUpPause; wait.Beat(ctx, pause); {
 		if !r.ready.Load() {
 			continue

@@ -30,6 +30,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/upkeep"
 	"github.com/swapline/swapline/internal/watch"
 )
 
@@ -63,6 +64,7 @@ type Replica struct {
 	watches *watch.Hub
 	feeds   *follow.Server
 	auditor *auditor
+	upgrade *upkeep.Upgrade
 	budget  *state.Budget
 	metrics metrics
 
@@ -138,8 +140,10 @@ func (r *Replica) wire() error {
 			id := r.store.Identity()
 			return peer.Identity{Cluster: id.Cluster, Member: id.Member}
 		},
+		Version:   r.store.Version,
 		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, LocalUser: c.PeerLocalUser, Logger: c.Logger, Metrics: c.Metrics,
 	})
+	r.wireUpkeep()
 	r.servePeers()
 	if len(c.Follow) > 0 {
 		r.wireReadReplica()

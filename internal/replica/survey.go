@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/status"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -69,6 +70,7 @@ func (r *Replica) report() status.Replica {
 	s := r.Status()
 	report := status.Replica{
 		ID: strconv.FormatUint(s.Member, 16), Name: s.Name, Role: s.role(), Version: r.config.Version,
+		ClusterVersion: r.store.Version(), NewestClusterVersion: compat.Newest,
 		Term: s.Term, Applied: s.Applied, Revision: s.Revision,
 		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: r.problems(s),
 	}

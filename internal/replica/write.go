@@ -79,15 +79,19 @@ func (r *Replica) commit(ctx context.Context, command state.Command) state.Resul
 	}
 }
 
-// submit queues writes, or refuses those that find the queue full. Keep-alives
-// and expiries are never refused for that: their own batching bounds them.
+// submit queues writes. It refuses those that not every replica could apply, and
+// those that find the queue full. Keep-alives and expiries never find it full:
+// their own batching bounds them.
 func (r *Replica) submit(pace batch.Pace, writes ...write) {
 	r.writes.Add(pace, slices.DeleteFunc(writes, func(w write) bool {
-		if r.writeBytes.Add(w.weight()) <= r.writeBudget || w.keepsLeases() {
-			return false
+		err := w.command.Check(r.store.Version())
+		if r.writeBytes.Add(w.weight()) > r.writeBudget && !w.keepsLeases() && err == nil {
+			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
-		r.finish(w, state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests})
-		return true
+		if err != nil {
+			r.finish(w, state.Result{Err: err})
+		}
+		return err != nil
 	})...)
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -19,6 +20,8 @@ type Effects struct {
 	Leases         []LeaseChange
 	MembersChanged bool
 	AuthChanged    bool
+	// Version, unless it is zero, is one that the cluster has reached.
+	Version compat.Version
 }
 
 var errReplyDropped = status.Error(codes.ResourceExhausted,
@@ -85,6 +88,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 	case kindExpire:
 		err = u.expire(e.body)
 	case kindAudit:
+	case kindRaiseVersion:
+		err = u.raiseVersion(e.body)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:

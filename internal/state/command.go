@@ -15,14 +15,13 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// A Command is one log entry, and the wire form of a forwarded request. It is a
-// version byte, a kind byte and a byte of flags; the token, the common name and
-// a random secret, each after its length; and then the body.
+// A Command is one log entry, and the wire form of a forwarded request. It is three
+// bytes (the cluster version that brought its kind, the kind, and flags); the
+// token, the common name and a random secret, each after its length; and the body.
 type Command []byte
 
 const (
-	commandVersion = 1
-	commandPrefix  = 3
+	commandPrefix = 3
 
 	flagGrows  = 1 << 0
 	flagServer = 1 << 1
@@ -51,15 +50,18 @@ func (e envelope) seal(bodySize int) Command {
 		flags |= flagServer
 	}
 	b := make([]byte, 0, commandPrefix+lengths+len(c.Token)+len(c.CommonName)+len(e.secret)+bodySize)
-	b = append(b, commandVersion, byte(e.kind), flags)
+	b = append(b, byte(e.kind.since()), byte(e.kind), flags)
 	return appendBytes(appendBytes(appendBytes(b, c.Token), c.CommonName), e.secret)
 }
+
+// known reports whether this build can apply c, which must have its prefix.
+func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c[1]).since()) }
 
 func (c Command) open() (envelope, error) {
 	if len(c) < commandPrefix {
 		return envelope{}, errMalformed
 	}
-	if c[0] != commandVersion || !kind(c[1]).known() {
+	if !c.known() {
 		// Refusing it would let this replica drift from those that understand it.
 		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", vfs.ErrVersion, c[0], c[1])
 	}

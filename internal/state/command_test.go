@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -36,7 +37,7 @@ func TestCommandFormat(t *testing.T) {
 
 func TestCommandOfALaterVersionStopsTheReplica(t *testing.T) {
 	n := newNode(t)
-	for _, cmd := range []Command{{commandVersion + 1, byte(kindPut), 0}, {commandVersion, byte(len(messages)), 0}} {
+	for _, cmd := range []Command{{2, byte(kindPut), 0}, {1, byte(len(messages)), 0}, {2, byte(len(messages)), 0}, RaiseVersion(compat.Newest + 1)} {
 		_, err := Apply(n.Begin(), 2, 1, cmd, false, &Effects{})
 		wantError(t, err, vfs.ErrVersion)
 	}

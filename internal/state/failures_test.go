@@ -98,7 +98,7 @@ func TestFileHoldsExactlyTheEntriesUpToItsIndex(t *testing.T) {
 		n.command(Server, &pb.AlarmRequest{}), Renew(Authorised, []int64{1}), Expire([]LeaseStamp{{1, 10}}),
 		ChangeMembers(Server, MemberChange{Kind: MemberAdd, Member: Member{ID: 2}}),
 		n.command(Server, &pb.AuthRoleAddRequest{Name: "r"}), n.command(Server, compact(3)),
-		{commandVersion}, n.command(Server, raise(pb.AlarmType_NOSPACE)),
+		{1}, n.command(Server, raise(pb.AlarmType_NOSPACE)),
 	}
 	var copies []*node
 	for _, cmd := range log {

@@ -5,6 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 // A kind says what a command or reply holds. The numbers are stored in the log.
@@ -24,7 +26,18 @@ const (
 	kindLeaseRevoke kind = 10
 	kindAudit       kind = 14
 	kindAuthEnable  kind = 16
+
+	// From here on the kinds need cluster version 2.
+	kindRaiseVersion kind = 35
 )
+
+// since returns the cluster version that brought the kind.
+func (k kind) since() compat.Version {
+	if k >= kindRaiseVersion {
+		return 2
+	}
+	return compat.First
+}
 
 var messages = [...]struct{ request, reply proto.Message }{
 	4:               {&pb.RangeRequest{}, &pb.RangeResponse{}},
@@ -58,6 +71,8 @@ var messages = [...]struct{ request, reply proto.Message }{
 	32:              {&pb.AuthRoleRevokePermissionRequest{}, &pb.AuthRoleRevokePermissionResponse{}},
 	33:              {&pb.MemberListRequest{}, &pb.MemberListResponse{}},
 	34:              {&pb.LeaseKeepAliveRequest{}, &pb.LeaseKeepAliveResponse{}},
+
+	kindRaiseVersion: {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -21,12 +21,13 @@ const (
 
 // Keys of metaBucket.
 var (
-	clusterKey   = []byte("cluster")
-	membersKey   = []byte("members")
-	alarmsKey    = []byte("alarms")
-	authKey      = []byte("auth")
-	compactedKey = []byte("compacted") // present once there has been a compaction at revision 0
-	sweepKey     = []byte("sweep")     // belongs to one file; not replicated
+	clusterKey        = []byte("cluster")
+	clusterVersionKey = []byte("version") // absent at the first version
+	membersKey        = []byte("members")
+	alarmsKey         = []byte("alarms")
+	authKey           = []byte("auth")
+	compactedKey      = []byte("compacted") // present once there has been a compaction at revision 0
+	sweepKey          = []byte("sweep")     // belongs to one file; not replicated
 )
 
 // MaxKeyBytes limits keys and the names of users and roles. bbolt cannot store

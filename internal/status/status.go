@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 // Format is the version of the JSON form. Adding a field does not change it.
@@ -44,6 +46,11 @@ type Replica struct {
 	Applied  uint64 `json:"applied"`
 	Lag      uint64 `json:"lag"` // entries behind the furthest replica
 	Revision int64  `json:"revision"`
+
+	// ClusterVersion is the cluster's version as far as the replica knows, and
+	// NewestClusterVersion the highest that its build has.
+	ClusterVersion       compat.Version `json:"clusterVersion,omitempty"`
+	NewestClusterVersion compat.Version `json:"newestClusterVersion,omitempty"`
 
 	FileBytes  int64 `json:"fileBytes"`
 	InUseBytes int64 `json:"inUseBytes"`

@@ -15,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -170,7 +171,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 }
 
 func (f *Follower) newSearch() *search {
-	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true}, asked: []string{f.URL}}
+	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true, Newest: compat.Newest}, asked: []string{f.URL}}
 	if f.latest != nil {
 		s.stagger = f.latest.stagger()
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/compat"
 )
 
 const (
@@ -55,6 +56,8 @@ type request struct {
 	Desperate bool
 	// Unpacks says that the replica can take packed entries, as earlier versions cannot.
 	Unpacks bool
+	// Newest is the highest cluster version that the replica's build knows.
+	Newest compat.Version
 }
 
 // answer accepts a request, or says where else to ask.

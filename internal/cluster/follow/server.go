@@ -11,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -47,6 +48,7 @@ type downstream struct {
 	id      uint64
 	url     string
 	unpacks bool
+	newest  compat.Version
 	// hold is the index after which it still needs the log.
 	hold uint64
 	// fetching is set until it has its file.
@@ -109,6 +111,10 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	if err != nil {
 		return
 	}
+	if req.Newest.OrFirst() < s.Store.Version() {
+		turnAwayOutdated(conn)
+		return
+	}
 	req.Unpacks = req.Unpacks && !conn.Encrypted()
 	d, reply := s.consider(conn.Remote.Member, req)
 	if d != nil {
@@ -131,6 +137,18 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	s.hearAcks(conn, d, resume)
 	cancel()
 	sending.Wait()
+}
+
+// turnAwayOutdated has a replica whose build is too old for the cluster log why.
+// One that is declined only logs that nobody has room. So it is sent for a file
+// instead, and logs the handshake that fails.
+func turnAwayOutdated(conn *peer.Conn) {
+	if peer.WriteJSON(conn, answer{Accepted: true, NeedsFile: 1}) != nil {
+		return
+	}
+	for err := error(nil); err == nil; { // until it hangs up, or the deadline passes
+		_, err = conn.ReadFrame()
+	}
 }
 
 // consider answers a request, and returns the new downstream if it is accepted.
@@ -166,7 +184,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		}
 		return nil, reply
 	}
-	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, hold: max(req.After, oldest), fetching: reply.TooOld}
+	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest.OrFirst(), hold: max(req.After, oldest), fetching: reply.TooOld}
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile = oldest
 	}
@@ -235,6 +253,9 @@ func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint6
 	frames, through, err := s.framer.after(sent, d.unpacks)
 	if err != nil {
 		return 0, err
+	}
+	if d.newest < s.Store.Version() {
+		return 0, peer.ErrVersion // the entry that raised the version would stop it
 	}
 	s.mu.Lock()
 	d.hold = through

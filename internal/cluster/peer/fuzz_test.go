@@ -7,21 +7,23 @@ import (
 	"net"
 	"slices"
 	"testing"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 // FuzzDecoders holds that whatever decodes is exactly what the encoder writes.
 func FuzzDecoders(f *testing.F) {
 	var opening bytes.Buffer
-	if err := writeHello(&opening, hello{Service: Raft, From: alice, To: 2}); err != nil {
+	if err := writeHello(&opening, compat.First, hello{Service: Raft, From: alice, To: 2}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(opening.Bytes())
 	f.Add(appendFrame(nil, nil, []byte("a frame of more than a header")))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, wire []byte) {
-		if h, err := readHello(bytes.NewReader(wire)); err == nil {
+		if version, h, err := readHello(bytes.NewReader(wire)); err == nil {
 			var again bytes.Buffer
-			if err := writeHello(&again, h); err != nil || !bytes.HasPrefix(wire, again.Bytes()) {
+			if err := writeHello(&again, version, h); err != nil || !bytes.HasPrefix(wire, again.Bytes()) {
 				t.Errorf("hello %+v encodes differently: %v", h, err)
 			}
 		}

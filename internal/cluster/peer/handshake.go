@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 // Reasons for which a handshake fails. Both ends reach the same verdict.
@@ -17,14 +19,13 @@ var (
 	errNotPeer = errors.New("not a Swapline peer: check the port, and http against https")
 )
 
-const protocolVersion = 1
-
 var magic = [6]byte{'S', 'W', 'P', 'L', 'N', 0}
 
-// preamble starts a hello, and keeps its layout in every protocol version.
+// preamble starts a hello, and keeps its layout in every release. Each end gives
+// its cluster's version, and hangs up on one that its build does not know.
 type preamble struct {
 	Magic   [6]byte
-	Version uint16
+	Version compat.Version
 }
 
 // hello is what each end sends first: the dialler, then the listener.
@@ -34,8 +35,8 @@ type hello struct {
 	To      uint64
 }
 
-func writeHello(w io.Writer, h hello) error {
-	start, err := binary.Append(nil, binary.LittleEndian, preamble{magic, protocolVersion})
+func writeHello(w io.Writer, version compat.Version, h hello) error {
+	start, err := binary.Append(nil, binary.LittleEndian, preamble{magic, version})
 	if err != nil {
 		return err
 	}
@@ -47,23 +48,23 @@ func writeHello(w io.Writer, h hello) error {
 	return err
 }
 
-func readHello(r io.Reader) (h hello, err error) {
+func readHello(r io.Reader) (version compat.Version, h hello, err error) {
 	var start preamble
 	if err := binary.Read(r, binary.LittleEndian, &start); err != nil {
-		return h, err
+		return 0, h, err
 	}
 	if start.Magic != magic {
-		return h, errNotPeer
+		return 0, h, errNotPeer
 	}
-	if start.Version != protocolVersion {
-		return h, fmt.Errorf("%w: it has version %d and this replica has %d", ErrVersion, start.Version, protocolVersion)
+	if start.Version > compat.Newest {
+		return 0, h, fmt.Errorf("%w: its cluster is at version %d, and this build knows up to %d: upgrade it", ErrVersion, start.Version, compat.Newest)
 	}
 	body, err := readFrame(r, new(frameHeader), binary.Size(h))
 	if err != nil {
-		return h, err
+		return 0, h, err
 	}
 	_, err = binary.Decode(body, binary.LittleEndian, &h)
-	return h, err
+	return start.Version, h, err
 }
 
 // admit decides whether the replica called listener may take this dialler's connection.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 const (
@@ -29,9 +31,10 @@ const (
 
 // Options configures a Network.
 type Options struct {
-	Identity  func() Identity    // this replica, now; called for every call, so it must be cheap
-	ServerTLS *tls.Config        // for listening on https URLs
-	ClientTLS func() *tls.Config // for dialling them; asked at each dial, as certificates change
+	Identity  func() Identity       // this replica, now; called for every call, so it must be cheap
+	Version   func() compat.Version // the cluster's, as far as this replica knows; nil means the first
+	ServerTLS *tls.Config           // for listening on https URLs
+	ClientTLS func() *tls.Config    // for dialling them; asked at each dial, as certificates change
 	// LocalUser says which users may be at the other end of a loopback
 	// connection without a certificate. If it is nil, all may.
 	LocalUser func(id uint32) bool
@@ -57,6 +60,9 @@ type Network struct {
 
 // New returns a Network that offers no service yet but Calls.
 func New(options Options) *Network {
+	if options.Version == nil {
+		options.Version = func() compat.Version { return compat.First }
+	}
 	n := &Network{
 		options:    options,
 		metrics:    newMetrics(options.Metrics),
@@ -171,7 +177,7 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) {
 // answer is the listener's half of the handshake. It answers a replica that it
 // refuses too, so that the dialler can say why.
 func (n *Network) answer(socket net.Conn) (hello, error) {
-	opening, err := readHello(socket)
+	theirs, opening, err := readHello(socket)
 	if err != nil && !errors.Is(err, ErrVersion) {
 		return opening, err
 	}
@@ -188,7 +194,12 @@ func (n *Network) answer(socket net.Conn) (hello, error) {
 	if err == nil {
 		reply.Service = opening.Service
 	}
-	return opening, errors.Join(err, writeHello(socket, reply))
+	version := n.options.Version()
+	if reply.Service == Feed {
+		// A read replica that is too old would not log a failed handshake. The feed tells it instead.
+		version = min(version, theirs)
+	}
+	return opening, errors.Join(err, writeHello(socket, version, reply))
 }
 
 // Dial opens a connection to a service. ctx covers only the dial.
@@ -210,16 +221,20 @@ func (n *Network) dial(ctx context.Context, peerURL string, opening hello) (*Con
 	}
 	var reply hello
 	var asked time.Time
+	version := n.options.Version()
 	err = handshake(ctx, socket, func() (err error) {
-		if err = writeHello(socket, opening); err != nil {
+		if err = writeHello(socket, version, opening); err != nil {
 			return err
 		}
 		asked = time.Now()
-		if reply, err = readHello(socket); err != nil {
+		var theirs compat.Version
+		if theirs, reply, err = readHello(socket); err != nil {
 			return err
 		}
 		if err = opening.admit(reply.From); err == nil && reply.Service != opening.Service {
-			err = ErrNoService
+			if err = ErrNoService; theirs < version {
+				err = fmt.Errorf("%w: the cluster is at version %d, which its build does not know: upgrade it", ErrVersion, version)
+			}
 		}
 		if err != nil {
 			return err

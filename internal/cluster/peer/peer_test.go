@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"go.uber.org/goleak"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -143,14 +145,14 @@ func TestAnotherVersionIsToldOursAndRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	future := binary.LittleEndian.AppendUint16(magic[:], protocolVersion+1)
+	future := binary.LittleEndian.AppendUint16(magic[:], uint16(compat.Newest)+1)
 	if _, err := socket.Write(future); err != nil {
 		t.Fatal(err)
 	}
-	if reply, err := readHello(socket); err != nil || reply.Service != 0 {
+	if _, reply, err := readHello(socket); err != nil || reply.Service != 0 {
 		t.Errorf("got %+v, %v; want a refusal", reply, err)
 	}
-	if _, err := readHello(bytes.NewReader(future)); !errors.Is(err, ErrVersion) {
+	if _, _, err := readHello(bytes.NewReader(future)); !errors.Is(err, ErrVersion) {
 		t.Errorf("got %v, want ErrVersion", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -44,13 +45,15 @@ type standing struct {
 	Raise    bool // see datadir.Seed
 	// HasDoubted is set while it keeps a disk that was set aside.
 	HasDoubted bool
+	// Newest is the highest cluster version that its build knows.
+	Newest compat.Version
 }
 
 func (n *Node) standing() standing {
 	id := n.Store.Identity()
 	s := standing{
 		Name: n.Name, ID: id.Member, ClientURLs: n.ClientURLs,
-		Cluster: id.Cluster, Members: id.Members, Founding: id.Founding,
+		Cluster: id.Cluster, Members: id.Members, Founding: id.Founding, Newest: compat.Newest,
 	}
 	if id.Cluster == 0 {
 		s.HasDoubted = n.Store.Dir.Doubted().Exists()
@@ -171,7 +174,7 @@ func (n *Node) tryFound(others []standing) error {
 	}
 	var (
 		founders []standing
-		founding datadir.Founding
+		founding = datadir.Founding{Version: compat.Newest}
 		answers  = append(others, self)
 	)
 	for _, name := range slices.Sorted(maps.Keys(n.founders())) {
@@ -185,7 +188,7 @@ func (n *Node) tryFound(others []standing) error {
 			return notYetf("the founders' flags differ: %s", fmt.Sprintf("%q has %s, and this replica %s", name, answers[i].Charter, self.Charter))
 		}
 		s := answers[i]
-		founders = append(founders, s)
+		founders, founding.Version = append(founders, s), min(founding.Version, s.Newest.OrFirst())
 		founding.Members = append(founding.Members,
 			state.Member{ID: s.ID, Claim: s.ID, Name: name, PeerURLs: n.founders()[name], ClientURLs: s.ClientURLs})
 	}
@@ -243,7 +246,7 @@ func (n *Node) writeGenesis() error {
 	}
 	cluster, err := n.Store.FileCluster()
 	if err == nil && cluster != id.Cluster {
-		err = n.Store.Applier.Found(id.Cluster, id.Founding.Members, id.Founding.Revision)
+		err = n.Store.Applier.Found(id.Cluster, id.Founding.Members, id.Founding.Revision, id.Founding.Version)
 	}
 	if err == nil {
 		err = n.Store.Backend.Flush(n.ctx)

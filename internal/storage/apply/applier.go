@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -50,8 +51,10 @@ type swap struct {
 type Applier struct {
 	progress
 	backend *backend.Handle
-	swaps   chan swap
-	wake    wait.Signal
+	// noteVersion is told of a cluster version before the file holds it.
+	noteVersion func(compat.Version) error
+	swaps       chan swap
+	wake        wait.Signal
 
 	mu    sync.Mutex
 	queue []task // bounded by its producers, who wait for done
@@ -60,8 +63,8 @@ type Applier struct {
 }
 
 // New returns an Applier that continues from what the backend holds.
-func New(b *backend.Handle) *Applier {
-	a := &Applier{backend: b, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
+func New(b *backend.Handle, noteVersion func(compat.Version) error) *Applier {
+	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
 	a.advance(a.mark().Index)
 	return a
 }
@@ -90,12 +93,18 @@ func (a *Applier) Install(ctx context.Context, file *backend.Staged) error {
 
 // Found writes a new cluster's first state. Nothing may have been enqueued.
 // Unless revision is zero, the cluster starts there, with no history.
-func (a *Applier) Found(cluster uint64, members []state.Member, revision int64) error {
+func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, version compat.Version) error {
 	b := a.backend.Begin()
 	if revision != 0 {
 		state.SkipTo(b, revision)
 	}
 	if err := state.Found(b, cluster, members); err != nil {
+		return err
+	}
+	if err := state.SetClusterVersion(b, version); err != nil {
+		return err
+	}
+	if err := a.noteVersion(version); err != nil {
 		return err
 	}
 	b.Publish()
@@ -182,6 +191,11 @@ func (a *Applier) apply(entries []Entry, observer Observer) ([]state.Member, err
 		}
 		if e.Done != nil {
 			results = append(results, result)
+		}
+	}
+	if effects.Version != 0 {
+		if err := a.noteVersion(effects.Version); err != nil {
+			return nil, err
 		}
 	}
 	b.Publish()

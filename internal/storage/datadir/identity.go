@@ -9,11 +9,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
-
-const identityVersion = 1
 
 // Identity says which member of which cluster a disk is.
 type Identity struct {
@@ -33,6 +32,9 @@ type Identity struct {
 	Genesis bool `json:",omitempty"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
+	// Version is the highest that the cluster is known to have reached. It is
+	// stored as the version of the file, so that an older build refuses the disk.
+	Version compat.Version `json:"-"`
 }
 
 // Founding records who started a cluster, and from which contents.
@@ -41,6 +43,8 @@ type Founding struct {
 	Contents Contents
 	// Revision, unless it is zero, is where the cluster starts, with no history.
 	Revision int64 `json:",omitempty"`
+	// Version is the newest that every founder's build has.
+	Version compat.Version `json:",omitempty"`
 }
 
 // Seed describes a restored backup or an accepted disk.
@@ -68,7 +72,7 @@ func NewID() uint64 { return 1 + rand.Uint64N(1<<64-3) }
 
 // envelope is the file's outer form.
 type envelope struct {
-	Version  int
+	Version  compat.Version
 	Checksum uint32
 	Identity json.RawMessage
 }
@@ -85,10 +89,13 @@ func (d Disk) Identity() (Identity, error) {
 	if json.Unmarshal(data, &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Identity) || file.Version == 0 {
 		return Identity{}, fmt.Errorf("%s: %w", d.identityPath(), vfs.ErrDamaged)
 	}
-	if file.Version != identityVersion {
-		return Identity{}, fmt.Errorf("%s has version %d, and this build reads %d: %w", d.identityPath(), file.Version, identityVersion, vfs.ErrVersion)
+	if file.Version > compat.Newest {
+		return Identity{}, fmt.Errorf("%s is from a cluster at version %d, and this build knows up to %d: %w", d.identityPath(), file.Version, compat.Newest, vfs.ErrVersion)
 	}
 	var id Identity
+	if file.Version > compat.First {
+		id.Version = file.Version
+	}
 	return id, json.Unmarshal(file.Identity, &id)
 }
 
@@ -98,7 +105,7 @@ func (d Disk) SaveIdentity(id Identity) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(envelope{Version: identityVersion, Checksum: crc32.ChecksumIEEE(body), Identity: body})
+	data, err := json.Marshal(envelope{Version: id.Version.OrFirst(), Checksum: crc32.ChecksumIEEE(body), Identity: body})
 	if err != nil {
 		return err
 	}

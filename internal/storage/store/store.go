@@ -94,7 +94,7 @@ func Open(o Options) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Applier = apply.New(s.Backend)
+	s.Applier = apply.New(s.Backend, s.noteVersion)
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, Logger: o.Logger, Metrics: o.Metrics})
 	s.trimmer = trimmer{Retention: o.Retention, lastCut: s.Applier.Applied()}
 	s.identity.Store(&id)
@@ -108,6 +108,11 @@ func Open(o Options) (_ *Store, err error) {
 		err = s.checkWhole()
 	}
 	if err != nil {
+		return nil, err
+	}
+	view := s.Backend.Pin()
+	defer view.Release()
+	if err := s.noteVersionOf(view); err != nil {
 		return nil, err
 	}
 	return s, s.AlignLog()
@@ -190,6 +195,7 @@ func (s *Store) UpdateIdentity(change func(*datadir.Identity)) error {
 	defer s.identityMu.Unlock()
 	id := *s.Identity()
 	change(&id)
+	id.Version = max(id.Version, s.Identity().Version)
 	if err := s.Dir.Live().SaveIdentity(id); err != nil {
 		return err
 	}

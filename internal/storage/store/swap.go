@@ -44,6 +44,9 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 	if err := s.SyncLog(ctx); err != nil {
 		return err
 	}
+	if err := s.noteVersionOf(file.View()); err != nil {
+		return err
+	}
 	if err := file.Commit(); err != nil {
 		return fmt.Errorf("commit the file at index %d: %w", mark.Index, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
@@ -62,7 +63,7 @@ func (nobody) Audited(*backend.View)                {}
 func Found(t *testing.T, retention store.Retention, members ...state.Member) Disk {
 	d, err := Open(t, t.TempDir(), retention)
 	Must(t, err)
-	Must(t, d.Applier.Found(Cluster, members, 0))
+	Must(t, d.Applier.Found(Cluster, members, 0, compat.Newest))
 	Must(t, d.Backend.Flush(t.Context()))
 	Must(t, d.AlignLog())
 	Must(t, d.UpdateIdentity(func(id *datadir.Identity) {

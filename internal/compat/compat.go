@@ -1,0 +1,30 @@
+// Package compat numbers the releases whose replicas cannot stand in for each
+// other, so that a cluster can be upgraded one replica at a time.
+//
+// A cluster has a version, which only rises. A build takes part in a cluster of
+// any version up to [Newest], and uses nothing that the cluster's version lacks.
+//
+//  1. The leader raises the version with a log entry, once every member's build
+//     has it (package upkeep). Founders start at the newest that they all have.
+//  2. The version is kept in the storage file (package state) and heads the
+//     identity file (package datadir), which an older build refuses to open.
+//  3. It opens every connection between replicas (package peer), which an older
+//     build refuses to go on with.
+//  4. A command starts with the version that brought its kind, and is not
+//     proposed in a cluster below that.
+package compat
+
+// A Version is a cluster's version. The zero value means [First], which is what
+// a message from the first release, or a file of its, is read as.
+type Version uint16
+
+const (
+	// First is the first release's version.
+	First Version = 1
+	// Newest is the highest version that this build knows. A release raises it if
+	// it has a command, a file format or a message that the last would not understand.
+	Newest Version = 2
+)
+
+// OrFirst returns v, or First if v was never set.
+func (v Version) OrFirst() Version { return max(v, First) }

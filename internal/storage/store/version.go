@@ -1,0 +1,35 @@
+package store
+
+import (
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+// Version returns the highest version that the cluster is known to have reached.
+// It is cheap, and says which commands may be proposed. It can be a moment ahead
+// of the views, whose own version [state.ClusterVersion] gives.
+func (s *Store) Version() compat.Version { return s.Identity().Version.OrFirst() }
+
+// noteVersion closes the disk to builds older than v. It comes before the
+// storage file holds anything of that version.
+func (s *Store) noteVersion(v compat.Version) error {
+	if v <= s.Version() {
+		return nil
+	}
+	err := s.UpdateIdentity(func(id *datadir.Identity) { id.Version = v })
+	if err == nil {
+		s.logger.Info("noted the cluster's version: older builds cannot take part", "version", v)
+	}
+	return err
+}
+
+// noteVersionOf is noteVersion for a file that was opened or received.
+func (s *Store) noteVersionOf(file backend.Reader) error {
+	v, err := state.ClusterVersion(file)
+	if err != nil {
+		return err
+	}
+	return s.noteVersion(v)
+}
