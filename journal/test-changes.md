@@ -148,3 +148,8 @@ server to try them. No limit or seed of a fault test was changed.
 | `3f75a2c`: the proxy can hide a node's end | Unchanged unless a test calls `Vanish` |
 | `3b1ea4d`: the test of what is worth packing moves to `peer` | Stricter: it also unpacks |
 | `edb0f08`, `319f44f` | They add checks |
+
+## Keys-only reads give the lease
+
+The model in `state/model_test.go` expected a lease of 0 in a keys-only reply, as etcd 3.7 gives. It now expects the key's lease. The
+differential test asks etcd 3.7.4 for the values and drops them itself, so it still compares every other field, and now the lease too.

@@ -217,9 +217,6 @@ func (m *model) get(req *pb.RangeRequest) *pb.RangeResponse {
 		if req.KeysOnly {
 			kv.Value = nil
 		}
-		if req.KeysOnly && req.SortTarget != pb.RangeRequest_VALUE {
-			kv.Lease = 0
-		}
 	}
 	reply.Kvs = kvs
 	return reply

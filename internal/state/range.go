@@ -28,9 +28,6 @@ func (k keyspace) project(req *pb.RangeRequest, v *version) error {
 		return k.load(v)
 	}
 	v.value = nil
-	if req.SortTarget != pb.RangeRequest_VALUE {
-		v.lease = 0 // as etcd 3.7, whose index has no leases
-	}
 	return nil
 }
 

@@ -145,7 +145,8 @@ func (r *run) changeAuth(user string, request proto.Message) {
 func (r *run) compare(user string, request proto.Message) {
 	r.Helper()
 	streamed := r.oneIn(4)
-	want := r.etcd.call(r.Context(), user, withOrdersNamed(request), streamed)
+	want := r.etcd.call(r.Context(), user, forEtcd(request), streamed)
+	dropUnwantedValues(request, want.Reply)
 	got := r.swapline.call(r.Context(), user, request, streamed)
 	r.check(fmt.Sprintf("%s as %q", methodFor(request, streamed).Name(), user), request, want, got)
 	if reply, ok := want.Reply.(interface{ GetHeader() *pb.ResponseHeader }); ok {
@@ -153,20 +154,48 @@ func (r *run) compare(user string, request proto.Message) {
 	}
 }
 
-// withOrdersNamed spells out the ascending order that a sort target implies.
-// Without it, etcd cuts a range to its limit before it sorts. So Swapline's
-// answer to the request as drawn must equal etcd's answer to this one.
-func withOrdersNamed(request proto.Message) proto.Message {
+// forEtcd steers a request round two faults of etcd's. Swapline's answer to the
+// request as drawn must equal etcd's answer to this one, after dropUnwantedValues.
+//
+//   - It spells out the ascending order that a sort target implies. Without that,
+//     etcd cuts a range to its limit before it sorts.
+//   - It asks for values. etcd 3.7 leaves the lease out of a keys-only reply, where 3.6 gave it.
+func forEtcd(request proto.Message) proto.Message {
 	request = proto.Clone(request)
 	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error {
 		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
-			if r, ok := message.Interface().(*pb.RangeRequest); ok && r.SortTarget != pb.RangeRequest_KEY && r.SortOrder == pb.RangeRequest_NONE {
-				r.SortOrder = pb.RangeRequest_ASCEND
+			if r, ok := message.Interface().(*pb.RangeRequest); ok {
+				if r.KeysOnly = false; r.SortTarget != pb.RangeRequest_KEY && r.SortOrder == pb.RangeRequest_NONE {
+					r.SortOrder = pb.RangeRequest_ASCEND
+				}
 			}
 		}
 		return nil
 	})
 	return request
+}
+
+// dropUnwantedValues removes from a reply the values that its request did not ask for.
+func dropUnwantedValues(request, reply proto.Message) {
+	switch reply := reply.(type) {
+	case *pb.RangeStreamResponse:
+		dropUnwantedValues(request, reply.RangeResponse)
+	case *pb.RangeResponse:
+		for _, kv := range reply.GetKvs() {
+			if request.(*pb.RangeRequest).KeysOnly {
+				kv.Value = nil
+			}
+		}
+	case *pb.TxnResponse:
+		ops := request.(*pb.TxnRequest).GetFailure()
+		if reply.GetSucceeded() {
+			ops = request.(*pb.TxnRequest).Success
+		}
+		for i, response := range reply.GetResponses() {
+			dropUnwantedValues(ops[i].GetRequestRange(), response.GetResponseRange())
+			dropUnwantedValues(ops[i].GetRequestTxn(), response.GetResponseTxn())
+		}
+	}
 }
 
 func (r *run) check(what string, request proto.Message, want, got outcome) {
