@@ -17,3 +17,4 @@
 | The same, with TLS | Handshakes took turns in order of arrival, so all outlasted their clients and almost none finished. | The latest goes first. |
 | Reading the poller | A full pass that left no socket ready did not end its lap, so the idle time after it counted as a slow lap. | An idle poller drops the lap. |
 | A review | Pools were sized from `GOMAXPROCS`, which follows the load. | `cores.Most`. |
+| nginx 1.22 with pooled connections | A call that is refused at its headers gets its status and a reset, and then got a second reset for the DATA frame already on its way. nginx read that as the next call's, and shunned the replica. One client alone did not show it in 150 calls; three beside four readers did. | A connection remembers the highest stream that it has reset, and ignores frames for closed streams up to it. Ignoring them on every closed stream would be simpler, but h2spec expects an error where the client closed it. h2spec passes 142 of 145, as before. |

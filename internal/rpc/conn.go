@@ -50,10 +50,13 @@ type conn struct {
 	streak     uint8 // see eagerStreak
 
 	// Streams.
-	streams  map[uint32]*Stream
-	lastID   uint32 // the highest that the client has used
-	handlers int    // calls not yet done, reset or not
-	unary    int    // those of them that will send one reply soon
+	streams map[uint32]*Stream
+	lastID  uint32 // the highest that the client has used
+	// lastReset is the highest stream that this end has reset. Frames for it, or for
+	// an older one that is over, may have crossed a reset, and so are ignored.
+	lastReset uint32
+	handlers  int // calls not yet done, reset or not
+	unary     int // those of them that will send one reply soon
 
 	// Output.
 	out          *buffer   // frames for the next write; nil between writes

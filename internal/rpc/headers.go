@@ -71,6 +71,8 @@ func (c *conn) onHeaderBlock(block headerBlock) error {
 	switch s := c.streams[block.stream]; {
 	case s != nil:
 		s.onTrailers(p.fields, block.endStream)
+	case block.stream <= c.lastReset:
+		c.idleFrames++
 	case block.stream <= c.lastID:
 		return errProtocol
 	case c.phase < draining:

@@ -200,7 +200,7 @@ func (c *conn) onData(f *http2.DataFrame) error {
 	}
 	switch {
 	case s == nil:
-		if f.StreamID <= c.lastID {
+		if f.StreamID > c.lastReset && f.StreamID <= c.lastID {
 			c.writeReset(f.StreamID, http2.ErrCodeStreamClosed)
 		}
 	case s.inputEnded:

@@ -56,6 +56,7 @@ func (c *conn) writeWindowUpdate(stream uint32, n int) {
 }
 
 func (c *conn) writeReset(stream uint32, code http2.ErrCode) {
+	c.lastReset = max(c.lastReset, stream)
 	c.writeWords(http2.FrameRSTStream, stream, uint32(code))
 }
 
