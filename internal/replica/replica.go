@@ -140,8 +140,9 @@ func (r *Replica) wire() error {
 			id := r.store.Identity()
 			return peer.Identity{Cluster: id.Cluster, Member: id.Member}
 		},
-		Version:   r.store.Version,
-		ServerTLS: c.PeerServerTLS, ClientTLS: c.PeerClientTLS, LocalUser: c.PeerLocalUser, Logger: c.Logger, Metrics: c.Metrics,
+		Version:         r.store.Version,
+		ElectionTimeout: c.ElectionTimeout,
+		ServerTLS:       c.PeerServerTLS, ClientTLS: c.PeerClientTLS, LocalUser: c.PeerLocalUser, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.wireUpkeep()
 	r.servePeers()

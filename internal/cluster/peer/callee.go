@@ -91,7 +91,7 @@ func (c *callee) drain() {
 	}
 	select {
 	case <-c.conn.done:
-	case <-time.After(drainLimit):
+	case <-time.After(drainLimit + c.conn.RoundTrip()):
 		c.conn.Close()
 	}
 }

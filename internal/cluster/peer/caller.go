@@ -47,11 +47,21 @@ const (
 // ErrNotSent if the request certainly never reached a handler, and otherwise is
 // ctx's error or wraps ErrLost.
 func (n *Network) Call(ctx context.Context, to Address, m Method, body []byte) ([]byte, error) {
+	return n.call(ctx, linkKey{n.options.Identity(), to}, m, body)
+}
+
+// Inquire is Call from a replica that names no cluster, so whoever is at the URL
+// takes it. Only the methods that serve blank replicas answer.
+func (n *Network) Inquire(ctx context.Context, url string, m Method) ([]byte, error) {
+	return n.call(ctx, linkKey{Identity{Member: n.options.Identity().Member}, Address{URL: url}}, m, nil)
+}
+
+func (n *Network) call(ctx context.Context, key linkKey, m Method, body []byte) ([]byte, error) {
 	if len(body) > maxRequest {
 		return nil, notSent(tooLarge(len(body), maxRequest))
 	}
 	for {
-		l, err := n.connected(ctx, to)
+		l, err := n.connected(ctx, key)
 		if err != nil {
 			return nil, notSent(err)
 		}
@@ -71,6 +81,7 @@ type linkKey struct {
 
 // link is one attempt at a Calls connection, from its dial to its end.
 type link struct {
+	url     string
 	started time.Time
 	suspect bool          // the link before it found the peer down
 	dialled chan struct{} // closed once conn or dialErr is set
@@ -95,11 +106,11 @@ type call struct {
 }
 
 // connected returns a link whose dial has succeeded.
-func (n *Network) connected(ctx context.Context, to Address) (*link, error) {
+func (n *Network) connected(ctx context.Context, key linkKey) (*link, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	l := n.link(linkKey{n.options.Identity(), to})
+	l := n.link(key)
 	if l == nil {
 		return nil, net.ErrClosed
 	}
@@ -143,11 +154,11 @@ func (n *Network) link(key linkKey) *link {
 		return !ended.IsZero() && time.Since(ended) > idleProbes*idleProbeGap
 	})
 	l := &link{
-		started: time.Now(), suspect: suspect, pending: map[uint64]*call{},
+		url: key.to.URL, started: time.Now(), suspect: suspect, pending: map[uint64]*call{},
 		dialled: make(chan struct{}), asked: wait.NewSignal(),
 	}
 	n.links[key] = l
-	n.tasks.Go(func() { n.runLink(l, key.to) })
+	n.tasks.Go(func() { n.runLink(l, key) })
 	return l
 }
 
@@ -157,8 +168,8 @@ func (l *link) fate() (ended time.Time, down bool) {
 	return l.ended, l.down
 }
 
-func (n *Network) runLink(l *link, to Address) {
-	conn, err := n.Dial(n.ctx, to, Calls)
+func (n *Network) runLink(l *link, key linkKey) {
+	conn, err := n.dialAs(n.ctx, key.from, key.to, Calls)
 	if err != nil {
 		l.dialErr = err
 		l.end(errDown)
@@ -260,7 +271,9 @@ func (l *link) readReplies() error {
 			}
 		case kindPong:
 			if m.number != 0 {
-				l.conn.traffic.roundTrip.Observe((time.Since(l.started) - time.Duration(m.number)).Seconds())
+				took := time.Since(l.started) - time.Duration(m.number)
+				l.conn.traffic.roundTrip.Observe(took.Seconds())
+				l.conn.network.NoteRoundTrip(Address{URL: l.url, Member: l.conn.Remote.Member}, took)
 			}
 		case kindGoodbye:
 			return errGoodbye
@@ -288,6 +301,10 @@ func (l *link) deliver(m message) error {
 	return nil
 }
 
+func (l *link) probeGap() time.Duration {
+	return l.conn.Stretch(silentProbes*probeGap, 2) / silentProbes
+}
+
 // watch pings the peer, often while calls are being made and seldom otherwise.
 // It returns the reason to end the link, or nil if the connection has closed.
 func (l *link) watch(ctx context.Context) error {
@@ -296,7 +313,7 @@ func (l *link) watch(ctx context.Context) error {
 	for silent, idle := 0, 0; ; {
 		select {
 		case <-l.asked:
-			timer.Reset(probeGap)
+			timer.Reset(l.probeGap())
 			continue
 		case <-timer.C:
 		case <-l.conn.done:
@@ -317,7 +334,7 @@ func (l *link) watch(ctx context.Context) error {
 		seenID, l.watched = l.lastID, idle == 0 || silent > 0
 		gap := idleProbeGap
 		if l.watched {
-			gap = probeGap
+			gap = l.probeGap()
 		}
 		l.mu.Unlock()
 

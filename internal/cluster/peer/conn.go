@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,7 @@ type Conn struct {
 	net.Conn
 	Remote Identity // as of the handshake
 
+	network *Network
 	opening hello // what the dialler asked for
 	traffic traffic
 	source  io.Reader // of reader
@@ -34,8 +36,11 @@ type Conn struct {
 	done    chan struct{}
 }
 
-func newConn(socket net.Conn, opening hello, remote Identity, t traffic) *Conn {
-	c := &Conn{Conn: socket, Remote: remote, opening: opening, traffic: t, source: quietly(socket), done: make(chan struct{})}
+func (n *Network) newConn(socket net.Conn, opening hello, remote Identity) *Conn {
+	c := &Conn{
+		Conn: socket, Remote: remote, network: n, opening: opening, traffic: n.metrics.with(remote.Member, opening.Service),
+		source: quietly(socket), done: make(chan struct{}),
+	}
 	c.reader = bufio.NewReaderSize(readerFunc(c.readSocket), readBuffer)
 	return c
 }
@@ -114,6 +119,25 @@ func (c *Conn) WriteFrames(frames ...[]byte) error {
 // Done is closed once the connection is. A close by the other end is seen at
 // once by a goroutine that is in ReadFrame or AwaitClose.
 func (c *Conn) Done() <-chan struct{} { return c.done }
+
+func (c *Conn) closed() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// RoundTrip is Network.RoundTrip for the other end.
+func (c *Conn) RoundTrip() time.Duration {
+	return c.network.RoundTrip(Address{Member: c.Remote.Member})
+}
+
+// Stretch is Network.Stretch for the other end.
+func (c *Conn) Stretch(base time.Duration, trips int) time.Duration {
+	return c.network.Stretch(Address{Member: c.Remote.Member}, base, trips)
+}
 
 // AwaitClose returns once either end has closed the connection. It is for an
 // end that only sends: whatever arrives is dropped.

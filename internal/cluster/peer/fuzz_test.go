@@ -63,7 +63,7 @@ func FuzzCalls(f *testing.F) {
 			wire = appendFrame(wire, header[:], b)
 		}
 		open := func() *Conn {
-			return newConn(scripted{script: bytes.NewReader(wire)}, hello{From: alice}, alice, n.metrics.with(1, Calls))
+			return n.newConn(scripted{script: bytes.NewReader(wire)}, hello{From: alice}, alice)
 		}
 		n.serveCalls(t.Context(), open())
 

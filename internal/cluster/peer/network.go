@@ -8,7 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/url"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// connectLimit gives up on a lost SYN about when the kernel would resend it.
-	connectLimit = time.Second
 	// handshakeLimit covers TLS and the hello: two round trips, on a busy machine.
 	handshakeLimit = 2 * time.Second
 	// acceptPause is the wait after a failed accept, as when file descriptors run out.
@@ -38,17 +36,27 @@ type Options struct {
 	// LocalUser says which users may be at the other end of a loopback
 	// connection without a certificate. If it is nil, all may.
 	LocalUser func(id uint32) bool
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// ElectionTimeout lengthens the time limits if it is over a second. Optional.
+	ElectionTimeout time.Duration
+	// Lookup finds a host name's addresses. If it is nil, the system does.
+	Lookup  func(ctx context.Context, host string) ([]netip.Addr, error)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Network is one replica's end of the peer protocol.
 type Network struct {
+	// Directory is empty unless this replica is a member.
+	Directory Directory
+
 	options    Options
 	metrics    *metrics
 	complaints rate.Sometimes
 	services   map[Service]func(context.Context, *Conn)
 	methods    map[Method]callHandler
+	roundTrips roundTrips
+	resolver   resolver
+	callbacks  callbacks
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
@@ -63,7 +71,13 @@ func New(options Options) *Network {
 	if options.Version == nil {
 		options.Version = func() compat.Version { return compat.First }
 	}
+	if options.Lookup == nil {
+		options.Lookup = lookUpInSystem
+	}
 	n := &Network{
+		Directory:  Directory{members: map[uint64]*ways{}},
+		roundTrips: roundTrips{byPeer: map[Address]samples{}},
+		callbacks:  callbacks{waiting: map[string]callback{}},
 		options:    options,
 		metrics:    newMetrics(options.Metrics),
 		complaints: rate.Sometimes{Interval: complaintGap},
@@ -71,8 +85,20 @@ func New(options Options) *Network {
 		links:      map[linkKey]*link{},
 	}
 	n.services = map[Service]func(context.Context, *Conn){Calls: n.serveCalls}
+	n.resolver = resolver{lookup: options.Lookup, spawn: n.spawn, names: map[string]*name{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
+}
+
+// spawn starts a task that Close ends and waits for. It reports false after Close.
+func (n *Network) spawn(task func(context.Context)) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.tasks.Go(func() { task(n.ctx) })
+	return true
 }
 
 // Handle offers a service. It must be called before Serve. The connection is
@@ -118,15 +144,6 @@ func (n *Network) Listen(peerURL string) (net.Listener, error) {
 	return listener, err
 }
 
-// ParseURL checks that a peer URL can be dialled.
-func ParseURL(peerURL string) (*url.URL, error) {
-	u, err := url.Parse(peerURL)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Port() == "" {
-		return nil, fmt.Errorf("peer URL %q is not http://HOST:PORT or https://HOST:PORT", peerURL)
-	}
-	return u, nil
-}
-
 // Serve accepts connections until ctx ends or Close is called. It closes the
 // listener, and returns once every handler has.
 func (n *Network) Serve(ctx context.Context, listener net.Listener) error {
@@ -161,7 +178,7 @@ func (n *Network) complain(message string, address net.Addr, err error) {
 
 func (n *Network) serveSocket(ctx context.Context, socket net.Conn) {
 	var opening hello
-	err := handshake(ctx, socket, func() (err error) {
+	err := n.handshake(ctx, socket, func() (err error) {
 		opening, err = n.answer(socket)
 		return err
 	})
@@ -171,7 +188,11 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) {
 		}
 		return
 	}
-	n.services[opening.Service](ctx, newConn(socket, opening, opening.From, n.metrics.with(opening.From.Member, opening.Service)))
+	if opening.Service == callingBack {
+		n.takeCallback(ctx, socket, opening.From)
+		return
+	}
+	n.services[opening.Service](ctx, n.newConn(socket, opening, opening.From))
 }
 
 // answer is the listener's half of the handshake. It answers a replica that it
@@ -188,7 +209,7 @@ func (n *Network) answer(socket net.Conn) (hello, error) {
 	if err == nil {
 		err = opening.admit(reply.From)
 	}
-	if err == nil && n.services[opening.Service] == nil {
+	if err == nil && n.services[opening.Service] == nil && opening.Service != callingBack {
 		err = ErrNoService
 	}
 	if err == nil {
@@ -202,73 +223,9 @@ func (n *Network) answer(socket net.Conn) (hello, error) {
 	return opening, errors.Join(err, writeHello(socket, version, reply))
 }
 
-// Dial opens a connection to a service. ctx covers only the dial.
-func (n *Network) Dial(ctx context.Context, to Address, s Service) (*Conn, error) {
-	conn, err := n.dial(ctx, to.URL, hello{Service: s, From: n.options.Identity(), To: to.Member})
-	if err != nil {
-		if ctx.Err() == nil && to.Member != 0 {
-			n.metrics.with(to.Member, s).sendFailures.Inc()
-		}
-		return nil, fmt.Errorf("dial %s: %w", to.URL, err)
-	}
-	return conn, nil
-}
-
-func (n *Network) dial(ctx context.Context, peerURL string, opening hello) (*Conn, error) {
-	socket, err := n.connect(ctx, peerURL)
-	if err != nil {
-		return nil, err
-	}
-	var reply hello
-	var asked time.Time
-	version := n.options.Version()
-	err = handshake(ctx, socket, func() (err error) {
-		if err = writeHello(socket, version, opening); err != nil {
-			return err
-		}
-		asked = time.Now()
-		var theirs compat.Version
-		if theirs, reply, err = readHello(socket); err != nil {
-			return err
-		}
-		if err = opening.admit(reply.From); err == nil && reply.Service != opening.Service {
-			if err = ErrNoService; theirs < version {
-				err = fmt.Errorf("%w: the cluster is at version %d, which its build does not know: upgrade it", ErrVersion, version)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		return n.admitLocal(socket)
-	})
-	if err != nil {
-		return nil, err
-	}
-	conn := newConn(socket, opening, reply.From, n.metrics.with(reply.From.Member, opening.Service))
-	conn.traffic.roundTrip.Observe(time.Since(asked).Seconds())
-	return conn, nil
-}
-
-func (n *Network) connect(ctx context.Context, peerURL string) (net.Conn, error) {
-	u, err := ParseURL(peerURL)
-	if err != nil {
-		return nil, err
-	}
-	socket, err := (&net.Dialer{Timeout: connectLimit}).DialContext(ctx, "tcp", u.Host)
-	if err != nil || u.Scheme == "http" {
-		return socket, err
-	}
-	config := &tls.Config{}
-	if n.options.ClientTLS != nil {
-		config = n.options.ClientTLS().Clone()
-	}
-	config.ServerName = u.Hostname()
-	return tls.Client(socket, config), nil
-}
-
 // handshake runs exchange, and closes the socket if it fails or takes too long.
-func handshake(ctx context.Context, socket net.Conn, exchange func() error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, handshakeLimit, errors.New("no answer to the handshake"))
+func (n *Network) handshake(ctx context.Context, socket net.Conn, exchange func() error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, n.scale(handshakeLimit), errors.New("no answer to the handshake"))
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { underlying(socket).Close() })
 	err := exchange()

@@ -60,7 +60,7 @@ func NewOutbox(conn *Conn, limitBytes int) *Outbox {
 		o.written, _ = quietCall(unix.SYS_WRITE, fd, o.batch) // the writer goroutine meets any error again
 		return true
 	}
-	conn.tune(unix.TCP_USER_TIMEOUT, int(stuckLimit.Milliseconds()))
+	conn.tune(unix.TCP_USER_TIMEOUT, int(conn.Stretch(stuckLimit, 4).Milliseconds()))
 	go o.run()
 	return o
 }
@@ -91,7 +91,7 @@ func (o *Outbox) Close() {
 // sendBelow sends head and body as one frame, once fewer than limit bytes are queued.
 func (o *Outbox) sendBelow(ctx context.Context, limit int, head, body []byte) error {
 	for !o.offer(limit, head, [][]byte{body}) {
-		if o.closed() {
+		if o.conn.closed() {
 			return net.ErrClosed
 		}
 		o.mu.Lock()
@@ -112,15 +112,6 @@ func (o *Outbox) sendBelow(ctx context.Context, limit int, head, body []byte) er
 	return nil
 }
 
-func (o *Outbox) closed() bool {
-	select {
-	case <-o.conn.done:
-		return true
-	default:
-		return false
-	}
-}
-
 // offer sends a frame for each body, each starting with head.
 func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 	for _, body := range bodies {
@@ -129,7 +120,7 @@ func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 		}
 	}
 	o.mu.Lock()
-	if len(o.queue) >= limit || o.closed() {
+	if len(o.queue) >= limit || o.conn.closed() {
 		o.mu.Unlock()
 		return false
 	}

@@ -20,6 +20,8 @@ const (
 	Calls    Service = 2 // requests and replies; served by this package, see Network.Call
 	Snapshot Service = 3 // one snapshot transfer
 	Feed     Service = 4 // the committed log, for a read replica
+
+	callingBack Service = 5 // served by this package, see callback.go
 )
 
 // Identity names a replica. A zero field is one that it does not know yet.

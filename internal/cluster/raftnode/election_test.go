@@ -27,7 +27,7 @@ func (r *rig) timeOut() (role raft.StateType) {
 func (r *rig) fallBehindWith(id uint64) {
 	in := new(inlet)
 	in.handling.Store(true)
-	r.inlets.Store(id, in)
+	r.inlets.newest.Store(id, in)
 }
 
 func TestAFollowerThatIsBehindWithItsLeadersMessagesDoesNotCampaign(t *testing.T) {
@@ -39,7 +39,7 @@ func TestAFollowerThatIsBehindWithItsLeadersMessagesDoesNotCampaign(t *testing.T
 	r.expectSent(2, raftpb.MsgHeartbeatResp, "term 2, index 0")
 	storetest.Equal(t, "role while behind with the leader", r.timeOut(), raft.StateFollower)
 
-	r.inlets.Clear()
+	r.inlets.newest.Clear()
 	r.fallBehindWith(3)
 	storetest.Equal(t, "role once the leader is silent", r.timeOut(), raft.StatePreCandidate)
 }
@@ -49,7 +49,7 @@ func TestALeaderThatIsBehindWithItsFollowersMessagesStays(t *testing.T) {
 	r.lead()
 	r.fallBehindWith(2)
 	storetest.Equal(t, "role while behind with a follower", r.timeOut(), raft.StateLeader)
-	r.inlets.Clear()
+	r.inlets.newest.Clear()
 	storetest.Equal(t, "leads once all are silent", r.timeOut() == raft.StateLeader, false)
 }
 
@@ -70,7 +70,7 @@ func (r *rig) link(from uint64, hello greeting) (hangUp func()) {
 	network, served := newNetwork(r.t, r.id), make(chan struct{})
 	network.Handle(peer.Raft, func(ctx context.Context, conn *peer.Conn) {
 		defer close(served)
-		r.serveLink(ctx, conn)
+		r.inlets.serve(ctx, conn)
 	})
 	listener, err := network.Listen("http://127.0.0.1:0")
 	must(r.t, err)

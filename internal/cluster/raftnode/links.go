@@ -3,6 +3,7 @@ package raftnode
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,8 +18,8 @@ import (
 
 // A link is a connection on which one member sends and another listens. It
 // opens with a greeting and a verdict on it (see vetting.go). This file has
-// the sending end, and listen.go the other. Each later frame starts with one of
-// these bytes.
+// the sending end, and listen.go the other. The listener sends back only a
+// peer.Notice now and then. Each of the sender's frames starts with one of these bytes.
 const (
 	frameMessage byte = iota + 1
 	frameReport
@@ -28,7 +29,10 @@ const (
 )
 
 const (
-	linkTimeout = time.Second
+	// greetingLimit covers a greeting and its verdict, once the connection is open.
+	greetingLimit = time.Second
+	// unreachableReminder is how often the log says why a peer cannot be reached.
+	unreachableReminder = time.Minute
 	// redialPause is the least time from one dial to the next.
 	redialPause = 50 * time.Millisecond
 	// silenceLimit is three missed reports. TCP alone would take minutes to
@@ -38,24 +42,30 @@ const (
 	outboxBytes = 4 * maxInflightBytes
 )
 
-// links is the set of outgoing links.
+// links is the set of outgoing links. It keeps the network's directory in step with it.
 type links struct {
 	node *Node
 
 	mu     sync.RWMutex
 	byID   map[uint64]*link
 	closed bool
+	// ownURLs are this member's in the last membership.
+	ownURLs []string
 }
 
 type link struct {
-	id   uint64
-	urls []string
+	id     uint64
+	cancel context.CancelFunc
+	outbox atomic.Pointer[peer.Outbox]
+
+	// The rest is guarded by links.mu.
+
+	// listed are the peer's URLs in the membership, advertised those that it gives
+	// itself, and configured those that --initial-cluster gives its name.
+	listed, advertised, configured []string
 	// since is an index at which a peer that introduced itself was a member.
 	// An older membership cannot tell that it has left.
-	since  uint64
-	cancel context.CancelFunc
-	url    atomic.Pointer[string] // the one of urls that worked last
-	outbox atomic.Pointer[peer.Outbox]
+	since uint64
 }
 
 func newLinks(n *Node) *links { return &links{node: n, byID: map[uint64]*link{}} }
@@ -65,35 +75,72 @@ func (ls *links) setMembers(members []state.Member, index uint64) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for id, l := range ls.byID {
-		m, listed := findMember(members, id)
-		if listed && !slices.Equal(m.PeerURLs, l.urls) || !listed && l.since <= index {
+		if _, listed := findMember(members, id); !listed && l.since <= index {
 			l.cancel()
 			delete(ls.byID, id)
+			ls.node.Network.Directory.Forget(id)
 		}
 	}
 	for _, m := range members {
-		ls.open(m.ID, m.PeerURLs, 0)
+		if m.ID == ls.node.id {
+			ls.checkOwnURLs(m.PeerURLs)
+			continue
+		}
+		moved := false
+		ls.update(m.ID, func(l *link) {
+			moved = len(l.listed) > 0 && !slices.Equal(l.listed, m.PeerURLs)
+			l.listed, l.configured = m.PeerURLs, ls.node.Founders[m.Name]
+		})
+		if outbox := ls.byID[m.ID].connection(); moved && outbox != nil {
+			ls.node.tasks.Go(outbox.Close) // the next dial tries the new URLs, and then the old
+		}
 	}
 }
 
-// introduce opens a link to a peer that may have joined after the last
-// membership that this node has applied. It might well be the leader.
-func (ls *links) introduce(id uint64, hello greeting) {
+func (ls *links) checkOwnURLs(listed []string) {
+	if n := ls.node; !slices.Equal(listed, ls.ownURLs) && !peer.Overlap(listed, n.PeerURLs) {
+		n.Logger.Warn("this member is listed at other peer URLs than it advertises: unless both lead here, restart it there or run `etcdctl member update`",
+			"member", hexID(n.id), "listed", listed, "advertised", n.PeerURLs)
+	}
+	ls.ownURLs = listed
+}
+
+// introduce notes where a peer says that it is. If it joined after the last
+// membership that this node has applied, that opens a link: it might well be the leader.
+func (ls *links) introduce(s peer.Sighting) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	ls.open(id, hello.PeerURLs, hello.Since)
-}
-
-func (ls *links) open(id uint64, urls []string, since uint64) {
-	if ls.closed || id == ls.node.id || ls.byID[id] != nil || len(urls) == 0 {
+	if s.Member == ls.node.id || ls.node.listed(s.Member, greeting{Since: s.Since}) != verdictWelcome {
 		return
 	}
-	ctx, cancel := context.WithCancel(ls.node.ctx)
-	l := &link{id: id, urls: urls, since: since, cancel: cancel}
-	l.url.Store(&urls[0])
-	ls.byID[id] = l
-	ls.node.tasks.Go(func() { ls.maintain(ctx, l) })
+	ls.update(s.Member, func(l *link) { l.advertised, l.since = s.PeerURLs, s.Since })
 }
+
+// update changes what is known of a peer, and opens a link to it if there is none.
+func (ls *links) update(id uint64, change func(*link)) {
+	if ls.closed {
+		return
+	}
+	n, l := ls.node, ls.byID[id]
+	if l == nil {
+		ctx, cancel := context.WithCancel(n.ctx)
+		l = &link{id: id, cancel: cancel}
+		ls.byID[id] = l
+		defer n.tasks.Go(func() { ls.maintain(ctx, l) })
+	}
+	change(l)
+	if len(l.listed) == 0 {
+		n.Network.Directory.Set(id, l.advertised, nil)
+		return
+	}
+	hints := slices.Concat(l.advertised, l.configured)
+	if !slices.ContainsFunc(n.PeerURLs, unencrypted) { // only the membership can take it off TLS
+		hints = slices.DeleteFunc(hints, unencrypted)
+	}
+	n.Network.Directory.Set(id, l.listed, hints)
+}
+
+func unencrypted(url string) bool { return !strings.HasPrefix(url, "https:") }
 
 func (ls *links) close() {
 	ls.mu.Lock()
@@ -109,19 +156,18 @@ func (ls *links) get(id uint64) *link {
 
 // address returns where a peer takes calls.
 func (ls *links) address(id uint64) (peer.Address, bool) {
-	l := ls.get(id)
-	if l == nil {
-		return peer.Address{}, false
-	}
-	return peer.Address{URL: *l.url.Load(), Member: id}, true
+	return ls.node.Network.Directory.Address(id)
 }
 
 // outbox returns nil unless the peer is connected.
-func (ls *links) outbox(to uint64) *peer.Outbox {
-	if l := ls.get(to); l != nil {
-		return l.outbox.Load()
+func (ls *links) outbox(to uint64) *peer.Outbox { return ls.get(to).connection() }
+
+// connection returns nil unless the link, which may be nil, is connected.
+func (l *link) connection() *peer.Outbox {
+	if l == nil {
+		return nil
 	}
-	return nil
+	return l.outbox.Load()
 }
 
 // sendMessage reports whether the message was sent. It never blocks.
@@ -130,11 +176,7 @@ func (ls *links) sendMessage(m *raftpb.Message) bool {
 }
 
 // send sends a frame that may be lost.
-func (ls *links) send(to uint64, frame []byte) {
-	if l := ls.get(to); l != nil {
-		l.send(frame)
-	}
-}
+func (ls *links) send(to uint64, frame []byte) { ls.get(to).send(frame) }
 
 func (ls *links) broadcast(frame []byte) {
 	ls.mu.RLock()
@@ -152,24 +194,26 @@ func (ls *links) redial(id uint64) {
 }
 
 func (l *link) send(frame []byte) bool {
-	outbox := l.outbox.Load()
+	outbox := l.connection()
 	return outbox != nil && outbox.Send(frame)
 }
 
 // maintain keeps one link connected until ctx ends.
 func (ls *links) maintain(ctx context.Context, l *link) {
 	n := ls.node
-	var lastErr string
-	for attempt := 0; ; attempt++ {
-		url, began := l.urls[attempt%len(l.urls)], time.Now()
-		conn, err := n.greet(ctx, peer.Address{URL: url, Member: l.id}, n.greeting())
+	var complained time.Time
+	for {
+		began := time.Now()
+		conn, err := n.greet(ctx, peer.Address{Member: l.id}, n.greeting())
 		if err == nil {
-			lastErr = ""
-			l.url.Store(&url)
+			if !complained.IsZero() {
+				n.Logger.Info("reached a peer", "peer", hexID(l.id), "address", conn.RemoteAddr().String())
+			}
+			complained = time.Time{}
 			ls.carry(ctx, l, conn)
-		} else if ctx.Err() == nil && lastErr == "" {
-			lastErr = err.Error()
-			n.Logger.Warn("cannot reach a peer", "peer", hexID(l.id), "url", url, "error", err)
+		} else if ctx.Err() == nil && time.Since(complained) > unreachableReminder {
+			complained = time.Now()
+			n.Logger.Warn("cannot reach a peer", "peer", hexID(l.id), "error", err)
 		}
 		if !wait.Sleep(ctx, redialPause-time.Since(began)) || ctx.Err() != nil {
 			return
@@ -179,13 +223,33 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 
 // carry lends a connection to senders until it breaks.
 func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
+	n := ls.node
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
 	l.outbox.Store(outbox)
 	defer l.outbox.Store(nil)
-	ls.node.drive(func() { ls.node.welcome(l) })
-	conn.AwaitClose()
+	n.drive(func() { n.welcome(l) })
+	oneWay := time.AfterFunc(conn.Stretch(2*silenceLimit, 8), func() {
+		if n.inlet(l.id) == nil {
+			n.Logger.Warn("a peer takes this member's connections, but opens none to it: check that it can dial this member's listed peer URLs",
+				"peer", hexID(l.id), "advertised", n.PeerURLs)
+		}
+	})
+	defer oneWay.Stop()
+	for {
+		notice, err := peer.ReadJSON[peer.Notice](conn)
+		if err != nil {
+			return
+		}
+		for _, sighting := range notice.Sightings {
+			ls.introduce(sighting)
+		}
+		if notice.Ticket != "" {
+			// The peer logs a failure, since it is the one that wants the connection.
+			n.tasks.Go(func() { _ = n.Network.CallBack(ctx, peer.Address{Member: l.id}, notice.Ticket) })
+		}
+	}
 }
 
 // welcome brings a newly connected peer up to date without waiting for a tick.

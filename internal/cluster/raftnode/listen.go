@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,40 +14,57 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
+// twinPatience is how long a process has to show that it lives, once another greets under its ID.
+const twinPatience = 300 * time.Millisecond
+
 // inlet is the listening end of a link.
 type inlet struct {
 	conn  *peer.Conn
 	hello greeting
 	// handling is set from the reading of a frame until it has been dealt with.
 	handling atomic.Bool
+	// answered is when the last probe that it has answered was sent, by the prober's clock.
+	answered atomic.Int64
 }
 
 // backlogged reports whether the peer has sent something that raft has yet to
 // hear. The inlet may be nil.
 func (in *inlet) backlogged() bool { return in != nil && (in.handling.Load() || in.conn.HasUnread()) }
 
-// serveLink listens to one peer.
-func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
-	from := conn.Remote.Member
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	hello, ok := n.hearGreeting(conn)
+// inlets is the set of incoming links.
+type inlets struct {
+	node *Node
+	// newest maps each peer's ID to the newest *inlet from it.
+	newest sync.Map
+}
+
+// inlet returns the newest link from a peer, or nil.
+func (n *Node) inlet(from uint64) *inlet {
+	value, _ := n.inlets.newest.Load(from)
+	in, _ := value.(*inlet)
+	return in
+}
+
+// serve listens to one peer.
+func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
+	n, from := ins.node, conn.Remote.Member
+	hello, ok := n.hearGreeting(ctx, conn)
 	if !ok {
 		return
 	}
 	in := &inlet{conn: conn, hello: hello}
 	if hello.Refill {
-		_ = n.listen(in) // the leader sees the close
+		_ = ins.listen(in) // the leader sees the close
 		return
 	}
-	n.links.introduce(from, hello)
-	n.inlets.Store(from, in)
+	ins.add(in)
 	if n.peers.restarted(from, hello) {
 		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
 		n.drive(func() { n.peerHungUp(from) })
 	}
 
-	err := n.listen(in)
-	n.inlets.CompareAndDelete(from, in)
+	err := ins.listen(in)
+	ins.newest.CompareAndDelete(from, in)
 	switch {
 	case n.inlet(from) != nil: // the peer has a newer link, so it is alive
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -56,21 +74,46 @@ func (n *Node) serveLink(ctx context.Context, conn *peer.Conn) {
 	}
 }
 
-// inlet returns the newest link from a peer, or nil.
-func (n *Node) inlet(from uint64) *inlet {
-	value, _ := n.inlets.Load(from)
-	in, _ := value.(*inlet)
-	return in
+// add makes a link the way back to its sender, and tells every peer where the others are.
+func (ins *inlets) add(in *inlet) {
+	n := ins.node
+	n.links.introduce(in.sighting())
+	if old, ok := ins.newest.Swap(in.conn.Remote.Member, in); ok && old.(*inlet).hello.Boot != in.hello.Boot {
+		_ = old.(*inlet).conn.Close() // if that process lives, it must greet again
+	}
+	n.Network.Directory.SetInbound(in.conn)
+
+	var (
+		all    []*inlet
+		notice peer.Notice
+	)
+	for _, value := range ins.newest.Range {
+		other := value.(*inlet)
+		all, notice.Sightings = append(all, other), append(notice.Sightings, other.sighting())
+	}
+	for _, other := range all {
+		_ = peer.WriteJSON(other.conn, notice) // its reader sees a broken connection
+	}
+}
+
+func (in *inlet) sighting() peer.Sighting {
+	return peer.Sighting{Member: in.conn.Remote.Member, PeerURLs: in.hello.PeerURLs, Since: in.hello.Since}
+}
+
+// hasTwin reports whether another process is running under the ID of one that greets.
+func (ins *inlets) hasTwin(ctx context.Context, id uint64, hello greeting) bool {
+	in := ins.node.inlet(id)
+	return in != nil && in.hello.Boot != hello.Boot && ins.node.prober.provesAlive(ctx, in, twinPatience+2*in.conn.RoundTrip())
 }
 
 var errBadFrame = errors.New("malformed frame on a raft link")
 
-func (n *Node) listen(in *inlet) error {
+func (ins *inlets) listen(in *inlet) error {
 	var extended time.Time
 	alive := func() {
 		if time.Since(extended) > silenceLimit/16 { // moving a deadline is not free
 			extended = time.Now()
-			_ = in.conn.SetReadDeadline(extended.Add(silenceLimit))
+			_ = in.conn.SetReadDeadline(extended.Add(in.conn.Stretch(silenceLimit, 2)))
 		}
 	}
 	in.conn.OnBytes(alive)
@@ -81,7 +124,9 @@ func (n *Node) listen(in *inlet) error {
 			return err
 		}
 		in.handling.Store(true)
-		err = n.hearFrame(in, frame)
+		if !ins.node.prober.hear(in, frame) {
+			err = ins.node.hearFrame(in, frame)
+		}
 		in.handling.Store(false)
 		peer.Return(frame)
 		if err != nil {

@@ -67,6 +67,8 @@ type Node struct {
 	tasks sync.WaitGroup
 
 	links    *links
+	inlets   *inlets
+	prober   *prober
 	peers    *peers
 	writer   *writer
 	storage  *storage
@@ -74,8 +76,6 @@ type Node struct {
 	inTouch  atomic.Bool
 	lateness lateness
 	nextTick *time.Timer
-	// inlets maps each peer's ID to the newest *inlet from it.
-	inlets sync.Map
 	// changingMembers lets one membership change be decided at a time.
 	changingMembers chan struct{}
 
@@ -137,10 +137,11 @@ func New(o Options) (*Node, error) {
 	if n.peers, err = loadPeers(o.Store.Log); err != nil {
 		return nil, err
 	}
-	n.links = newLinks(n)
+	n.links, n.inlets = newLinks(n), &inlets{node: n}
+	n.prober = newProber(n.links, o.Network)
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
-	o.Network.Handle(peer.Raft, n.serveLink)
+	o.Network.Handle(peer.Raft, n.inlets.serve)
 	o.Network.HandleCall(peer.CallStanding, n.serveStanding)
 	o.Network.HandleCall(peer.CallAdmit, n.serveAdmit)
 	return n, nil
@@ -180,6 +181,7 @@ func (n *Node) run() error {
 		return err
 	}
 	n.tasks.Go(n.writer.run)
+	n.tasks.Go(func() { n.prober.run(n.ctx) })
 	if err := n.startRaft(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -150,7 +151,7 @@ func TestAFileIsNotShownToALeaderOlderThanItsDonor(t *testing.T) {
 func TestAFileOverrulesWhatWasKnownOfMembersBeforeIt(t *testing.T) {
 	r := newRig(t)
 	passing := r.play(4) // it joins and leaves while this node is behind
-	r.links.introduce(passing.ID, greeting{Since: 10, PeerURLs: passing.PeerURLs})
+	r.links.introduce(peer.Sighting{Member: passing.ID, Since: 10, PeerURLs: passing.PeerURLs})
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.showStaged(20, 2, 2, r.trio[:2]...)
 	r.drive(func() {

@@ -120,7 +120,7 @@ func (n *Node) awaitPoll(ctx context.Context, number uint64, confirmed <-chan ui
 				n.ask(true)
 			}
 		})
-		if unseconded > lonelyAfter {
+		if unseconded > lonelyAfter+n.Routes.Distance() {
 			return 0, ErrAskLeader
 		}
 		pause = min(2*pause, maxPollPause)

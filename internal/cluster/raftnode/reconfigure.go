@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/datadir"
@@ -86,7 +87,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.links.setMembers(members, index)
 	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {
 		n.tasks.Go(func() {
-			wait.Sleep(n.ctx, farewellDelay)
+			wait.Sleep(n.ctx, farewellDelay+2*n.Routes.Distance())
 			n.stop(err)
 		})
 		return
@@ -111,7 +112,7 @@ func findMember(members []state.Member, id uint64) (state.Member, bool) {
 // memberAt returns the member that has any of these peer URLs.
 func memberAt(members []state.Member, peerURLs []string) (state.Member, bool) {
 	return firstMember(members, func(m state.Member) bool {
-		return slices.ContainsFunc(m.PeerURLs, func(url string) bool { return slices.Contains(peerURLs, url) })
+		return peer.Overlap(m.PeerURLs, peerURLs)
 	})
 }
 

@@ -76,6 +76,7 @@ func (n *Node) upkeep() {
 	n.steerTransfer(status)
 	n.trim()
 	n.publishRoute()
+	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
 	n.announce()
 	n.countLate()
 	if n.peers.saveNote() {

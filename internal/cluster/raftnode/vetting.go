@@ -43,6 +43,7 @@ const (
 	verdictRolledBack verdict = "rolled back"
 	verdictReplaced   verdict = "replaced"
 	verdictRemoved    verdict = "removed"
+	verdictTwin       verdict = "twin"
 )
 
 // err returns why a node cannot go on after this verdict, or nil.
@@ -54,6 +55,8 @@ func (v verdict) err(by uint64) error {
 		return ErrRemoved
 	case verdictReplaced:
 		return &store.Doubt{Reason: "another disk has taken this member's place"}
+	case verdictTwin:
+		return &store.Doubt{Reason: fmt.Sprintf("peer %x hears from another process with this member's ID: one disk is a copy of the other", by)}
 	default:
 		return &store.Doubt{Reason: fmt.Sprintf("peer %x has seen a later state of this disk: it was rolled back", by)}
 	}
@@ -76,14 +79,12 @@ func (n *Node) greeting() greeting {
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
 func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
-	defer cancel()
 	conn, err := n.Network.Dial(ctx, to, peer.Raft)
 	if err != nil {
 		return nil, err
 	}
-	deadline, _ := ctx.Deadline()
-	_ = conn.SetDeadline(deadline)
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)
@@ -103,13 +104,13 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 }
 
 // hearGreeting answers a greeting, and reports whether its sender is welcome.
-func (n *Node) hearGreeting(conn *peer.Conn) (greeting, bool) {
+func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, bool) {
 	select {
 	case <-n.joined:
 	default:
 		return greeting{}, false
 	}
-	_ = conn.SetDeadline(time.Now().Add(linkTimeout))
+	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello, err := peer.ReadJSON[greeting](conn)
 	if err != nil || conn.Remote.Cluster == 0 {
 		return greeting{}, false
@@ -117,6 +118,9 @@ func (n *Node) hearGreeting(conn *peer.Conn) (greeting, bool) {
 	answer := n.listed(conn.Remote.Member, hello)
 	if answer == verdictWelcome && n.peers.rolledBack(conn.Remote.Member, hello) {
 		answer = verdictRolledBack
+	}
+	if answer == verdictWelcome && n.inlets.hasTwin(ctx, conn.Remote.Member, hello) {
+		answer = verdictTwin
 	}
 	err = peer.WriteJSON(conn, answer)
 	_ = conn.SetDeadline(time.Time{})

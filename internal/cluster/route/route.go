@@ -25,8 +25,9 @@ type Route struct {
 
 // Table holds the current Route. Create one with NewTable.
 type Table struct {
-	mu      sync.Mutex
-	current atomic.Pointer[entry]
+	mu       sync.Mutex
+	current  atomic.Pointer[entry]
+	distance atomic.Int64
 }
 
 type entry struct {
@@ -57,6 +58,13 @@ func (t *Table) LeaderlessFor() time.Duration {
 	}
 	return 0
 }
+
+// Distance returns what a read round or a commit costs from here in round trips
+// alone: to the leader, and to the majority that it needs. Queues do not count.
+func (t *Table) Distance() time.Duration { return time.Duration(t.distance.Load()) }
+
+// SetDistance takes a new measure of the Distance.
+func (t *Table) SetDistance(d time.Duration) { t.distance.Store(int64(d)) }
 
 // Set replaces the route, if r differs from it.
 func (t *Table) Set(r Route) {

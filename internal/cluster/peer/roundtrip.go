@@ -1,0 +1,86 @@
+package peer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A peer's round trip is the quickest of its last keptSpans spans that had a
+	// sample. A queue or a pause lengthens some samples, and only distance lengthens all.
+	sampleSpan = 2 * time.Second
+	keptSpans  = 8
+	// maxMeasured bounds the table, since a read replica meets many others.
+	maxMeasured = 1024
+	// usualElectionTimeout is the one that the fixed limits suit.
+	usualElectionTimeout = time.Second
+)
+
+// RoundTrip returns the quickest recent round trip to a peer, or zero if none
+// has been measured. It goes by the member, or by the URL if that is zero.
+func (n *Network) RoundTrip(to Address) time.Duration { return n.roundTrips.get(to.key()) }
+
+// NoteRoundTrip adds a sample. Handshakes and the pings of Calls add their own.
+func (n *Network) NoteRoundTrip(to Address, took time.Duration) {
+	took = min(took, n.scale(usualElectionTimeout)) // any longer is a pause: raft could not work
+	for _, key := range []Address{{Member: to.Member}, {URL: to.URL}} {
+		if key != (Address{}) {
+			n.roundTrips.add(key, took, time.Now())
+		}
+	}
+}
+
+// Stretch adapts a time limit to a peer. base suits a fast network with the
+// usual election timeout, and trips is how many round trips the work takes.
+func (n *Network) Stretch(to Address, base time.Duration, trips int) time.Duration {
+	return n.scale(base) + time.Duration(trips)*n.RoundTrip(to)
+}
+
+// scale lengthens a limit as much as the operator has lengthened the election timeout.
+func (n *Network) scale(base time.Duration) time.Duration {
+	return time.Duration(float64(base) * max(1, float64(n.options.ElectionTimeout)/float64(usualElectionTimeout)))
+}
+
+func (a Address) key() Address {
+	if a.Member != 0 {
+		a.URL = ""
+	}
+	return a
+}
+
+// roundTrips holds the samples of each peer.
+type roundTrips struct {
+	mu     sync.RWMutex
+	byPeer map[Address]samples
+}
+
+type samples struct {
+	// quickest has one sample for each span, and the last span began at since.
+	quickest []time.Duration
+	since    time.Time
+}
+
+func (r *roundTrips) get(key Address) time.Duration {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if s, ok := r.byPeer[key]; ok {
+		return slices.Min(s.quickest)
+	}
+	return 0
+}
+
+func (r *roundTrips) add(key Address, took time.Duration, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, known := r.byPeer[key]
+	if !known && len(r.byPeer) >= maxMeasured {
+		maps.DeleteFunc(r.byPeer, func(_ Address, s samples) bool { return now.Sub(s.since) > keptSpans*sampleSpan })
+	}
+	if last := len(s.quickest) - 1; known && now.Sub(s.since) < sampleSpan {
+		s.quickest[last] = min(s.quickest[last], took)
+		return
+	}
+	r.byPeer[key] = samples{append(s.quickest[max(0, len(s.quickest)+1-keptSpans):], took), now}
+}
