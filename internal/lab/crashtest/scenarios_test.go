@@ -76,7 +76,7 @@ func startScenarios() []scenario {
 			passes(3, "identity.write.rename", "identity.write.syncdir"), passes(2, "log.sync"), at("flush.commit"),
 		)},
 		{name: "recovery of an unsynced batch", voters: 1, prepare: afterDeath("log.write", false), points: at(
-			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.sync", "open.syncdir",
+			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.rewrite", "open.sync", "open.syncdir", "open.check",
 			"log.open.remove", "log.open.syncdir", "log.open.rewrite", "log.open.sync",
 		)},
 		{name: "recovery of a torn batch", voters: 1, prepare: afterDeath("log.write", true), points: at("log.cut", "log.cut.sync")},

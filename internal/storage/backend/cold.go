@@ -5,9 +5,10 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 const (
@@ -23,14 +24,12 @@ const (
 	boundFor = 250 * time.Millisecond
 )
 
-var osPageSize = os.Getpagesize()
-
 // A pageCache keeps a file that is not in memory from freezing the process.
 //
 // A goroutine that faults on a mapped page keeps its scheduler slot until the
 // disk answers, so a few cold readers stop everything, raft's timers included.
 // One in a system call gives its slot up. So while a file is cold, each page is
-// looked up with mincore and, if missing, fetched by a system call.
+// looked for in the cache and, if missing, fetched by a system call.
 type pageCache struct {
 	mapped     []byte
 	file       *os.File
@@ -56,7 +55,7 @@ func (c *pageCache) need(part []byte) {
 }
 
 func (c *pageCache) probe(part []byte, coldUntil int64) {
-	if resident(part) {
+	if !c.uncached(part) {
 		if coldUntil != 0 && sinceStart() > coldUntil {
 			c.coldUntil.CompareAndSwap(coldUntil, 0)
 		}
@@ -83,7 +82,7 @@ func (c *pageCache) watchRead() (ended func()) {
 // load brings a part of the map into memory ahead of its readers. They need not
 // find out by faults of their own that the file is cold, while it fills the disk's queue.
 func (c *pageCache) load(part []byte) {
-	if !resident(part) {
+	if c.uncached(part) {
 		c.noteCold()
 		c.noteDiskBound()
 		defer c.watchRead()()
@@ -104,28 +103,15 @@ func (h *Handle) DiskBound() bool {
 // fetch brings a part of the map into memory, and returns when its last byte
 // is there. It leaves errors for the read of the map to find.
 func (c *pageCache) fetch(part []byte) {
-	offset := int64(cap(c.mapped) - cap(part))
+	offset := c.offset(part)
 	_ = unix.Fadvise(int(c.file.Fd()), offset, int64(len(part)), unix.FADV_WILLNEED)
 	var last [1]byte
 	_, _ = c.file.ReadAt(last[:], offset+int64(len(part))-1)
 }
 
-// resident reports whether all of a page-aligned part of a map is in memory.
-func resident(part []byte) bool {
-	var status [64]byte
-	for len(part) > 0 {
-		size := min(len(part), len(status)*osPageSize)
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE,
-			uintptr(unsafe.Pointer(&part[0])), uintptr(size), uintptr(unsafe.Pointer(&status)))
-		if errno != 0 {
-			return true // nothing better to do than to touch it
-		}
-		for _, s := range status[:(size+osPageSize-1)/osPageSize] {
-			if s&1 == 0 {
-				return false
-			}
-		}
-		part = part[size:]
-	}
-	return true
+// uncached reports whether some of a part of the map is known not to be in memory.
+func (c *pageCache) uncached(part []byte) bool {
+	return vfs.Uncached(c.file.Fd(), c.offset(part), len(part))
 }
+
+func (c *pageCache) offset(part []byte) int64 { return int64(cap(c.mapped) - cap(part)) }

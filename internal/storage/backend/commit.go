@@ -21,7 +21,7 @@ const (
 // commit makes writes and stores a mark in one synced transaction.
 // from is the last commit; the new one is returned, pinned.
 func (f *file) commit(step vfs.Step, from *base, mark Mark, w *writes) (*base, error) {
-	if err := vfs.Do(step, func() error { return f.transact(from, mark, w) }); err != nil {
+	if err := vfs.Commit(step, f.raw, rootSize, func() error { return f.transact(from, mark, w) }); err != nil {
 		return nil, fmt.Errorf("write %s: %w", f.path, err)
 	}
 	return f.newest()
@@ -43,7 +43,7 @@ func (f *file) transact(from *base, mark Mark, w *writes) (err error) {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // does nothing after Commit
-	if err := store(tx, &from.tree, mark, w); errors.Is(err, bolterrors.ErrIncompatibleValue) {
+	if err := f.store(tx, &from.tree, mark, w); errors.Is(err, bolterrors.ErrIncompatibleValue) {
 		return damaged("an entry is flagged as a bucket").error
 	} else if err != nil {
 		return err
@@ -53,11 +53,11 @@ func (f *file) transact(from *base, mark Mark, w *writes) (err error) {
 
 // store puts writes and a mark into a transaction on from.
 // bbolt takes writes from one goroutine, so others prepare them meanwhile.
-func store(tx *bbolt.Tx, from *tree, mark Mark, w *writes) error {
+func (f *file) store(tx *bbolt.Tx, from *tree, mark Mark, w *writes) error {
 	var plans [bucketCount]*plan
 	for b, changes := range w {
 		if len(changes) > 0 {
-			plans[b] = startPlan(from, Bucket(b), changes)
+			plans[b] = startPlan(from, Bucket(b), changes, f.scrubbed.before)
 			defer plans[b].drain()
 		}
 	}
@@ -68,6 +68,7 @@ func store(tx *bbolt.Tx, from *tree, mark Mark, w *writes) error {
 				return err
 			}
 			stored.Digest += p.digest
+			f.scrubbed.sum += p.scrubbed
 		}
 	}
 	return storeHeader(tx, stored)

@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 
 	"go.etcd.io/bbolt"
-	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -77,9 +76,9 @@ func (d *draft) writeBack() error {
 	if err := d.awaitWriteBack(); err != nil {
 		return err
 	}
-	fd, outcome := int(d.copy.file.raw.Fd()), make(chan error, 1)
+	fd, outcome := d.copy.file.raw.Fd(), make(chan error, 1)
 	d.writing = outcome
-	go func() { outcome <- unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) }()
+	go func() { outcome <- vfs.AwaitWriteBack(fd, 0, 0) }()
 	return nil
 }
 

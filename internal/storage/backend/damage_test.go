@@ -202,6 +202,7 @@ func TestDamageWhileStoppedIsFoundAtStart(t *testing.T) {
 		path, contents := r.harmed(h)
 		check(t, r.Close())
 		overwrite(t, path, contents)
+		r.checkInBackground = true
 		if err := r.open(); err != nil {
 			expectError(t, "Open", err, vfs.ErrDamaged)
 		} else {

@@ -144,7 +144,7 @@ func (g *generation) mirror(mark Mark, flushed *writes) {
 func (g *generation) switchToCopy() error {
 	h, d := g.handle, g.defrag
 	if d.copy.header != g.base.header {
-		err := damaged("the entries do not add up to the header's digest").error
+		err := errWrongDigest
 		g.file.report(&err)
 		return err
 	}

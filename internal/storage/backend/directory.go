@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -42,13 +44,18 @@ func NewestFile(dir string) (string, error) {
 func newestNumber(dir string) (newest uint64, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		var number uint64
-		if _, err := fmt.Sscanf(entry.Name(), "state-%d.db", &number); err == nil &&
-			entry.Name() == fmt.Sprintf(generationName, number) {
-			newest = max(newest, number)
-		}
+		newest = max(newest, numberIn(entry.Name(), generationName))
 	}
 	return newest, err
+}
+
+// numberIn returns the number from which format makes exactly this name, or zero.
+func numberIn(name, format string) uint64 {
+	digits := strings.TrimFunc(name, func(r rune) bool { return r < '0' || r > '9' })
+	if number, err := strconv.ParseUint(digits, 10, 64); err == nil && name == fmt.Sprintf(format, number) {
+		return number
+	}
+	return 0
 }
 
 // findNewest returns the highest generation number on disk, after creating a
@@ -64,13 +71,29 @@ func (h *Handle) findNewest() (uint64, error) {
 	return number, err
 }
 
-// settle makes what Open found durable, before anything relies on it: the last
-// process may have died between a commit or a rename and its sync. Only then
-// may the other files go.
-func (h *Handle) settle(newest *file) error {
-	if err := vfs.Do(stepOpenSync, newest.db.Sync); err != nil {
+// secureRoot makes a file's newest commit durable, before anything relies on it.
+// The last process may have died before its sync. Or the sync failed: the kernel
+// then keeps the meta page in its cache, marked clean, and no later sync writes
+// it. So both are written again.
+func secureRoot(path string) (err error) {
+	f, err := vfs.Open(path)
+	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	root := make([]byte, rootSize)
+	if err := readAt(f, root, 0); err != nil {
+		return err
+	}
+	if err := f.WriteAt(stepOpenRewrite, root, 0); err != nil {
+		return err
+	}
+	return f.Sync(stepOpenSync)
+}
+
+// settle makes the newest file's name durable, as the last process may have died
+// just after a rename. Only then may the other files go.
+func (h *Handle) settle(newest *file) error {
 	if err := vfs.SyncDir(stepOpenSyncDir, h.opts.Dir); err != nil {
 		return err
 	}
@@ -94,12 +117,15 @@ func (h *Handle) createBlank(path string) error {
 	return vfs.Rename(stepOpenRename, f.path, path)
 }
 
-// removeAllBut deletes generations and staged files, except keep.
+// removeAllBut deletes generations and staged files, except keep. It leaves
+// anything else alone, such as an operator's copy.
 func (h *Handle) removeAllBut(keep string) error {
 	entries, err := os.ReadDir(h.opts.Dir)
 	for _, entry := range entries {
-		path := filepath.Join(h.opts.Dir, entry.Name())
-		if ext := filepath.Ext(path); path != keep && (ext == ".db" || ext == ".tmp") {
+		switch path := filepath.Join(h.opts.Dir, entry.Name()); {
+		case numberIn(entry.Name(), generationName) == 0 && numberIn(entry.Name(), temporaryName) == 0:
+			h.opts.Logger.Warn("ignoring a file that Swapline did not make: move it out, or it goes with this disk if that is ever replaced", "path", path)
+		case path != keep:
 			err = errors.Join(err, vfs.Remove(stepOpenRemove, path))
 		}
 	}
@@ -109,12 +135,11 @@ func (h *Handle) removeAllBut(keep string) error {
 // checkRoom returns an error that matches syscall.ENOSPC unless a second file
 // of the given size fits on the disk.
 func (h *Handle) checkRoom(size int64) error {
-	free, err := vfs.Free(h.opts.Dir)
-	if err == nil && size > free-reservedBytes {
-		err = fmt.Errorf("a file of %d MiB does not fit in %s, which has %d MiB free: %w",
+	if free := vfs.Free(h.opts.Dir); size > free-reservedBytes {
+		return fmt.Errorf("a file of %d MiB does not fit in %s, which has %d MiB free: %w",
 			size>>20, h.opts.Dir, free>>20, syscall.ENOSPC)
 	}
-	return err
+	return nil
 }
 
 // commitAs renames a complete, synced file to a generation's name and syncs

@@ -18,10 +18,8 @@ const (
 	// pageSize is part of the format.
 	pageSize = 16 << 10
 
-	// A view always has a read transaction open, so bbolt could never get the
-	// lock to remap a growing file. Files are mapped once, far past the quota.
-	minMapSize = 64 << 30
-	maxMapSize = 4 << 40
+	// rootSize covers the two meta pages.
+	rootSize = int(firstDataPage) * pageSize
 
 	// growStep is how far ahead bbolt extends a file, with a hole.
 	growStep = 4 << 20
@@ -35,8 +33,10 @@ type file struct {
 	raw    *os.File // bbolt's descriptor, for reading
 	mapped []byte   // bbolt's map
 	cache  *pageCache
-	// onDamage, if set, hears of damage that a reader finds.
-	onDamage func(error)
+	// onFailure, if set, hears of damage or an I/O error that a reader meets.
+	onFailure func(error)
+	// scrubbed belongs to the file's writer.
+	scrubbed partialDigest
 
 	pinned sync.WaitGroup // counts bases
 	mu     sync.Mutex
@@ -158,9 +158,18 @@ func (f *file) newest() (*base, error) {
 	return b, nil
 }
 
-// report passes on *err if it is damage.
+// report passes on *err if it is damage or a failed read. A fault in the map is
+// damage only if the file turns out to be cut short.
 func (f *file) report(err *error) {
-	if *err != nil && f.onDamage != nil && errors.Is(*err, vfs.ErrDamaged) {
-		f.onDamage(*err)
+	if *err == nil {
+		return
+	}
+	if errors.Is(*err, errUnreadable) {
+		if _, cause := readMeta(f.raw); errors.Is(cause, vfs.ErrDamaged) {
+			*err = cause
+		}
+	}
+	if f.onFailure != nil && (errors.Is(*err, vfs.ErrDamaged) || errors.Is(*err, errUnreadable)) {
+		f.onFailure(*err)
 	}
 }

@@ -64,11 +64,12 @@ func testLimits() limits {
 // A replica is a Handle with the toy state machine.
 type replica struct {
 	*Handle
-	t        testing.TB
-	dir      string
-	limits   limits
-	registry *prometheus.Registry
-	failures chan error
+	t                 testing.TB
+	dir               string
+	limits            limits
+	registry          *prometheus.Registry
+	failures          chan error
+	checkInBackground bool
 	// beforeSweep, if set, runs on the flusher before each step of compaction.
 	beforeSweep atomic.Pointer[func(*Sweep)]
 }
@@ -94,7 +95,8 @@ func (r *replica) open() error {
 	r.registry, r.failures = prometheus.NewRegistry(), failures
 	h, err := open(Options{
 		Dir: r.dir, Quota: 1 << 30, Logger: slog.New(slog.DiscardHandler), Metrics: r.registry,
-		Fail: func(err error) { failures <- err },
+		CheckInBackground: r.checkInBackground,
+		Fail:              func(err error) { failures <- err },
 		Sweep: func(s *Sweep) (bool, error) {
 			if hook := r.beforeSweep.Load(); hook != nil {
 				(*hook)(s)

@@ -18,6 +18,8 @@ func (g *generation) flush(withChanges bool) error {
 	parts, err := g.base.split(removals, g.handle.limits.sweepLeaves)
 	for i := 0; err == nil && i < len(parts) && !g.ended(); i++ {
 		err = g.commit(mark, changes, parts[i])
+		g.steps.End()
+		g.steps.Begin()
 		changes = noChanges
 		if err == nil {
 			g.rebase(i == len(parts)-1 && !g.sweeping && !g.spared)

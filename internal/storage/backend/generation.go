@@ -25,6 +25,8 @@ type generation struct {
 	// flushPercent scales the limits that start the next flush.
 	flushPercent atomic.Int64
 
+	steps wait.Steps // of the flusher
+
 	// Under Handle.mu.
 	progress
 	queuedDefrag *defragmentation
@@ -33,6 +35,7 @@ type generation struct {
 	sweepState
 	base       *base // the file's last commit
 	defrag     *defragmentation
+	scrubDue   <-chan time.Time
 	flushDue   <-chan time.Time // nil while no flush is planned
 	lastIndex  uint64           // the published index, at the last rest
 	lastChange time.Time        // when that was last found to have moved
@@ -56,13 +59,14 @@ func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *gene
 	}
 	g.drawNextFlush()
 	g.life, g.end = context.WithCancel(h.life)
-	g.file.onDamage = func(err error) {
+	g.file.onFailure = func(err error) {
 		if !g.ended() { // damage to a retired file harms only its readers
 			h.fail(err)
 		}
 	}
 	if old := h.view.Load(); old != nil {
 		old.generation.end()
+		h.checked.Store(true)
 	} else {
 		g.unswept = math.MaxInt64 / 2 // unknown, so overdue: or restarts could put the sweep off for ever
 	}
@@ -79,15 +83,24 @@ func (g *generation) ended() bool { return g.life.Err() != nil }
 // run is the flusher. It ends by closing the file, or by retiring it.
 func (g *generation) run() {
 	h := g.handle
+	if !h.Checked() {
+		g.check()
+	}
+	g.scrubDue = time.After(h.limits.scrubEvery)
 	for withChanges := true; !g.ended() && h.stopped() == nil; {
 		began := time.Now()
-		if err := g.flush(withChanges); err != nil {
-			if !g.ended() {
+		g.steps.Begin()
+		err := g.flush(withChanges)
+		g.steps.End()
+		if err != nil {
+			if g.file.report(&err); !g.ended() {
 				h.fail(err)
 			}
 			break
 		}
+		g.steps.Begin()
 		g.stepDefragmentation()
+		g.steps.End()
 		withChanges = g.rest(time.Since(began))
 	}
 	g.abandonDefragmentations()
@@ -100,3 +113,6 @@ func (g *generation) run() {
 		h.opts.Logger.Warn("could not close the state file", "error", err)
 	}
 }
+
+// FlusherProgress tells how far the live file's flusher is.
+func (h *Handle) FlusherProgress() wait.Progress { return h.view.Load().generation.steps.Progress() }

@@ -17,7 +17,7 @@ var ErrClosed = errors.New("the backend is closed")
 
 // Options configure a Handle.
 type Options struct {
-	// Dir holds the state files and nothing else. It is created if missing.
+	// Dir holds the state files. It is created if missing.
 	Dir string
 	// Quota is the most bytes in use that the caller will allow. The backend
 	// reports it and sizes its map by it.
@@ -25,7 +25,9 @@ type Options struct {
 	// Sweep takes one small step of compaction on a file, and reports whether
 	// more remain. Each file's flusher calls it, so two calls may overlap.
 	Sweep func(*Sweep) (more bool, err error)
-	// Fail is told, once, of a failed commit or of damage. It may be called on
+	// CheckInBackground lets Open return before the file has passed its check; see Checked.
+	CheckInBackground bool
+	// Fail is told, once, of damage or a failed commit or read. It may be called on
 	// any goroutine, and must neither block nor call the Handle.
 	Fail    func(error)
 	Logger  *slog.Logger
@@ -63,7 +65,8 @@ type limits struct {
 	// pinGrowth is how far a file may grow under a pin, or by its own size if
 	// that is more.
 	pinGrowth int64
-	// scrubEvery is the pause between two steps of the scrub.
+	// scrubBytes is one step of the scrub, and scrubEvery the pause between two.
+	scrubBytes int
 	scrubEvery time.Duration
 	// closeWait is how long Close waits for the disk, and then for readers to
 	// release their views.
@@ -83,6 +86,7 @@ var defaultLimits = limits{
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,
 	pinGrowth:      2 << 30,
+	scrubBytes:     scrubStep,
 	scrubEvery:     4 * time.Second,
 	closeWait:      10 * time.Second,
 }
@@ -94,7 +98,8 @@ type Handle struct {
 	metrics *metrics
 	history history
 
-	view atomic.Pointer[View] // stored under mu
+	view    atomic.Pointer[View] // stored under mu
+	checked atomic.Bool          // the same
 
 	// The applier's open batch and its writes.
 	batch  *Batch
@@ -120,7 +125,7 @@ type Handle struct {
 }
 
 // Open opens the newest generation in the directory, or a new blank one, and
-// deletes every other file there. The file is checked in the background.
+// deletes the older ones and what was staged.
 func Open(opts Options) (*Handle, error) { return open(opts, defaultLimits) }
 
 func open(opts Options, l limits) (*Handle, error) {
@@ -131,6 +136,9 @@ func open(opts Options, l limits) (*Handle, error) {
 	var err error
 	if h.lastNumber, err = h.findNewest(); err != nil {
 		return nil, err
+	}
+	if err := secureRoot(h.generationPath(h.lastNumber)); err != nil {
+		return nil, fmt.Errorf("open %s: %w", h.generationPath(h.lastNumber), err)
 	}
 	f, first, err := openFile(h.generationPath(h.lastNumber), h.mapSize(), false)
 	if err != nil {
@@ -145,16 +153,16 @@ func open(opts Options, l limits) (*Handle, error) {
 		return nil, errors.Join(err, h.closeFile(f))
 	}
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	first.retain()
-	g := h.startGeneration(first, noChanges, first.header.Mark)
+	h.startGeneration(first, noChanges, first.header.Mark)
 	h.metrics = newMetrics(opts.Metrics, h)
-	h.workers.Go(func() { g.checkOnce(first) })
-	h.workers.Go(h.scrub)
+	h.mu.Unlock()
+	if !opts.CheckInBackground {
+		if err := h.AwaitChecked(context.Background()); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
+	}
 	return h, nil
 }
-
-func (h *Handle) mapSize() int64 { return max(min(h.opts.Quota, maxMapSize/8)*8, minMapSize) }
 
 // Flushed returns the state that a restart would find, or an older one.
 func (h *Handle) Flushed() Mark { return h.view.Load().base.header.Mark }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -39,6 +40,16 @@ func damaged(format string, args ...any) damage {
 	return damage{fmt.Errorf("%w: %s", vfs.ErrDamaged, fmt.Sprintf(format, args...))}
 }
 
+var (
+	// errUnreadable is a fault in the map. It is not damage: an I/O error may
+	// pass, and may strike every replica at once.
+	errUnreadable  = fmt.Errorf("the disk could not read a page of the state file: %w", syscall.EIO)
+	errWrongDigest = damaged("the entries do not add up to the header's digest").error
+)
+
+// memoryFault is the runtime's panic for a page that cannot be read.
+type memoryFault interface{ Addr() uintptr }
+
 // catchDamage turns damage and memory faults into *err. Use it as
 //
 //	defer catchDamage(&err, debug.SetPanicOnFault(true))
@@ -48,8 +59,8 @@ func catchDamage(err *error, panicOnFault bool) {
 	case nil:
 	case damage:
 		*err = cause.error
-	case interface{ Addr() uintptr }:
-		*err = damaged("the file is cut short or unreadable").error
+	case memoryFault:
+		*err = errUnreadable
 	default:
 		panic(cause)
 	}
@@ -59,7 +70,11 @@ func catchDamage(err *error, panicOnFault bool) {
 // at a broken page.
 func catchBolt(err *error, panicOnFault bool) {
 	debug.SetPanicOnFault(panicOnFault)
-	if cause := recover(); cause != nil {
+	switch cause := recover().(type) {
+	case nil:
+	case memoryFault:
+		*err = errUnreadable
+	default:
 		*err = damaged("commit: %v", cause).error
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -120,6 +121,13 @@ func TestChangesAreFlushedWithoutBeingAsked(t *testing.T) {
 		r.applyTo(index + 1)
 		waittest.Until(t, "the entry is flushed", func() bool { return r.Flushed().Index == index+1 })
 	}
+}
+
+// resident reports whether all of a page-aligned part of a map is in memory.
+func resident(part []byte) bool {
+	status := make([]byte, len(part)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&status[0])))
+	return errno != 0 || !slices.ContainsFunc(status, func(s byte) bool { return s&1 == 0 })
 }
 
 // evict drops a file from memory, and reports whether the file system allows it.

@@ -20,12 +20,13 @@ type plan struct {
 	old    cursor
 
 	// These are final once chunks is closed.
-	digest  uint64 // to add to the header's
-	inserts bool   // a put goes elsewhere than at the end
-	err     error
+	digest   uint64 // to add to the header's
+	scrubbed uint64 // the share of that which is behind the scrub
+	inserts  bool   // a put goes elsewhere than at the end
+	err      error
 }
 
-func startPlan(from *tree, b Bucket, changes []change) *plan {
+func startPlan(from *tree, b Bucket, changes []change, scrubbed position) *plan {
 	p := &plan{chunks: make(chan []change, len(changes)/planChunk+1), old: cursor{tree: from, bucket: b}}
 	go func() {
 		defer close(p.chunks)
@@ -34,6 +35,9 @@ func startPlan(from *tree, b Bucket, changes []change) *plan {
 		for _, c := range changes {
 			turn.Step()
 			p.add(c)
+			if scrubbed.passed(b, c.key) { // changes are in key order, so these come first
+				p.scrubbed = p.digest
+			}
 		}
 		p.chunks <- p.chunk
 	}()

@@ -26,7 +26,7 @@ func staggered[T int | time.Duration](g *generation, limit T) T {
 }
 
 // rest waits until the flusher has work, and reports whether that is a flush.
-// An idle flusher has no timer running.
+// It scrubs meanwhile. An idle flusher has no other timer running.
 func (g *generation) rest(worked time.Duration) (flush bool) {
 	var stepDue <-chan time.Time
 	if (g.sweeping && !g.postponed) || g.defrag != nil {
@@ -38,6 +38,12 @@ func (g *generation) rest(worked time.Duration) (flush bool) {
 		select {
 		case <-g.dirty:
 			g.planFlush()
+			continue
+		case <-g.scrubDue:
+			if g.scrub() != nil { // it has been reported
+				return false
+			}
+			g.scrubDue = time.After(g.handle.limits.scrubEvery)
 			continue
 		case <-stepDue:
 			return false

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -90,12 +88,12 @@ func (s *Staging) Skip(n int64) error {
 
 // writeBack starts the new bytes on their way, and waits for the ones before.
 func (s *Staging) writeBack() error {
-	fd, before := int(s.file.Fd()), s.sending
+	fd, before := s.file.Fd(), s.sending
 	start := before.Offset + before.Size
 	s.sending, s.unsent = extent{start, s.offset - start}, 0
-	err := unix.SyncFileRange(fd, s.sending.Offset, s.sending.Size, unix.SYNC_FILE_RANGE_WRITE)
+	err := vfs.StartWriteBack(fd, s.sending.Offset, s.sending.Size)
 	if err == nil && before.Size > 0 {
-		err = unix.SyncFileRange(fd, before.Offset, before.Size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		err = vfs.AwaitWriteBack(fd, before.Offset, before.Size)
 	}
 	return err
 }

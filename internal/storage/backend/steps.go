@@ -7,9 +7,11 @@ const (
 	stepOpenMkdir   vfs.Step = "open.mkdir"
 	stepOpenCreate  vfs.Step = "open.create"
 	stepOpenRename  vfs.Step = "open.rename"
+	stepOpenRewrite vfs.Step = "open.rewrite"
 	stepOpenSync    vfs.Step = "open.sync"
 	stepOpenSyncDir vfs.Step = "open.syncdir"
 	stepOpenRemove  vfs.Step = "open.remove"
+	stepOpenCheck   vfs.Step = "open.check"
 
 	stepFlushCommit vfs.Step = "flush.commit"
 

@@ -21,13 +21,10 @@ type effort struct {
 	rank    cores.Rank
 }
 
-var (
-	// leisurely is for a check that nobody waits for.
-	leisurely = effort{1, cores.Deferrable}
-	// alongside keeps up with the sending of the file, which cannot end before the check.
-	alongside = effort{1, cores.Upkeep}
-)
+// alongside keeps up with the sending of the file, which cannot end before the check.
+var alongside = effort{1, cores.Upkeep}
 
+// pressing is for a check that a start or a swap waits for.
 func pressing() effort { return effort{min(max(runtime.GOMAXPROCS(0)/2, 1), 4), cores.Upkeep} }
 
 // verify reads all of a commit, which also leaves it in memory and mapped. It
@@ -51,7 +48,7 @@ func (b *base) verify(ctx context.Context, e effort) (err error) {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case v.digest.Load() != b.header.Digest:
-		return damaged("the entries do not add up to the header's digest").error
+		return errWrongDigest
 	case v.claimed.len() != int(b.meta.Pages-firstDataPage):
 		return damaged("some pages are neither used nor free").error
 	}

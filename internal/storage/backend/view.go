@@ -57,7 +57,7 @@ func (v *View) Expired() <-chan struct{} { return v.base.life.Done() }
 // publish replaces the published view. The caller holds h.mu.
 func (h *Handle) publish(g *generation, l layers) {
 	old := h.view.Swap(newView(g, l))
-	if full := l.upper.bytes >= g.overlayLimit(); full && h.room == alwaysRoom {
+	if full := l.upper.bytes >= g.overlayLimit() || !h.Checked(); full && h.room == alwaysRoom {
 		h.room = make(chan struct{})
 	} else if !full && h.room != alwaysRoom {
 		close(h.room)
@@ -93,8 +93,8 @@ var alwaysRoom = func() chan struct{} {
 	return room
 }()
 
-// Room returns a channel that is closed once the overlay is under its limit.
-// The applier waits on it before each batch; Install does not need it.
+// Room returns a channel that is closed once the file is checked and the overlay
+// is under its limit. The applier waits on it before each batch; Install does not need it.
 func (h *Handle) Room() <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -38,7 +38,9 @@ func openMarks(dir string) (*marks, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		blank := make([]byte, 2*sectorSize)
 		copy(blank[markOldest:], encodeMark(1))
-		if segments, _ := segmentPaths(dir); len(segments) > 0 {
+		if segments, err := segmentPaths(dir); err != nil {
+			return nil, err
+		} else if len(segments) > 0 {
 			clear(blank) // which of them must exist is no longer known
 		}
 		if err := vfs.WriteFile(stepMarksCreate, path, blank); err != nil {

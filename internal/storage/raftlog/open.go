@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -85,8 +87,9 @@ func segmentPaths(dir string) ([]string, error) {
 	names, err := os.ReadDir(dir)
 	var paths []string
 	for _, name := range names {
-		if filepath.Ext(name.Name()) == segmentSuffix {
-			paths = append(paths, filepath.Join(dir, name.Name()))
+		number, _ := strconv.ParseUint(strings.TrimSuffix(name.Name(), segmentSuffix), 10, 64)
+		if path := filepath.Join(dir, name.Name()); path == segmentPath(dir, number) { // any other file is not ours
+			paths = append(paths, path)
 		}
 	}
 	return paths, err

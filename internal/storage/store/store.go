@@ -62,6 +62,9 @@ var blankNote = []byte("{}")
 // Open opens the live disk, or creates it. If the disk cannot be trusted, the
 // error is one for which Doubted is true.
 func Open(o Options) (_ *Store, err error) {
+	if err := backend.CheckAddressSpace(o.Quota); err != nil {
+		return nil, err
+	}
 	live := o.Dir.Live()
 	id, err := live.Identity()
 	hasIdentity := !errors.Is(err, fs.ErrNotExist)
@@ -89,7 +92,8 @@ func Open(o Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.Backend, err = backend.Open(backend.Options{
-		Dir: live.State(), Quota: o.Quota, Sweep: state.Sweep, Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
+		Dir: live.State(), Quota: o.Quota, Sweep: state.Sweep, CheckInBackground: true,
+		Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
 	})
 	if err != nil {
 		return nil, err

@@ -82,6 +82,27 @@ func TestTornPowerCutKeepsSomeSectors(t *testing.T) {
 	}
 }
 
+func TestFailedSyncSavesNothingUntilItIsWrittenAgain(t *testing.T) {
+	dir, d := faulttest.New(t)
+	for _, name := range []string{"synced", "rewritten"} {
+		path := filepath.Join(dir, name)
+		must(t, vfs.WriteFile("s", path, []byte("old")))
+		f, err := vfs.Open(path)
+		must(t, errors.Join(err, d.Set(fault.Plan{Rules: []fault.Rule{{Step: "sync", Action: fault.IOError, Times: 1}}})))
+		must(t, f.WriteAt("s", []byte("new"), 0))
+		if err := f.Sync("sync"); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("the sync returned %v", err)
+		}
+		if name == "rewritten" {
+			must(t, f.WriteAt("s", []byte("new"), 0))
+		}
+		must(t, errors.Join(f.Sync("sync"), f.Close()))
+	}
+	wantFiles(t, dir, map[string]string{"synced": "new", "rewritten": "new"})
+	must(t, d.PowerCut())
+	wantFiles(t, dir, map[string]string{"synced": "old", "rewritten": "new"})
+}
+
 func TestRuleActsOnTheChosenPasses(t *testing.T) {
 	_, d := faulttest.New(t)
 	for _, after := range []bool{false, true} {
@@ -109,8 +130,8 @@ func TestFullDiskRefusesOnlyWhatNeedsRoom(t *testing.T) {
 	path := filepath.Join(dir, "file")
 	must(t, vfs.WriteFile("s", path, nil))
 	must(t, d.Set(fault.Plan{Full: true}))
-	if free, err := vfs.Free(dir); free != 0 || err != nil {
-		t.Errorf("free: %d, %v", free, err)
+	if free := vfs.Free(dir); free != 0 {
+		t.Errorf("free: %d", free)
 	}
 	if err := vfs.WriteFile("s", path, nil); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("write: %v", err)

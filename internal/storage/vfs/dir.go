@@ -99,12 +99,3 @@ func Lock(dir string) (io.Closer, error) {
 	}
 	return f, nil
 }
-
-// Free returns how many more bytes this user may store in dir's file system.
-func Free(dir string) (int64, error) {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
-	}
-	return room(int64(stat.Bavail) * stat.Bsize), nil
-}

@@ -93,7 +93,13 @@ type Identity struct {
 // Identity returns the file's identity.
 func (f *File) Identity() (Identity, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	if unsupported(err) {
+		var plain unix.Stat_t
+		err = unix.Fstat(int(f.Fd()), &plain)
+		stat = unix.Statx_t{Ino: plain.Ino}
+	}
+	if err != nil {
 		return Identity{}, &os.PathError{Op: "statx", Path: f.Name(), Err: err}
 	}
 	id := Identity{Inode: stat.Ino}

@@ -137,13 +137,23 @@ func (p *Process) list(name, step string) {
 
 // Overwrite runs op, which changes f within [from, to), after saving those bytes.
 func (p *Process) Overwrite(f *os.File, from, to int64, op func() error) error {
+	return p.overwrite(f, from, to, true, op)
+}
+
+// OverwriteRoot runs op, which syncs all that it does to f, and last of all
+// changes the first size bytes. Only that change can be lost.
+func (p *Process) OverwriteRoot(f *os.File, size int64, op func() error) error {
+	return p.overwrite(f, 0, size, false, op)
+}
+
+func (p *Process) overwrite(f *os.File, from, to int64, withSize bool, op func() error) error {
 	if p == nil {
 		return op()
 	}
 	id, err := fileID(f)
 	check(err)
 	defer p.lock(id)()
-	check(p.shadow().saveBytes(id, f, from, to))
+	check(p.shadow().saveBytes(id, f, from, to, withSize))
 	return op()
 }
 
@@ -158,8 +168,20 @@ func (p *Process) SyncFile(f *os.File, op func() error) error {
 	if err := op(); err != nil {
 		return err
 	}
-	check(os.RemoveAll(p.shadow().undoPath(id)))
+	check(p.shadow().synced(id, f))
 	return nil
+}
+
+// DropIfFailed returns the outcome of a sync of f. After a failure, what was
+// unsynced stays readable, but no later sync saves it unless it is written again.
+func (p *Process) DropIfFailed(f *os.File, outcome error) error {
+	if p != nil && outcome != nil {
+		id, err := fileID(f)
+		check(err)
+		defer p.lock(id)()
+		check(p.shadow().syncFailed(id, f))
+	}
+	return outcome
 }
 
 // SyncDir runs op, which syncs dir, and then records the names in it.

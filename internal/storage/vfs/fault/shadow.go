@@ -21,6 +21,7 @@ const sectorSize = 512
 //	names-ID/  a directory as of its last sync: a hard link for each file, and
 //	           for each subdirectory a symbolic link that holds its ID
 //	undo-ID    the bytes of a file that were overwritten since its last sync
+//	dropped-ID/  the pages of a file that a failed sync left unwritten
 type shadow struct {
 	dir     string
 	dataDir string
@@ -98,11 +99,20 @@ func linkAll(entries []fs.DirEntry, dir, names string) error {
 	return nil
 }
 
-// undoHeader precedes Length old bytes in an undo file.
-type undoHeader struct{ FileSize, Offset, Length int64 }
+// undoHeader precedes Length old bytes in an undo file. The change was to
+// [Offset, End). FileSize is the size before it, or keepSize.
+type undoHeader struct{ FileSize, Offset, End, Length int64 }
 
-// saveBytes appends f's size, and its bytes in [from, to), to its undo file.
-func (s shadow) saveBytes(id string, f *os.File, from, to int64) error {
+// keepSize is for a change whose effect on the size is durable already.
+const keepSize = -1
+
+type undoRecord struct {
+	undoHeader
+	old []byte
+}
+
+// saveBytes appends f's bytes in [from, to) to its undo file, and its size if asked to.
+func (s shadow) saveBytes(id string, f *os.File, from, to int64, withSize bool) error {
 	info, err := f.Stat()
 	if err != nil {
 		return err
@@ -111,11 +121,31 @@ func (s shadow) saveBytes(id string, f *os.File, from, to int64) error {
 	if _, err := f.ReadAt(old, from); err != nil {
 		return err
 	}
-	record, err := binary.Append(nil, binary.LittleEndian, undoHeader{info.Size(), from, int64(len(old))})
+	header := undoHeader{keepSize, from, to, int64(len(old))}
+	if withSize {
+		header.FileSize = info.Size()
+	}
+	record, err := binary.Append(nil, binary.LittleEndian, header)
 	if err != nil {
 		return err
 	}
 	return appendTo(s.undoPath(id), append(record, old...))
+}
+
+// undoRecords reads an undo file. A record that is cut short is of a write that never began.
+func (s shadow) undoRecords(id string) (records []undoRecord, err error) {
+	data, err := os.ReadFile(s.undoPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for {
+		var h undoHeader
+		n, short := binary.Decode(data, binary.LittleEndian, &h)
+		if short != nil || int64(len(data)-n) < h.Length {
+			return records, err
+		}
+		records, data = append(records, undoRecord{h, data[n:][:h.Length]}), data[n:][h.Length:]
+	}
 }
 
 func appendTo(path string, data []byte) error {
@@ -177,15 +207,19 @@ func (s shadow) undo(path string, tear *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	records, err := os.ReadFile(s.undoPath(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	records, err := s.undoRecords(id)
+	dropped, droppedErr := s.droppedPages(id)
+	if err := errors.Join(err, droppedErr); err != nil || len(records)+len(dropped) == 0 {
+		return err
 	}
-	written, readErr := os.ReadFile(path)
-	if err := errors.Join(err, readErr); err != nil {
+	written, err := os.ReadFile(path)
+	if err != nil {
 		return err
 	}
 	data := rewind(slices.Clone(written), records)
+	for at, page := range dropped {
+		copy(data[min(at, len(data)):], page)
+	}
 	if tear != nil {
 		data = resize(data, max(len(data), len(written)))
 		for at := 0; at < len(written); at += sectorSize {
@@ -197,17 +231,14 @@ func (s shadow) undo(path string, tear *rand.Rand) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-// rewind applies undo records to a file's content, the last first. A record
-// that is cut short is of a write that never began.
-func rewind(data, records []byte) []byte {
-	var h undoHeader
-	n, err := binary.Decode(records, binary.LittleEndian, &h)
-	if err != nil || int64(len(records)-n) < h.Length {
-		return data
+// rewind applies undo records to a file's content, the last first.
+func rewind(data []byte, records []undoRecord) []byte {
+	for _, r := range slices.Backward(records) {
+		if r.FileSize != keepSize {
+			data = resize(data, int(r.FileSize))
+		}
+		copy(data[min(r.Offset, int64(len(data))):], r.old)
 	}
-	old, later := records[n:][:h.Length], records[n:][h.Length:]
-	data = resize(rewind(data, later), int(h.FileSize))
-	copy(data[min(h.Offset, h.FileSize):], old)
 	return data
 }
 
