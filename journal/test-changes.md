@@ -153,3 +153,11 @@ server to try them. No limit or seed of a fault test was changed.
 
 The model in `state/model_test.go` expected a lease of 0 in a keys-only reply, as etcd 3.7 gives. It now expects the key's lease. The
 differential test asks etcd 3.7.4 for the values and drops them itself, so it still compares every other field, and now the lease too.
+
+## A watch that loses its permission
+
+`TestRevokedPermissionEndsItsWatcherBeforeTheNextEvent` expected a cancellation [that clients ignore](watches-and-rights.md).
+`TestLostPermissionEndsTheStreamBeforeTheNextEvent` replaces it. It still allows no event after the change, directly or through a swap, and tries five ways
+to lose a permission instead of one. That the stream's other watcher goes on is now checked with the real client, in
+`TestAuthChangesReachOpenWatchesAndSurviveASwap`, which also demands the error where it accepted any end.
+`TestEnablingAuthEndsAnonymousStreams` expects another `Unavailable` error, since the old one is gone.

@@ -168,7 +168,7 @@ func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
 		h.enableAuth(h.client(leader))
 		must(root.Put(h.ctx, "theirs", "secret"))
 	})
-	h.expectSilentEnd(anonymous)
+	h.expectEnd(anonymous, rpctypes.ErrGRPCUserEmpty)
 	h.expectConfined(lagging, root)
 
 	machine := h.login("machine", lagging)
@@ -176,19 +176,30 @@ func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
 	must(root.UserChangePassword(h.ctx, "machine", password)) // voids the stream's token; the client gets another
 	must(root.Put(h.ctx, "mine/b", "allowed"))
 	h.expectValues(responses, "allowed")
-	must(root.UserRevokeRole(h.ctx, "machine", "machine"))
+
+	must(root.RoleGrantPermission(h.ctx, "machine", "quiet", "", clientv3.PermissionType(clientv3.PermRead)))
+	must(machine.Get(h.ctx, "quiet")) // so the node has applied that
+	beside := h.watch(machine, "quiet")
+	h.compactAll(root)
+	must(root.RoleRevokePermission(h.ctx, "machine", "mine/", "mine0"))
 	must(root.Put(h.ctx, "mine/b", "forbidden"))
-	h.expectSilentEnd(responses)
+	must(root.Put(h.ctx, "quiet", "still allowed"))
+	h.expectEnd(responses, rpctypes.ErrGRPCPermissionDenied)
+	h.expectValues(beside, "still allowed")
 }
 
-func (h harness) expectSilentEnd(responses clientv3.WatchChan) {
+// expectEnd requires a watch to end with an error, and with no event before it.
+func (h harness) expectEnd(responses clientv3.WatchChan, want error) {
 	h.t.Helper()
+	var got error
 	for response := range responses {
-		if len(response.Events) > 0 {
+		if got = response.Err(); len(response.Events) > 0 {
 			h.t.Errorf("a watch without permission got %v", response.Events)
 		}
 	}
-	h.expect("wait for the watch to end", h.ctx.Err(), nil)
+	if got == nil || got.Error() != want.Error() {
+		h.t.Fatalf("the watch ended with %v, want %v", got, want)
+	}
 }
 
 func TestCertificateNamesAUser(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/watch"
 )
@@ -31,7 +33,7 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 			return err
 		}
 	}
-	watches := hub.Open(s.credentialOf(call), sink)
+	watches := hub.Open(sink)
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {
@@ -68,3 +70,12 @@ func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }
 
 // Resumes recognises etcd's Go client. Others, such as python-etcd3, lose their watches with the stream.
 func (s watchSink) Resumes() bool { return s.call.Metadata(rpctypes.MetadataClientAPIVersionKey) != "" }
+
+// HearsRefusals is false for Python and Node. python-etcd3 takes a refused watch
+// for an open one, and after a refusal npm's etcd3 never sends its next create.
+func (s watchSink) HearsRefusals() bool {
+	agent := s.call.Metadata("user-agent")
+	return !strings.Contains(agent, "grpc-python") && !strings.Contains(agent, "grpc-node")
+}
+
+func (s watchSink) Credential() state.Credential { return s.server.credentialOf(s.call) }

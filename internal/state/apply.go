@@ -20,6 +20,8 @@ type Effects struct {
 	Leases         []LeaseChange
 	MembersChanged bool
 	AuthChanged    bool
+	// Recheck names the users who have changed, and the roles that may let their holders read less.
+	Recheck []Subject
 	// Version, unless it is zero, is one that the cluster has reached.
 	Version compat.Version
 }

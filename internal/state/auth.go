@@ -56,6 +56,7 @@ type authUpdate struct {
 	auth
 	batch   *backend.Batch
 	changed bool
+	recheck []Subject // see Effects
 }
 
 func (u *update) performAuth(req proto.Message, e envelope) (proto.Message, error) {
@@ -73,7 +74,7 @@ func (u *update) performAuth(req proto.Message, e envelope) (proto.Message, erro
 		}
 		a.epoch = sha256.Sum256(appendBytes(appendBytes(append(a.epoch[:], byte(e.kind)), e.secret), e.body))
 		a.store(u.batch)
-		u.effects.AuthChanged = true
+		u.effects.AuthChanged, u.effects.Recheck = true, append(u.effects.Recheck, a.recheck...)
 	}
 	// Each of these replies has only a header.
 	reply := e.kind.newReply().ProtoReflect()
@@ -87,7 +88,7 @@ func (a *authUpdate) perform(req proto.Message, secret []byte) error {
 	case *pb.AuthEnableRequest:
 		return a.enable(secret)
 	case *pb.AuthDisableRequest:
-		a.secret, a.changed = nil, a.enabled
+		a.secret, a.changed, a.recheck = nil, a.enabled, []Subject{{}}
 		return nil
 	case *pb.AuthUserAddRequest:
 		return a.addUser(req)
@@ -125,7 +126,7 @@ func (a *authUpdate) enable(secret []byte) error {
 	case len(secret) == 0:
 		return errMalformed
 	}
-	a.secret, a.changed = secret, true
+	a.secret, a.changed, a.recheck = secret, true, []Subject{{}}
 	return nil
 }
 

@@ -277,7 +277,7 @@ func TestManagingUsersAndRoles(t *testing.T) {
 	same[proto.Message](t, "reply", n.do(&pb.AuthDisableRequest{}).Reply, &pb.AuthDisableResponse{Header: header})
 }
 
-// A set covers a range exactly if it holds each of the range's keys.
+// A union covers a range exactly if it holds each of the range's keys.
 func TestSpanSet(t *testing.T) {
 	probes := []string{"a", "a\x00", "a\x00\x00", "aa", "ab", "ab\x00", "ab\x00\x00", "b", "b\x00", "b\x00\x00", "c", "c\x00", "c\x00\x00",
 		"d", "d\x00", "d\x00\x00", "z", "\xff", "\xff\x00", "\xff\x00\x00"}
@@ -286,23 +286,27 @@ func TestSpanSet(t *testing.T) {
 		all[p] = (&version{key: []byte(p)}).keyValue()
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		var set spanSet
+		var merged spanSet
+		union := make(spanUnion, 3)
 		held := map[string]bool{}
 		for range rapid.IntRange(0, 6).Draw(t, "spans") {
 			key, end := someKey.Draw(t, "key"), someEnd.Draw(t, "end")
-			set.add(spanOf(key, end))
+			merged.add(spanOf(key, end))
+			union[rapid.IntRange(0, len(union)-1).Draw(t, "set")].add(spanOf(key, end))
 			for _, kv := range all.within(key, end) {
 				held[string(kv.Key)] = true
 			}
 		}
 		key, end := someKey.Draw(t, "key"), someEnd.Draw(t, "end")
 		if spanOf(key, end).empty() {
-			t.Skip("a backward range")
+			s, found := merged.find(key)
+			same(t, "covers a backward range", union.covers(key, end), found && bytes.Compare(s.from, end) < 0)
+			return
 		}
 		want := true
 		for _, kv := range all.within(key, end) {
 			want = want && held[string(kv.Key)]
 		}
-		same(t, "covers", set.covers(key, end), want)
+		same(t, "covers", union.covers(key, end), want)
 	})
 }

@@ -232,7 +232,8 @@ func BenchmarkMayRead(b *testing.B) {
 	})
 	b.Run("first", func(b *testing.B) {
 		for i := 0; b.Loop(); i = (i + 7919) % hotKeys {
-			if _, err := a.resolve(credentials[i]); err != nil {
+			a.epoch[0]++ // as after any change to users or roles
+			if _, err := a.bearer(credentials[i].Token); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -13,7 +13,7 @@
 //     before the first write. Whether a client waits for the reply changes no
 //     decision.
 //  3. All state is in the file and is read through the caller's view, so a swap
-//     has nothing to rebuild. The two caches, both for auth, are keyed by a
+//     has nothing to rebuild. The caches, all for auth, are keyed by a
 //     digest of the state that they were derived from.
 //  4. No answer and no hash depends on how far the sweep has got.
 //  5. Replies and events never point into the file's mapping.

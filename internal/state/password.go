@@ -67,7 +67,7 @@ func (c *passwordCache) matches(hash []byte, password string) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pairs == nil || len(c.pairs) == principalShards*principalsInShard {
+	if c.pairs == nil || len(c.pairs) == cacheShards*entriesInShard {
 		c.pairs = map[[sha256.Size]byte]bool{}
 	}
 	c.pairs[pair] = true

@@ -121,7 +121,7 @@ func (p *principal) administer() error {
 	return rpctypes.ErrGRPCPermissionDenied
 }
 
-func (p *principal) access(allowed spanSet, key, end []byte) error {
+func (p *principal) access(allowed spanUnion, key, end []byte) error {
 	if err := p.authenticated(); err != nil || p.root || allowed.covers(key, end) {
 		return err
 	}
@@ -137,7 +137,7 @@ func (p *principal) modify(key, end []byte, returnsPrevious bool) error {
 
 // accessLease checks every key of a lease. It skips from each allowed span to
 // the first key past it, so a lease with a million keys costs a few seeks.
-func (p *principal) accessLease(r backend.Reader, allowed spanSet, id int64) error {
+func (p *principal) accessLease(r backend.Reader, allowed spanUnion, id int64) error {
 	if err := p.authenticated(); err != nil || p.root {
 		return err
 	}

@@ -1,27 +1,35 @@
 package state
 
 import (
-	"hash/maphash"
 	"strings"
-	"sync"
 
 	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// A principal is a caller with its rights worked out. It is immutable.
+// A principal is a caller with its rights worked out. It is immutable, and all
+// the tokens of one user share it.
 type principal struct {
 	name        string // empty if no credential was given
 	exists      bool   // a certificate can name a user that does not
 	root        bool
+	seal        string // see auth.sealOf
 	roles       []string
-	read, write spanSet
+	read, write spanUnion
 }
+
+// A grant is the keys that one role may use. All the role's holders share it.
+type grant struct{ read, write spanSet }
 
 var (
 	unrestricted = &principal{root: true}
 	anonymous    = &principal{}
+
+	bearers    epochCache[string, *principal] // by token
+	principals epochCache[string, *principal] // by user name
+	grants     epochCache[string, grant]      // by role name
 )
 
 // identify returns the caller's rights in r. It fails for an invalid token.
@@ -35,93 +43,63 @@ func identify(r backend.Reader, c Credential) (*principal, error) {
 		return nil, err
 	case !a.enabled:
 		return unrestricted, nil
-	case c == Credential{}:
+	case c.Token != "":
+		return a.bearer(c.Token)
+	case c.CommonName == "":
 		return anonymous, nil
 	}
-	shard := &principals[maphash.Comparable(principalSeed, c)%principalShards]
-	if p := shard.get(a.epoch, c); p != nil {
-		return p, nil
-	}
-	p, err := a.resolve(c)
-	if err == nil {
-		shard.put(a.epoch, c, p)
+	p, err := a.principal(c.CommonName)
+	if err == nil && c.seal != "" && c.seal != p.seal {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return p, err
 }
 
-func (a auth) resolve(c Credential) (*principal, error) {
-	var u *user
-	var err error
-	if c.Token != "" {
-		u, err = a.bearer(c.Token)
-	} else {
-		u, err = findUser(a.r, c.CommonName)
+func (a auth) principal(name string) (*principal, error) {
+	if p, found := principals.get(a.epoch, name); found {
+		return p, nil
 	}
+	u, err := findUser(a.r, name)
 	if err != nil {
 		return nil, err
 	}
-	if u == nil {
-		return &principal{name: strings.Clone(c.CommonName)}, nil
+	p := &principal{name: strings.Clone(name)}
+	if u != nil {
+		p.exists, p.root, p.seal, p.roles = true, u.has(rootRole), a.sealOf(u), u.Roles
 	}
-	p := &principal{name: string(u.Name), exists: true, root: u.has(rootRole), roles: u.Roles}
-	for _, name := range u.Roles {
-		role, err := findRole(a.r, name)
+	for _, role := range p.roles {
+		g, err := a.grant(role)
 		if err != nil {
 			return nil, err
 		}
-		for _, perm := range role.GetKeyPermission() {
-			p.add(perm)
-		}
+		p.read, p.write = p.read.with(g.read), p.write.with(g.write)
 	}
+	principals.put(a.epoch, p.name, p)
 	return p, nil
 }
 
-func (p *principal) add(perm *authpb.Permission) {
-	s, both := spanOf(perm.Key, perm.RangeEnd), perm.PermType == authpb.Permission_READWRITE
-	if both || perm.PermType == authpb.Permission_READ {
-		p.read.add(s)
+func (a auth) grant(name string) (grant, error) {
+	g, found := grants.get(a.epoch, name)
+	if found {
+		return g, nil
 	}
-	if both || perm.PermType == authpb.Permission_WRITE {
-		p.write.add(s)
+	role, err := findRole(a.r, name)
+	if err != nil {
+		return g, err
 	}
+	for _, perm := range role.GetKeyPermission() {
+		s := spanOf(perm.Key, perm.RangeEnd)
+		if allows(perm.PermType, authpb.Permission_READ) {
+			g.read.add(s)
+		}
+		if allows(perm.PermType, authpb.Permission_WRITE) {
+			g.write.add(s)
+		}
+	}
+	grants.put(a.epoch, name, g)
+	return g, nil
 }
 
-// The cache holds 131,072 credentials: three for each machine of a large fleet.
-const (
-	principalShards   = 64
-	principalsInShard = 2048
-)
-
-// principals remembers checked signatures and merged permissions. An entry is a
-// pure function of its credential and of the auth state that its epoch digests,
-// so it is right for any view of any file with that epoch, and is never used for
-// another. That is why it can belong to the process, and needs no invalidation.
-var (
-	principals    [principalShards]principalShard
-	principalSeed = maphash.MakeSeed()
-)
-
-type principalShard struct {
-	mu      sync.RWMutex
-	epoch   epoch
-	entries map[Credential]*principal
-}
-
-func (s *principalShard) get(e epoch, c Credential) *principal {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.epoch != e {
-		return nil
-	}
-	return s.entries[c]
-}
-
-func (s *principalShard) put(e epoch, c Credential, p *principal) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.epoch != e || s.entries == nil || len(s.entries) == principalsInShard {
-		s.epoch, s.entries = e, map[Credential]*principal{}
-	}
-	// The caller's strings may be parts of a larger buffer.
-	s.entries[Credential{Token: strings.Clone(c.Token), CommonName: strings.Clone(c.CommonName)}] = p
+func allows(granted, wanted authpb.Permission_Type) bool {
+	return granted == wanted || granted == authpb.Permission_READWRITE
 }

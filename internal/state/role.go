@@ -42,6 +42,11 @@ func (a *authUpdate) putRole(role *authpb.Role) {
 	a.changed = true
 }
 
+// narrowed notes that the holders of a role may be able to read less. A new permission costs them no check.
+func (a *authUpdate) narrowed(role string) {
+	a.recheck = append(a.recheck, Subject{Name: role, Role: true})
+}
+
 func (a *authUpdate) addRole(name string) error {
 	switch existing, err := findRole(a.r, name); {
 	case err != nil:
@@ -68,6 +73,9 @@ func (a *authUpdate) deleteRole(name string) error {
 	}
 	var holders []*user
 	err = scan(a.r, userBucket, span{}, func(_, stored []byte) (bool, error) {
+		if !bytes.Contains(stored, role.Name) {
+			return true, nil // much quicker than decoding every user
+		}
 		u, err := decodeUser(stored)
 		if err == nil && u.has(name) {
 			holders = append(holders, u)
@@ -108,6 +116,9 @@ func (a *authUpdate) grantPermission(name string, perm *authpb.Permission) error
 			p.PermType, found = perm.PermType, true
 		}
 	}
+	if found && !allows(perm.PermType, authpb.Permission_READ) {
+		a.narrowed(name)
+	}
 	if !found {
 		role.KeyPermission = append(role.KeyPermission, &authpb.Permission{PermType: perm.PermType, Key: perm.Key, RangeEnd: perm.RangeEnd})
 		slices.SortStableFunc(role.KeyPermission, func(a, b *authpb.Permission) int { return bytes.Compare(a.Key, b.Key) })
@@ -126,6 +137,7 @@ func (a *authUpdate) revokePermission(req *pb.AuthRoleRevokePermissionRequest) e
 		return rpctypes.ErrGRPCPermissionNotGranted
 	}
 	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, revoked)
+	a.narrowed(req.Role)
 	a.putRole(role)
 	return nil
 }

@@ -70,13 +70,56 @@ func (set spanSet) find(key []byte) (span, bool) {
 	return set[i], true
 }
 
-// covers reports whether the set holds all of a range in etcd's notation. As
-// in etcd, both ends of a backward range must lie in one span.
-func (set spanSet) covers(key, end []byte) bool {
-	s, ok := set.find(key)
-	if !ok || len(end) == 0 {
+func (set spanSet) holds(key []byte) bool {
+	_, ok := set.find(key)
+	return ok
+}
+
+// A spanUnion is the keys of several sets, which it shares with their owners.
+type spanUnion []spanSet
+
+func (u spanUnion) with(set spanSet) spanUnion {
+	if len(set) == 0 {
+		return u
+	}
+	return append(u, set)
+}
+
+// find returns a span that holds key.
+func (u spanUnion) find(key []byte) (span, bool) {
+	for _, set := range u {
+		if s, ok := set.find(key); ok {
+			return s, true
+		}
+	}
+	return span{}, false
+}
+
+// covers reports whether the union holds all of a range in etcd's notation. As
+// in etcd, a backward range needs every key between its ends, and some just before.
+func (u spanUnion) covers(key, end []byte) bool {
+	if len(end) == 0 {
+		_, ok := u.find(key)
 		return ok
 	}
 	wanted := spanOf(key, end)
-	return s.reaches(wanted.to) && wanted.endsAfter(s.from)
+	if wanted.empty() {
+		wanted = span{end, successor(key)}
+		if !slices.ContainsFunc(u, func(set spanSet) bool { return set.leadsUpTo(end) }) {
+			return false
+		}
+	}
+	for {
+		s, ok := u.find(wanted.from)
+		if !ok || s.reaches(wanted.to) {
+			return ok
+		}
+		wanted.from = s.to
+	}
+}
+
+// leadsUpTo reports whether a span starts before key and reaches it.
+func (set spanSet) leadsUpTo(key []byte) bool {
+	i := sort.Search(len(set), func(i int) bool { return set[i].reaches(key) })
+	return i < len(set) && bytes.Compare(set[i].from, key) < 0
 }

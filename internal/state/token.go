@@ -38,6 +38,7 @@ var (
 type Credential struct {
 	Token, CommonName string
 	server            bool
+	seal              string // of the token that this stands in for: see [Rights.Lasting]
 }
 
 // Server is the credential of the server's own requests. It passes every check,
@@ -75,18 +76,33 @@ func signToken(secret []byte, u *user, expiry string) string {
 	return claims + tokenEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// bearer returns the user whom a token was issued to.
-func (a auth) bearer(token string) (*user, error) {
+// sealOf digests all that ends a user's tokens when it changes.
+func (a auth) sealOf(u *user) string {
+	sum := sha256.Sum256(appendInt(appendBytes(appendBytes(nil, a.secret), u.Password), int64(u.passwordSet)))
+	return string(sum[:])
+}
+
+// bearer returns whom a token was issued to.
+func (a auth) bearer(token string) (*principal, error) {
+	if p, found := bearers.get(a.epoch, token); found {
+		return p, nil
+	}
 	expiry, encodedName, ok := splitToken(token)
 	name, err := tokenEncoding.DecodeString(encodedName)
 	if !ok || err != nil {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	u, err := findUser(a.r, string(name))
-	if err == nil && (u == nil || !hmac.Equal([]byte(token), []byte(signToken(a.secret, u, expiry)))) {
+	switch u, err := findUser(a.r, string(name)); {
+	case err != nil:
+		return nil, err
+	case u == nil || !hmac.Equal([]byte(token), []byte(signToken(a.secret, u, expiry))):
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	return u, err
+	p, err := a.principal(string(name))
+	if err == nil {
+		bearers.put(a.epoch, strings.Clone(token), p)
+	}
+	return p, err
 }
 
 // Login makes the request with which [Query] checks a password and answers with

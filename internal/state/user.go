@@ -58,7 +58,11 @@ func requireUser(r backend.Reader, name string) (*user, error) {
 
 func (a *authUpdate) putUser(u *user) {
 	u.store(a.batch)
-	a.changed = true
+	a.userChanged(u)
+}
+
+func (a *authUpdate) userChanged(u *user) {
+	a.changed, a.recheck = true, append(a.recheck, Subject{Name: string(u.Name)})
 }
 
 func (a *authUpdate) addUser(req *pb.AuthUserAddRequest) error {
@@ -106,7 +110,7 @@ func (a *authUpdate) deleteUser(name string) error {
 		return err
 	}
 	a.batch.Delete(userBucket, u.Name)
-	a.changed = true
+	a.userChanged(u)
 	return nil
 }
 

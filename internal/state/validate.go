@@ -152,7 +152,7 @@ func footprintOf(ops []*pb.RequestOp) (footprint, error) {
 }
 
 func (f *footprint) addPut(key []byte) error {
-	if _, twice := f.puts[string(key)]; twice || f.deletes.covers(key, nil) {
+	if _, twice := f.puts[string(key)]; twice || f.deletes.holds(key) {
 		return rpctypes.ErrGRPCDuplicateKey
 	}
 	f.puts[string(key)] = struct{}{}

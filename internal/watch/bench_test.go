@@ -12,11 +12,13 @@ import (
 )
 
 // countingSink takes one from pending for each response.
-type countingSink struct{ pending *sync.WaitGroup }
+type countingSink struct {
+	caller
+	pending *sync.WaitGroup
+}
 
 func (s countingSink) Send(*pb.WatchResponse) error { s.pending.Done(); return nil }
 func (countingSink) End(error)                      {}
-func (countingSink) Resumes() bool                  { return true }
 
 // BenchmarkWrite times one 1 KB write, from apply until every matching watcher has been sent it.
 func BenchmarkWrite(b *testing.B) {
@@ -32,7 +34,7 @@ func BenchmarkWrite(b *testing.B) {
 					prefix = fmt.Sprintf("machine/%06d+/", i)
 				}
 				create := &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + "\xff")}
-				f.hub.Open(nobody, countingSink{&pending}).Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+				f.hub.Open(countingSink{pending: &pending}).Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 			}
 			pending.Wait()
 			perStream := (liveHeap() - before) / float64(streams)
@@ -58,6 +60,7 @@ func liveHeap() float64 {
 
 // replaySink encodes each response, as the transport does, and says when it has had enough bytes.
 type replaySink struct {
+	caller
 	left   int
 	wire   []byte
 	filled *sync.WaitGroup
@@ -71,8 +74,7 @@ func (s *replaySink) Send(response *pb.WatchResponse) (err error) {
 	s.left -= len(s.wire)
 	return err
 }
-func (*replaySink) End(error)     {}
-func (*replaySink) Resumes() bool { return true }
+func (*replaySink) End(error) {}
 
 // BenchmarkReplay times watchers that each read 50,000 events of 1.4 KB from the file, from cursors of their own.
 func BenchmarkReplay(b *testing.B) {
@@ -92,7 +94,7 @@ func BenchmarkReplay(b *testing.B) {
 				filled.Add(watchers)
 				for i := range watchers {
 					create := &pb.WatchCreateRequest{Key: fmt.Append(nil, i, "/"), RangeEnd: fmt.Append(nil, i, "0"), StartRevision: int64(2 + i*revisions)}
-					stream := f.hub.Open(nobody, &replaySink{left: revisions * each * valueBytes, filled: &filled})
+					stream := f.hub.Open(&replaySink{left: revisions * each * valueBytes, filled: &filled})
 					stream.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 					go func() { filled.Wait(); stream.Close() }()
 				}

@@ -116,9 +116,20 @@ func txn(puts ...*pb.PutRequest) *pb.TxnRequest {
 	return request
 }
 
+// A caller is what a sink says of its client. The zero caller is etcd's Go client without a credential.
+type caller struct {
+	credential state.Credential
+	simple     bool // neither resumes nor hears refusals, as python-etcd3
+}
+
+func (c caller) Resumes() bool                { return !c.simple }
+func (c caller) HearsRefusals() bool          { return !c.simple }
+func (c caller) Credential() state.Credential { return c.credential }
+
 // A client reads only when the test does, as its channel has no buffer.
 type client struct {
 	*Stream
+	caller
 	t         testing.TB
 	responses chan *pb.WatchResponse
 	ended     chan struct{}
@@ -126,8 +137,12 @@ type client struct {
 }
 
 func (f *fixture) connect(credential state.Credential) *client {
-	c := &client{t: f.t, responses: make(chan *pb.WatchResponse), ended: make(chan struct{})}
-	c.Stream = f.hub.Open(credential, c)
+	return f.connectAs(caller{credential: credential})
+}
+
+func (f *fixture) connectAs(who caller) *client {
+	c := &client{caller: who, t: f.t, responses: make(chan *pb.WatchResponse), ended: make(chan struct{})}
+	c.Stream = f.hub.Open(c)
 	return c
 }
 
@@ -147,8 +162,6 @@ func (c *client) Send(response *pb.WatchResponse) error {
 		return c.reason
 	}
 }
-
-func (c *client) Resumes() bool { return true }
 
 func (c *client) End(reason error) {
 	c.reason = reason

@@ -11,15 +11,14 @@
 //     revision at a time, so there is no gap and no repeat. A cursor below the
 //     compaction floor ends as compacted.
 //  3. Events, progress and cancellations share the outbox, so none overtakes another.
-//  4. The head never passes a change of permissions before every watcher has
-//     been checked against it.
+//  4. The head never passes a change of permissions before every watcher that
+//     it concerns has been checked against it.
 //  5. The applier never waits for the hub, nor the hub for a client.
 package watch
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -39,11 +38,8 @@ import (
 // DefaultProgressInterval is etcd's.
 const DefaultProgressInterval = 10 * time.Minute
 
-// Clients take these as they do ErrResume.
-var (
-	errUnreadable   = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
-	errAuthenticate = status.Error(codes.Unavailable, "swapline: the stream's credential is no longer valid")
-)
+// Clients take this as they do ErrResume.
+var errUnreadable = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
 
 // Options connects a Hub to its replica.
 type Options struct {
@@ -76,6 +72,7 @@ type Hub struct {
 	sweep    int64                 // where the next pass over history looks for cursors
 	passes   int
 
+	dependents  dependents
 	checkedAuth uint64 // the authRevision that every watcher has been checked against
 	wantPrevKV  int    // watchers
 }
@@ -89,6 +86,7 @@ func NewHub(opts Options) *Hub {
 		streams:     map[*Stream]struct{}{},
 		parked:      map[*watcher]struct{}{},
 		runnable:    map[*watcher]struct{}{},
+		dependents:  dependents{},
 	}
 	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
 	return h
@@ -100,7 +98,7 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 	if !h.listening.Load() || len(fx.Events) == 0 && !fx.AuthChanged {
 		return
 	}
-	published := batch{view: view, events: slices.Clone(fx.Events), authChanged: fx.AuthChanged}
+	published := batch{view: view, events: slices.Clone(fx.Events), authChanged: fx.AuthChanged, recheck: slices.Clone(fx.Recheck)}
 	h.inbox.put(func(w *work) { w.add(published) })
 }
 
@@ -165,7 +163,7 @@ func (h *Hub) stop() {
 // advance takes one of the applier's batches.
 func (h *Hub) advance(b batch) {
 	if b.authChanged {
-		h.recheckPermissions()
+		h.recheckAfter(b)
 	}
 	switch revision := b.view.Mark().Revision; {
 	case revision <= h.head:
@@ -202,23 +200,6 @@ func (h *Hub) skipTo(revision int64) {
 	h.head = max(h.head, revision)
 }
 
-func (h *Hub) recheckPermissions() {
-	view := h.opts.Pin()
-	defer view.Release()
-	h.checkedAuth = authRevision(view)
-	for w := range h.all {
-		switch err := w.permitted(view); {
-		case errors.Is(err, rpctypes.ErrGRPCPermissionDenied):
-			response := newResponse(w.id, h.head)
-			response.CancelReason = err.Error()
-			w.cancel(response)
-		case err != nil:
-			// A client with a password gets a new token and resumes.
-			h.evict(w.stream, errAuthenticate)
-		}
-	}
-}
-
 func (h *Hub) reportProgress() {
 	for w := range h.all {
 		if w.wantsProgress && !w.heard && w.current() && w.stream.out.queue.Len() < maxUnsent {
@@ -242,7 +223,7 @@ func (h *Hub) all(yield func(*watcher) bool) {
 func (h *Hub) admit(s *Stream) {
 	if !h.Ready() {
 		// Not at once, or clients with no other endpoint would retry in a tight loop.
-		s.leave()
+		s.leave(ErrResume)
 		return
 	}
 	if !h.listening.Swap(true) {
@@ -263,6 +244,7 @@ func (h *Hub) dismiss(s *Stream) {
 		h.remove(w)
 	}
 	delete(h.streams, s)
+	h.dependents.set(s, state.Rights{})
 	h.listening.Store(len(h.streams) > 0)
 	h.metrics.streams.Set(float64(len(h.streams)))
 }

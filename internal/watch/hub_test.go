@@ -151,8 +151,8 @@ func TestPassEndsWhenItsWatchersAreFullThoughOthersLieAhead(t *testing.T) {
 	f.connect(nobody).watch(key("quiet")) // so that the hub has a head
 	f.hub.await(func() {
 		full, ahead := f.connect(nobody), f.connect(nobody)
-		full.create(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-		ahead.create(&pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
+		full.create(nobody, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+		ahead.create(nobody, &pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
 		if f.hub.catchUp(); !ahead.watchers[0].behind {
 			t.Error("the pass read on through revisions that no watcher could take")
 		}
@@ -176,7 +176,7 @@ func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
 				t.Error("the first replay got no further")
 				return
 			}
-			c.create(&pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
+			c.create(nobody, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
 			f.hub.catchUp()
 			if newcomer := c.watchers[int64(passes+1)]; passes > 0 {
 				f.hub.remove(newcomer)
@@ -297,30 +297,6 @@ func withReader(f *fixture) state.Credential {
 	return state.Credential{CommonName: "machine"}
 }
 
-func TestRevokedPermissionEndsItsWatcherBeforeTheNextEvent(t *testing.T) {
-	for _, throughSwap := range []bool{false, true} {
-		t.Run(fmt.Sprint("swap=", throughSwap), func(t *testing.T) {
-			f := newFixture(t, 0)
-			c := f.connect(withReader(f))
-			denied := rpctypes.ErrGRPCPermissionDenied.Error()
-			if got := c.watch(key("c")); got.CancelReason != denied {
-				t.Fatalf("got %v, want permission denied", got)
-			}
-			c.watch(key("a"))
-			c.watch(key("b"))
-			if throughSwap {
-				f.lag()
-			}
-			f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")}, put("a", "secret"), put("b", "open"))
-			f.swap()
-			if got := c.next(); !got.Canceled || got.WatchId != 0 || got.CancelReason != denied {
-				t.Fatalf("got %v, want watcher 0 denied", got)
-			}
-			c.expect("3 PUT b=open")
-		})
-	}
-}
-
 func TestBorrowingCarriesWatchersPastACompactionThatTheFileMisses(t *testing.T) {
 	f := newFixture(t, 0)
 	old, late := f.connect(nobody), f.connect(nobody)
@@ -415,7 +391,7 @@ func TestEnablingAuthEndsAnonymousStreams(t *testing.T) {
 	c.watch(key("a"))
 	withReader(f)
 	f.Do(put("a", "secret"))
-	if err := c.awaitEnd(); !errors.Is(err, errAuthenticate) {
+	if err := c.awaitEnd(); !errors.Is(err, ErrResume) {
 		t.Errorf("the stream ended with %v", err)
 	}
 }

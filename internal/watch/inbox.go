@@ -22,6 +22,7 @@ type batch struct {
 	view        *backend.View // retained
 	events      []state.Event
 	authChanged bool
+	recheck     []state.Subject
 }
 
 // work is what the hub has been given since it last looked, in the order to do it.

@@ -50,14 +50,19 @@ func (s *Stream) move() {
 			s.reply(newResponse(w.id, h.head))
 		}
 	}
-	s.leave()
-	h.dismiss(s)
+	s.finish(ErrResume)
 	h.metrics.moved.Inc()
-	s.out.queue.Push(message{end: ErrResume})
+}
+
+// finish ends the stream after what it has queued.
+func (s *Stream) finish(reason error) {
+	s.leave(reason)
+	s.hub.dismiss(s)
+	s.out.queue.Push(message{end: reason})
 }
 
 // leave ignores further requests, and ends the stream after MoveGrace if nothing else has.
-func (s *Stream) leave() {
+func (s *Stream) leave(reason error) {
 	s.leaving = true
-	time.AfterFunc(MoveGrace, func() { s.out.end(ErrResume) })
+	time.AfterFunc(MoveGrace, func() { s.out.end(reason) })
 }

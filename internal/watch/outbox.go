@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/pump"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // A stream may always queue ownBytes, and up to streamBytes while all streams
@@ -32,6 +33,10 @@ type Sink interface {
 	End(error)
 	// Resumes reports whether the client would reopen its watches after ErrResume.
 	Resumes() bool
+	// HearsRefusals reports whether the client would notice a refused create, and go on with its other watches.
+	HearsRefusals() bool
+	// Credential returns the stream's credential as it stands now, which counts as a use of its token.
+	Credential() state.Credential
 }
 
 // A message is a response that is waiting to be sent.

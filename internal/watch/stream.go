@@ -26,12 +26,12 @@ var (
 
 // A Stream is one client's Watch call, with any number of watchers.
 type Stream struct {
-	hub        *Hub
-	credential state.Credential
-	out        outbox
+	hub *Hub
+	out outbox
 
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
+	rights   state.Rights // as last checked; zero until a create has shown a valid credential
 	nextID   int64
 	leaving  bool // it is about to end, and takes no more requests
 }
@@ -60,8 +60,8 @@ type watcher struct {
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
-func (h *Hub) Open(credential state.Credential, sink Sink) *Stream {
-	s := &Stream{hub: h, credential: credential, watchers: map[int64]*watcher{}}
+func (h *Hub) Open(sink Sink) *Stream {
+	s := &Stream{hub: h, watchers: map[int64]*watcher{}}
 	s.out.sink, s.out.shared = sink, &h.queuedBytes
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
 	s.out.queue.Init(s.out.drain)
@@ -74,11 +74,15 @@ func (h *Hub) Open(credential state.Credential, sink Sink) *Stream {
 // Handle takes one request. It blocks while the client is not reading its responses.
 func (s *Stream) Handle(request *pb.WatchRequest) {
 	s.out.queue.WaitBelow(maxUnsent)
+	var credential state.Credential
+	if request.GetCreateRequest() != nil {
+		credential = s.out.sink.Credential()
+	}
 	s.hub.inbox.postWhenRoom(func() {
 		switch {
 		case s.leaving || s.out.closed.Load():
 		case request.GetCreateRequest() != nil:
-			s.create(request.GetCreateRequest())
+			s.create(credential, request.GetCreateRequest())
 		case request.GetCancelRequest() != nil:
 			if w := s.watchers[request.GetCancelRequest().WatchId]; w != nil {
 				w.cancel(newResponse(w.id, s.hub.head))
@@ -99,16 +103,15 @@ func (s *Stream) reply(response *pb.WatchResponse) {
 	s.out.queue.Push(message{control: response})
 }
 
-func (s *Stream) create(request *pb.WatchCreateRequest) {
+func (s *Stream) create(credential state.Credential, request *pb.WatchCreateRequest) {
 	view := s.hub.opts.Pin()
 	defer view.Release()
 	now := max(view.Mark().Revision, s.hub.head, s.hub.reported.Load())
 	response := newResponse(noWatchID, now)
 	response.Created = true
 	w := s.newWatcher(request, now)
-	if err := s.mayCreate(view, w); err != nil {
-		response.Canceled, response.CancelReason = true, err.Error()
-		s.reply(response)
+	if err := s.mayCreate(view, credential, w); err != nil {
+		s.refuse(response, err)
 		return
 	}
 	if w.id == 0 {
@@ -140,11 +143,11 @@ func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher 
 	return w
 }
 
-func (s *Stream) mayCreate(r backend.Reader, w *watcher) error {
+func (s *Stream) mayCreate(r backend.Reader, credential state.Credential, w *watcher) error {
 	if w.next < 0 {
 		return rpctypes.ErrCompacted
 	}
-	if err := w.permitted(r); err != nil {
+	if err := s.authorize(r, credential, w); err != nil {
 		return err
 	}
 	if w.empty() {
@@ -179,16 +182,6 @@ func (s *Stream) reportProgress() {
 // current reports whether progress at the hub's head would be true of this watcher.
 func (w *watcher) current() bool {
 	return !w.behind && w.firstProgress <= w.stream.hub.head
-}
-
-func (w *watcher) permitted(r backend.Reader) error {
-	rangeEnd := w.end
-	if w.oneKey {
-		rangeEnd = nil
-	} else if w.end == nil {
-		rangeEnd = []byte{0}
-	}
-	return state.MayRead(r, w.stream.credential, w.start, rangeEnd)
 }
 
 func (w *watcher) cancel(response *pb.WatchResponse) {

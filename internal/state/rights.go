@@ -1,0 +1,46 @@
+package state
+
+import "github.com/swapline/swapline/internal/storage/backend"
+
+// A Subject is a user or a role. The zero Subject stands for all of them.
+type Subject struct {
+	Name string
+	Role bool
+}
+
+// Rights are what one caller may do in one state, for checks that are repeated
+// for as long as a stream is open.
+type Rights struct {
+	// Lasting stands for the same caller in later states. It does not expire
+	// with a token, but ends when a change to the user would have ended the token.
+	Lasting Credential
+	caller  *principal
+}
+
+// RightsOf fails if the credential is not valid in r.
+func RightsOf(r backend.Reader, c Credential) (Rights, error) {
+	p, err := identify(r, c)
+	if err != nil {
+		return Rights{}, err
+	}
+	if c.Token != "" && p.exists {
+		c = Credential{CommonName: p.name, seal: p.seal}
+	}
+	return Rights{Lasting: c, caller: p}, nil
+}
+
+// MayRead authorises reading or watching a range in etcd's notation.
+func (r Rights) MayRead(key, end []byte) error { return r.caller.access(r.caller.read, key, end) }
+
+// Sources yields the user and the roles that the rights come from. The caller
+// cannot lose the right to read until [Effects.Recheck] names one of these, or everybody.
+func (r Rights) Sources(yield func(Subject) bool) {
+	if r.caller == nil || r.caller.name == "" || !yield(Subject{Name: r.caller.name}) {
+		return
+	}
+	for _, role := range r.caller.roles {
+		if !yield(Subject{Name: role, Role: true}) {
+			return
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package state
+
+import (
+	"runtime"
+	"strconv"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// heapPerToken returns what each new token leaves on the heap when 100 users share a role with 1,000 permissions.
+func heapPerToken(t testing.TB) int64 {
+	const users, permissions, tokens = 100, 1000, 2000
+	n := newNode(t)
+	n.enableAuth()
+	n.addUser("shared")
+	for i := range permissions {
+		n.do(&pb.AuthRoleGrantPermissionRequest{Name: "shared", Perm: readWrite(numbered(i), "")})
+	}
+	for i := range users {
+		n.addUser(numbered(i), readWrite("own/"+numbered(i), ""))
+		n.do(&pb.AuthUserGrantRoleRequest{User: numbered(i), Role: "shared"})
+	}
+	n.flush()
+	v := n.Pin()
+	defer v.Release()
+	a, err := loadAuth(v)
+	n.check(err)
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := heap()
+	for i := range tokens {
+		u, err := findUser(v, numbered(i%users))
+		n.check(err)
+		n.check(MayRead(v, Credential{Token: signToken(a.secret, u, strconv.Itoa(i))}, []byte(numbered(i%permissions)), nil))
+	}
+	return (heap() - before) / tokens
+}
+
+func TestTokensShareTheirRolesPermissions(t *testing.T) {
+	size := heapPerToken(t)
+	if t.Log(size, "bytes a token"); size > 2000 {
+		t.Error("that is more than a token and a user need")
+	}
+}
