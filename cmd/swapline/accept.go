@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/join"
 )
 
 type acceptCommand struct {
@@ -17,20 +17,23 @@ type acceptCommand struct {
 func (c acceptCommand) Help() string {
 	return `Use this only when a majority of the members' disks are lost or in doubt. Stop every member, run it on each
 one's directory, and start them with the same --initial-cluster. They found a new cluster from the most advanced
-disk. Writes that were only on the lost disks are gone.`
+disk, if all are of one cluster. Writes that were only on the lost disks are gone.`
 }
 
 func (c acceptCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	mark, err := raftnode.Accept(ctx, c.DataDir, c.KeepRevision, logger)
+	disk, err := join.Accept(ctx, c.DataDir, c.KeepRevision, logger)
 	if err != nil {
 		return err
 	}
-	if mark.Index == 0 {
+	if disk.Index == 0 {
 		fmt.Printf("Accepted %s as empty: it will take the other members' data.\n", c.DataDir)
 	} else {
-		fmt.Printf("Accepted %s at revision %d (term %d, index %d).\n", c.DataDir, mark.Revision, mark.Term, mark.Index)
+		fmt.Printf("Accepted %s at revision %d (cluster %x, term %d, index %d).\n", c.DataDir, disk.Revision, disk.Cluster, disk.Term, disk.Index)
 		c.explain()
+	}
+	for _, path := range disk.Kept {
+		fmt.Printf("%s is kept until you delete it.\n", path)
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ type snapshotRestoreCommand struct {
 	snapshotFile
 	config.Founder
 	revisionChoice
-	BumpRevision  uint64 `placeholder:"N" xor:"revision" help:"Raise the revision by exactly N. Needs --mark-compacted."`
+	BumpRevision  uint64 `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 }
 
@@ -58,9 +58,7 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
-	if c.BumpRevision == 0 {
-		c.explain()
-	}
+	c.explain()
 	return nil
 }
 

@@ -38,8 +38,7 @@ func (r *Replica) keepHouse(ctx context.Context) {
 }
 
 // catchUp runs read rounds until one finds this replica up to date, in case
-// no client asks for one. From then on, a disk that was set aside has nothing
-// that the cluster lacks.
+// no client asks for one. From then on, it has no use for a disk that was set aside.
 func (r *Replica) catchUp(ctx context.Context) {
 	for !r.AwaitRound(batch.Prompt).Here {
 		if !wait.Sleep(ctx, catchUpPause) {
@@ -47,10 +46,13 @@ func (r *Replica) catchUp(ctx context.Context) {
 		}
 	}
 	r.config.Logger.Info("caught up and serving", "index", r.store.Applier.Applied())
-	if !r.store.Dir.Doubted().Exists() {
-		return
+	dir := r.store.Dir
+	if dir.Doubted().Exists() {
+		if err := dir.ReleaseDoubted(r.store.Applier.Applied()); err != nil {
+			r.config.Logger.Warn("cannot dispose of the disk that was set aside", "error", err)
+		}
 	}
-	if err := r.store.Dir.DropDoubted(); err != nil {
-		r.config.Logger.Warn("cannot delete the disk that was set aside", "error", err)
+	if kept := dir.Kept(); len(kept) > 0 {
+		r.config.Logger.Warn("files that may hold data found nowhere else are kept until an operator deletes them", "paths", kept)
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/follow"
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -194,9 +195,10 @@ func (r *Replica) wireMember() (err error) {
 		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.node.Current(), Audit: *r.auditor.agreed.Load()}
 	})
 	r.node, err = raftnode.New(raftnode.Options{
-		Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs,
-		Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token, Hold: r.feeds.Hold,
-		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout,
+		Settings: join.Settings{
+			Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token,
+		},
+		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, Hold: r.feeds.Hold,
 		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	if err != nil {

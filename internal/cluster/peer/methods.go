@@ -17,4 +17,5 @@ const (
 	CallReport        Method = 20 // your row of the status table
 	CallExposure      Method = 21 // could a stranger use your peer port?
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
+	CallInvite        Method = 30 // a member of my cluster is missing at your address
 )

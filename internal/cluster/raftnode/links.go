@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -33,7 +34,8 @@ const (
 	greetingLimit = time.Second
 	// unreachableReminder is how often the log says why a peer cannot be reached.
 	unreachableReminder = time.Minute
-	// redialPause is the least time from one dial to the next.
+	// redialPause is the least time from one dial to the next. An empty disk
+	// listens for only a few of these before it founds a cluster.
 	redialPause = 50 * time.Millisecond
 	// silenceLimit is three missed reports. TCP alone would take minutes to
 	// give up on a black hole, and seconds to notice that it has healed.
@@ -214,6 +216,9 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 		} else if ctx.Err() == nil && time.Since(complained) > unreachableReminder {
 			complained = time.Now()
 			n.Logger.Warn("cannot reach a peer", "peer", hexID(l.id), "error", err)
+		}
+		if errors.Is(err, peer.ErrOtherMember) {
+			n.joiner.Invite(ctx, l.id)
 		}
 		if !wait.Sleep(ctx, redialPause-time.Since(began)) || ctx.Err() != nil {
 			return

@@ -147,6 +147,7 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 	case err != nil:
 		return err
 	case m == nil:
+		n.witness.Record(from, in.hello.Boot, r.Counter)
 		n.hearReport(from, in.hello.Boot, r)
 		if n.listed(from, in.hello) != verdictWelcome {
 			return errUnlisted

@@ -3,7 +3,6 @@ package raftnode
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -27,8 +27,6 @@ const (
 )
 
 var (
-	errSoleFounder = status.Error(codes.FailedPrecondition,
-		"swapline: this member would found a second cluster if it lost its disk: restart it with --initial-cluster-state existing, or with its peers in --initial-cluster, and add the member again")
 	errNoPlace = status.Error(codes.NotFound,
 		"no member has this replica's peer URL: add it with `etcdctl member add`")
 	errPlaceTaken = status.Error(codes.FailedPrecondition,
@@ -48,6 +46,9 @@ func (n *Node) ChangeMembers(ctx context.Context, command state.Command) (state.
 	case <-ctx.Done():
 		return state.Result{}, errUnknown
 	}
+	if err := n.joiner.VetGrowth(ctx, change); err != nil {
+		return state.Result{}, err
+	}
 	entry, err := packMemberChange(command)
 	if err != nil {
 		return state.Result{}, err
@@ -66,9 +67,6 @@ func (n *Node) vetChange(change state.MemberChange, status raft.BasicStatus) err
 	target, listed := findMember(n.members, change.ID)
 	switch change.Kind {
 	case state.MemberAdd:
-		if !n.Existing && len(n.Founders) == 1 {
-			return errSoleFounder
-		}
 		if len(n.members) >= maxMembers {
 			return rpctypes.ErrGRPCTooManyLearners
 		}
@@ -119,24 +117,11 @@ func (n *Node) promoteLearners(status raft.BasicStatus) {
 	})
 }
 
-// application is a new disk's request for the place of the member with its peer URL.
-type application struct {
-	// Disk is the random ID that the disk has drawn.
-	Disk     uint64
-	PeerURLs []string
-}
-
-// admission is the leader's consent.
-type admission struct {
-	Cluster, Member, Since uint64
-	Members                []state.Member
-}
-
 // serveAdmit lets a new disk in as a learner. A place that nobody has held is
 // claimed, and keeps the ID that the operator was given. Otherwise the ID is
 // replaced, so that what the old disk promised cannot be broken in its name.
 func (n *Node) serveAdmit(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
-	var applicant application
+	var applicant join.Application
 	if err := json.Unmarshal(body, &applicant); err != nil {
 		return nil, err
 	}
@@ -155,7 +140,7 @@ func (n *Node) serveAdmit(ctx context.Context, _ peer.Identity, body []byte) ([]
 	if !ok {
 		return nil, errNoPlace
 	}
-	consent := admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members}
+	consent := join.Admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members}
 	if place.Claim == applicant.Disk {
 		return json.Marshal(consent) // an earlier answer was lost
 	}
@@ -179,40 +164,7 @@ func (n *Node) serveAdmit(ctx context.Context, _ peer.Identity, body []byte) ([]
 // answersAt reports whether the disk with this ID is the one behind these URLs.
 func (n *Node) answersAt(ctx context.Context, disk uint64, urls []string) bool {
 	return slices.ContainsFunc(urls, func(url string) bool {
-		s, err := n.askStanding(ctx, url)
+		s, err := n.joiner.Ask(ctx, url)
 		return err == nil && s.ID == disk
 	})
-}
-
-// applyTo asks each member for admission, since only the leader can give it.
-func (n *Node) applyTo(members []state.Member) (admission, error) {
-	body, err := json.Marshal(application{Disk: n.id, PeerURLs: n.PeerURLs})
-	if err != nil {
-		return admission{}, err
-	}
-	type answer struct {
-		body []byte
-		err  error
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, 2*n.ElectionTimeout)
-	defer cancel()
-	urls := n.othersURLs(members)
-	answers := make(chan answer, len(urls))
-	for _, url := range urls {
-		go func() {
-			reply, err := n.Network.Call(ctx, peer.Address{URL: url}, peer.CallAdmit, body)
-			answers <- answer{reply, err}
-		}()
-	}
-	refusal := errors.New("the cluster has no leader")
-	for range urls {
-		switch a := <-answers; {
-		case a.err == nil:
-			var consent admission
-			return consent, json.Unmarshal(a.body, &consent)
-		case errors.Is(a.err, errNoPlace), errors.Is(a.err, errPlaceTaken):
-			refusal = errors.New(status.Convert(a.err).Message())
-		}
-	}
-	return admission{}, refusal
 }

@@ -1,5 +1,5 @@
-// Package raftnode makes a replica a member of a raft cluster: it founds or
-// joins one, elects, replicates, and fetches a file when the log is not enough.
+// Package raftnode makes a replica a member of a raft cluster: it elects,
+// replicates, and fetches a file when the log is not enough.
 //
 // Invariants:
 //  1. Raft is only touched inside drive, which never waits for a disk write, a
@@ -9,8 +9,8 @@
 //     it speaks for is synced. Entries are applied as soon as a majority has
 //     synced them, whether or not this replica has.
 //  3. Only the leader proposes. Followers forward whole requests instead.
-//  4. Raft does not start until the peers have had the chance to say that they
-//     remember more of this replica than its disk does.
+//  4. Raft does not start until package join has found the disk a cluster, and
+//     had it vetted there.
 package raftnode
 
 import (
@@ -25,6 +25,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
@@ -36,12 +37,7 @@ var ErrRemoved = errors.New("this member has been removed from the cluster: to b
 
 // Options configures a Node.
 type Options struct {
-	Name                 string
-	PeerURLs, ClientURLs []string
-	// Founders maps each founder's name to its peer URLs. Existing forbids founding.
-	Founders map[string][]string
-	Existing bool
-	Token    string
+	join.Settings
 
 	HeartbeatInterval, ElectionTimeout time.Duration
 
@@ -66,6 +62,8 @@ type Node struct {
 	stop  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
+	joiner   *join.Joiner
+	witness  *join.Witness
 	links    *links
 	inlets   *inlets
 	prober   *prober
@@ -137,12 +135,15 @@ func New(o Options) (*Node, error) {
 	if n.peers, err = loadPeers(o.Store.Log); err != nil {
 		return nil, err
 	}
+	if n.witness, err = join.NewWitness(o.Store.Log); err != nil {
+		return nil, err
+	}
+	n.joiner = join.New(o.Settings, o.Store, o.Network, o.Logger)
 	n.links, n.inlets = newLinks(n), &inlets{node: n}
 	n.prober = newProber(n.links, o.Network)
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
 	o.Network.Handle(peer.Raft, n.inlets.serve)
-	o.Network.HandleCall(peer.CallStanding, n.serveStanding)
 	o.Network.HandleCall(peer.CallAdmit, n.serveAdmit)
 	return n, nil
 }
@@ -173,9 +174,10 @@ func (n *Node) finish() {
 }
 
 func (n *Node) run() error {
-	if err := n.join(); err != nil {
+	if err := n.joiner.Join(n.ctx); err != nil {
 		return err
 	}
+	n.id = n.Store.Identity().Member
 	close(n.joined)
 	if err := n.awaitVetting(); err != nil {
 		return err

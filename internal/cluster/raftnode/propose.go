@@ -91,7 +91,7 @@ func (n *Node) await(index uint64, p proposal) {
 func (n *Node) apply(m *raftpb.Message) {
 	entries := make([]apply.Entry, len(m.GetEntries()))
 	for i, e := range m.GetEntries() {
-		entries[i] = ToApply(e)
+		entries[i] = apply.FromLog(e)
 		p, ok := n.proposals[e.GetIndex()]
 		if !ok {
 			continue

@@ -27,15 +27,7 @@ func packMemberChange(command state.Command) (*raftpb.Entry, error) {
 }
 
 // ToApply returns the command in a log entry.
-func ToApply(e *raftpb.Entry) apply.Entry {
-	entry := apply.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Command: e.GetData()}
-	if e.GetType() == raftpb.EntryConfChange {
-		var change raftpb.ConfChange
-		_ = proto.Unmarshal(e.GetData(), &change) // the leader's raft has decoded it before
-		entry.Command = change.GetContext()
-	}
-	return entry
-}
+func ToApply(e *raftpb.Entry) apply.Entry { return apply.FromLog(e) }
 
 func confState(members []state.Member) *raftpb.ConfState {
 	conf := new(raftpb.ConfState)
@@ -78,6 +70,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	for _, old := range n.members {
 		if _, stays := findMember(members, old.ID); !stays {
 			n.peers.forget(old.ID)
+			n.witness.Forget(old.ID)
 			delete(n.lastHeard, old.ID)
 			delete(n.polls.heard, old.ID)
 		}

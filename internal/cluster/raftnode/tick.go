@@ -79,9 +79,7 @@ func (n *Node) upkeep() {
 	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
 	n.announce()
 	n.countLate()
-	if n.peers.saveNote() {
-		n.writer.syncSoon()
-	}
+	n.saveEvidence()
 	n.metrics.observe(status, len(n.proposals), n.isLearner())
 }
 

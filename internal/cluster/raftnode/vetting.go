@@ -2,29 +2,19 @@ package raftnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/wait"
-)
-
-const (
-	// vettingGrace is how long a starting node that a majority has passed
-	// waits for the others, in case one of them knows better.
-	vettingGrace = 300 * time.Millisecond
-	vettingPoll  = 10 * time.Millisecond
-	// complaintInterval is how often a node that cannot start says why.
-	complaintInterval = 5 * time.Second
 )
 
 // greeting opens a link.
 type greeting struct {
-	// Boot is drawn at each start, and Counter is what the log's counter was then.
-	Boot, Counter uint64
+	join.Testimony
 	// Since is an index at which the sender was a member.
 	Since    uint64
 	PeerURLs []string
@@ -44,6 +34,8 @@ const (
 	verdictReplaced   verdict = "replaced"
 	verdictRemoved    verdict = "removed"
 	verdictTwin       verdict = "twin"
+	// verdictFell is verdictRolledBack, unless the sender's log has grown since its greeting.
+	verdictFell verdict = "fell"
 )
 
 // err returns why a node cannot go on after this verdict, or nil.
@@ -58,7 +50,7 @@ func (v verdict) err(by uint64) error {
 	case verdictTwin:
 		return &store.Doubt{Reason: fmt.Sprintf("peer %x hears from another process with this member's ID: one disk is a copy of the other", by)}
 	default:
-		return &store.Doubt{Reason: fmt.Sprintf("peer %x has seen a later state of this disk: it was rolled back", by)}
+		return join.RolledBack(by)
 	}
 }
 
@@ -74,7 +66,7 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 }
 
 func (n *Node) greeting() greeting {
-	return greeting{Boot: n.peers.boot, Counter: n.peers.bootCounter, Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true}
+	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
@@ -85,9 +77,13 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
+	hello.Testimony = n.witness.Testify(to.Member)
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)
+	}
+	if answer == verdictFell && n.witness.Stale(hello.Testimony) {
+		err = errors.New("the greeting was out of date")
 	}
 	if err == nil {
 		if err = answer.err(to.Member); err != nil {
@@ -99,7 +95,7 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 		return nil, err
 	}
 	_ = conn.SetDeadline(time.Time{})
-	n.peers.passedBy(to.Member)
+	n.witness.PassedBy(to.Member)
 	return conn, nil
 }
 
@@ -115,11 +111,19 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	if err != nil || conn.Remote.Cluster == 0 {
 		return greeting{}, false
 	}
-	answer := n.listed(conn.Remote.Member, hello)
-	if answer == verdictWelcome && n.peers.rolledBack(conn.Remote.Member, hello) {
-		answer = verdictRolledBack
+	from := conn.Remote.Member
+	if err := n.witness.Check(from, hello.Testimony); err != nil {
+		n.stop(err)
+		return greeting{}, false
 	}
-	if answer == verdictWelcome && n.inlets.hasTwin(ctx, conn.Remote.Member, hello) {
+	answer := n.listed(from, hello)
+	switch {
+	case answer != verdictWelcome:
+	case n.witness.RolledBack(from, hello.Testimony):
+		answer = verdictRolledBack
+	case !hello.Refill && n.witness.Fell(from, hello.Testimony): // reports on the main link overtake a refill's greeting
+		answer = verdictFell
+	case n.inlets.hasTwin(ctx, from, hello):
 		answer = verdictTwin
 	}
 	err = peer.WriteJSON(conn, answer)
@@ -136,38 +140,23 @@ func (n *Node) listed(id uint64, hello greeting) verdict {
 	return membership(known.members, id, hello.PeerURLs)
 }
 
-// awaitVetting opens the links, and returns once a majority of the voters has
-// found nothing wrong with this disk. No election or write could have used
-// this node any sooner.
+// awaitVetting opens the links, and returns once enough peers have welcomed them.
 func (n *Node) awaitVetting() error {
-	members, index, err := n.Store.Members()
-	if err != nil {
-		return err
-	}
-	if id := n.Store.Identity(); index < id.Since {
-		members = id.Members
-	} else {
-		n.peers.membership.Store(&roster{members, index})
-	}
-	n.links.setMembers(members, index)
+	return n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
+		if known.Index != 0 {
+			n.peers.membership.Store(&roster{known.Members, known.Index})
+		}
+		n.links.setMembers(known.Members, known.Index)
+	})
+}
 
-	others := slices.DeleteFunc(confState(members).GetVoters(), func(id uint64) bool { return id == n.id })
-	needed := len(confState(members).GetVoters()) / 2
-	var majoritySince time.Time
-	for complained := time.Now(); ; {
-		passed := n.peers.passedCount()
-		if passed >= needed && majoritySince.IsZero() {
-			majoritySince = time.Now()
-		}
-		if passed >= len(others) || passed >= needed && time.Since(majoritySince) > vettingGrace {
-			return nil
-		}
-		if time.Since(complained) > complaintInterval {
-			complained = time.Now()
-			n.Logger.Warn("waiting for a majority of the cluster", "reached", passed, "needed", needed, "ifMostDisksAreLost", acceptHint)
-		}
-		if !wait.Sleep(n.ctx, vettingPoll) {
-			return context.Cause(n.ctx)
-		}
+// saveEvidence hands the log what has been heard of the peers' disks.
+func (n *Node) saveEvidence() {
+	isMember := func(id uint64) bool {
+		_, listed := findMember(n.members, id)
+		return listed
+	}
+	if n.witness.Save(maxMembers, isMember) {
+		n.writer.syncSoon()
 	}
 }

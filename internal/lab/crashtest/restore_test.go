@@ -5,14 +5,11 @@ package crashtest
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
@@ -40,12 +37,12 @@ func restoreScenarios() []scenario {
 			},
 		},
 		{
-			name: "founding from an older backup", voters: 3, newMember: true, prepare: restoreUnequalBackups,
+			name: "founding from an older disk", voters: 3, newMember: true, prepare: acceptUnequalDisks,
 			points: slices.Concat(passes(2, "rejoin.rename", "rejoin.syncdir", "identity.write.rename"), at(mkdir("rejoin.create")...)),
 		},
 		{
 			name: "accepting a doubted disk", voters: 1, newMember: true, prepare: doubtSoleVoter,
-			points: slices.Concat(passes(2, "rejoin.drop"), at("rejoin.rename", "flush.commit", "identity.write.rename")),
+			points: slices.Concat(passes(9, "rejoin.drop"), passes(2, "identity.write.rename"), at("rejoin.rename", "flush.commit")),
 			resume: accept,
 		},
 		{
@@ -73,9 +70,9 @@ func doubtSoleVoter(r *rig) func() {
 	return func() { _ = r.command(r.victim, "accept", keepRevision) }
 }
 
-// restoreUnequalBackups gives the victim less than its fellow founders, so that
+// acceptUnequalDisks gives the victim less than its fellow founders, so that
 // it has to set its disk aside.
-func restoreUnequalBackups(r *rig) func() {
+func acceptUnequalDisks(r *rig) func() {
 	r.serve()
 	r.saveBackup("old")
 	r.write(r.victim, 1, valueBytes)
@@ -84,6 +81,9 @@ func restoreUnequalBackups(r *rig) func() {
 	r.must(r.restore(r.victim, "old"))
 	for _, n := range r.Nodes()[1:] {
 		r.must(r.restore(n, "new"))
+	}
+	for _, n := range r.Nodes() {
+		r.must(r.command(n, "accept", keepRevision))
 	}
 	return r.start
 }
@@ -95,18 +95,7 @@ func (r *rig) backupPath(name string) string {
 // saveBackup stops the load and saves all that has been acknowledged.
 func (r *rig) saveBackup(name string) {
 	r.converge()
-	stream, err := pb.NewMaintenanceClient(r.victim.Conn()).Snapshot(r.t.Context(), &pb.SnapshotRequest{})
-	r.must(err)
-	var backup []byte
-	for {
-		piece, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		r.must(err)
-		backup = append(backup, piece.Blob...)
-	}
-	r.must(os.WriteFile(r.backupPath(name), backup, 0o600))
+	r.must(r.victim.SaveBackup(r.t.Context(), r.backupPath(name)))
 }
 
 func (r *rig) wipeAll() {

@@ -156,10 +156,8 @@ func TestMajorityInDoubtWaitsForAnOperator(t *testing.T) {
 		disk, err := torture.SaveDisk(n.DataDir)
 		s.must(errors.Join(err, disk.RestoreCopy(), n.Start()))
 	}
-	s.serveNothing(s.Nodes()...)
-	s.awaitLog(s.Node(0), acceptCommand)
+	s.stopForAnOperator(s.Nodes()...)
 
-	s.KillAll()
 	for _, n := range s.Nodes() {
 		output, err := exec.Command(clustertest.Binary(t), acceptCommand, "--data-dir", n.DataDir).CombinedOutput()
 		if err != nil {

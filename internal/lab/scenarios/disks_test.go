@@ -28,7 +28,10 @@ func copied(_ *node, disk *torture.Disk) error { return disk.RestoreCopy() }
 // forgetfulVoter is the story in which etcd loses acknowledged writes. A write
 // is on the leader, A and X only. X forgets it, and can reach only B and C.
 func forgetfulVoter(t *testing.T, forget forgetting, restartOthers bool) {
-	s := start(t, 5)
+	start(t, 5).forgetAWrite(forget, restartOthers)
+}
+
+func (s *stage) forgetAWrite(forget forgetting, restartOthers bool) {
 	leader, followers := s.roles()
 	x, b, c := followers[0], followers[1], followers[2]
 	disk := s.picture(x)

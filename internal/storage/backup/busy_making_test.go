@@ -38,7 +38,8 @@ func TestMakingABusyStore(t *testing.T) {
 	for range 10 {
 		s.beBusyForASecond()
 	}
-	answers, backupPath := busySurvey(t, s), saveFrom(t.Context(), t, n)
+	answers, backupPath := busySurvey(t, s), filepath.Join(t.TempDir(), "backup.db")
+	check(t, n.SaveBackup(t.Context(), backupPath))
 	n.Kill()
 	filePath, err := backend.NewestFile(filepath.Join(n.DataDir, "replica", "state"))
 	check(t, err)

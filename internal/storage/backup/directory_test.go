@@ -18,10 +18,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/raftlog"
@@ -94,7 +94,7 @@ func readBack(t *testing.T, path string) string {
 	entries := entriesAfter(t, dir.Live(), mark, say)
 	batch := file.Begin()
 	for _, e := range entries {
-		entry := raftnode.ToApply(e)
+		entry := apply.FromLog(e)
 		result, err := state.Apply(batch, entry.Index, entry.Term, entry.Command, false, new(state.Effects))
 		check(t, errors.Join(err, result.Err))
 	}

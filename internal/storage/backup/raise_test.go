@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
-	"io"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,8 +13,8 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// One backup is restored twice, and then the disks are accepted. Each time, a
-// client comes back with the last revision that it saw.
+// One backup is restored three times, the last with etcd's usual flags, and then the
+// disks are accepted. Each time, a client comes back with the last revision that it saw.
 func TestNoRevisionRepeatsInANewCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -28,8 +28,10 @@ func TestNoRevisionRepeatsInANewCluster(t *testing.T) {
 		return revision
 	}
 	put()
-	path := saveFrom(ctx, t, c.Node(0))
-	for _, command := range [][]string{{"snapshot", "restore", path}, {"snapshot", "restore", path}, {"accept"}} {
+	path := filepath.Join(t.TempDir(), "backup.db")
+	check(t, c.Node(0).SaveBackup(ctx, path))
+	restore := []string{"snapshot", "restore", path}
+	for _, command := range [][]string{restore, restore, append(restore, "--bump-revision=1000000000", "--mark-compacted"), {"accept"}} {
 		put()
 		seen := put()
 		c.KillAll()
@@ -46,19 +48,6 @@ func TestNoRevisionRepeatsInANewCluster(t *testing.T) {
 		for _, n := range c.Nodes() {
 			wantWatchCompacted(ctx, t, n, seen+1)
 		}
-	}
-}
-
-func saveFrom(ctx context.Context, t *testing.T, n *cluster.Node) (path string) {
-	stream, err := pb.NewMaintenanceClient(n.Conn()).Snapshot(ctx, &pb.SnapshotRequest{})
-	check(t, err)
-	for data := []byte{}; ; {
-		piece, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return saved(t, data)
-		}
-		check(t, err)
-		data = append(data, piece.Blob...)
 	}
 }
 

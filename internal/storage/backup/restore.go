@@ -25,7 +25,7 @@ type Options struct {
 	SkipHashCheck bool
 	// By default the founding raises the revision and compacts there, so that
 	// clients never see it go back, and their watches end instead of resuming
-	// over a history that has changed. BumpRevision raises it by just this much.
+	// over a history that has changed. BumpRevision raises it by this much first.
 	BumpRevision uint64
 	// KeepRevision is for a file that has every write that a client has seen.
 	KeepRevision bool
@@ -71,9 +71,7 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 		return mark, err
 	}
 	if mark, err = s.restoreInto(ctx, dir, opts); err != nil {
-		for _, ours := range []string{filepath.Join(dataDir, unfinished), string(dir.Live()), filepath.Join(dataDir, lockName)} {
-			err = errors.Join(err, os.RemoveAll(ours))
-		}
+		err = errors.Join(err, dir.Discard(workDisk(dir)), dir.Discard(dir.Live()), os.Remove(filepath.Join(dataDir, lockName)))
 		for _, path := range created {
 			_ = os.Remove(path) // unless something else has been put there
 		}
@@ -89,7 +87,7 @@ func requireEmpty(dataDir string) error {
 		return nil
 	}
 	for _, e := range entries {
-		if !slices.Contains([]string{unfinished, lockName, "lost+found"}, e.Name()) {
+		if !slices.Contains([]string{unfinished, lockName, datadir.KeptName, "lost+found"}, e.Name()) {
 			return fmt.Errorf("%s is not empty: move it aside, or give another --data-dir", dataDir)
 		}
 	}
@@ -104,15 +102,19 @@ func missingDirs(path string) (missing []string) {
 	return missing
 }
 
+func workDisk(dir *datadir.Dir) datadir.Disk {
+	return datadir.Disk(filepath.Join(dir.Path(), unfinished))
+}
+
 func (s *source) restoreInto(ctx context.Context, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
-	work := datadir.Disk(filepath.Join(dir.Path(), unfinished))
-	if err := vfs.RemoveAll(stepClear, string(work)); err != nil {
+	work := workDisk(dir)
+	if err := vfs.Do(stepClear, func() error { return dir.Discard(work) }); err != nil {
 		return mark, err
 	}
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}
-	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision && opts.BumpRevision == 0}
+	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision}
 	if mark, err = work.MakeSeed(ctx, seed); err != nil {
 		return mark, err
 	}

@@ -5,6 +5,7 @@
 //	replica/log/            the raft log
 //	replica/state/          the storage file
 //	doubted/                an earlier replica/ that could not be trusted
+//	kept/                   what only an operator may delete
 //	next/                   for a moment, the disk that will replace replica/
 //
 // Everything that one raft ID has promised is under replica/, so one rename
@@ -16,8 +17,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -45,7 +48,7 @@ func (d Disk) Exists() bool {
 
 // Open creates the directory if need be, and locks it.
 func Open(path string) (*Dir, error) {
-	if Disk(filepath.Join(path, "member", "wal")).Exists() {
+	if _, err := os.Lstat(filepath.Join(path, "member", "wal")); err == nil {
 		return nil, fmt.Errorf("%s is an etcd data directory: save a snapshot of it, and import that into a new directory with `swapline snapshot restore`", path)
 	}
 	if err := vfs.Mkdir("datadir.create", path); err != nil {
@@ -83,11 +86,13 @@ func (d *Dir) SetAside() error {
 	to := d.Doubted()
 	if to.Exists() {
 		to = d.doubtedAgain()
-		if err := vfs.RemoveAll("rejoin.drop", string(to)); err != nil {
+		// The live disk came after that one, which never caught up.
+		live, _ := d.Live().Identity()
+		if err := d.release(to, live.Cluster, math.MaxUint64); err != nil {
 			return err
 		}
 	}
-	return d.move(d.Live(), to)
+	return move(d.Live(), to)
 }
 
 // Replace is SetAside, and the next disk starts with this identity. After a
@@ -113,32 +118,30 @@ func (d *Dir) settleNext() error {
 	case !d.next().Exists():
 		return nil
 	case d.Live().Exists():
-		return vfs.RemoveAll("rejoin.drop", string(d.next()))
+		return d.next().erase()
+	case !Disk(d.next().identityPath()).Exists():
+		return nil // somebody else's directory
 	}
-	return d.move(d.next(), d.Live())
+	return move(d.next(), d.Live())
 }
 
-// Reinstate makes the doubted disk the live one again, in place of whatever is.
+// Reinstate makes the doubted disk the live one again. The live one must be blank.
 func (d *Dir) Reinstate() error {
-	if err := vfs.RemoveAll("rejoin.drop", string(d.Live())); err != nil {
+	if err := d.Discard(d.Live()); err != nil {
 		return err
 	}
-	return d.move(d.Doubted(), d.Live())
+	return move(d.Doubted(), d.Live())
 }
 
-// DropDoubted deletes the disks that were set aside.
-func (d *Dir) DropDoubted() error {
-	for _, doubted := range []Disk{d.doubtedAgain(), d.Doubted()} {
-		if err := vfs.RemoveAll("rejoin.drop", string(doubted)); err != nil {
-			return err
-		}
-	}
-	return vfs.SyncDir("rejoin.syncdir", d.path)
-}
-
-func (d *Dir) move(from, to Disk) error {
+// move renames a directory durably.
+func move[Path Disk | string](from, to Path) error {
 	if err := vfs.Rename("rejoin.rename", string(from), string(to)); err != nil {
 		return err
 	}
-	return vfs.SyncDir("rejoin.syncdir", d.path)
+	for _, parent := range slices.Compact([]string{filepath.Dir(string(to)), filepath.Dir(string(from))}) {
+		if err := vfs.SyncDir("rejoin.syncdir", parent); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -22,7 +22,7 @@ type Identity struct {
 	// Since is a log index at which the membership listed Member.
 	Since uint64
 	// Members is the last membership seen: whom to call when the storage file
-	// is blank or cannot be trusted.
+	// is blank or cannot be trusted. On a disk with no cluster, they have invited it.
 	Members []state.Member `json:",omitempty"`
 	// Founding is kept by founders, for fellow founders that ask late.
 	Founding *Founding `json:",omitempty"`
@@ -32,6 +32,8 @@ type Identity struct {
 	Genesis bool `json:",omitempty"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
+	// Keep marks a disk that only an operator may delete, once it is set aside.
+	Keep bool `json:",omitempty"`
 	// Version is the highest that the cluster is known to have reached. It is
 	// stored as the version of the file, so that an older build refuses the disk.
 	Version compat.Version `json:"-"`
@@ -56,6 +58,9 @@ type Seed struct {
 	// Raise has the cluster start above any revision that clients have seen,
 	// as the file may lack writes that were acknowledged.
 	Raise bool `json:",omitempty"`
+	// Accepted lets the most advanced of the founders' contents win. Restored
+	// founders must all have the same.
+	Accepted bool `json:",omitempty"`
 }
 
 // Contents identifies what a storage file holds. It is zero for a blank file.
@@ -77,7 +82,9 @@ type envelope struct {
 	Identity json.RawMessage
 }
 
-func (d Disk) identityPath() string { return filepath.Join(string(d), "identity.json") }
+const identityName = "identity.json"
+
+func (d Disk) identityPath() string { return filepath.Join(string(d), identityName) }
 
 // Identity reads the disk's identity. It returns fs.ErrNotExist if there is none.
 func (d Disk) Identity() (Identity, error) {

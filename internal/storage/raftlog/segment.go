@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -48,6 +50,16 @@ type segment struct {
 
 func segmentPath(dir string, number uint64) string {
 	return filepath.Join(dir, fmt.Sprintf("%012d%s", number, segmentSuffix))
+}
+
+// Owns reports whether a log makes a file with this name.
+func Owns(name string) bool {
+	return isSegment(name) || name == spareName || name == marksName || name == marksName+".tmp"
+}
+
+func isSegment(name string) bool {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
+	return name == segmentPath("", number)
 }
 
 // writeHeader records the file's identity. It does not sync.
@@ -98,7 +110,7 @@ func (s *segment) readHeader(allowCopy bool) error {
 		return fmt.Errorf("%s: version %d, want %d: %w", s.path, header.Version, formatVersion, vfs.ErrVersion)
 	case segmentPath(filepath.Dir(s.path), header.Number) != s.path:
 		return fmt.Errorf("%s: holds segment %d: %w", s.path, header.Number, vfs.ErrDamaged)
-	case header.Identity != identity && !allowCopy:
+	case !header.Identity.SameFile(identity) && !allowCopy:
 		return fmt.Errorf("%s: %w", s.path, ErrCopied)
 	}
 	s.number, s.salt = header.Number, header.Salt

@@ -11,6 +11,8 @@ import (
 // Doubt is evidence that a disk may have lost something that it once held.
 type Doubt struct {
 	Reason string
+	// Keep spares the disk's files until an operator deletes them.
+	Keep bool
 	// Successor, if set, is the identity that the next disk starts with.
 	Successor *datadir.Identity
 }
@@ -25,8 +27,23 @@ func Doubted(err error) bool {
 
 // SetAside disowns the live disk, which must be closed, because of cause.
 func SetAside(dir *datadir.Dir, cause error) error {
-	if doubt, ok := errors.AsType[*Doubt](cause); ok && doubt.Successor != nil {
+	doubt, ok := errors.AsType[*Doubt](cause)
+	if ok && doubt.Keep {
+		if err := markKept(dir.Live()); err != nil {
+			return err
+		}
+	}
+	if ok && doubt.Successor != nil {
 		return dir.Replace(*doubt.Successor)
 	}
 	return dir.SetAside()
+}
+
+func markKept(disk datadir.Disk) error {
+	id, err := disk.Identity()
+	if err != nil {
+		return err
+	}
+	id.Keep = true
+	return disk.SaveIdentity(id)
 }

@@ -1,0 +1,136 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// acceptQuota only sizes the file's mapping. No write is refused for it.
+const acceptQuota = 64 << 30
+
+// Accepted describes a disk that waits to found a cluster.
+type Accepted struct {
+	// Mark is how far the disk goes, and Cluster is the one that wrote it. Both are zero for a blank disk.
+	backend.Mark
+	Cluster uint64
+	// Kept lists the paths that only an operator may delete.
+	Kept []string
+}
+
+// Accept turns a stopped member's disk, doubted or not, into the seed of a new
+// cluster. When the founders meet, the most advanced seed wins. An empty disk, or
+// one whose storage file is damaged, becomes a blank seed.
+//
+// The whole log is applied, since the disk may not have noted how much of it
+// was committed. A write whose outcome was unknown can so take effect. Unless
+// keepRevision is set, the new cluster starts above the old one's revisions.
+func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Logger) (Accepted, error) {
+	dir, err := datadir.Open(path)
+	if err != nil {
+		return Accepted{}, err
+	}
+	defer dir.Close()
+	live := dir.Live()
+	if id, _ := live.Identity(); id.ReadReplica {
+		return Accepted{}, errors.New("this is a read replica's directory: it needs no accepting, and fetches a new file by itself")
+	}
+	if _, mark, err := live.Origin(); err != nil && !store.Doubted(err) {
+		return Accepted{}, err
+	} else if err == nil && mark.Index == 0 && dir.Doubted().Exists() {
+		if err := dir.Reinstate(); err != nil {
+			return Accepted{}, err
+		}
+	}
+
+	err = makeSeed(ctx, dir, datadir.Seed{Raise: !keepRevision, Accepted: true}, logger)
+	if store.Doubted(err) {
+		logger.Warn("the storage file is damaged, so this member will take the others' data", "error", err, "keptAt", dir.Doubted())
+		err = dir.Replace(datadir.Identity{Seed: new(datadir.Seed)})
+	}
+	if err != nil {
+		return Accepted{}, err
+	}
+	cluster, mark, err := live.Origin()
+	return Accepted{Mark: mark, Cluster: cluster, Kept: dir.Kept()}, err
+}
+
+func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *slog.Logger) error {
+	live := dir.Live()
+	old, err := live.Identity()
+	if errors.Is(err, vfs.ErrVersion) {
+		return err
+	}
+	applied, err := applyLog(ctx, live, old, logger)
+	if err != nil {
+		return err
+	}
+	end, err := logEnd(live, logger)
+	if store.Doubted(err) || err == nil && end > applied {
+		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied, "damage", err)
+		err = dir.Keep(live.Log())
+	} else if err == nil {
+		err = live.EraseLog()
+	}
+	if err != nil {
+		return err
+	}
+	_, err = live.MakeSeed(ctx, seed)
+	return err
+}
+
+// applyLog applies what follows the storage file in the log, and returns the index that it reached.
+func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger *slog.Logger) (applied uint64, err error) {
+	file, err := backend.Open(backend.Options{
+		Dir: d.State(), Quota: acceptQuota, Sweep: state.Sweep, Fail: func(error) {}, // Close reports it
+		Logger: logger, Metrics: prometheus.NewRegistry(),
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	// The file may get entries that were never committed. Should this be cut
+	// short, the disk must not run under its old identity.
+	disown := func(v compat.Version) error {
+		return d.SaveIdentity(datadir.Identity{Members: old.Members, Version: v})
+	}
+	mark := file.Flushed()
+	if err := disown(old.Version); err != nil || mark.Index == 0 {
+		return 0, err
+	}
+	applier := apply.New(file, disown)
+	group, running := errgroup.WithContext(ctx)
+	running, stop := context.WithCancel(running)
+	group.Go(func() error { return applier.Run(running, apply.Unobserved{}) })
+	group.Go(func() error {
+		defer stop()
+		if err := replay(running, applier, raftlog.Salvage(d.Log(), mark.Index, mark.Term)); err != nil {
+			return err
+		}
+		return file.Flush(running)
+	})
+	err = group.Wait()
+	return applier.Applied(), err
+}
+
+// logEnd returns the index of the log's last entry, if the log is whole.
+func logEnd(d datadir.Disk, logger *slog.Logger) (uint64, error) {
+	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, Logger: logger, Metrics: prometheus.NewRegistry()})
+	if err != nil {
+		return 0, err
+	}
+	last, _ := log.LastIndex()
+	return last, log.Close()
+}

@@ -1,0 +1,152 @@
+package join
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// found starts a cluster if every founder is free to, and this is the one to
+// decide: the first by name of those with the most advanced contents.
+func (j *Joiner) found(answers []answer) error {
+	self, err := j.standing()
+	if err != nil {
+		return err
+	}
+	if !self.MayFound {
+		return j.whyNotFounding(self)
+	}
+	members := asMembers(j.founders())
+	founders, err := gather(self, names(j.founders()), answers)
+	if err != nil {
+		return err
+	}
+	best, err := choose(founders)
+	outdone := func(s Standing) bool { return s.hasData() && s.Contents != best.Contents }
+	switch {
+	case err != nil:
+		return err
+	case outdone(self):
+		blank := &datadir.Identity{Seed: &datadir.Seed{Peers: j.store.Identity().Seed.Peers}}
+		return &store.Doubt{Reason: fmt.Sprintf("founder %q has newer data", best.Name), Successor: blank}
+	case best.ID != self.ID || slices.ContainsFunc(founders, outdone):
+		return notYetf("waiting for %q to found the cluster", best.Name)
+	}
+	founding := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest}
+	for i, s := range founders {
+		members[i].ID, members[i].Claim, members[i].ClientURLs = s.ID, s.ID, s.ClientURLs
+		founding.Version = min(founding.Version, s.Newest.OrFirst())
+	}
+	if self.Raise && self.hasData() {
+		founding.Revision = raisedRevision(self.Revision, time.Now())
+	}
+	return j.becomeFounder(datadir.NewID(), founding)
+}
+
+func (j *Joiner) whyNotFounding(self Standing) notYet {
+	obstacle := notYet{reason: "no peer that answers belongs to a cluster, and this replica may not found one", majorityLost: self.HasDoubted}
+	if len(j.store.Identity().Members) > 0 && !self.HasDoubted {
+		obstacle.reason += ", since a member of one has called it: to start with no data, delete its data directory"
+		obstacle.majorityLost = true
+	}
+	return obstacle
+}
+
+// gather returns the standing of each founder, if all are free to found on the same terms.
+func gather(self Standing, names []string, answers []answer) (founders []Standing, err error) {
+	answers = append(answers, answer{Standing: self})
+	for _, name := range names {
+		i := slices.IndexFunc(answers, func(a answer) bool { return a.Name == name })
+		switch {
+		case i < 0:
+			return nil, notYetf("founding needs every member, and %q has not answered", name)
+		case answers[i].Listening:
+			return nil, notYetf("%q has only just started", name)
+		case !answers[i].MayFound:
+			return nil, notYetf("%q has been in a cluster, or was started with --initial-cluster-state existing", name)
+		case answers[i].Charter != self.Charter:
+			return nil, notYetf("the founders' flags differ: %q has %s, and this replica %s", name, answers[i].Charter, self.Charter)
+		}
+		founders = append(founders, answers[i].Standing)
+	}
+	return founders, nil
+}
+
+// choose returns the founder whose contents the cluster starts from. Every
+// founder reaches the same verdict, so none gives up its data for a cluster that
+// another refuses to found.
+func choose(founders []Standing) (Standing, error) {
+	best := slices.MaxFunc(founders, func(a, b Standing) int { return a.Contents.Compare(b.Contents) })
+	if !best.hasData() && slices.ContainsFunc(founders, func(s Standing) bool { return s.HasDoubted }) {
+		// An empty cluster would deny all that was saved.
+		return best, notYetf("every accepted disk is empty or damaged: restore a backup, or move each doubted/ directory away to start with no data")
+	}
+	for _, s := range founders {
+		switch {
+		case !s.hasData():
+		case s.Raise != best.Raise:
+			return best, notYetf("only one of %q and %q was restored or accepted with --keep-revision: do it again, alike", best.Name, s.Name)
+		case s.Contents == best.Contents:
+		case !s.Accepted || !best.Accepted:
+			return best, notYetf("%q has revision %d and %q revision %d, with different data: restore every founder from one backup, with the same flags",
+				best.Name, best.Revision, s.Name, s.Revision)
+		case s.Origin != best.Origin: // terms and indexes say nothing across clusters
+			return best, notYetf("%q has the data of cluster %x at revision %d, and %q that of cluster %x at revision %d: "+
+				"move away each data directory of the cluster that you do not want, and accept an empty one in its place",
+				best.Name, best.Origin, best.Revision, s.Name, s.Origin, s.Revision)
+		}
+	}
+	return best, nil
+}
+
+// raisedRevision is above any that the file's old cluster can have reached, and
+// any cluster founded from the same file before: none makes a revision every
+// microsecond. With a clock that is far behind, it is still leastRaise higher.
+func raisedRevision(kept int64, now time.Time) int64 {
+	const leastRaise = 1_000_000_000
+	return max(kept+leastRaise, now.UnixMicro())
+}
+
+// becomeFounder records the founding. A founder without the founding contents
+// stays blank: it cannot be elected, and its first leader sends it a file.
+func (j *Joiner) becomeFounder(cluster uint64, founding *datadir.Founding) error {
+	j.logger.Info("founding a cluster", "cluster", hexID(cluster), "member", hexID(j.store.Identity().Member), "members", len(founding.Members))
+	return j.store.UpdateIdentity(func(id *datadir.Identity) {
+		var contents datadir.Contents
+		if id.Seed != nil {
+			contents = id.Seed.Contents
+		}
+		*id = datadir.Identity{
+			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1,
+			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents,
+		}
+	})
+}
+
+// writeGenesis puts a recorded founding into the storage file. A crash at any
+// point leaves it to be done again.
+func (j *Joiner) writeGenesis(ctx context.Context) error {
+	id := j.store.Identity()
+	if !id.Genesis {
+		return nil
+	}
+	cluster, err := j.store.FileCluster()
+	if err == nil && cluster != id.Cluster {
+		err = j.store.Applier.Found(id.Cluster, id.Founding.Members, id.Founding.Revision, id.Founding.Version)
+	}
+	if err == nil {
+		err = j.store.Backend.Flush(ctx)
+	}
+	if err == nil {
+		err = j.store.AlignLog()
+	}
+	if err != nil {
+		return fmt.Errorf("write the founding: %w", err)
+	}
+	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Genesis = false })
+}

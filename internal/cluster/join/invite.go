@@ -1,0 +1,91 @@
+package join
+
+// An empty disk cannot tell a new cluster from its own loss of memory, and its
+// settings may name only other empty disks. But every surviving member keeps
+// dialling its address. One that finds a stranger there sends an invitation.
+
+import (
+	"context"
+	"encoding/json"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// listeningPeriod is how long a surviving member may take to reach a replica that
+// has just started. Between machines, its dial may be waiting to resend a lost SYN.
+func listeningPeriod(peerURLs []string) time.Duration {
+	if slices.ContainsFunc(peerURLs, onNetwork) {
+		return 2 * time.Second
+	}
+	return 500 * time.Millisecond
+}
+
+func onNetwork(peerURL string) bool {
+	u, err := peer.ParseURL(peerURL)
+	if err != nil {
+		return true
+	}
+	ip, _ := netip.ParseAddr(u.Hostname())
+	return u.Hostname() != "localhost" && !ip.IsLoopback()
+}
+
+// invitation tells a replica whom to ask for the place at its address.
+type invitation struct{ Members []state.Member }
+
+// Invite tells whoever has taken a member's peer URLs about this cluster.
+func (j *Joiner) Invite(ctx context.Context, member uint64) {
+	known, _ := j.roster() // the store is told of a failed read
+	body, _ := json.Marshal(invitation{known.Members})
+	others := func(m state.Member) bool { return m.ID != member }
+	for _, url := range j.othersURLs(nil, slices.DeleteFunc(slices.Clone(known.Members), others)) {
+		ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
+		_, _ = j.network.Call(ctx, peer.Address{URL: url}, peer.CallInvite, body) // the next failed dial repeats it
+		cancel()
+	}
+}
+
+// listener takes invitations.
+type listener struct {
+	period time.Duration
+
+	mu      sync.Mutex
+	since   time.Time // zero until the listening has begun
+	members []state.Member
+	heard   time.Time
+}
+
+func (l *listener) start() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.since = time.Now()
+}
+
+// listening reports whether it is too early to conclude that nobody will call.
+func (l *listener) listening() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.since.IsZero() || time.Since(l.since) < l.period
+}
+
+// invitation returns the members in the last invitation, and whether it is recent.
+func (l *listener) invitation() (members []state.Member, recent bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.members, time.Since(l.heard) < l.period
+}
+
+func (l *listener) serve(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
+	var got invitation
+	if err := json.Unmarshal(body, &got); err != nil || from.Cluster == 0 {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.members, l.heard = got.Members, time.Now()
+	return nil, nil
+}

@@ -1,0 +1,166 @@
+// Package join decides which cluster a member's disk belongs to, and whether the
+// disk can be trusted there. It runs before raft does.
+//
+// A disk with no cluster surveys its peers, again and again, until one of these holds:
+//
+//	a founding lists its ID          it is a founder
+//	a peer belongs to a cluster      it applies to that cluster's leader
+//	every founder is free to found   one of them founds (founding.go)
+//	no voter has a trusted disk      it stops, for an operator to run Accept
+//
+// Invariants:
+//  1. Silence is never taken for absence. Founding needs an answer from every
+//     founder, and each has first listened for a surviving member (invite.go).
+//  2. Data is only ranked against data of the same cluster, and only if an
+//     operator has asked for that with Accept.
+//  3. Raft does not start until the peers have had the chance to say that they
+//     remember more of this replica than its disk does (witness.go, vetting.go).
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	surveyPause = 50 * time.Millisecond
+	// farewellSurveys is how long a stranded replica still answers, so that the others learn of it too.
+	farewellSurveys = 3
+)
+
+// ErrStranded stops a replica whose cluster has no trusted disk left.
+var ErrStranded = errors.New("no voter has a disk that can be trusted, as after copying or moving their files. " +
+	"To go on from those disks, " + acceptAdvice + ". Add --keep-revision only if nothing was written since they were copied. " +
+	"If they are damaged, restore a backup")
+
+// Settings say who a replica is, and with whom it may found a cluster.
+type Settings struct {
+	Name                 string
+	PeerURLs, ClientURLs []string
+	// Founders maps each founder's name to its peer URLs. Existing forbids founding.
+	Founders map[string][]string
+	Existing bool
+	Token    string
+}
+
+// Joiner finds one disk its cluster, and answers other replicas that look for theirs.
+type Joiner struct {
+	Settings
+	store   *store.Store
+	network *peer.Network
+	logger  *slog.Logger
+
+	// former is the identity of the disk that was set aside, as far as it can be read.
+	former   datadir.Identity
+	listener listener
+	stranded atomic.Bool
+}
+
+// New prepares a Joiner and registers its calls with the network.
+func New(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Joiner {
+	j := &Joiner{Settings: settings, store: disk, network: network, logger: logger}
+	j.former, _ = disk.Dir.Doubted().Identity()
+	j.listener.period = network.Stretch(peer.Address{}, listeningPeriod(settings.PeerURLs), 0)
+	network.HandleCall(peer.CallStanding, j.serveStanding)
+	network.HandleCall(peer.CallInvite, j.listener.serve)
+	return j
+}
+
+// Join returns once the disk belongs to a cluster.
+func (j *Joiner) Join(ctx context.Context) error {
+	if err := j.vetSettings(ctx); err != nil {
+		return err
+	}
+	j.listener.start()
+	complaints := newComplaints(j.logger, "not in a cluster yet")
+	for j.store.Identity().Cluster == 0 {
+		err := j.step(ctx)
+		if obstacle, retry := errors.AsType[notYet](err); retry {
+			complaints.make(obstacle)
+			if !wait.Sleep(ctx, surveyPause) {
+				return context.Cause(ctx)
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	return j.writeGenesis(ctx)
+}
+
+// step surveys the peers once, and acts on their answers.
+func (j *Joiner) step(ctx context.Context) error {
+	inviters, _ := j.listener.invitation()
+	if err := j.remember(inviters); err != nil {
+		return err
+	}
+	id := j.store.Identity()
+	answers := j.survey(ctx, j.othersURLs(j.founders(), j.former.Members, id.Members, inviters))
+	for _, a := range answers {
+		if a.Founding != nil && slices.ContainsFunc(a.Founding.Members, func(m state.Member) bool { return m.ID == id.Member }) {
+			return j.becomeFounder(a.Cluster, a.Founding)
+		}
+	}
+	switch _, invited := j.listener.invitation(); {
+	case slices.ContainsFunc(answers, answer.inCluster):
+		return j.rejoin(ctx, slices.DeleteFunc(answers, func(a answer) bool { return !a.inCluster() }))
+	case invited:
+		return notYetf("a member of a cluster calls this address, and cannot be called back")
+	case j.listener.listening():
+		return notYetf("listening for a member of a cluster, before founding one")
+	case id.Seed == nil && j.nobodyHasADisk(answers):
+		j.stranded.Store(true)
+		if len(answers) > 0 {
+			wait.Sleep(ctx, farewellSurveys*j.callTimeout(answers[0].url))
+		}
+		return ErrStranded
+	}
+	return j.found(answers)
+}
+
+// remember notes on a blank disk that it has been invited, so that it founds
+// nothing after a restart either. Restoring or accepting overrules that.
+func (j *Joiner) remember(inviters []state.Member) error {
+	if id := j.store.Identity(); len(inviters) == 0 || id.Seed != nil || len(id.Members) > 0 {
+		return nil
+	}
+	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Members = inviters })
+}
+
+// nobodyHasADisk reports whether every voter is known to be blank or in doubt,
+// with something to accept. No answer may come from a member of a cluster.
+func (j *Joiner) nobodyHasADisk(answers []answer) bool {
+	switch {
+	case slices.ContainsFunc(answers, func(a answer) bool { return a.hasData() && !a.Accepted }):
+		return false // the operator has chosen a backup
+	case slices.ContainsFunc(answers, func(a answer) bool { return a.Stranded }):
+		return true
+	case !j.store.Dir.Doubted().Exists():
+		return false
+	}
+	voters := j.former.Members
+	if len(voters) == 0 {
+		voters = asMembers(j.Founders)
+	}
+	accounted := slices.Clone(j.PeerURLs)
+	for _, a := range answers {
+		accounted = append(accounted, a.url)
+	}
+	return !slices.ContainsFunc(voters, func(m state.Member) bool {
+		isSelf := m.ID != 0 && m.ID == j.former.Member
+		return !m.Learner && !isSelf && !peer.Overlap(m.PeerURLs, accounted)
+	})
+}
+
+// hexID prints an ID as etcdctl does.
+func hexID(id uint64) string { return fmt.Sprintf("%x", id) }

@@ -1,0 +1,100 @@
+package join
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+// An admission takes a read round, a call back to the applicant and a change of members.
+const (
+	admissionTimeout = 2 * time.Second
+	admissionTrips   = 12
+)
+
+// Application is a new disk's request for the place of the member with its peer URL.
+// A leader refuses it with the code NotFound or FailedPrecondition, and a reason to log.
+type Application struct {
+	// Disk is the random ID that the disk has drawn.
+	Disk     uint64
+	PeerURLs []string
+}
+
+// Admission is the leader's consent.
+type Admission struct {
+	Cluster, Member, Since uint64
+	Members                []state.Member
+}
+
+// rejoin applies for a place in the cluster of those that have answered.
+func (j *Joiner) rejoin(ctx context.Context, members []answer) error {
+	if seed := j.store.Identity().Seed; seed != nil && seed.Contents != (datadir.Contents{}) {
+		return notYetf("this disk was restored or accepted, but %q still runs in cluster %x: to found a new cluster, "+
+			"stop it and do the same to its disk; to join that one, move this data directory away", members[0].Name, members[0].Cluster)
+	}
+	isFormer := func(a answer) bool { return a.Cluster == j.former.Cluster }
+	foundFormer := slices.ContainsFunc(members, isFormer)
+	var (
+		urls   []string
+		listed []state.Member
+	)
+	for _, a := range members {
+		if isFormer(a) || !foundFormer {
+			urls, listed = append(urls, a.url), append(listed, a.Members...)
+		}
+	}
+	urls = append(urls, j.othersURLs(nil, listed)...)
+	slices.Sort(urls)
+	consent, refusal := j.apply(ctx, slices.Compact(urls))
+	switch {
+	case refusal != "":
+		return notYet{reason: refusal}
+	case consent.Cluster == 0:
+		return notYet{reason: "the cluster has no leader", majorityLost: foundFormer || j.former.Cluster == 0}
+	}
+	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
+	return j.store.UpdateIdentity(func(id *datadir.Identity) {
+		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members}
+	})
+}
+
+// apply asks at every URL, since only the leader can decide. Both results are zero if none did.
+func (j *Joiner) apply(ctx context.Context, urls []string) (consent Admission, refusal string) {
+	body, _ := json.Marshal(Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs}) // strings and numbers cannot fail
+	type outcome struct {
+		reply []byte
+		err   error
+	}
+	ctx, cancel := context.WithTimeout(ctx, j.network.Stretch(peer.Address{URL: urls[0]}, admissionTimeout, admissionTrips))
+	defer cancel()
+	outcomes := make(chan outcome, len(urls))
+	for _, url := range urls {
+		go func() {
+			reply, err := j.network.Call(ctx, peer.Address{URL: url}, peer.CallAdmit, body)
+			outcomes <- outcome{reply, err}
+		}()
+	}
+	for range urls {
+		switch o := <-outcomes; status.Code(o.err) {
+		case codes.OK:
+			if json.Unmarshal(o.reply, &consent) == nil {
+				return consent, ""
+			}
+		case codes.NotFound, codes.FailedPrecondition:
+			if !errors.Is(o.err, rpctypes.ErrGRPCNotLeader) {
+				refusal = status.Convert(o.err).Message()
+			}
+		}
+	}
+	return Admission{}, refusal
+}

@@ -1,0 +1,139 @@
+package join
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// vettingGrace is how long a starting replica that a majority has passed
+	// waits for the others, in case one of them knows better.
+	vettingGrace = 300 * time.Millisecond
+	vettingPoll  = 10 * time.Millisecond
+	// inquiryInterval is how often one that lacks a majority looks for the reason.
+	inquiryInterval = 500 * time.Millisecond
+)
+
+// Roster is the membership as of one log index.
+type Roster struct {
+	Members []state.Member
+	Index   uint64
+}
+
+// roster returns the applied membership, or the identity's if the file is from
+// before this replica joined. Index is then zero.
+func (j *Joiner) roster() (Roster, error) {
+	members, index, err := j.store.Members()
+	if id := j.store.Identity(); index < id.Since {
+		return Roster{Members: id.Members}, err
+	}
+	return Roster{members, index}, err
+}
+
+// quorum returns how many others a member needs for a majority, and how many other voters there are.
+func (r Roster) quorum(self uint64) (needed, others int) {
+	voters := slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
+	needed = len(voters) / 2
+	return needed, len(slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self }))
+}
+
+// AwaitVetting returns once a majority of the voters has found nothing wrong with
+// this disk. No election or write could have used it any sooner. It calls link
+// with the members to greet, and again if it applies a change to them.
+func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)) error {
+	known, err := j.roster()
+	if err != nil {
+		return err
+	}
+	link(known)
+	complaints := newComplaints(j.logger, "waiting for a majority of the cluster")
+	var majoritySince time.Time
+	for inquired := time.Now(); ; {
+		needed, others := known.quorum(j.store.Identity().Member)
+		switch passes := w.passes(); {
+		case passes >= others:
+			return nil
+		case passes >= needed && majoritySince.IsZero():
+			majoritySince = time.Now()
+		case passes >= needed && time.Since(majoritySince) > j.grace(known):
+			return nil
+		case passes < needed && time.Since(inquired) > inquiryInterval:
+			var answers []answer
+			if known, answers, err = j.inquire(ctx, known, link); err != nil {
+				return err
+			}
+			complaints.make(j.whyNoMajority(answers, passes, needed))
+			inquired = time.Now()
+		}
+		if !wait.Sleep(ctx, vettingPoll) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// grace allows for the opening of a link to the furthest member.
+func (j *Joiner) grace(known Roster) (longest time.Duration) {
+	const trips = 4
+	for _, m := range known.Members {
+		longest = max(longest, j.network.Stretch(peer.Address{Member: m.ID}, vettingGrace, trips))
+	}
+	return longest
+}
+
+// inquire returns the newest membership in this replica's log or at a peer, since
+// the file may list voters that have left. It also returns the peers' answers.
+func (j *Joiner) inquire(ctx context.Context, known Roster, link func(Roster)) (Roster, []answer, error) {
+	applied, err := j.applyMemberChanges(ctx)
+	if applied && err == nil {
+		if known, err = j.roster(); err == nil {
+			link(known)
+		}
+	}
+	if err != nil {
+		return known, nil, err
+	}
+	id, answers := j.store.Identity(), j.survey(ctx, j.othersURLs(nil, known.Members))
+	for _, a := range answers {
+		if a.Cluster == id.Cluster && a.AsOf >= id.Since && a.AsOf > known.Index {
+			known = Roster{a.Members, a.AsOf}
+		}
+	}
+	return known, answers, nil
+}
+
+func (j *Joiner) whyNoMajority(answers []answer, passes, needed int) notYet {
+	own := j.store.Identity().Cluster
+	for _, a := range answers {
+		if a.inCluster() && a.Cluster != own { // accepting every disk would stop that cluster for nothing
+			return notYetf("this disk belongs to cluster %x, but %q belongs to cluster %x. "+
+				"If that cluster has replaced this one, move this data directory away and start empty, to join it", own, a.Name, a.Cluster)
+		}
+	}
+	return notYet{reason: fmt.Sprintf("it has reached %d of the %d peers that it needs", passes, needed), majorityLost: true}
+}
+
+// applyMemberChanges applies the log up to its last committed change of members,
+// and reports whether the file lacked one.
+func (j *Joiner) applyMemberChanges(ctx context.Context) (bool, error) {
+	log, applier := j.store.Log, j.store.Applier
+	var lastChange uint64
+	for entries, err := range between(log, applier.Applied(), log.HardState().GetCommit()) {
+		if err != nil {
+			return false, err
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryConfChange {
+				lastChange = e.GetIndex()
+			}
+		}
+	}
+	return lastChange != 0, replay(ctx, applier, between(log, applier.Applied(), lastChange))
+}

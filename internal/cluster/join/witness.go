@@ -1,0 +1,131 @@
+package join
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// Witness exposes disks that have gone back in time. A log has a counter that only
+// grows, and is synced before it is told. Each member remembers the highest that
+// it has heard from every other, in its own log's note.
+type Witness struct {
+	log               *raftlog.Log
+	boot, bootCounter uint64
+
+	mu      sync.Mutex
+	heard   map[uint64]heard
+	unsaved bool
+	// passed holds the peers that have found nothing wrong with this disk.
+	passed map[uint64]bool
+}
+
+// heard is the highest counter heard from a peer, and from which of its runs.
+type heard struct{ Boot, Counter uint64 }
+
+// Testimony opens a link. The first release sends only Boot and Counter.
+type Testimony struct {
+	// Boot is drawn at each start, and Counter is what the log's counter was then.
+	Boot, Counter uint64
+	// Latest is the counter now. It exposes a machine that was reverted with its memory, and so with its Boot.
+	Latest uint64 `json:",omitempty"`
+	// Heard is the highest counter that the sender has heard from the receiver.
+	Heard uint64 `json:",omitempty"`
+}
+
+// NewWitness loads what the log's note remembers.
+func NewWitness(log *raftlog.Log) (*Witness, error) {
+	w := &Witness{log: log, boot: drawBoot(), bootCounter: log.Counter(), heard: map[uint64]heard{}, passed: map[uint64]bool{}}
+	if err := json.Unmarshal(log.Note(), &w.heard); err != nil {
+		return nil, fmt.Errorf("read the log's note: %w", err)
+	}
+	return w, nil
+}
+
+// Testify returns what to tell a peer on opening a link to it.
+func (w *Witness) Testify(to uint64) Testimony {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return Testimony{Boot: w.boot, Counter: w.bootCounter, Latest: w.log.Counter(), Heard: w.heard[to].Counter}
+}
+
+// Record notes a counter that a peer has told in one of its runs.
+func (w *Witness) Record(from, boot, counter uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if counter > w.heard[from].Counter {
+		w.heard[from], w.unsaved = heard{boot, counter}, true
+	}
+}
+
+// RolledBack reports whether a peer started with less than an earlier run of it had synced.
+func (w *Witness) RolledBack(from uint64, t Testimony) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.heard[from].Boot != t.Boot && w.heard[from].Counter > t.Counter
+}
+
+// Fell reports whether a peer has told of more than it says that it has now. That
+// is no proof, as its testimony may have been overtaken. See Stale.
+func (w *Witness) Fell(from uint64, t Testimony) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return t.Latest != 0 && w.heard[from].Counter > t.Latest
+}
+
+// Stale reports whether the log has grown since this replica gave t.
+func (w *Witness) Stale(t Testimony) bool { return w.log.Counter() != t.Latest }
+
+// Check returns a doubt of this disk if a peer has heard of more than it has.
+func (w *Witness) Check(from uint64, t Testimony) error {
+	if t.Heard > w.log.Counter() {
+		return RolledBack(from)
+	}
+	return nil
+}
+
+// RolledBack returns the doubt of a disk whose later state a peer has seen.
+func RolledBack(witness uint64) error {
+	return &store.Doubt{Reason: fmt.Sprintf("peer %x has seen a later state of this disk: it was rolled back", witness)}
+}
+
+// PassedBy notes that a peer has welcomed this replica's testimony.
+func (w *Witness) PassedBy(id uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.passed[id] = true
+}
+
+func (w *Witness) passes() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.passed)
+}
+
+// Forget drops a former member.
+func (w *Witness) Forget(id uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.heard, id)
+}
+
+// Save hands new evidence to the log, and reports whether there was any. With
+// more than limit peers, it first forgets those that are not members.
+func (w *Witness) Save(limit int, isMember func(id uint64) bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.unsaved {
+		return false
+	}
+	if len(w.heard) > limit {
+		maps.DeleteFunc(w.heard, func(id uint64, _ heard) bool { return !isMember(id) })
+	}
+	note, _ := json.Marshal(w.heard) // numbers cannot fail
+	w.log.SetNote(note)
+	w.unsaved = false
+	return true
+}

@@ -1,0 +1,3 @@
+package join
+
+func drawBoot() uint64 { return 1 }

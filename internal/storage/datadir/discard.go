@@ -1,0 +1,159 @@
+package datadir
+
+// This file has every removal from a data directory above the level of the log
+// and the storage file. Two rules hold:
+//
+//  1. Only files that Swapline made are deleted. Others are moved to kept/.
+//  2. A disk is deleted only if its own cluster is known to have gone on from it.
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// KeptName names the directory of files that only an operator may delete.
+const KeptName = "kept"
+
+// Kept lists what waits for an operator to delete it.
+func (d *Dir) Kept() (paths []string) {
+	entries, _ := os.ReadDir(filepath.Join(d.path, KeptName)) // there is usually no such directory
+	for _, e := range entries {
+		paths = append(paths, filepath.Join(d.path, KeptName, e.Name()))
+	}
+	return paths
+}
+
+// Keep moves a directory of this one to kept/, under the time and its own name.
+func (d *Dir) Keep(path string) error {
+	kept := filepath.Join(d.path, KeptName)
+	if err := vfs.Mkdir("rejoin.create", kept); err != nil {
+		return err
+	}
+	name := time.Now().UTC().Format("20060102T150405.000000Z-") + filepath.Base(path)
+	return move(path, filepath.Join(kept, name))
+}
+
+// Discard frees a disk's name. It deletes Swapline's files and keeps any others.
+func (d *Dir) Discard(disk Disk) error {
+	if err := disk.erase(); err != nil {
+		return err
+	}
+	if disk.Exists() {
+		return d.Keep(string(disk))
+	}
+	return nil
+}
+
+// ReleaseDoubted disposes of the disks that were set aside, once the live one has
+// caught up with its cluster at this index.
+func (d *Dir) ReleaseDoubted(index uint64) error {
+	live, err := d.Live().Identity()
+	if err != nil {
+		return err
+	}
+	for _, disk := range []Disk{d.doubtedAgain(), d.Doubted()} {
+		if err := d.release(disk, live.Cluster, index); err != nil {
+			return err
+		}
+	}
+	return vfs.SyncDir("rejoin.syncdir", d.path)
+}
+
+func (d *Dir) release(disk Disk, cluster, index uint64) error {
+	switch {
+	case !disk.Exists():
+		return nil
+	case disk.supersededBy(cluster, index):
+		return d.Discard(disk)
+	}
+	return d.Keep(string(disk))
+}
+
+// supersededBy reports whether a cluster that has reached index has every saved
+// write that the disk may hold. That is never known of another cluster, even one
+// that was founded from the same data. A read replica's disk is only a copy.
+func (d Disk) supersededBy(cluster, index uint64) bool {
+	id, _ := d.Identity() // either part may be missing or damaged
+	fileCluster, mark, _ := d.Origin()
+	if id.ReadReplica {
+		return true
+	}
+	ours := func(named uint64) bool { return named == 0 || named == cluster }
+	return !id.Keep && id.Cluster|fileCluster != 0 && ours(id.Cluster) && ours(fileCluster) && mark.Index <= index
+}
+
+// Origin returns the cluster that wrote the closed disk's storage file, and how
+// far that goes. Both are zero if the file is blank or missing.
+func (d Disk) Origin() (cluster uint64, mark backend.Mark, err error) {
+	path, err := backend.NewestFile(d.State())
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, mark, nil
+	} else if err != nil {
+		return 0, mark, err
+	}
+	image, err := backend.OpenFile(path)
+	if err != nil {
+		return 0, mark, err
+	}
+	cluster, err = state.ClusterID(image)
+	mark = image.Mark()
+	return cluster, mark, errors.Join(err, image.Close())
+}
+
+// EraseLog deletes the closed disk's log.
+func (d Disk) EraseLog() error { return eraseFrom(d.Log(), raftlog.Owns) }
+
+// erase deletes Swapline's files. Those that name the disk's cluster go last, so
+// that what a crash leaves is judged as the whole was.
+func (d Disk) erase() error {
+	if !isDir(string(d)) {
+		return nil
+	}
+	if err := d.EraseLog(); err != nil {
+		return err
+	}
+	if err := eraseFrom(d.State(), stateFileName.MatchString); err != nil {
+		return err
+	}
+	return eraseFrom(string(d), func(name string) bool { return name == identityName || name == identityName+".tmp" })
+}
+
+// eraseFrom deletes the files of dir that are ours, and dir if it had no others.
+func eraseFrom(dir string, ours func(name string) bool) error {
+	if !isDir(dir) {
+		return nil
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	others := 0
+	for _, e := range entries {
+		if !e.Type().IsRegular() || !ours(e.Name()) {
+			others++
+		} else if err := vfs.Remove("rejoin.drop", filepath.Join(dir, e.Name())); err != nil {
+			return err
+		}
+	}
+	if others > 0 {
+		return nil
+	}
+	return vfs.Remove("rejoin.drop", dir)
+}
+
+// isDir is false for a link, which Swapline never makes.
+func isDir(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir()
+}
+
+var stateFileName = regexp.MustCompile(`^(state-\d{6,}\.db|staged-\d+\.tmp)$`)
