@@ -1,0 +1,224 @@
+package btree
+
+import "math"
+
+// The cleaner gets back the room of dead records. It merges extents that are
+// neighbours in their heap, so the heap stays in order, and old records, which
+// seldom die, stay apart from new ones.
+type cleaner struct {
+	file *File
+	died [heapCount]int64 // bytes, since the last commit
+	// shrinking is set while extents are moved away from the end of the file.
+	shrinking bool
+	// stuck counts the commits since the last extent that could be moved.
+	stuck int
+	purge *purge
+}
+
+// garbageShares is how much garbage each heap may hold for each live byte. Less
+// costs more writing. The trees are small beside the records, and change faster.
+var garbageShares = [heapCount]float64{branchHeap: 1, leafHeap: 0.5, recordHeap: 0.18}
+
+const (
+	// garbageSlack is garbage that no heap is cleaned for.
+	garbageSlack = 2 << 20
+	// Merging an extent that an old snapshot holds frees nothing yet, so the cleaner
+	// leaves those alone until garbage is this many times what it allows.
+	pinnedGarbageFactor = 3
+	// recentCommits is how many commits a snapshot can outlive without being old.
+	recentCommits = 2
+
+	// maxWindow is the most extents in one merge.
+	maxWindow = 16
+	// extentCost is what one more extent is reckoned to cost, in bytes. It makes
+	// small ones merge.
+	extentCost = 64 << 10
+	// A merge that frees a megabyte, and bargain times what it writes, is always made.
+	bargain = 4
+
+	// A death counts half once this share of its heap has died since.
+	deathHalfLife = 1.0 / 32
+)
+
+// Cleaning is what one call of Clean did, and what is left.
+type Cleaning struct {
+	// More says that another call has work, perhaps only after a commit.
+	More bool
+	// Commit says that a commit should come before that call.
+	Commit bool
+	// Freed is the garbage that was removed, out of an Excess that had to go. Both
+	// are zero for work that has no deadline.
+	Freed, Excess int64
+}
+
+// maxUncommitted is how much space may wait for a commit to free it.
+const maxUncommitted = 64 << 20
+
+// Clean takes one step towards a file with little garbage and few holes, which
+// writes some megabytes at most. The next commit makes it count.
+func (f *File) Clean() (Cleaning, error) {
+	f.reclaim()
+	step, err := f.cleaner.step()
+	waiting := f.space.retiredBy(f.nextCommit(), f.nextCommit())
+	step.Commit = step.Commit || waiting >= maxUncommitted || waiting > 0 && !step.More
+	return step, err
+}
+
+func (c *cleaner) step() (Cleaning, error) {
+	if c.purge != nil && c.purge.phase < shrinkPhase {
+		return c.stepPurge()
+	}
+	if c.purge == nil {
+		for heap := range heapCount {
+			if w, excess := c.choose(heap); w.end > 0 {
+				return Cleaning{More: true, Freed: min(w.garbage, excess), Excess: excess}, c.merge(heap, w.first, w.end)
+			}
+		}
+	}
+	return c.shrink()
+}
+
+// committed ages what the cleaner knows of deaths.
+func (c *cleaner) committed() {
+	c.stuck++
+	for i, h := range c.file.heaps {
+		if c.died[i] == 0 {
+			continue
+		}
+		decay := math.Exp2(-float64(c.died[i]) / (deathHalfLife * float64(max(measure(h.extents).live, 1))))
+		for _, e := range h.extents {
+			e.deaths *= max(decay, 0.5) // the deaths of one large commit still say where the next will be
+		}
+		c.died[i] = 0
+	}
+}
+
+// A window is neighbouring extents of a heap.
+type window struct {
+	first, end    int
+	live, garbage int64
+	deaths        float64
+}
+
+func (w *window) grow(e *extent) {
+	w.end, w.live, w.garbage, w.deaths = w.end+1, w.live+e.live(), w.garbage+e.garbage(), w.deaths+e.deaths
+}
+
+func measure(extents []*extent) (w window) {
+	for _, e := range extents {
+		w.grow(e)
+	}
+	return w
+}
+
+// gain is the bytes that merging frees, counting the extents that it saves.
+func (w *window) gain() int64 {
+	return w.garbage + extentCost*(int64(w.end-w.first)-(w.live+usualExtent-1)/usualExtent)
+}
+
+// choose returns the window of a heap to merge next, if any, and how much more
+// garbage the heap has than it may.
+func (c *cleaner) choose(heap int) (best window, excess int64) {
+	extents, pinned := c.file.heaps[heap].extents, c.newestOldPin()
+	all, unpinned := measure(extents), window{}
+	for _, e := range extents {
+		if e.born > pinned {
+			unpinned.grow(e)
+		}
+	}
+	over := func(w window, factor float64) int64 {
+		return w.garbage - int64(factor*(garbageShares[heap]*float64(w.live)+garbageSlack))
+	}
+	if excess = over(unpinned, 1); over(all, pinnedGarbageFactor) > max(excess, 0) {
+		excess, pinned = over(all, pinnedGarbageFactor), 0
+	}
+	// An extent whose records are still dying fast gets cheaper to clean by waiting.
+	// So the best window is not the emptiest, but the one that would gain least from that.
+	usualDeaths := (all.deaths + 1) / float64(all.live+1)
+	bestScore := 0.0
+	for first := range extents {
+		w := window{first: first, end: first}
+		for w.end < min(first+maxWindow, len(extents)) && extents[w.end].born > pinned {
+			w.grow(extents[w.end])
+			gain, written := w.gain(), float64(w.live+extentCost)
+			if gain <= 0 || (excess <= 0 || w.garbage == 0) && gain < max(bargain*w.live, usualExtent/2) {
+				continue
+			}
+			if score := float64(gain) * float64(gain) / (written * (w.deaths + usualDeaths*written/4)); score > bestScore {
+				best, bestScore = w, score
+			}
+		}
+	}
+	return best, max(excess, 0)
+}
+
+// newestOldPin returns the last commit that an old snapshot holds, or zero.
+func (c *cleaner) newestOldPin() (commit uint64) {
+	for _, pin := range c.file.pins.list() {
+		if pin+recentCommits < c.file.root.Commit {
+			commit = pin
+		}
+	}
+	return commit
+}
+
+// merge rewrites the live records of a heap's extents from first to before end.
+func (c *cleaner) merge(heap, first, end int) error {
+	f, b := c.file, extentBuffers.get()
+	defer extentBuffers.put(b)
+	h, a := &f.heaps[heap], appender{file: f}
+	for _, e := range h.extents[first:end] {
+		whole, err := e.readWhole(f.device, b)
+		if err == nil {
+			err = e.eachLive(whole, func(_ slot, r record) error { return a.add(r) })
+		}
+		if err != nil {
+			return err
+		}
+		f.retire(e)
+	}
+	written, err := a.finish()
+	before := measure(h.extents[first:end])
+	for _, e := range written {
+		e.deaths = before.deaths * float64(e.live()) / float64(before.live+before.garbage)
+	}
+	h.replace(first, end, written)
+	return err
+}
+
+// The file shrinks once holes are a quarter of it, and this much.
+const leastHoles = 64 << 20
+
+// shrink moves the extent that is nearest to the end of the file into a hole, so that the end can be cut off.
+func (c *cleaner) shrink() (Cleaning, error) {
+	f := c.file
+	heap, place, last := c.lastExtent()
+	holes := f.space.freeBelow(last.Offset)
+	if !c.shrinking && (holes < max(f.length/4, leastHoles) || c.newestOldPin() != 0) {
+		cut := f.length-f.space.end >= truncateStep/2
+		return Cleaning{More: cut, Commit: cut}, nil
+	}
+	c.shrinking = true
+	i := f.space.firstFit(int64(wholeBlocks(int(last.live()))))
+	if i >= 0 && f.space.holes[i].offset < last.Offset && holes >= f.length/256 {
+		c.stuck = 0
+		return Cleaning{More: true}, c.merge(heap, place, place+1)
+	}
+	// What was moved is free only a commit or two later, and may make room for more.
+	if c.stuck <= recentCommits || f.length-f.space.end >= truncateStep {
+		return Cleaning{More: true, Commit: true}, nil
+	}
+	c.shrinking = false
+	return Cleaning{}, c.endPurge()
+}
+
+func (c *cleaner) lastExtent() (heap, place int, last descriptor) {
+	for i, h := range c.file.heaps {
+		for j, e := range h.extents {
+			if e.Offset > last.Offset {
+				heap, place, last = i, j, e.descriptor
+			}
+		}
+	}
+	return heap, place, last
+}

@@ -1,0 +1,31 @@
+// Package btree is the storage engine: one file that holds a sequence of
+// records and a few copy-on-write B+trees.
+//
+// The file is written in extents of about a megabyte, each of them once. A heap
+// is a list of extents whose records are in order of ID. One heap holds the
+// caller's records, and two more hold the trees' pages. Pages refer to each other
+// by ID and never by offset, so the cleaner can move any record without
+// touching a tree.
+//
+//	root (two copies) -> manifest -> extent's table -> record
+//	                     manifest -> tree's top page -> child page -> ...
+//
+// Each arrow carries a checksum or a random stamp of what it points to, and
+// whatever is read is checked against it. So a write that the disk lost or
+// misplaced is found just as a flipped bit is.
+//
+// Invariants:
+//
+//  1. One goroutine at a time writes to a [File]. A [Snapshot] is one commit, for
+//     any number of readers, and never changes.
+//  2. An extent is never changed. A record that is deleted is marked dead in
+//     the manifest, and goes when the cleaner rewrites its extent.
+//  3. Space is reused only when no open Snapshot reaches it, and a root without
+//     it is durable in both copies.
+//  4. Commit returns once both copies of the root are durable, so a later start
+//     cannot fall back past it.
+//  5. The file is read by system calls and never mapped. A slow disk holds up
+//     only the goroutine that asked.
+//
+// Damage is reported as [vfs.ErrDamaged]. docs/file-format.md describes the bytes.
+package btree

@@ -1,0 +1,293 @@
+package btree
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// A File is the writer of a file. After an error it must not be used again, but
+// its snapshots stay readable.
+type File struct {
+	contents // of the commit that is being prepared
+	device   Device
+	root     root // of the last commit
+	length   int64
+	space    space
+	pins     pins
+	cleaner  cleaner
+
+	extents   uint64   // how many have been given a number
+	deadPages []uint64 // that the commit being prepared has replaced
+}
+
+// A Record is a record to add, or to delete if Data is nil.
+type Record struct {
+	ID   ID
+	Data []byte
+}
+
+// A Batch is what one commit changes. Each list is in order, and has a key or ID
+// only once. A record that is added must have a higher ID than any before it.
+type Batch struct {
+	Label   Label
+	Records []Record
+	Trees   [Trees][]Change
+}
+
+func newFile(device Device, cache *Cache) *File {
+	f := &File{device: device, space: space{end: rootsSize}}
+	s := &source{device: device, cache: cache, number: cache.files.Add(1)}
+	for i := range f.heaps {
+		f.heaps[i].source = s
+	}
+	f.cleaner.file = f
+	return f
+}
+
+// Create writes a blank file to an empty device. A crash meanwhile leaves a damaged one.
+func Create(device Device, cache *Cache) (*File, *Snapshot, error) {
+	f := newFile(device, cache)
+	first, err := f.Commit(&Batch{})
+	return f, first, err
+}
+
+// Open opens a file, and returns its last commit. It reads only the roots and
+// the manifest, and writes nothing. Call Settle before relying on the commit or
+// writing to the file.
+func Open(device Device, cache *Cache) (*File, *Snapshot, error) {
+	f := newFile(device, cache)
+	var err error
+	if f.root, _, err = readRoot(device); err != nil {
+		return nil, nil, err
+	}
+	if f.length, err = device.Size(); err != nil {
+		return nil, nil, err
+	}
+	manifest, err := readManifest(device, f.root, f.length)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := f.decodeManifest(manifest, f.length); err != nil {
+		return nil, nil, err
+	}
+	used := []run{f.root.manifestRun()}
+	for _, h := range f.heaps {
+		for _, e := range h.extents {
+			e.number, e.born, used = f.numberExtent(), f.root.Commit, append(used, e.run())
+		}
+	}
+	if f.space, err = newSpace(used); err != nil {
+		return nil, nil, err
+	}
+	return f, f.snapshot(), nil
+}
+
+// Settle writes the root that Open found once more, to both copies. After a
+// crash or a failed sync it may be in only one of them, or only in memory.
+func (f *File) Settle() error {
+	_, found, err := readRoot(f.device)
+	if err != nil {
+		return err
+	}
+	return writeRoots(f.device, f.root, found, stepOpenRoot, stepOpenSync)
+}
+
+// Forget drops the file's pages from the cache. The caller closes the device.
+func (f *File) Forget() { f.source().cache.dropFile(f.source().number) }
+
+func (f *File) nextCommit() uint64 { return f.root.Commit + 1 }
+
+func (f *File) numberExtent() uint64 {
+	f.extents++
+	return f.extents
+}
+
+// Commit durably stores a batch, and what the cleaner has done since the last
+// commit. The caller must release the result.
+func (f *File) Commit(b *Batch) (*Snapshot, error) {
+	f.reclaim()
+	if err := f.changeRecords(b.Records); err != nil {
+		return nil, err
+	}
+	if err := f.changeTrees(&b.Trees); err != nil {
+		return nil, err
+	}
+	f.label = b.Label
+	f.dropDeadExtents()
+	if err := f.writeRoot(); err != nil {
+		return nil, err
+	}
+	for _, serial := range f.deadPages {
+		f.source().cache.drop(f.source().pageKey(serial))
+	}
+	f.deadPages = f.deadPages[:0]
+	f.cleaner.committed()
+	if err := f.truncate(); err != nil {
+		return nil, err
+	}
+	return f.snapshot(), nil
+}
+
+func (f *File) changeRecords(records []Record) error {
+	a := appender{file: f}
+	for _, r := range records {
+		var err error
+		switch {
+		case r.Data == nil:
+			err = f.kill(recordHeap, r.ID)
+		case r.ID.compare(f.lastRecord) <= 0 || len(r.Data) > math.MaxInt32:
+			panic(fmt.Sprintf("btree: record %v of %d bytes cannot follow record %v", r.ID, len(r.Data), f.lastRecord))
+		default:
+			f.lastRecord = r.ID
+			err = a.add(record{r.ID, r.Data, r.ID.sum(r.Data)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.extend(recordHeap, &a)
+}
+
+func (f *File) changeTrees(changes *[Trees][]Change) error {
+	u := newUpdater(f)
+	for i := range f.trees {
+		u.drain = f.cleaner.drainOf(i)
+		if len(changes[i]) > 0 || u.drain != nil && f.trees[i].height >= groupHeight {
+			if err := u.update(&f.trees[i], changes[i]); err != nil {
+				return err
+			}
+		}
+		if u.drain != nil && u.drain.groups > 0 {
+			u.drain.tree, u.drain.from = i+1, nil
+		}
+	}
+	return u.finish()
+}
+
+func (f *File) kill(heap int, id ID) error {
+	size, err := f.heaps[heap].kill(id, f.nextCommit())
+	f.cleaner.died[heap] += int64(size)
+	return err
+}
+
+// extend adds an appender's extents to the end of a heap.
+func (f *File) extend(heap int, a *appender) error {
+	written, err := a.finish()
+	h := &f.heaps[heap]
+	h.replace(len(h.extents), len(h.extents), written)
+	return err
+}
+
+func (f *File) dropDeadExtents() {
+	for i := range f.heaps {
+		h, kept := &f.heaps[i], 0
+		for _, e := range h.extents {
+			if e.LiveCount == 0 {
+				f.retire(e)
+			} else {
+				h.extents[kept], h.firsts[kept] = e, e.First
+				kept++
+			}
+		}
+		h.replace(kept, len(h.extents), nil)
+	}
+}
+
+// retire lets go of an extent as of the next commit.
+func (f *File) retire(e *extent) {
+	f.space.retired = append(f.space.retired, retiredRun{e.run(), e.born, f.nextCommit()})
+	f.source().cache.drop(f.source().tableKey(e))
+}
+
+// write puts whole blocks into free space.
+func (f *File) write(step vfs.Step, blocks []byte) (offset int64, err error) {
+	r := f.space.allocate(len(blocks))
+	f.length = max(f.length, r.end())
+	return r.offset, f.device.WriteAt(step, blocks, r.offset)
+}
+
+// writeRoot is the commit point: everything else is durable before a root names it.
+func (f *File) writeRoot() (err error) {
+	next := root{Commit: f.nextCommit(), Stamp: rand.Uint64()}
+	b := extentBuffers.get()
+	defer extentBuffers.put(b)
+	b.bytes = f.appendManifest(b.bytes[:0], next.Stamp)
+	next.ManifestSize = int64(len(b.bytes))
+	if next.ManifestOffset, err = f.write(stepManifest, padded(b.bytes)); err != nil {
+		return err
+	}
+	if err := f.device.Sync(stepCommit); err != nil {
+		return err
+	}
+	if err := writeRoots(f.device, next, 1, stepRoot, stepRootSync); err != nil {
+		return err
+	}
+	if f.root.Commit > 0 {
+		f.space.retired = append(f.space.retired, retiredRun{f.root.manifestRun(), f.root.Commit, next.Commit})
+	}
+	f.root = next
+	return nil
+}
+
+// reclaim frees the space that has lost its last reader.
+func (f *File) reclaim() { f.space.reclaim(append(f.pins.list(), f.root.Commit)) }
+
+// truncateStep is the most that one commit cuts off, since freeing many blocks at once delays other files' syncs.
+const truncateStep = 128 << 20
+
+// truncate cuts off the free end of the file, unless that is small enough to be needed again soon.
+func (f *File) truncate() error {
+	f.reclaim()
+	if free := f.length - f.space.end; free == 0 || free < min(f.length/4, truncateStep/2) && !f.cleaner.shrinking {
+		return nil
+	}
+	f.length = max(f.space.end, f.length-truncateStep)
+	return f.device.Truncate(stepTruncate, f.length)
+}
+
+// snapshot pins the last commit, after which nothing may have changed.
+func (f *File) snapshot() *Snapshot {
+	s := &Snapshot{contents: f.contents, file: f, root: f.root}
+	s.usage = Usage{File: f.length, Live: rootsSize + f.root.ManifestSize, Pinned: f.space.retiredBy(0, f.root.Commit-1)}
+	for i := range s.heaps {
+		s.heaps[i] = f.heaps[i].clone()
+		for _, e := range s.heaps[i].extents {
+			s.usage.Live, s.usage.Garbage = s.usage.Live+e.live(), s.usage.Garbage+e.garbage()
+		}
+	}
+	f.pins.add(f.root.Commit)
+	return s
+}
+
+// pins is the commits that have an open snapshot, in order.
+type pins struct {
+	mu      sync.Mutex
+	commits []uint64
+}
+
+func (p *pins) add(commit uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.commits = append(p.commits, commit)
+}
+
+func (p *pins) remove(commit uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.Index(p.commits, commit)
+	if i < 0 {
+		panic("btree: a snapshot was released twice")
+	}
+	p.commits = slices.Delete(p.commits, i, i+1)
+}
+
+func (p *pins) list() []uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.commits)
+}

@@ -1,0 +1,152 @@
+package btree
+
+import (
+	"io"
+	"slices"
+)
+
+// A file has three heaps. Their records live for very different times, and an
+// extent is cheapest to free when all of its records die together.
+const (
+	branchHeap = iota // branches and their buffers, most of which the next commit replaces
+	leafHeap
+	recordHeap // the caller's records
+	heapCount
+)
+
+// A source is where the heaps of one file read from.
+type source struct {
+	device io.ReaderAt
+	cache  *Cache
+	number uint64 // names the file in the cache
+}
+
+func (s *source) tableKey(e *extent) cacheKey    { return cacheKey{s.number, e.number<<1 | 1} }
+func (s *source) pageKey(serial uint64) cacheKey { return cacheKey{s.number, serial << 1} }
+
+func (s *source) table(e *extent) (table, error) {
+	if t := s.cache.get(s.tableKey(e)); t != nil {
+		return t, nil
+	}
+	t := make(table, e.TableSize)
+	if err := readAt(s.device, t, e.Offset); err != nil {
+		return nil, err
+	}
+	if err := e.checkTable(t); err != nil {
+		return nil, err
+	}
+	s.cache.put(s.tableKey(e), t)
+	return t, nil
+}
+
+// A heap is a list of extents, in the order of their records' IDs.
+type heap struct {
+	*source
+	extents []*extent
+	firsts  []ID // of the extents, side by side so that a search touches little memory
+}
+
+func (h *heap) clone() heap { return heap{h.source, slices.Clone(h.extents), slices.Clone(h.firsts)} }
+
+// replace puts extents in place of those from i to before j.
+func (h *heap) replace(i, j int, extents []*extent) {
+	firsts := make([]ID, len(extents))
+	for k, e := range extents {
+		firsts[k] = e.First
+	}
+	h.extents, h.firsts = slices.Replace(h.extents, i, j, extents...), slices.Replace(h.firsts, i, j, firsts...)
+}
+
+// holder returns the place of the last extent that starts at or before id, or -1.
+func (h *heap) holder(id ID) int {
+	low, high := 0, len(h.firsts)
+	for low < high {
+		if middle := (low + high) / 2; h.firsts[middle].compare(id) <= 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low - 1
+}
+
+// find returns where a live record is. The table is nil if there is no such record.
+func (h *heap) find(id ID) (place int, t table, s slot, err error) {
+	if place = h.holder(id); place < 0 {
+		return 0, nil, s, nil
+	}
+	e := h.extents[place]
+	if t, err = h.table(e); err != nil {
+		return 0, nil, s, err
+	}
+	c, ok := t.seek(id)
+	if !ok || c.id != id || e.dead.has(c.index) {
+		return 0, nil, s, nil
+	}
+	return place, t, c.slot, nil
+}
+
+// read reads a record into a buffer. Its data is nil if there is no such record.
+func (h *heap) read(id ID, b *buffer) (record, error) {
+	place, t, s, err := h.find(id)
+	if t == nil {
+		return record{}, err
+	}
+	e, stored := h.extents[place], b.sized(s.size)
+	if err := readAt(h.device, stored, e.Offset+int64(len(t)+s.offset)); err != nil {
+		return record{}, err
+	}
+	return e.open(t, id, stored)
+}
+
+// A scan reads little at first, since many end soon, and then twice as much each time.
+const firstScanRead, largestScanRead = 16 << 10, 256 << 10
+
+// scan visits the live records from an ID on, until visit returns false.
+func (h *heap) scan(from ID, visit func(ID, []byte) bool) error {
+	b, readSize := smallBuffers.get(), firstScanRead
+	defer smallBuffers.put(b)
+	for _, e := range h.extents[max(h.holder(from), 0):] {
+		t, err := h.table(e)
+		if err != nil {
+			return err
+		}
+		var start, end int // of the part of the extent's data that is in the buffer
+		for c, ok := t.seek(from); ok; ok = c.next() {
+			if e.dead.has(c.index) {
+				continue
+			}
+			if c.offset+c.size > end {
+				start, end = c.offset, min(c.offset+max(readSize, c.size), c.dataSize)
+				readSize = min(2*readSize, largestScanRead)
+				if err := readAt(h.device, b.sized(end-start), e.Offset+int64(len(t)+start)); err != nil {
+					return err
+				}
+			}
+			r, err := e.open(t, c.id, b.bytes[c.offset-start:][:c.size])
+			if err != nil || !visit(r.id, r.data) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// kill marks a record dead, if it is there, and returns the bytes that died. The
+// commit that is being prepared gets its own copy of the extent.
+func (h *heap) kill(id ID, commit uint64) (int, error) {
+	place, t, s, err := h.find(id)
+	if t == nil {
+		return 0, err
+	}
+	e := h.extents[place]
+	if e.marked != commit || e.dead == nil {
+		own := *e
+		own.marked, own.dead = commit, make(bitmap, bitmapSize(e.Count))
+		copy(own.dead, e.dead)
+		e, h.extents[place] = &own, &own
+	}
+	e.dead.set(s.index)
+	e.LiveSize, e.LiveCount, e.deaths = e.LiveSize-uint32(s.size), e.LiveCount-1, e.deaths+float64(s.size)
+	return s.size, nil
+}

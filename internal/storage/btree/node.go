@@ -1,0 +1,160 @@
+package btree
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+)
+
+// A tree's leaves are at height 0. A branch at height 1 and its leaves are a
+// group. Scattered changes would rewrite a leaf each, so they gather in the
+// group's buffer, which readers look in first, until the leaves are worth rewriting.
+type tree struct {
+	height int
+	top    child // zero for an empty tree
+}
+
+const groupHeight = 1
+
+// Totals add up the entries that have a weight.
+type Totals struct{ Count, Weight int64 }
+
+// Add counts an entry, or with a sign of -1 takes it out again.
+func (t *Totals) Add(weight uint32, sign int64) {
+	if weight != 0 {
+		t.Count, t.Weight = t.Count+sign, t.Weight+sign*int64(weight)
+	}
+}
+
+func (t *Totals) include(other Totals, sign int64) {
+	t.Count, t.Weight = t.Count+sign*other.Count, t.Weight+sign*other.Weight
+}
+
+// A pageRef names a page. Serial numbers start at one, and are never used twice.
+type pageRef struct {
+	serial uint64
+	sum    uint32
+}
+
+// A child is the value of an entry in a branch. The entry's key is at or below
+// all of the child's keys, and above those of the child before.
+type child struct {
+	page   pageRef
+	totals Totals // with the buffer's changes
+	// A group may have a buffer. Its earlier versions together took spent bytes to write.
+	buffer pageRef
+	spent  int
+}
+
+const maxChildSize = 5*binary.MaxVarintLen64 + 2*checksumSize
+
+func (c child) append(b []byte) []byte {
+	b = order.AppendUint32(binary.AppendUvarint(b, c.page.serial), c.page.sum)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(c.totals.Count)), uint64(c.totals.Weight))
+	if c.buffer.serial != 0 {
+		b = order.AppendUint32(binary.AppendUvarint(b, c.buffer.serial), c.buffer.sum)
+		b = binary.AppendUvarint(b, uint64(c.spent))
+	}
+	return b
+}
+
+func decodeChild(d decoder) (c child) {
+	c.page = pageRef{d.uint(), d.checksum()}
+	c.totals = Totals{int64(d.uint()), int64(d.uint())}
+	if len(d) > 0 {
+		c.buffer, c.spent = pageRef{d.uint(), d.checksum()}, int(d.uint())
+	}
+	return c
+}
+
+// A cell is the value of an entry in a leaf: a weight, and the caller's value.
+// A buffer's entry may also be a deletion, and begins with the weight that its
+// key has in the leaves, so that totals can be had without reading them.
+type cell struct {
+	value  []byte // nil for a deletion
+	weight uint32
+}
+
+// appendHead encodes all of c but its value.
+func (c cell) appendHead(b []byte) []byte {
+	if c.value == nil {
+		return append(b, 1)
+	}
+	return binary.AppendUvarint(b, uint64(c.weight)<<1)
+}
+
+func decodeCell(d decoder) cell {
+	head := d.uint()
+	if head&1 != 0 {
+		return cell{}
+	}
+	return cell{value: d, weight: uint32(head >> 1)}
+}
+
+// splitBuffered returns the two parts of the value of a buffer's entry.
+func splitBuffered(d decoder) (hiddenWeight uint32, encodedCell []byte) {
+	hiddenWeight = uint32(d.uint())
+	return hiddenWeight, d
+}
+
+// addBuffered counts what a buffer's entry changes.
+func (t *Totals) addBuffered(value []byte) {
+	hidden, encoded := splitBuffered(value)
+	t.Add(hidden, -1)
+	t.Add(decodeCell(encoded).weight, 1)
+}
+
+func heapAt(height int) int {
+	if height == 0 {
+		return leafHeap
+	}
+	return branchHeap
+}
+
+// readPage reads a page from the file, and checks it against its parent.
+func (c *contents) readPage(height int, ref pageRef, b *buffer) ([]byte, error) {
+	r, err := c.heaps[heapAt(height)].read(ID{Major: ref.serial}, b)
+	if err == nil && (r.data == nil || r.sum != ref.sum) {
+		err = damaged("page %d is missing, or is not the one that its parent names", ref.serial)
+	}
+	return r.data, err
+}
+
+func (c *contents) source() *source { return c.heaps[0].source }
+
+// branch returns a branch or a buffer. They are few, and all go into the cache.
+// The zero reference gives an empty page.
+func (c *contents) branch(ref pageRef) (p page, err error) {
+	if ref.serial == 0 {
+		return page{}, nil
+	}
+	s := c.source()
+	raw := s.cache.get(s.pageKey(ref.serial))
+	if raw == nil {
+		if raw, err = c.readPage(groupHeight, ref, new(buffer)); err != nil {
+			return page{}, err
+		}
+		s.cache.put(s.pageKey(ref.serial), raw)
+	}
+	return parsePage(raw), nil
+}
+
+// cacheOneLeafIn is how often a leaf that was read goes into the cache. A busy
+// one gets there soon, and evenly spread reads make little garbage.
+const cacheOneLeafIn = 8
+
+// leaf returns a leaf. If borrowed is set, its bytes are those of the buffer.
+func (c *contents) leaf(ref pageRef, b *buffer) (p page, borrowed bool, err error) {
+	s := c.source()
+	if raw := s.cache.get(s.pageKey(ref.serial)); raw != nil {
+		return parsePage(raw), false, nil
+	}
+	if rand.Uint32()%cacheOneLeafIn != 0 {
+		raw, err := c.readPage(0, ref, b)
+		return parsePage(raw), true, err
+	}
+	raw, err := c.readPage(0, ref, new(buffer))
+	if err == nil {
+		s.cache.put(s.pageKey(ref.serial), raw)
+	}
+	return parsePage(raw), false, err
+}

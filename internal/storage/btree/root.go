@@ -1,0 +1,93 @@
+package btree
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// Format is the version of the file that this package reads and writes.
+const Format = 3
+
+// ErrOtherFormat means that neither root has this engine's magic number. The
+// file is some other kind, or is badly damaged.
+var ErrOtherFormat = fmt.Errorf("%w: no root is intact, or this is not a Swapline state file", vfs.ErrDamaged)
+
+// The file starts with two copies of the root, a block each.
+const (
+	rootCopies = 2
+	rootsSize  = rootCopies * blockSize
+	// rootSize is the start of a root's block, which ends in a checksum. Any later
+	// format keeps that, the magic number and the version where they are.
+	rootSize = 512
+)
+
+var rootMagic = [8]byte{'s', 'w', 'p', 'l', 'n', 'e', 'x', 't'}
+
+// A root names one commit.
+type root struct {
+	Magic   [8]byte
+	Version uint32
+	// IsImage says that the extents lie back to back, up to the manifest.
+	IsImage bool
+	Commit  uint64
+	// Stamp is drawn at random, and repeated in the manifest.
+	Stamp                        uint64
+	ManifestOffset, ManifestSize int64
+}
+
+func (r root) manifestRun() run {
+	return run{r.ManifestOffset, int64(wholeBlocks(int(r.ManifestSize)))}
+}
+
+func (r root) encode() []byte {
+	r.Magic, r.Version = rootMagic, Format
+	block := make([]byte, blockSize)
+	_, _ = binary.Encode(block, order, r) // a block has room
+	order.PutUint32(block[rootSize-checksumSize:], checksum(block[:rootSize-checksumSize]))
+	return block
+}
+
+// readRoot returns the newest intact root, and which copy that is.
+func readRoot(device io.ReaderAt) (newest root, place int, err error) {
+	place, err = -1, ErrOtherFormat
+	for i := range rootCopies {
+		var raw [rootSize]byte
+		if _, err := device.ReadAt(raw[:], int64(i)*blockSize); err != nil && !errors.Is(err, io.EOF) {
+			return root{}, 0, err
+		}
+		var r root
+		_, _ = binary.Decode(raw[:], order, &r) // raw is long enough
+		switch {
+		case r.Magic != rootMagic:
+		case checksum(raw[:rootSize-checksumSize]) != order.Uint32(raw[rootSize-checksumSize:]):
+			err = damaged("no root is intact")
+		case r.Version != Format:
+			return root{}, 0, fmt.Errorf("%w: the state file has format %d, and this build reads formats up to %d", vfs.ErrVersion, r.Version, Format)
+		case place < 0 || r.Commit > newest.Commit:
+			newest, place = r, i
+		}
+	}
+	if place >= 0 {
+		err = nil
+	}
+	return newest, place, err
+}
+
+// writeRoots makes a root durable in both copies, one after the other, so that a
+// power cut can tear only one. The copy numbered last is written last.
+func writeRoots(device Device, r root, last int, write, sync vfs.Step) error {
+	block := r.encode()
+	for _, place := range []int{1 - last, last} {
+		if err := device.WriteAt(write, block, int64(place)*blockSize); err != nil {
+			return err
+		}
+		if err := device.Sync(sync); err != nil {
+			return err
+		}
+	}
+	return nil
+}

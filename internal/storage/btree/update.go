@@ -1,0 +1,242 @@
+package btree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+)
+
+// pageSizes are what pages are filled to, by height. Leaves are small, because a
+// lookup reads and checks a whole one. A group's branch is smaller still: it
+// sets the size of the group, and so of its buffer.
+var pageSizes = [...]int{4 << 10, 2 << 10, 8 << 10}
+
+func pageSizeAt(height int) int { return pageSizes[min(height, len(pageSizes)-1)] }
+
+// A Change sets a key in a tree, or deletes it if Value is nil. An entry with a
+// weight counts towards [Totals].
+type Change struct {
+	Key, Value []byte
+	Weight     uint32
+}
+
+// An updater writes the new pages of one commit. It reads only pages of earlier commits.
+type updater struct {
+	*File
+	appenders [recordHeap]appender
+	drain     *drain // nil unless this tree's buffers are being emptied
+
+	// Memory that is used again.
+	levels                  []*level
+	changes, merged, pushed list
+	leafBuffer              buffer
+	encoded                 []byte
+}
+
+// A level is the memory for the work at one height.
+type level struct {
+	children list // of the branch that is being rewritten
+	pending  list // entries of the pages that have been taken apart, and not yet written again
+}
+
+func newUpdater(f *File) *updater {
+	return &updater{File: f, appenders: [...]appender{{file: f}, {file: f}}}
+}
+
+func (u *updater) level(height int) *level {
+	for len(u.levels) <= height {
+		u.levels = append(u.levels, new(level))
+	}
+	return u.levels[height]
+}
+
+// update applies changes, which are in key order, to a tree.
+func (u *updater) update(t *tree, changes []Change) error {
+	u.changes.reset()
+	var head [binary.MaxVarintLen64]byte
+	for i, c := range changes {
+		if i > 0 && bytes.Compare(changes[i-1].Key, c.Key) >= 0 || len(c.Key) == 0 {
+			panic("btree: changes are out of order, or a key is empty")
+		}
+		u.changes.add(nil, c.Key, cell{c.Value, c.Weight}.appendHead(head[:0]), c.Value)
+	}
+	var tops list
+	height, err := u.rewriteTop(*t, &tops)
+	for ; err == nil && tops.len() > 1; height++ {
+		below := tops
+		tops = list{}
+		err = u.pack(&below, height+1, &tops)
+	}
+	if *t = (tree{}); tops.len() == 1 {
+		*t = tree{height, decodeChild(tops.value(0))}
+	}
+	return err
+}
+
+// rewriteTop adds to out the subtrees that hold all of t's entries after the
+// changes, and returns their height. A tall tree's top page is taken away, so
+// that one with a single child shrinks.
+func (u *updater) rewriteTop(t tree, out *list) (height int, err error) {
+	var tops list
+	switch {
+	case t.top.page.serial == 0:
+		mergeLeaf(&page{}, u.changes.all(), &tops)
+		return 0, u.pack(&tops, 0, out)
+	case t.height <= groupHeight:
+		tops.add(nil, nil, nil, t.top.append(nil))
+	default:
+		top, err := u.branch(t.top.page)
+		if err == nil {
+			err = u.killPage(t.height, t.top.page)
+		}
+		if err != nil {
+			return 0, err
+		}
+		tops.addPage(&top, 0, top.count)
+		t.height--
+	}
+	return t.height, u.rewrite(&tops, t.height, nil, u.changes.all(), out)
+}
+
+// rewrite applies changes to siblings of one height, whose keys are below end,
+// and adds the subtrees that result to out. Neighbours that change are packed
+// together, and one that has become small takes in the next.
+func (u *updater) rewrite(siblings *list, height int, end []byte, changes span, out *list) error {
+	pending := &u.level(height).pending
+	for i := range siblings.len() {
+		key, c, next := siblings.key(i), decodeChild(siblings.value(i)), end
+		if i+1 < siblings.len() {
+			next = siblings.key(i + 1)
+		}
+		own := changes.takeBefore(next)
+		forced := pending.len() > 0 && pending.all().pageSize() < pageSizeAt(height)/4 || u.drain.claims(c, height, next)
+		var err error
+		stays := own.empty() && !forced
+		if !stays && height == groupHeight {
+			if !own.empty() && bytes.Compare(own.key(own.first), key) < 0 {
+				key = own.key(own.first)
+			}
+			stays, err = u.changeGroup(&c, &own, forced)
+		}
+		switch {
+		case err != nil:
+		case stays:
+			err = u.pack(pending, height, out)
+			out.add(nil, key, nil, c.append(make([]byte, 0, maxChildSize)))
+		default:
+			err = u.takeApart(c.page, height, next, own, pending)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return u.pack(pending, height, out)
+}
+
+// takeApart deletes a page, and adds its entries to out, with the changes applied.
+func (u *updater) takeApart(ref pageRef, height int, end []byte, changes span, out *list) error {
+	if height == 0 {
+		leaf, err := u.peekLeaf(ref)
+		if err != nil {
+			return err
+		}
+		mergeLeaf(&leaf, changes, out)
+		return u.killPage(height, ref)
+	}
+	branch, err := u.branch(ref)
+	if err != nil {
+		return err
+	}
+	children := &u.level(height).children
+	children.reset()
+	children.addPage(&branch, 0, branch.count)
+	if err := u.rewrite(children, height-1, end, changes, out); err != nil {
+		return err
+	}
+	return u.killPage(height, ref)
+}
+
+// peekLeaf returns a leaf until the next call, and leaves the cache to the readers.
+func (u *updater) peekLeaf(ref pageRef) (p page, err error) {
+	raw := u.source().cache.get(u.source().pageKey(ref.serial))
+	if raw == nil {
+		raw, err = u.readPage(0, ref, &u.leafBuffer)
+	}
+	return parsePage(raw), err
+}
+
+func mergeLeaf(leaf *page, changes span, out *list) {
+	copied := 0
+	for i := changes.first; i < changes.end; i++ {
+		place, found := leaf.search(changes.key(i))
+		out.addPage(leaf, copied, place)
+		if copied = place; found {
+			copied++
+		}
+		if decodeCell(changes.value(i)).value != nil {
+			out.add(nil, changes.key(i), nil, changes.value(i))
+		}
+	}
+	out.addPage(leaf, copied, leaf.count)
+}
+
+// pack writes entries as pages of one height, adds the pages to out, and empties the list.
+func (u *updater) pack(entries *list, height int, out *list) error {
+	size, least := pageSizeAt(height), min(height, 1)+1 // a branch needs two children, or the tree never closes
+	for rest := entries.all(); !rest.empty(); {
+		piece := rest
+		fit := sort.Search(rest.end-rest.first, func(n int) bool { return span{entries, rest.first, rest.first + n + 1}.pageSize() > size })
+		piece.end = min(rest.first+max(fit, least), rest.end)
+		if rest.first = piece.end; rest.end-rest.first < least || rest.pageSize() < size/4 {
+			piece.end, rest.first = rest.end, rest.end
+		}
+		c := child{totals: totalsOf(piece, height)}
+		var err error
+		if c.page, err = u.writePage(height, piece); err != nil {
+			return err
+		}
+		out.add(nil, piece.key(piece.first), nil, c.append(make([]byte, 0, maxChildSize)))
+	}
+	entries.reset()
+	return nil
+}
+
+func totalsOf(entries span, height int) (totals Totals) {
+	for i := entries.first; i < entries.end; i++ {
+		if height == 0 {
+			totals.Add(decodeCell(entries.value(i)).weight, 1)
+		} else {
+			totals.include(decodeChild(entries.value(i)).totals, 1)
+		}
+	}
+	return totals
+}
+
+func (u *updater) writePage(height int, entries span) (pageRef, error) {
+	u.lastPage++
+	id := ID{Major: u.lastPage}
+	u.encoded = entries.appendPage(u.encoded[:0])
+	ref := pageRef{u.lastPage, id.sum(u.encoded)}
+	if height > 0 {
+		u.source().cache.put(u.source().pageKey(ref.serial), bytes.Clone(u.encoded))
+	}
+	return ref, u.appenders[heapAt(height)].add(record{id, u.encoded, ref.sum})
+}
+
+func (u *updater) killPage(height int, ref pageRef) error {
+	if ref.serial == 0 {
+		return nil
+	}
+	u.deadPages = append(u.deadPages, ref.serial)
+	return u.kill(heapAt(height), ID{Major: ref.serial})
+}
+
+// finish adds the new pages to their heaps.
+func (u *updater) finish() error {
+	for i := range u.appenders {
+		if err := u.extend(i, &u.appenders[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
