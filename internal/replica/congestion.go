@@ -12,7 +12,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/health"
 )
 
 const (
@@ -72,44 +72,33 @@ func (t *roundTimes) forgetQueue() {
 
 // noteRound learns from a round that has its index, or has failed to get one.
 func (r *Replica) noteRound(round Round) {
-	if r.node == nil {
-		return
-	}
-	now, congested := time.Now(), r.congested(raftnode.LateRounds)
-	if !congested && !r.node.InTouch() {
+	now, congested := time.Now(), r.congested(health.LateRounds)
+	if !congested && !r.health.InTouch() {
 		r.roundTimes.forgetQueue()
 		return
 	}
 	way, _ := r.routes.Get()
 	queued, lateFor := r.roundTimes.note(way.Leader, now.Sub(round.opened), round.Err != nil, now)
 	if lateFor >= lateBeats*r.config.HeartbeatInterval {
-		r.node.NoteLate(raftnode.LateRounds)
+		r.health.NoteLate(health.LateRounds)
 	}
 	if !congested {
 		queued = 0
 	} else if round.Err != nil {
-		r.node.NoteLate(raftnode.LateRenewals) // those that the network drops are never seen here
+		r.health.NoteLate(health.LateRenewals) // those that the network drops are never seen here
 	}
 	r.throttle.note(onLinks, queued-lateRound+slowDelay, now)
 }
 
-// late is what the voters report. A read replica hears none of it.
-func (r *Replica) late(d raftnode.Delay) raftnode.Extent {
-	if r.node == nil {
-		return raftnode.Nowhere
-	}
-	return r.node.Late(d)
-}
-
-func (r *Replica) congested(d raftnode.Delay) bool { return r.late(d) == raftnode.AtMost }
+func (r *Replica) congested(d health.Delay) bool { return r.health.Late(d) == health.AtMost }
 
 func (r *Replica) renewalsCongested() bool {
-	return r.congested(raftnode.LateRenewals) || r.follower != nil && r.follower.Leaderless()
+	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
 }
 
 // refusal returns the error for a read that failed for this reason.
 func (r *Replica) refusal(why error) error {
-	if r.congested(raftnode.LateRounds) {
+	if r.congested(health.LateRounds) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return why
@@ -117,7 +106,7 @@ func (r *Replica) refusal(why error) error {
 
 // watchRenewal reports a renewal that is slow to end.
 func (r *Replica) watchRenewal() (ended func()) {
-	late := func() { r.node.NoteLate(raftnode.LateRenewals) }
+	late := func() { r.health.NoteLate(health.LateRenewals) }
 	timer := time.AfterFunc(lateRenewal, late)
 	return func() {
 		if !timer.Stop() {
@@ -127,10 +116,10 @@ func (r *Replica) watchRenewal() (ended func()) {
 }
 
 func (r *Replica) leaseSlowdown() int {
-	switch r.late(raftnode.LateRenewals) {
-	case raftnode.AtMost:
+	switch r.health.Late(health.LateRenewals) {
+	case health.AtMost:
 		return slowdownForMost
-	case raftnode.AtSome:
+	case health.AtSome:
 		return slowdownForSome
 	default:
 		return 1

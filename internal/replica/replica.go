@@ -20,6 +20,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/follow"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
@@ -55,6 +56,7 @@ type Replica struct {
 	network   *peer.Network
 	listeners []net.Listener
 	routes    *route.Table
+	health    *health.Judge
 	source    source
 	// follower is nil on a member.
 	follower *follow.Follower
@@ -126,6 +128,7 @@ func Open(config Config) (_ *Replica, err error) {
 func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
+	r.health = newJudge(c, r.store, r.routes)
 	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: r.thrift() * readSpacing}, r.runReadRound)
 	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
 	r.localReads = batch.New(batch.Spacing{}, r.runLocalReads)
@@ -174,7 +177,7 @@ func (r *Replica) thrift() time.Duration {
 
 func (r *Replica) wireFeeds(position func() follow.Position) {
 	r.feeds = follow.NewServer(follow.ServerOptions{
-		Store: r.store, Network: r.network, Routes: r.routes, Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
 	})
 }
 
@@ -182,7 +185,7 @@ func (r *Replica) wireReadReplica() {
 	c := r.config
 	follower := follow.New(follow.Options{
 		Seeds: c.Follow, URL: c.PeerURLs[0],
-		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.source, r.follower = follower, follower
 	r.wireFeeds(follower.Position)
@@ -192,21 +195,21 @@ func (r *Replica) wireReadReplica() {
 func (r *Replica) wireMember() (err error) {
 	c := r.config
 	r.wireFeeds(func() follow.Position {
-		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.node.Current(), Audit: *r.auditor.agreed.Load()}
+		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.health.Fit(), Audit: *r.auditor.agreed.Load()}
 	})
 	r.node, err = raftnode.New(raftnode.Options{
 		Settings: join.Settings{
 			Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token,
 		},
 		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, Hold: r.feeds.Hold,
-		Store: r.store, Network: r.network, Routes: r.routes, Logger: c.Logger, Metrics: c.Metrics,
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	if err != nil {
 		return err
 	}
 	r.source = r.node
 	r.timers = lease.NewTimers(lease.TimerOptions{
-		Pin: r.PinLocal, HasLeader: r.node.InTouch, IsLeader: r.leading, Slowdown: r.leaseSlowdown,
+		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.leaseSlowdown,
 		Expire: r.expire, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.timers.Rebuild()

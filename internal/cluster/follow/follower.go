@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -23,6 +24,8 @@ import (
 )
 
 const (
+	// ReviewInterval is how often a read replica reviews its health: at each beat.
+	ReviewInterval = beatInterval
 	// A failed search is repeated after a random pause that grows between these.
 	minSearchPause = 20 * time.Millisecond
 	maxSearchPause = 400 * time.Millisecond
@@ -44,6 +47,8 @@ type Options struct {
 	Store   *store.Store
 	Network *peer.Network
 	Routes  *route.Table
+	// Health is reviewed every ReviewInterval.
+	Health  *health.Judge
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -84,7 +89,11 @@ func New(o Options) *Follower {
 }
 
 // Position returns this replica's place in the tree.
-func (f *Follower) Position() Position { return *f.position.Load() }
+func (f *Follower) Position() Position {
+	position := *f.position.Load()
+	position.Current = position.Current && f.Health.Fit()
+	return position
+}
 
 // Leaderless reports whether most voters have just been found without a leader,
 // so that no other replica has one either.
@@ -210,7 +219,9 @@ func (f *Follower) keepLog(ctx context.Context) error {
 			return nil
 		}
 		f.logMu.Lock()
+		synced := f.Health.Syncing()
 		err := f.Store.SyncLog(ctx)
+		synced()
 		f.Store.Trim(f.Store.Applier.Applied(), f.Below.Hold())
 		f.logMu.Unlock()
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cluster/health/healthtest"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
@@ -59,8 +60,8 @@ func lateSession(t *testing.T) (s *session, upstream net.Conn) {
 	t.Cleanup(func() { _, _ = near.Close(), upstream.Close() })
 
 	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
-	f := New(Options{Store: disk.Store, Routes: route.NewTable(), Metrics: prometheus.NewRegistry()})
-	f.Below = &Server{ServerOptions: ServerOptions{Store: f.Store, Routes: f.Routes, Position: f.Position}, below: []*downstream{{id: 8}}}
+	f := New(Options{Store: disk.Store, Routes: route.NewTable(), Health: healthtest.Judge(func() uint64 { return 0 }), Metrics: prometheus.NewRegistry()})
+	f.Below = &Server{ServerOptions: ServerOptions{Store: f.Store, Routes: f.Routes, Position: f.Position, Health: f.Health}, below: []*downstream{{id: 8}}}
 	return &session{
 		Follower: f, feed: &feed{conn: &peer.Conn{Conn: near}}, beats: make(chan beat, 1), caughtUp: true,
 		lag: lagMeter{quickest: beatTimes{time.Second, time.Now().Add(-time.Minute)}, wasLate: true},

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
@@ -83,6 +84,8 @@ type beat struct {
 	Leader, Term, Applied uint64
 	// Sent is the time on the sender's own clock, which starts at zero.
 	Sent time.Duration
+	// Voters is the health of the voters. Earlier versions send none.
+	Voters health.Summary `json:",omitzero"`
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
 	// Voter is set by a read replica that follows one directly.
@@ -96,7 +99,7 @@ type beat struct {
 type Position struct {
 	// Path holds the IDs from a voter down to the replica.
 	Path []uint64
-	// Current is set if all of them follow the leader closely.
+	// Current is set if all of them are fit.
 	Current bool
 	// Strained is set if the replica itself is too slow for that, whatever those above it do.
 	Strained bool

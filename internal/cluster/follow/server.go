@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
@@ -23,6 +24,7 @@ type ServerOptions struct {
 	Network  *peer.Network
 	Routes   *route.Table
 	Position func() Position
+	Health   *health.Judge
 	// FanOut is the most downstreams to take. Zero goes by the cores.
 	FanOut  int
 	Metrics prometheus.Registerer
@@ -91,6 +93,7 @@ func (s *Server) noteStrain() {
 func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
+	b.Voters = s.Health.Summary()
 	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
 		b.Voter = way.Upstream
 	}

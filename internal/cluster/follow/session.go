@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -20,12 +22,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// closeBehind is how many entries a replica may trail its upstream and still be current.
-	closeBehind = 5000
-	// failedFetchPause keeps a replica that cannot take a file from asking without end.
-	failedFetchPause = time.Second
-)
+// failedFetchPause keeps a replica that cannot take a file from asking without end.
+const failedFetchPause = time.Second
 
 var errCycle = errors.New("the upstream is below this replica")
 
@@ -42,6 +40,8 @@ type session struct {
 	lag       lagMeter
 	// caughtUp is set once the backlog is over. Until then beats queue behind it, on any link.
 	caughtUp bool
+	// upstreamFit is what the last beat said.
+	upstreamFit atomic.Bool
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
@@ -168,10 +168,13 @@ func (s *session) hear(b beat) error {
 		default:
 		}
 	}
+	s.upstreamFit.Store(b.Current)
+	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current := b.Current && !late && !s.fetching && s.Store.Applier.Applied()+closeBehind >= b.Applied
-	s.caughtUp = s.caughtUp || current
+	s.Health.Review(health.Situation{InTouch: b.Current, Fetching: s.fetching})
+	current := b.Current && !late
+	s.caughtUp = s.caughtUp || current && s.Health.Following()
 	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
 	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	return nil
@@ -207,10 +210,8 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	select {
-	case s.applying <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := s.awaitApplier(ctx); err != nil {
+		return err
 	}
 	// The log keeps in memory whatever it does not know to be committed.
 	hard := s.Store.Log.HardState()
@@ -222,12 +223,33 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	return nil
 }
 
+// awaitApplier takes a place in the applier's queue. No beat is read meanwhile, so it
+// keeps the reviews going, which is how a stalled applier comes to light.
+func (s *session) awaitApplier(ctx context.Context) error {
+	for {
+		var overdue <-chan time.Time
+		if len(s.applying) == cap(s.applying) {
+			overdue = time.After(beatInterval)
+		}
+		select {
+		case s.applying <- struct{}{}:
+			return nil
+		case <-overdue:
+			s.Health.Review(health.Situation{})
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // swapInFile fetches the upstream's file while attached, and swaps it in. No
 // entries arrive until it has told the upstream where to resume.
 func (s *session) swapInFile(ctx, attached context.Context) error {
-	file, err := s.Store.Fetch(attached, s.Network, s.address, max(s.answer.NeedsFile, s.received.Load()+1))
+	fetching, stop := health.WatchDonor(attached, s.Store.Receiver.Progress, func() bool { return !s.upstreamFit.Load() })
+	defer stop()
+	file, err := s.Store.Fetch(fetching, s.Network, s.address, max(s.answer.NeedsFile, s.received.Load()+1))
 	if err != nil {
-		s.end(fmt.Errorf("fetch a file: %w", err))
+		s.end(fmt.Errorf("fetch a file: %w", cmp.Or(context.Cause(fetching), err)))
 		wait.Sleep(ctx, about(failedFetchPause))
 		return nil
 	}

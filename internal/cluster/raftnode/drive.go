@@ -194,7 +194,6 @@ func (n *Node) publishRoute() {
 		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)
 	}
 	n.Routes.Set(now)
-	n.chooseHelpers()
 	n.polls.abandon()
 }
 

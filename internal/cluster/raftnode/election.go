@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -25,6 +26,7 @@ const (
 // peerHungUp starts an election early if the leader's process has ended. If it
 // has not, the other voters still hear it and refuse the pre-vote.
 func (n *Node) peerHungUp(id uint64) {
+	n.Health.Forget(id)
 	if n.raft.BasicStatus().Lead == id {
 		_ = n.raft.ForgetLeader()
 		n.hurryElection(id, campaignDelay)
@@ -37,7 +39,8 @@ func (n *Node) peerHungUp(id uint64) {
 func (n *Node) voteRefused(term uint64) {
 	if term == n.raft.BasicStatus().GetTerm() && term > n.refusedTerm && term <= n.ledTerm+campaignRounds {
 		n.refusedTerm = term
-		n.hurryElection(raft.None, splitDelay)
+		// On slow disks a refusal comes a whole sync before the votes, and before the news that they are being synced.
+		n.hurryElection(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), n.ElectionTimeout))
 	}
 }
 
@@ -50,49 +53,58 @@ func (n *Node) hurryElection(gone uint64, delay time.Duration) {
 	if rank < 0 {
 		return
 	}
+	if n.Health.Stalled() != health.NoPart {
+		rank += len(voters)
+	}
+	// A turn lasts until its request for votes has arrived, which is a round trip and a half.
+	stagger := campaignStagger + 2*n.Routes.Distance()
 	n.tasks.Go(func() {
-		pause, leaderless := delay+time.Duration(rank)*campaignStagger, true
+		pause, leaderless := delay+time.Duration(rank)*stagger, true
 		for round := 0; round < campaignRounds && leaderless && wait.Sleep(n.ctx, pause); round++ {
 			n.drive(func() {
 				status := n.raft.BasicStatus()
-				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless {
+				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless && n.votesAwaitDisks(status) {
+					round--
+				} else if leaderless {
 					_ = n.raft.Campaign()
 				}
 			})
-			pause = time.Duration(len(voters)) * campaignStagger
+			pause = time.Duration(len(voters)) * stagger
 		}
 	})
 }
 
-// successor returns the voter best placed to lead next, and how far its log goes.
-func (n *Node) successor() (best, match uint64) {
+// votesAwaitDisks reports whether an election may be held up by nothing but syncs.
+// Each vote costs the candidate one and the voter another, and to stand again
+// meanwhile would throw them away.
+func (n *Node) votesAwaitDisks(status raft.BasicStatus) bool {
+	return status.GetTerm() > n.ledTerm && (n.writer.busy() || n.Health.AwaitsDisks())
+}
+
+// successor returns the voter best placed to lead next, if any: of the fit ones
+// or else of all, the one whose log goes furthest.
+func (n *Node) successor() (best uint64, fit bool) {
+	var match uint64
 	n.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
-		fit := id != n.id && kind == raft.ProgressTypePeer && p.State == tracker.StateReplicate &&
-			time.Since(n.lastHeard[id]) < 3*n.HeartbeatInterval
-		if fit && p.Match > match {
-			best, match = id, p.Match
+		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) {
+			return
+		}
+		if isFit := n.Health.IsFit(id); isFit && !fit || isFit == fit && p.Match > match {
+			best, fit, match = id, isFit, p.Match
 		}
 	})
-	return best, match
+	return best, fit
 }
 
-// handOverIfStalled passes the lead on if this node's disk has stopped while
-// another's has not. Heartbeats do not touch the disk, so raft cannot tell.
-func (n *Node) handOverIfStalled() {
-	status := n.raft.BasicStatus()
-	applied := n.Store.Applier.Applied()
-	if applied != n.lastApplied || applied >= status.GetCommit() {
-		n.lastApplied, n.stuckTicks = applied, 0
-	} else {
-		n.stuckTicks++
+// handOverIfStalled passes the lead to a fit voter. Heartbeats touch neither the
+// disk nor the applier, so raft would keep a stalled leader in office.
+func (n *Node) handOverIfStalled(status raft.BasicStatus) {
+	part := n.Health.Stalled()
+	if part == health.NoPart || status.LeadTransferee != raft.None || !n.Health.CanElect() {
+		return
 	}
-	limit := 2 * n.ElectionTimeout
-	next, match := n.successor()
-	cannotSync := n.writer.stalledFor() > limit && match > n.writer.synced.Load()
-	cannotApply := time.Duration(n.stuckTicks)*n.HeartbeatInterval > limit &&
-		n.peers.recent(reportLifetime)[next].Applied >= status.GetCommit()
-	if next != raft.None && status.LeadTransferee == raft.None && (cannotSync || cannotApply) {
-		n.Logger.Warn("this disk has stalled: handing over the lead", "to", hexID(next))
+	if next, fit := n.successor(); fit {
+		n.Logger.Warn("handing over the lead", "stalled", part.String(), "to", hexID(next))
 		n.raft.TransferLeader(next)
 	}
 }
@@ -128,7 +140,8 @@ func (n *Node) MoveLeader(ctx context.Context, to uint64) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*n.ElectionTimeout)
+	// The successor syncs the last entries and its own vote, and then the others sync theirs.
+	ctx, cancel := context.WithTimeout(ctx, 2*n.ElectionTimeout+3*min(n.Health.SyncTime(), 2*n.ElectionTimeout))
 	defer cancel()
 	for {
 		way, valid := n.Routes.Get()

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeFrame(f *testing.F) {
-	f.Add(report{Counter: 3, Current: true}.frame())
+	f.Add(report{Counter: 3, Fit: true}.frame())
 	f.Add(packedFrame(textAppend()))
 	for _, kind := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgProp, raftpb.MsgStorageAppendResp} {
 		frame, _ := proto.MarshalOptions{}.MarshalAppend([]byte{frameMessage}, &raftpb.Message{Type: &kind})

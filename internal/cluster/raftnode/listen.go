@@ -148,7 +148,7 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 		return err
 	case m == nil:
 		n.witness.Record(from, in.hello.Boot, r.Counter)
-		n.hearReport(from, in.hello.Boot, r)
+		n.hearReport(from, r)
 		if n.listed(from, in.hello) != verdictWelcome {
 			return errUnlisted
 		}

@@ -76,7 +76,7 @@ func (n *Node) vetChange(change state.MemberChange, status raft.BasicStatus) err
 			return rpctypes.ErrGRPCUnhealthy
 		}
 	case state.MemberPromote:
-		if listed && target.Learner && !n.fitToVote(target, status) {
+		if listed && target.Learner && !n.fitToVote(target) {
 			return rpctypes.ErrGRPCLearnerNotReady
 		}
 	case state.MemberReplace:
@@ -93,18 +93,18 @@ func (n *Node) isUp(id uint64) bool {
 }
 
 // fitToVote reports whether a learner has caught up.
-func (n *Node) fitToVote(m state.Member, status raft.BasicStatus) (fit bool) {
+func (n *Node) fitToVote(m state.Member) (fit bool) {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == m.ID {
-			fit = n.isUp(id) && p.State == tracker.StateReplicate && p.Match+helperLag >= status.GetCommit() && p.Match >= n.membersIndex
+			fit = n.isUp(id) && p.State == tracker.StateReplicate && n.Health.Follows(id) && p.Match >= n.membersIndex
 		}
 	})
 	return fit
 }
 
 // promoteLearners gives the vote to a learner that was meant to have it, once it has caught up.
-func (n *Node) promoteLearners(status raft.BasicStatus) {
-	m, ok := firstMember(n.members, func(m state.Member) bool { return m.Learner && m.WantsVote && n.fitToVote(m, status) })
+func (n *Node) promoteLearners() {
+	m, ok := firstMember(n.members, func(m state.Member) bool { return m.Learner && m.WantsVote && n.fitToVote(m) })
 	if !ok || len(n.changingMembers) > 0 {
 		return
 	}

@@ -18,17 +18,18 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -47,6 +48,8 @@ type Options struct {
 	Store   *store.Store
 	Network *peer.Network
 	Routes  *route.Table
+	// Health is reviewed about once a heartbeat.
+	Health  *health.Judge
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -71,8 +74,6 @@ type Node struct {
 	writer   *writer
 	storage  *storage
 	joined   chan struct{} // closed once the node knows its cluster
-	inTouch  atomic.Bool
-	lateness lateness
 	nextTick *time.Timer
 	// changingMembers lets one membership change be decided at a time.
 	changingMembers chan struct{}
@@ -104,9 +105,6 @@ type Node struct {
 	refills    map[uint64]*refill
 	refillsDue bool
 	lastUpkeep time.Time
-	// stuckTicks counts the ticks for which the applier has stood at lastApplied with work to do.
-	lastApplied uint64
-	stuckTicks  int
 	// needlessAck is set while raft handles an append that only moves the commit index.
 	needlessAck bool
 	// encoded spares the leader encoding the same entries for each follower.
@@ -125,16 +123,14 @@ func New(o Options) (*Node, error) {
 		joined:          make(chan struct{}),
 		changingMembers: make(chan struct{}, 1),
 		proposals:       map[uint64]proposal{},
-		polls:           polls{waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
+		polls:           polls{boot: datadir.NewID(), waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
 		lastHeard:       map[uint64]time.Time{},
 		offers:          map[uint64]offer{},
 		refills:         map[uint64]*refill{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error
-	if n.peers, err = loadPeers(o.Store.Log); err != nil {
-		return nil, err
-	}
+	n.peers = newPeers()
 	if n.witness, err = join.NewWitness(o.Store.Log); err != nil {
 		return nil, err
 	}

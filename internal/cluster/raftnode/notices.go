@@ -60,6 +60,3 @@ func (n *Node) TakeTurn(ctx context.Context) (release func(), ok bool) {
 	release()
 	return nil, false
 }
-
-// Current reports whether this node follows the leader closely, or leads.
-func (n *Node) Current() bool { return n.peers.current.Load() }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -38,15 +39,20 @@ func TestPackedFrameDecodesWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
-func TestReportOfAnEarlierVersionSaysNothingIsLate(t *testing.T) {
-	sent := report{Applied: 7, Audit: Audit{1, 2}, Late: [delays]bool{true, true}}
-	frame := sent.frame()
+// The first release's report has 44 bytes, and it ignores any that follow.
+func TestReportsKeepTheFirstReleasesLayout(t *testing.T) {
+	released := report{Counter: 1, Applied: 2, NeedsLogAfter: 3, Fit: true, Audit: Audit{4, 5}, Late: health.Delays{false, true}}
+	frame := slices.Concat(appendNumbers([]byte{frameReport}, 1, 2, 3), appendNumbers([]byte{1, 0}, 4, 5), []byte{0, 1})
 	_, got, err := decodeFrame(frame)
 	must(t, err)
-	storetest.Equal(t, "report", got, sent)
-	_, got, err = decodeFrame(frame[:len(frame)-len(sent.Late)])
+	storetest.Equal(t, "its report", got, released)
+
+	sent := released
+	sent.Vitals = health.Vitals{Measured: true, Stalled: health.Log, Pace: health.Pace{Applier: 6}}
+	storetest.Equal(t, "what it reads of ours", string(sent.frame()[:len(frame)]), string(frame))
+	_, got, err = decodeFrame(sent.frame())
 	must(t, err)
-	storetest.Equal(t, "earlier report", got, report{Applied: 7, Audit: Audit{1, 2}})
+	storetest.Equal(t, "our report", got, sent)
 }
 
 type addressedConn struct {

@@ -52,6 +52,8 @@ type testimony struct {
 
 // polls is the state of this node's own polls. It is used inside drive.
 type polls struct {
+	// boot is drawn at each start.
+	boot    uint64
 	last    uint64
 	waiting map[uint64]chan<- uint64
 	heard   map[uint64]testimony
@@ -64,7 +66,7 @@ type polls struct {
 // ReadIndex returns an index that covers every write acknowledged before the
 // call. It returns ErrNotLeader if there is no leader, or it changes.
 func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
-	if way, _ := n.Routes.Get(); !way.Leading && n.Store.LastIndex() < n.peers.newestApplied() {
+	if way, _ := n.Routes.Get(); !way.Leading && n.Store.LastIndex() < n.Health.Newest() {
 		return 0, ErrAskLeader
 	}
 	var (
@@ -145,7 +147,7 @@ func (n *Node) ask(everyone bool) {
 		have := len(voters) - len(others)
 		others = others[:min(len(others), max(0, len(voters)/2+1-have))] // a blank node knows of no voters
 	}
-	q := question{n.peers.boot, n.polls.last}
+	q := question{n.polls.boot, n.polls.last}
 	frame := appendNumbers([]byte{frameQuestion}, q.Boot, q.Number)
 	for _, id := range others {
 		n.links.send(id, frame)
@@ -169,7 +171,7 @@ func (n *Node) testify(q question) testimony {
 
 // hearAnswer notes an answer, and confirms the polls that it completes.
 func (n *Node) hearAnswer(from uint64, t testimony) {
-	if t.Boot != n.peers.boot || t.Number < n.polls.heard[from].Number {
+	if t.Boot != n.polls.boot || t.Number < n.polls.heard[from].Number {
 		return
 	}
 	t.at = time.Now()

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/health/healthtest"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
@@ -46,10 +47,11 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}, refilled: make(chan *raftpb.Message, 1<<10)}
 	r.trio = append(r.trio, r.play(2), r.play(3))
 	r.disk = storetest.Found(t, store.Retention{}, r.trio...)
+	routes := route.NewTable()
 	var err error
 	r.Node, err = New(Options{
 		HeartbeatInterval: time.Minute, ElectionTimeout: 10 * time.Minute, Hold: func() uint64 { return store.NoHold },
-		Store: r.disk.Store, Network: newNetwork(t, 1), Routes: route.NewTable(),
+		Store: r.disk.Store, Network: newNetwork(t, 1), Routes: routes, Health: healthtest.Judge(func() uint64 { way, _ := routes.Get(); return way.Leader }),
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	must(t, err)

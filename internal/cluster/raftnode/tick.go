@@ -38,6 +38,7 @@ func (n *Node) tickWithLeader() {
 // tickClocks moves raft's clocks on, but takes no silence for a peer's that is
 // this node's own. In a process that is short of processors, timers fire on
 // time while the goroutines that read sockets wait behind thousands of others.
+// Nor does an election time out while its votes are being synced.
 func (n *Node) tickClocks() {
 	status := n.raft.BasicStatus()
 	unheard := func(id uint64) bool {
@@ -57,6 +58,8 @@ func (n *Node) tickClocks() {
 	case status.Lead != raft.None && unheard(status.Lead):
 		n.send(alive(n.id, status.Lead))
 		return
+	case status.Lead == raft.None && n.votesAwaitDisks(status):
+		return
 	}
 	n.raft.Tick()
 }
@@ -67,18 +70,17 @@ func (n *Node) upkeep() {
 	n.refillsDue = n.refillsDue || len(n.refills) > 0
 	n.settle()
 	status := n.raft.BasicStatus()
-	n.inTouch.Store(n.heardFromCluster(status))
+	n.reviewHealth(status)
 	if status.RaftState == raft.StateLeader {
 		n.expireOffers()
-		n.promoteLearners(status)
-		n.handOverIfStalled()
+		n.promoteLearners()
+		n.handOverIfStalled(status)
 	}
 	n.steerTransfer(status)
 	n.trim()
 	n.publishRoute()
 	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
 	n.announce()
-	n.countLate()
 	n.saveEvidence()
 	n.metrics.observe(status, len(n.proposals), n.isLearner())
 }

@@ -3,13 +3,15 @@ package raftnode
 // A follower that needs entries which the leader has trimmed gets a file:
 //
 //  1. The leader offers: its MsgSnap carries only the oldest index that would do.
-//  2. The follower fetches a file that new from any peer that is up to date,
+//  2. The follower fetches a file that new from any peer that is fit,
 //     while every voter holds its log for it. Leaders may change meanwhile.
 //  3. It shows raft the staged file as a MsgSnap from the current leader.
 //  4. Only if raft hands that snapshot back does the writer swap the file in.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/snapshot"
@@ -145,6 +148,9 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 			if ctx.Err() == nil {
 				n.Logger.Warn("fetching a file failed; trying again", "donor", donor.URL, "error", err)
 			}
+			if errors.Is(err, health.ErrDonorUnfit) {
+				attempt = -1 // it has left the list of followers, so begin that again
+			}
 		}
 		if !wait.Sleep(ctx, pause) {
 			return nil
@@ -155,15 +161,15 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 // awaitHelper pauses a few times for a follower to report. After a partition,
 // the leader's link may be back a few redials before the followers'.
 func (n *Node) awaitHelper(pause func() bool) {
-	for pauses := 0; pauses < helperPauses && len(n.Helpers()) == 0 && pause(); {
+	for pauses := 0; pauses < helperPauses && len(n.Health.Helpers()) == 0 && pause(); {
 		pauses++
 	}
 }
 
-// pickDonor goes through the followers that are up to date, and then the
+// pickDonor goes through the followers that are fit, and then the
 // leader, whose disk and link every write depends on.
 func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
-	followers := n.Helpers()
+	followers := n.Health.Helpers()
 	if attempt%(len(followers)+1) < len(followers) {
 		return followers[(start+attempt)%len(followers)], true
 	}
@@ -172,11 +178,13 @@ func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
 }
 
 func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
-	n.setDonor(donor.Member)
-	defer n.setDonor(raft.None)
+	n.Health.SetDonor(donor.Member)
+	defer n.Health.SetDonor(raft.None)
+	ctx, stop := health.WatchDonor(ctx, n.Store.Receiver.Progress, func() bool { return n.Health.HasBetterThan(donor.Member) })
+	defer stop()
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	members, err := state.Members(file.View())
 	if err != nil {
@@ -184,11 +192,6 @@ func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) 
 		return nil, err
 	}
 	return &fetchedFile{File: file, members: members}, nil
-}
-
-func (n *Node) setDonor(id uint64) {
-	n.peers.donor.Store(id)
-	n.chooseHelpers()
 }
 
 // steerTransfer moves the transfer on, as far as raft's state allows.
@@ -199,7 +202,7 @@ func (n *Node) steerTransfer(status raft.BasicStatus) {
 		t.cancel() // a new leader had the entries after all
 	case t.staged != nil:
 		n.showFile(status)
-	case t.replaying && n.Store.LastIndex() >= n.peers.newestApplied():
+	case t.replaying && n.Store.LastIndex() >= n.Health.Newest():
 		t.replaying = false
 		n.Logger.Info("caught up after the swap", "index", n.Store.LastIndex())
 	}

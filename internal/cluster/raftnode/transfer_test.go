@@ -11,9 +11,9 @@ import (
 // After a partition, a peer's report can arrive before the news that it leads.
 func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 	r := newRig(t)
-	r.hearReport(2, 1, report{Current: true})
-	r.hearReport(3, 1, report{Current: true})
-	storetest.Equal(t, "helpers while no leader is known", len(r.Helpers()), 2)
+	r.hearReport(2, report{Fit: true})
+	r.hearReport(3, report{Fit: true})
+	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers()), 2)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	for start := range 2 {
 		first, _ := r.pickDonor(start, 0)
@@ -26,11 +26,11 @@ func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 func TestAFetchWaitsForAFollowerToReport(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
-	r.hearReport(2, 1, report{Current: true})
+	r.hearReport(2, report{Fit: true})
 	pauses := 0
 	r.awaitHelper(func() bool {
 		if pauses++; pauses == 2 {
-			r.hearReport(3, 1, report{Current: true})
+			r.hearReport(3, report{Fit: true})
 		}
 		return true
 	})
@@ -49,12 +49,12 @@ func TestAFetchSettlesForTheLeader(t *testing.T) {
 
 func TestTheDonorIsAHelperOnlyIfThereIsNoOther(t *testing.T) {
 	r := newRig(t)
-	r.hearReport(2, 1, report{Current: true})
-	r.setDonor(2)
-	storetest.Equal(t, "the only helper", r.Helpers()[0].Member, 2)
-	r.hearReport(3, 1, report{Current: true})
-	storetest.Equal(t, "helpers", len(r.Helpers()), 1)
-	storetest.Equal(t, "the other helper", r.Helpers()[0].Member, 3)
-	r.setDonor(0)
-	storetest.Equal(t, "helpers after the transfer", len(r.Helpers()), 2)
+	r.hearReport(2, report{Fit: true})
+	r.Health.SetDonor(2)
+	storetest.Equal(t, "the only helper", r.Health.Helpers()[0].Member, 2)
+	r.hearReport(3, report{Fit: true})
+	storetest.Equal(t, "helpers", len(r.Health.Helpers()), 1)
+	storetest.Equal(t, "the other helper", r.Health.Helpers()[0].Member, 3)
+	r.Health.SetDonor(0)
+	storetest.Equal(t, "helpers after the transfer", len(r.Health.Helpers()), 2)
 }

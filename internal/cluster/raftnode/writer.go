@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,7 +21,7 @@ type writer struct {
 
 	term, vote uint64
 	dirty      bool              // the log has something that must be synced
-	since      time.Time         // when the running sync began; zero if none is
+	syncing    bool              // a sync is running
 	held       []*raftpb.Message // waiting for the next sync
 	covered    []*raftpb.Message // waiting for the running one
 }
@@ -58,7 +57,7 @@ func (w *writer) afterSync(messages []*raftpb.Message) {
 	switch {
 	case w.dirty:
 		w.held = hold(w.held, messages)
-	case !w.since.IsZero():
+	case w.syncing:
 		w.covered = hold(w.covered, messages)
 	default:
 		w.release(messages)
@@ -88,13 +87,8 @@ func hold(waiting, messages []*raftpb.Message) []*raftpb.Message {
 	return waiting
 }
 
-// stalledFor returns how long the running sync has taken.
-func (w *writer) stalledFor() time.Duration {
-	if w.since.IsZero() {
-		return 0
-	}
-	return time.Since(w.since)
-}
+// busy reports whether anything has yet to be synced.
+func (w *writer) busy() bool { return w.dirty || w.syncing }
 
 func (w *writer) run() {
 	for {
@@ -119,7 +113,7 @@ func (w *writer) sync() error {
 	)
 	n.drive(func() {
 		if dirty = w.dirty; dirty {
-			w.dirty, w.since, w.covered, w.held = false, time.Now(), w.held, nil
+			w.dirty, w.syncing, w.covered, w.held = false, true, w.held, nil
 			file = n.transfer.takeAccepted()
 		}
 	})
@@ -128,19 +122,21 @@ func (w *writer) sync() error {
 	}
 	last := n.Store.LastIndex()
 	var err error
+	synced := n.Health.Syncing()
 	if file == nil {
 		err = n.Store.SyncLog(n.ctx)
 	} else {
 		last = file.Mark().Index
 		err = n.Store.Swap(n.ctx, file.Staged)
 	}
+	synced()
 	if err != nil {
 		return err
 	}
 	w.synced.Store(last)
 	n.drive(func() {
 		covered := w.covered
-		w.since, w.covered = time.Time{}, nil
+		w.syncing, w.covered = false, nil
 		n.announce()
 		w.release(covered)
 		if file != nil {

@@ -1,0 +1,225 @@
+// Package health is the one judge of which replicas are fit to lead, to send a
+// file, to feed a read replica and to answer a peer's reads.
+//
+// A replica is following if it has applied what the cluster had a moment ago. A
+// part of it has stalled if it has work, and has gone without progress for far
+// longer than the same part needs on the quickest voter. A replica is fit if it
+// is following and nothing has stalled. Each judges itself, and tells the others.
+//
+// Invariants:
+//  1. A verdict only decides who is asked, and how long to wait. No answer
+//     depends on one being right.
+//  2. A stall is relative. The quickest voter never has one, so when everyone is
+//     slow nobody is unfit.
+package health
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A step is a stall once it has taken both stallLimit, and stallFactor times the peers' pace.
+	stallLimit  = 2 * time.Second
+	stallFactor = 4
+	// recovery is how long a replica stays unfit after a stall, so that one whose
+	// every step stalls is not fit again at the start of each.
+	recovery = stallLimit + time.Second
+	// A replica that is following may be lagLimit behind, and two intervals more,
+	// which is how old the news of it can be.
+	lagLimit = 600 * time.Millisecond
+	// lateFor is how long a voter reports a delay after it last met it. It outlasts
+	// a renewal's time limit, and a client's pause before the next attempt.
+	lateFor = 3 * time.Second
+)
+
+// Work is how far a replica's parts have got. The log's syncs are told by [Judge.Syncing].
+type Work struct {
+	Flusher            wait.Progress
+	Applied, Committed uint64
+	// Checking is set until the storage file has passed its check after a start.
+	Checking bool
+}
+
+// Options configures a Judge.
+type Options struct {
+	// Work must not wait for the disk or the applier.
+	Work func() Work
+	// Interval is about the time from one Review to the next.
+	Interval time.Duration
+	// Leader returns the leader's ID, or zero.
+	Leader  func() uint64
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Situation is what the source of a replica's entries knows of it.
+type Situation struct {
+	// InTouch is set if it has just heard from its leader or upstream, or as the leader from a majority.
+	InTouch bool
+	// Fetching is set while it needs a file, or replays the log after one.
+	Fetching bool
+	// Self and Voters are members' IDs. A read replica gives neither.
+	Self   uint64
+	Voters []uint64
+}
+
+// A Judge keeps one replica's view of its own health and of its peers'.
+type Judge struct {
+	Options
+	syncs   wait.Steps
+	lateAt  [delays]atomic.Pointer[time.Time]
+	verdict atomic.Pointer[verdict]
+
+	mu        sync.Mutex
+	meters    [parts]meter
+	sickUntil time.Time
+	peers     []*record // in order of ID
+	donor     uint64
+	// newest is how far the cluster has applied, and floor how far a replica that is following has.
+	newest, floor uint64
+	trail         trail
+	upstream      Summary
+	upstreamHeard time.Time
+}
+
+// New returns a Judge that finds nobody fit until it has reviewed them.
+func New(o Options) *Judge {
+	j := &Judge{Options: o}
+	j.verdict.Store(&verdict{Report: Report{Vitals: Vitals{Measured: true}}, at: time.Now()})
+	declare := metric.In(o.Metrics)
+	declare.GaugeFunc("swapline_fit", "1 while this replica has caught up and nothing in it has stalled.",
+		func() float64 { return metric.Flag(j.Fit()) })
+	declare.GaugeFunc("swapline_stalled", "1 while this replica's log, flusher or applier has stopped and its peers' have not.",
+		func() float64 { return metric.Flag(j.Stalled() != NoPart) })
+	return j
+}
+
+// Syncing times a sync of the log, or a swap in its place. They must not overlap.
+func (j *Judge) Syncing() (done func()) {
+	j.syncs.Begin()
+	return j.syncs.End
+}
+
+// NoteLate has this member report a delay for the next few seconds.
+func (j *Judge) NoteLate(d Delay) { j.lateAt[d].Store(new(time.Now())) }
+
+// Review looks at this replica's parts, and brings every verdict up to date.
+func (j *Judge) Review(s Situation) {
+	switch before, now := j.review(s, j.Work()); {
+	case now.sick && !before.sick:
+		j.Logger.Warn("this replica has stalled while its peers have not: they will do without it", "part", now.Stalled.String())
+	case before.sick && !now.sick:
+		j.Logger.Info("this replica has recovered from its stall")
+	}
+}
+
+func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	before, v = j.verdict.Load(), &verdict{at: time.Now()}
+	// A longer gap is a pause of the whole process, which is no part's fault.
+	elapsed := min(v.at.Sub(before.at), 3*j.Interval)
+	j.measure(work, elapsed)
+	j.agePeers(v.at, elapsed)
+
+	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Vitals: Vitals{
+		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
+		Following: j.caughtUp(v.at, s, work.Applied) && !s.Fetching && !work.Checking,
+		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), j.meters[Applier].pace()},
+	}}
+	voters := j.otherVoters(s.Voters)
+	if peers, ok := j.yardstick(s, voters); ok {
+		v.Stalled = j.stalledPart(peers)
+	} else if j.meters[before.Stalled].stall > stallLimit {
+		v.Stalled = before.Stalled // as during the election that this stall has caused
+	}
+	if v.Stalled != NoPart {
+		j.sickUntil = v.at.Add(recovery)
+	}
+	v.sick = v.at.Before(j.sickUntil)
+	v.Fit = v.Following && !v.sick
+
+	if slices.Contains(s.Voters, s.Self) {
+		voters.reports = append(voters.reports, v.Report)
+	}
+	v.summary, v.awaitsDisks, v.canElect = j.summarize(s, v, voters), voters.awaitsDisks(), voters.canElect()
+	leader := j.Leader()
+	v.quorate = s.InTouch && !work.Checking && (leader == s.Self || j.find(leader).InTouch)
+	j.verdict.Store(v)
+	return before, v
+}
+
+func (j *Judge) measure(work Work, elapsed time.Duration) {
+	j.meters[Log].look(j.syncs.Progress(), elapsed)
+	j.meters[Flusher].look(work.Flusher, elapsed)
+	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed && !work.Checking}, elapsed)
+	j.meters[Check].look(wait.Progress{Busy: work.Checking}, elapsed)
+}
+
+func (j *Judge) ownDelays(now time.Time) (late Delays) {
+	for d := range late {
+		met := j.lateAt[d].Load()
+		late[d] = met != nil && now.Sub(*met) < lateFor
+	}
+	return late
+}
+
+// caughtUp moves the floor on, and reports whether this replica has reached it. Time spent
+// out of touch leaves no marks, so one that returns is held to the first news that it gets.
+func (j *Judge) caughtUp(now time.Time, s Situation, applied uint64) bool {
+	if s.InTouch {
+		j.trail.note(now, max(j.newest, applied))
+	}
+	if floor, known := j.trail.since(now.Add(-j.maxLag())); known {
+		j.floor = floor
+	}
+	return s.InTouch && applied >= j.floor
+}
+
+func (j *Judge) maxLag() time.Duration { return lagLimit + 2*j.Interval }
+
+// yardstick returns the pace with which this replica's is compared, if there is one.
+// Read replicas often have far slower disks than the voters, and hear nothing of each
+// other's. So a pace that a read replica has kept before also counts.
+func (j *Judge) yardstick(s Situation, others panel) (_ Pace, ok bool) {
+	if s.Self != 0 {
+		return others.quickest()
+	}
+	voters := j.upstream.Pace
+	return Pace{
+		max(voters.Log, j.meters[Log].usual()), max(voters.Flusher, j.meters[Flusher].usual()), max(voters.Applier, j.meters[Applier].usual()),
+	}, true
+}
+
+func (j *Judge) stalledPart(peers Pace) Part {
+	for part := Log; part < parts; part++ {
+		if j.meters[part].stall > max(stallLimit, stallFactor*peers.of(part)) {
+			return part
+		}
+	}
+	return NoPart
+}
+
+func (j *Judge) summarize(s Situation, own *verdict, voters panel) (sum Summary) {
+	if s.Self == 0 {
+		if own.at.Sub(j.upstreamHeard) > ReportLifetime {
+			return Summary{}
+		}
+		return j.upstream
+	}
+	sum.Pace, _ = voters.quickest()
+	sum.SyncTime = voters.syncTime()
+	for d := range delays {
+		sum.Late[d] = voters.extent(d, own.Late[d] || slices.ContainsFunc(j.peers, func(p *record) bool { return p.Late[d] }))
+	}
+	return sum
+}

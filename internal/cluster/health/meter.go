@@ -1,0 +1,65 @@
+package health
+
+import (
+	"time"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// paceMemory is the least time for which a slow step is remembered.
+const paceMemory = 5 * time.Second
+
+// A meter times one part's steps by looking at it now and then. Steps that fit
+// between two looks take no time, so a healthy replica's report does not change.
+type meter struct {
+	last wait.Progress
+	// stall is how long the running step has taken.
+	stall time.Duration
+	// longest is the longest finished step of this period and of the last. A period
+	// ends only with a step, so an idle part is taken to be as slow as it last was.
+	longest [2]time.Duration
+	period  time.Duration
+}
+
+// look notes the part's progress, some time after the last look.
+func (m *meter) look(p wait.Progress, elapsed time.Duration) {
+	m.period += elapsed
+	switch {
+	case p.Busy && p == m.last:
+		m.stall += elapsed
+	case p.Done != m.last.Done || m.last.Busy:
+		if m.period > paceMemory {
+			m.longest, m.period = [2]time.Duration{0, m.longest[0]}, 0
+		}
+		m.longest[0], m.stall = max(m.longest[0], m.stall), 0
+	}
+	m.last = p
+}
+
+// usual returns the longest of the recent steps that have finished.
+func (m *meter) usual() time.Duration { return max(m.longest[0], m.longest[1]) }
+
+// pace returns the longest of the recent steps, the running one included.
+func (m *meter) pace() time.Duration { return max(m.usual(), m.stall) }
+
+// A trail remembers how far the cluster had got at each recent moment. It lets
+// lag be measured in time: a count of entries means minutes when writes are few.
+type trail struct{ marks []mark }
+
+type mark struct {
+	at    time.Time
+	index uint64
+}
+
+func (t *trail) note(now time.Time, index uint64) { t.marks = append(t.marks, mark{now, index}) }
+
+// since returns the first index noted after a moment, and forgets the earlier ones.
+func (t *trail) since(moment time.Time) (index uint64, known bool) {
+	for len(t.marks) > 0 && t.marks[0].at.Before(moment) {
+		t.marks = t.marks[1:]
+	}
+	if len(t.marks) == 0 {
+		return 0, false
+	}
+	return t.marks[0].index, true
+}

@@ -1,0 +1,132 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// ReportLifetime is how long a peer's last report is believed: two are missed by then.
+const ReportLifetime = 2 * time.Second
+
+// record is what is known of one other member.
+type record struct {
+	Report
+	address peer.Address
+	heard   time.Time
+	// applying stands in for the Pace of a member that sends no Vitals. It takes
+	// the member to be always busy, and so errs on the slow side.
+	applying meter
+}
+
+// Hear takes another member's report.
+func (j *Judge) Hear(from peer.Address, r Report) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	i, known := slices.BinarySearchFunc(j.peers, from.Member, func(p *record, id uint64) int { return cmp.Compare(p.address.Member, id) })
+	if !known {
+		j.peers = slices.Insert(j.peers, i, new(record))
+	}
+	p := j.peers[i]
+	if !r.Measured {
+		r.Vitals = Vitals{InTouch: r.Fit, Following: r.Fit, Pace: Pace{Log: p.applying.pace()}}
+	}
+	p.Report, p.address, p.heard = r, from, time.Now()
+	j.newest = max(j.newest, r.Applied)
+}
+
+// Forget drops the report of a member that has gone.
+func (j *Judge) Forget(id uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.peers = slices.DeleteFunc(j.peers, func(p *record) bool { return p.address.Member == id })
+}
+
+// HearUpstream takes what a read replica's upstream says of itself and of the voters.
+func (j *Judge) HearUpstream(applied uint64, s Summary) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.newest, j.upstream, j.upstreamHeard = applied, s, time.Now()
+}
+
+// Newest returns the highest index that any peer has applied.
+func (j *Judge) Newest() uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.newest
+}
+
+// agePeers drops the reports that are too old to believe.
+func (j *Judge) agePeers(now time.Time, elapsed time.Duration) {
+	j.peers = slices.DeleteFunc(j.peers, func(p *record) bool { return now.Sub(p.heard) > ReportLifetime })
+	for _, p := range j.peers {
+		if !p.Measured {
+			p.applying.look(wait.Progress{Done: p.Applied, Busy: true}, elapsed)
+			p.Pace.Log = p.applying.pace()
+		}
+	}
+}
+
+// find returns a member's report, which says nothing if there is none.
+func (j *Judge) find(id uint64) Report {
+	for _, p := range j.peers {
+		if p.address.Member == id {
+			return p.Report
+		}
+	}
+	return Report{}
+}
+
+// follows does not take a member's word alone: one whose link is full hears late how far the others are.
+func (j *Judge) follows(r Report) bool { return r.Following && r.Applied >= j.floor }
+
+func (j *Judge) fit(r Report) bool { return r.Fit && j.follows(r) }
+
+// Follows reports whether another member has caught up, however slow its disk is.
+func (j *Judge) Follows(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.follows(j.find(id))
+}
+
+// IsFit reports whether another member is fit.
+func (j *Judge) IsFit(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.fit(j.find(id))
+}
+
+// HasBetterThan reports whether a member is unfit while another is fit.
+func (j *Judge) HasBetterThan(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return !j.fit(j.find(id)) && slices.ContainsFunc(j.peers, func(p *record) bool { return j.fit(p.Report) })
+}
+
+// Helpers returns the fit followers, to which this member can turn for a read, for
+// events or for a file. A read replica has none: it turns to its upstream.
+func (j *Judge) Helpers() []peer.Address {
+	leader := j.Leader()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var helpers []peer.Address
+	for _, p := range j.peers {
+		if p.address.Member != leader && p.address.URL != "" && j.fit(p.Report) {
+			helpers = append(helpers, p.address)
+		}
+	}
+	if len(helpers) > 1 { // the donor's replies would queue behind the file
+		helpers = slices.DeleteFunc(helpers, func(a peer.Address) bool { return a.Member == j.donor })
+	}
+	return helpers
+}
+
+// SetDonor names the member that is sending this one a file, or nobody with zero.
+func (j *Judge) SetDonor(id uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.donor = id
+}

@@ -1,0 +1,59 @@
+package health
+
+import "time"
+
+// verdict is the outcome of one Review.
+type verdict struct {
+	Report
+	// sick is set from a stall until the replica has recovered.
+	sick                           bool
+	summary                        Summary
+	quorate, awaitsDisks, canElect bool
+	at                             time.Time
+}
+
+// fresh returns the last verdict, or one that vouches for nothing if the reviews have stopped.
+func (j *Judge) fresh() *verdict {
+	if v := j.verdict.Load(); time.Since(v.at) <= j.maxLag() {
+		return v
+	}
+	return &noVerdict
+}
+
+var noVerdict verdict
+
+// Report returns what this member tells the others. Its Applied is as of the last Review.
+func (j *Judge) Report() Report { return j.verdict.Load().Report }
+
+// Summary returns what this replica passes on to the read replicas that it feeds.
+func (j *Judge) Summary() Summary { return j.verdict.Load().summary }
+
+// Fit reports whether this replica is following, and has had no stall for a while.
+func (j *Judge) Fit() bool { return j.fresh().Fit }
+
+// Following reports whether this replica has caught up, however slow its disk is.
+func (j *Judge) Following() bool { return j.fresh().Following }
+
+// Stalled returns the part of this replica that is stalled now, if any.
+func (j *Judge) Stalled() Part { return j.verdict.Load().Stalled }
+
+// InTouch reports whether this replica has just heard from its leader or
+// upstream, or as the leader from a majority.
+func (j *Judge) InTouch() bool { return j.fresh().InTouch }
+
+// Quorate reports whether this member could see a renewal committed just now: it
+// applies entries, and hears a leader that hears a majority.
+func (j *Judge) Quorate() bool { return j.fresh().quorate }
+
+// SyncTime returns how long a majority of the voters has lately needed to sync its
+// logs. It is zero below an Interval, and grows for as long as a majority hangs.
+func (j *Judge) SyncTime() time.Duration { return j.Summary().SyncTime }
+
+// Late returns how far a delay has spread among the voters.
+func (j *Judge) Late(d Delay) Extent { return j.Summary().Late[d] }
+
+// AwaitsDisks reports whether no majority of the voters can answer until a running sync ends.
+func (j *Judge) AwaitsDisks() bool { return j.fresh().awaitsDisks }
+
+// CanElect reports whether a majority of the voters is heard from, and could sync its votes.
+func (j *Judge) CanElect() bool { return j.fresh().canElect }
