@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -24,10 +25,21 @@ type Effects struct {
 	Recheck []Subject
 	// Version, unless it is zero, is one that the cluster has reached.
 	Version compat.Version
+	// ReplyBytes is about the memory that the commands' replies hold. It is taken
+	// off the room for later ones.
+	ReplyBytes int
 }
 
 var errReplyDropped = status.Error(codes.ResourceExhausted,
-	"swapline: the write was applied, but its reply would exceed 1 GiB")
+	"swapline: the write was applied, but there is no room for so large a reply")
+
+// leastReplyBytes is a reply's room when others have used up theirs.
+const leastReplyBytes = 64 << 10
+
+// replyRoom is the memory for the replies to writes that are committed together.
+// A reply is built before its client can take any of it, and the applier cannot
+// wait. Dropping one changes no state, so replicas need not agree on this.
+func replyRoom() int { return int(min(maxReplyBytes, memory.Limit()/4)) }
 
 // An update is the application of one command.
 type update struct {
@@ -44,7 +56,7 @@ type update struct {
 }
 
 func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) update {
-	q := query{keyspace: keyspaceOf(b), ctx: context.Background()}
+	q := query{keyspace: keyspaceOf(b), ctx: context.Background(), replyLimit: max(replyRoom()-fx.ReplyBytes, leastReplyBytes)}
 	return update{query: q, batch: b, effects: fx, index: index, base: q.revision, wantReply: wantReply}
 }
 
@@ -62,6 +74,9 @@ func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx
 		} else if err != nil {
 			return Result{}, err
 		}
+	}
+	if result.Reply != nil {
+		fx.ReplyBytes += u.replyBytes
 	}
 	b.SetMark(backend.Mark{Index: index, Term: term, Revision: u.revision, Floor: u.floor})
 	result.Index, result.Revision = index, u.revision
@@ -132,6 +147,9 @@ func (u *update) perform(req proto.Message, e envelope) (proto.Message, error) {
 	case *pb.DeleteRangeRequest:
 		return u.deleteRange(req)
 	case *pb.TxnRequest:
+		if e.bounded {
+			return u.boundedTxn(req)
+		}
 		return u.txn(req, u.txnOp)
 	case *pb.CompactionRequest:
 		return u.compact(req)
@@ -153,9 +171,16 @@ func (u *update) rangeForReply(req *pb.RangeRequest) (*pb.RangeResponse, error) 
 		return nil, nil
 	}
 	reply, err := u.rangeKeys(req)
-	if errors.Is(err, errReplyTooLarge) {
-		u.wantReply, u.replyDropped = false, true
+	if u.dropsReply(err) {
 		return nil, nil
 	}
 	return reply, err
+}
+
+// dropsReply gives up on the reply if err says that it has outgrown its limit.
+func (u *update) dropsReply(err error) bool {
+	if errors.Is(err, errReplyTooLarge) {
+		u.wantReply, u.replyDropped = false, true
+	}
+	return u.replyDropped
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -50,7 +51,7 @@ func (b *Budget) Query(ctx context.Context, r backend.Reader, c Credential, req 
 
 // hold accounts for a read that is about to hold that many bytes.
 func (q *query) hold(bytes int) error {
-	if bytes > maxReplyBytes {
+	if bytes > cmp.Or(q.replyLimit, maxReplyBytes) {
 		return errReplyTooLarge
 	}
 	if bytes <= smallReplyBytes || q.budget == nil || q.hasTurn {

@@ -18,7 +18,7 @@ func (c Command) Check(cluster compat.Version) error {
 		return errMalformed
 	}
 	switch k := kind(c[1]); {
-	case !c.known():
+	case !c.known(), k == kindMembers: // a change of members must come in an entry of its own type
 		return errMalformed
 	case k == kindRaiseVersion:
 		e, err := c.open()

@@ -25,6 +25,7 @@ const (
 
 	flagGrows  = 1 << 0
 	flagServer = 1 << 1
+	flagCopies = 1 << 2 // only a hint, which the first release neither sets nor reads
 )
 
 var errMalformed = status.Error(codes.InvalidArgument, "swapline: malformed command")
@@ -33,6 +34,8 @@ var errMalformed = status.Error(codes.InvalidArgument, "swapline: malformed comm
 type envelope struct {
 	kind       kind
 	grows      bool
+	copies     bool
+	bounded    bool // a kindTxn that came as kindBoundedTxn
 	credential Credential
 	secret     []byte
 	body       []byte
@@ -45,6 +48,9 @@ func (e envelope) seal(bodySize int) Command {
 	var flags byte
 	if e.grows {
 		flags |= flagGrows
+	}
+	if e.copies {
+		flags |= flagCopies
 	}
 	if c.server {
 		flags |= flagServer
@@ -67,6 +73,9 @@ func (c Command) open() (envelope, error) {
 	}
 	d := decoder{rest: c[commandPrefix:]}
 	e := envelope{kind: kind(c[1]), grows: c.Grows()}
+	if e.kind == kindBoundedTxn {
+		e.kind, e.bounded = kindTxn, true
+	}
 	e.credential = Credential{Token: string(d.bytes()), CommonName: string(d.bytes()), server: c[2]&flagServer != 0}
 	e.secret = d.bytes()
 	e.body = d.rest
@@ -115,7 +124,7 @@ func (e envelope) borrowedRequest() (proto.Message, error) {
 // The password of a new user or of a password change is replaced by its bcrypt
 // hash here, which takes tens of milliseconds. req itself is left as it is.
 func Request(c Credential, req proto.Message) (Command, error) {
-	e := envelope{kind: requestKind(req), credential: c, grows: grows(req)}
+	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), copies: copies(req)}
 	if e.kind == kindNone {
 		return nil, errUnknownRequest
 	}

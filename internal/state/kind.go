@@ -29,6 +29,7 @@ const (
 
 	// From here on the kinds need cluster version 2.
 	kindRaiseVersion kind = 35
+	kindBoundedTxn   kind = 36 // kindTxn, but it may copy only maxCopiedBytes
 )
 
 // since returns the cluster version that brought the kind.
@@ -73,6 +74,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	34:              {&pb.LeaseKeepAliveRequest{}, &pb.LeaseKeepAliveResponse{}},
 
 	kindRaiseVersion: {},
+	kindBoundedTxn:   {}, // opened as kindTxn
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -33,6 +33,7 @@ type query struct {
 	ctx        context.Context
 	steps      int
 	replyBytes int
+	replyLimit int     // zero means maxReplyBytes
 	budget     *Budget // nil if the request need not share
 	hasTurn    bool
 }

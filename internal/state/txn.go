@@ -88,6 +88,10 @@ func (q *query) txn(t *pb.TxnRequest, do func(*pb.RequestOp) (*pb.ResponseOp, er
 	if err != nil {
 		return nil, err
 	}
+	return q.runBranch(b, do)
+}
+
+func (q *query) runBranch(b branch, do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
 	reply, err := b.run(do)
 	if err != nil {
 		return nil, err

@@ -54,7 +54,9 @@ func (u *update) put(req *pb.PutRequest) (*pb.PutResponse, error) {
 		if err := u.load(&old); err != nil {
 			return nil, err
 		}
-		reply.PrevKv = old.keyValue()
+		if !u.dropsReply(u.spend(old.size())) {
+			reply.PrevKv = old.keyValue()
+		}
 	}
 	return reply, nil
 }

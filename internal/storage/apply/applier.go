@@ -6,7 +6,6 @@ package apply
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -40,7 +39,16 @@ type task struct {
 	entries []Entry
 	// done gets the new membership, or nil if the entries left it alone.
 	done func(members []state.Member)
+
+	// What its entries have come to so far.
+	members    []state.Member
+	replyBytes int
 }
+
+// maxBatchBytes ends a batch. It counts what the entries write, which their own
+// size does not bound. Between batches the applier waits for the flusher, so a
+// run of entries needs no more memory than its largest.
+const maxBatchBytes = 4 << 20
 
 type swap struct {
 	file *backend.Staged
@@ -57,7 +65,7 @@ type Applier struct {
 	wake        wait.Signal
 
 	mu    sync.Mutex
-	queue []task // bounded by its producers, who wait for done
+	queue []*task // bounded by its producers, who wait for done
 
 	turn cores.Turn // restarts when the queue empties
 }
@@ -73,7 +81,7 @@ func New(b *backend.Handle, noteVersion func(compat.Version) error) *Applier {
 // blocks. done is called on the applier, also if a swap made them needless.
 func (a *Applier) Enqueue(entries []Entry, done func(members []state.Member)) {
 	a.mu.Lock()
-	a.queue = append(a.queue, task{entries, done})
+	a.queue = append(a.queue, &task{entries: entries, done: done})
 	a.mu.Unlock()
 	a.wake.Raise()
 }
@@ -139,26 +147,23 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 	}
 }
 
+// applyNext applies one batch of the oldest task.
 func (a *Applier) applyNext(observer Observer) error {
-	t, ok := a.pop()
-	if !ok {
+	t := a.oldest()
+	if t == nil {
 		return nil
 	}
-	var members []state.Member
-	for entries := a.skipInstalled(t.entries); len(entries) > 0; {
-		end := slices.IndexFunc(entries, func(e Entry) bool { return e.Command.IsAudit() }) + 1
-		if end == 0 {
-			end = len(entries)
-		}
-		changed, err := a.apply(entries[:end], observer)
-		if err != nil {
+	if t.entries = a.skipInstalled(t.entries); len(t.entries) > 0 {
+		if err := a.apply(t, observer); err != nil {
 			return err
 		}
-		if entries = entries[end:]; changed != nil {
-			members = changed
-		}
 	}
-	t.done(members)
+	if len(t.entries) > 0 {
+		a.wake.Raise()
+		return nil
+	}
+	a.pop()
+	t.done(t.members)
 	return nil
 }
 
@@ -173,29 +178,35 @@ func (a *Applier) skipInstalled(entries []Entry) []Entry {
 	return entries
 }
 
-// apply publishes entries as one view, and returns the membership if they changed it.
-func (a *Applier) apply(entries []Entry, observer Observer) ([]state.Member, error) {
+// apply takes entries off a task, up to an audit marker or maxBatchBytes, and publishes them as one view.
+func (a *Applier) apply(t *task, observer Observer) (err error) {
+	entries := t.entries
 	if entries[0].Index != a.Applied()+1 {
 		panic(fmt.Sprintf("entry %d does not follow applied index %d", entries[0].Index, a.Applied()))
 	}
 	var (
-		effects state.Effects
+		effects = state.Effects{ReplyBytes: t.replyBytes}
 		results []state.Result
 	)
 	b := a.backend.Begin()
-	for _, e := range entries {
+	for i, e := range entries {
 		a.turn.Step()
 		result, err := state.Apply(b, e.Index, e.Term, e.Command, e.Done != nil, &effects)
 		if err != nil {
-			return nil, fmt.Errorf("apply entry %d: %w", e.Index, err)
+			return fmt.Errorf("apply entry %d: %w", e.Index, err)
 		}
 		if e.Done != nil {
 			results = append(results, result)
 		}
+		if e.Command.IsAudit() || b.Written() >= maxBatchBytes {
+			entries = entries[:i+1]
+			break
+		}
 	}
+	t.entries, t.replyBytes = t.entries[len(entries):], effects.ReplyBytes
 	if effects.Version != 0 {
 		if err := a.noteVersion(effects.Version); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	b.Publish()
@@ -213,26 +224,30 @@ func (a *Applier) apply(entries []Entry, observer Observer) ([]state.Member, err
 			results = results[1:]
 		}
 	}
-	if !effects.MembersChanged {
-		return nil, nil
+	if effects.MembersChanged {
+		t.members, err = state.Members(view)
 	}
-	return state.Members(view)
+	return err
 }
 
-func (a *Applier) pop() (task, bool) {
+func (a *Applier) oldest() *task {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.queue) == 0 {
-		return task{}, false
+		return nil
 	}
-	t := a.queue[0]
-	a.queue[0] = task{}
+	return a.queue[0]
+}
+
+func (a *Applier) pop() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.queue[0] = nil
 	if a.queue = a.queue[1:]; len(a.queue) > 0 {
 		a.wake.Raise()
 	} else {
 		a.turn = cores.Turn{Rank: cores.Upkeep}
 	}
-	return t, true
 }
 
 func (a *Applier) mark() backend.Mark {

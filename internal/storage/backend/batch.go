@@ -4,8 +4,9 @@ package backend
 // writes, which nobody else sees before Publish.
 type Batch struct {
 	layers
-	handle *Handle
-	parent *View
+	handle  *Handle
+	parent  *View
+	written int
 }
 
 // write is one Put or Delete of a batch.
@@ -51,8 +52,12 @@ func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: 
 
 func (b *Batch) write(bucket Bucket, c change) {
 	b.upper.set(bucket, c)
+	b.written += len(c.key) + len(c.value) + entryOverhead
 	b.handle.writes = append(b.handle.writes, write{bucket, c})
 }
+
+// Written returns about how much memory the batch's writes hold, those that later ones replaced too.
+func (b *Batch) Written() int { return b.written }
 
 // SetMark records which state the batch now holds.
 func (b *Batch) SetMark(m Mark) { b.mark = m }

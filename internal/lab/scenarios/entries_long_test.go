@@ -1,0 +1,79 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// staysWithin requires the nodes' memory, less their mapped files, to stay under a limit while work runs.
+func (s *stage) staysWithin(limit uint64, work func() error, nodes ...*node) {
+	s.t.Helper()
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	for peak := uint64(0); ; {
+		for _, n := range nodes {
+			if peak = max(peak, s.anonymousMemory(n)); peak > limit {
+				s.t.Fatalf("%s holds %d MiB", n.Name, peak>>20)
+			}
+		}
+		select {
+		case err := <-done:
+			s.must(err)
+			s.t.Logf("at most %d MiB", peak>>20)
+			return
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+}
+
+// allAtOnce makes that many calls side by side, each until it succeeds.
+func allAtOnce(ctx context.Context, count int, call func() error) error {
+	var calls errgroup.Group
+	for range count {
+		calls.Go(func() error { return cluster.Poll(ctx, call) })
+	}
+	return calls.Wait()
+}
+
+// Each write asks for 16 MiB back, 4 GiB in all.
+func TestRepliesToWritesAreBounded(t *testing.T) {
+	const keys, size, transactions, limit = 128, 128 << 10, 256, 1 << 30
+	s := newStage(t, cluster.Options{Size: 1, Env: []string{"GOMEMLIMIT=512MiB"}})
+	s.must(s.StartAll())
+	n := s.Node(0)
+	s.fill(n, "large/", keys, size)
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("small")}}},
+		{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0")}}},
+	}}
+	ctx := s.within(3 * patience)
+	var answered atomic.Int64
+	call := func() error {
+		_, err := pb.NewKVClient(n.Conn()).Txn(ctx, txn, grpc.MaxCallRecvMsgSize(2*keys*size))
+		if err == nil {
+			answered.Add(1)
+		}
+		if code := status.Code(err); code == codes.ResourceExhausted || code == codes.Unavailable {
+			return nil
+		}
+		return err
+	}
+	s.staysWithin(limit, func() error { return allAtOnce(ctx, transactions, call) }, n)
+	before := answered.Load()
+	if err := errors.Join(call(), n.Crashed()); err != nil || answered.Load() == before {
+		t.Errorf("one such write by itself is not answered: %v", err)
+	}
+}

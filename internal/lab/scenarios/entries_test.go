@@ -1,0 +1,46 @@
+package scenarios
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+)
+
+func TestForwardedCommandThatNoReplicaCouldApplyIsRefused(t *testing.T) {
+	s := start(t, 3)
+	leader, _ := s.roles()
+	header := s.status(leader).Header
+	network := peer.New(peer.Options{
+		Identity: func() peer.Identity { return peer.Identity{Cluster: header.ClusterId, Member: 1} },
+		Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	defer network.Close()
+	for name, command := range map[string]state.Command{
+		"junk":                   state.Command("junk"),
+		"nothing":                {},
+		"a later release's kind": {byte(compat.Newest + 1), 200, 0, 0, 0, 0},
+		"a version it lacks":     state.RaiseVersion(compat.Newest + 1),
+		"an unvetted new roster": state.ChangeMembers(state.Server, state.MemberChange{Kind: state.MemberRemove, ID: header.MemberId}),
+	} {
+		var reply []byte
+		s.eventually("forward "+name, func() (err error) {
+			reply, err = network.Call(s.within(requestTimeout), peer.Address{URL: leader.PeerURL}, peer.CallWrite, protowire.AppendBytes([]byte{0}, command))
+			return err
+		})
+		var result state.Result
+		encoded, _ := protowire.ConsumeBytes(reply)
+		if s.must(result.UnmarshalBinary(encoded)); status.Code(result.Err) != codes.InvalidArgument || result.Index != 0 {
+			t.Errorf("%s: got %v at index %d, want a refusal outside the log", name, result.Err, result.Index)
+		}
+	}
+	s.put(leader, "after", "1")
+	s.expect("after", "1", s.Nodes()...)
+}
