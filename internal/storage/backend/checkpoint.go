@@ -1,9 +1,11 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -15,7 +17,8 @@ const MaxPiece = 256 << 10
 // or a backup is made from. It stays the same through flushes and swaps.
 //
 // Its pin is bounded even if whoever takes the image stops reading: past the
-// limits it lets go of the file, and fails with ErrPinExpired.
+// limits it lets go of the file, and fails with ErrPinExpired. The limit in time
+// counts from the last piece, so a copy that goes on may take as long as it needs.
 type Checkpoint struct {
 	handle *Handle
 	meta   meta
@@ -85,6 +88,7 @@ func (c *Checkpoint) use(read func(*base) error) error {
 	b.retain()
 	c.mu.Unlock()
 	defer b.release()
+	b.lastCopied.Store(new(time.Now()))
 	return read(b)
 }
 
@@ -95,17 +99,19 @@ func (c *Checkpoint) use(read func(*base) error) error {
 // not be passed off as complete.
 func (c *Checkpoint) Pieces(ctx context.Context, send func(offset int64, piece []byte) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return c.use(func(b *base) error { return b.verify(ctx, alongside) })
-	})
-	group.Go(func() error { return c.sendPages(ctx, send) })
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return c.handle.stopped()
+	group.Go(func() error { return c.Verify(ctx) })
+	group.Go(func() error { return c.PiecesFrom(ctx, 0, send) })
+	return group.Wait()
 }
 
-func (c *Checkpoint) sendPages(ctx context.Context, send func(offset int64, piece []byte) error) error {
+// Verify checks the image, at a pace that suits sending it meanwhile.
+func (c *Checkpoint) Verify(ctx context.Context) error {
+	return cmp.Or(c.use(func(b *base) error { return b.verify(ctx, alongside) }), c.handle.stopped())
+}
+
+// PiecesFrom is Pieces without Verify, and without the pieces that start before
+// an offset. An image always has the same pieces.
+func (c *Checkpoint) PiecesFrom(ctx context.Context, from int64, send func(offset int64, piece []byte) error) error {
 	var free pageSet
 	if err := c.use(func(b *base) (err error) {
 		free, err = readFreelist(b.file.raw, c.meta)
@@ -119,11 +125,16 @@ func (c *Checkpoint) sendPages(ctx context.Context, send func(offset int64, piec
 	for id := range firstDataPage {
 		c.meta.encode(buffer[id*pageSize:][:pageSize], id)
 	}
-	if err := send(0, buffer[:firstDataPage*pageSize]); err != nil {
-		return err
+	if from == 0 {
+		if err := send(0, buffer[:firstDataPage*pageSize]); err != nil {
+			return err
+		}
 	}
 	for run := range free.gaps(c.meta.Pages, MaxPiece/pageSize) {
-		if err := ctx.Err(); err != nil {
+		if run.Offset < from {
+			continue
+		}
+		if err := cmp.Or(ctx.Err(), c.handle.stopped()); err != nil {
 			return err
 		}
 		piece := buffer[:run.Size]
@@ -134,7 +145,7 @@ func (c *Checkpoint) sendPages(ctx context.Context, send func(offset int64, piec
 			return err
 		}
 	}
-	return nil
+	return c.handle.stopped()
 }
 
 // WriteTo writes the image, Size bytes. Free pages are written as zeros, so

@@ -35,6 +35,7 @@ type base struct {
 	timeout     *time.Timer
 	superseded  time.Time
 	checkpoints atomic.Int32
+	lastCopied  atomic.Pointer[time.Time] // by a Checkpoint
 }
 
 func (b *base) retain() { b.refs.Add(1) }
@@ -62,6 +63,17 @@ func (b *base) expire() {
 	b.end()
 }
 
+// expireIfIdle expires b, or waits on if a Checkpoint has read it within limit.
+func (b *base) expireIfIdle(limit time.Duration) {
+	b.file.mu.Lock()
+	defer b.file.mu.Unlock()
+	if copied := b.lastCopied.Load(); copied != nil && b.checkpoints.Load() > 0 && time.Since(*copied) < limit {
+		b.timeout.Reset(limit - time.Since(*copied))
+		return
+	}
+	b.expire()
+}
+
 // limitPins starts the clock on every base but the newest, which may be nil,
 // and expires those that cost too much disk or memory.
 func (f *file) limitPins(newest *base, l limits) {
@@ -72,7 +84,7 @@ func (f *file) limitPins(newest *base, l limits) {
 			continue
 		}
 		if b.timeout == nil {
-			b.timeout, b.superseded = time.AfterFunc(l.pinTime, b.expire), time.Now()
+			b.timeout, b.superseded = time.AfterFunc(l.pinTime, func() { b.expireIfIdle(l.pinTime) }), time.Now()
 		}
 		grown := newest != nil && newest.meta.size()-b.meta.size() > max(l.pinGrowth, b.inUse)
 		crowded := len(f.bases) > maxPinned && time.Since(b.superseded) >= l.crowdedPinTime && b.checkpoints.Load() == 0
