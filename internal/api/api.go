@@ -15,13 +15,13 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +30,7 @@ import (
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/watch"
 )
@@ -64,7 +65,7 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: s.httpHandler(opts.HTTP), Check: s.checkLeader, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Budget: int(memory.Budget(rpc.DefaultBudget)),
-		Burst: s.replica.GatherReads, OnLap: s.replica.NoteSocketDelay, Logger: opts.Logger, Metrics: opts.Metrics,
+		Burst: s.reads.Gather, OnLap: s.replica.NoteSocketDelay, Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err
@@ -77,7 +78,7 @@ func Serve(ctx context.Context, opts Options) error {
 	}
 	s.streams.endWhenLeaderless(ctx)
 
-	s.health.Shutdown()
+	s.stopping.Store(true)
 	front.Drain() // first, so that clients reopen their streams elsewhere
 	s.replica.Watches().MoveAll()
 	defer time.AfterFunc(watch.MoveGrace, func() { s.streams.close(rpctypes.ErrGRPCStopped) }).Stop()
@@ -98,18 +99,19 @@ func reportTraffic(front *rpc.Server, registry prometheus.Registerer) {
 // server is what the services share.
 type server struct {
 	replica        *replica.Replica
+	reads          *read.Reader
 	clientCertAuth bool
 	streams        *streams
-	health         *health.Server
+	stopping       atomic.Bool
 	log            *slog.Logger
 }
 
 func newServer(opts Options) *server {
 	return &server{
 		replica:        opts.Replica,
+		reads:          opts.Replica.Reads(),
 		clientCertAuth: opts.ClientCertAuth,
 		streams:        newStreams(opts.Replica.HasLeader),
-		health:         health.NewServer(),
 		log:            opts.Logger,
 	}
 }
@@ -126,7 +128,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s, opts.TokenTTL))
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
-	grpc_health_v1.RegisterHealthServer(registrar, healthService{Server: s.health, streams: s.streams})
+	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s})
 }
 
 // A response is a reply of the state machine, whose header has only its revision.
@@ -135,11 +137,11 @@ type response interface {
 	GetHeader() *pb.ResponseHeader
 }
 
-func read[R response](ctx context.Context, s *server, request proto.Message, consistency replica.Consistency) (none R, _ error) {
+func query[R response](ctx context.Context, s *server, request proto.Message, consistency read.Consistency) (none R, _ error) {
 	if err := state.Validate(request); err != nil {
 		return none, err
 	}
-	reply, err := s.replica.Read(ctx, s.credential(ctx), request, consistency)
+	reply, err := s.reads.Read(ctx, s.credential(ctx), request, consistency)
 	return signed[R](s, reply, err)
 }
 
@@ -163,10 +165,11 @@ func signed[R response](s *server, reply proto.Message, err error) (none R, _ er
 	return typed, nil
 }
 
-// sign names this replica in a header, even if a peer gave the answer.
+// sign names this replica in a header, even if a peer gave the answer. Every reply
+// passes through it, so it is also where its revision becomes part of the present.
 func (s *server) sign(header *pb.ResponseHeader) {
 	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Identity()
-	s.replica.Watches().Reported(header.Revision)
+	s.reads.ShowRevision(header.Revision)
 }
 
 func (s *server) header(revision int64) *pb.ResponseHeader {
@@ -175,9 +178,9 @@ func (s *server) header(revision int64) *pb.ResponseHeader {
 	return header
 }
 
-func consistencyOf(serializable bool) replica.Consistency {
+func consistencyOf(serializable bool) read.Consistency {
 	if serializable {
-		return replica.Serializable
+		return read.Serializable
 	}
-	return replica.Linearizable
+	return read.Linearizable
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cores"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -38,7 +38,7 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 		return nil, status.FromContextError(err).Err()
 	}
 	defer s.hashing.Release(1)
-	reply, err := read[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), replica.Linearizable)
+	reply, err := query[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
 	if refused(err) {
 		return nil, postponeLogin(err)
 	}
@@ -83,15 +83,15 @@ func (s authService) AuthDisable(ctx context.Context, request *pb.AuthDisableReq
 }
 
 func (s authService) AuthStatus(ctx context.Context, request *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
-	return read[*pb.AuthStatusResponse](ctx, s.server, request, replica.Linearizable)
+	return query[*pb.AuthStatusResponse](ctx, s.server, request, read.Linearizable)
 }
 
 func (s authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (*pb.AuthUserGetResponse, error) {
-	return read[*pb.AuthUserGetResponse](ctx, s.server, request, replica.Linearizable)
+	return query[*pb.AuthUserGetResponse](ctx, s.server, request, read.Linearizable)
 }
 
 func (s authService) UserList(ctx context.Context, request *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
-	return read[*pb.AuthUserListResponse](ctx, s.server, request, replica.Linearizable)
+	return query[*pb.AuthUserListResponse](ctx, s.server, request, read.Linearizable)
 }
 
 func (s authService) UserDelete(ctx context.Context, request *pb.AuthUserDeleteRequest) (*pb.AuthUserDeleteResponse, error) {
@@ -111,11 +111,11 @@ func (s authService) RoleAdd(ctx context.Context, request *pb.AuthRoleAddRequest
 }
 
 func (s authService) RoleGet(ctx context.Context, request *pb.AuthRoleGetRequest) (*pb.AuthRoleGetResponse, error) {
-	return read[*pb.AuthRoleGetResponse](ctx, s.server, request, replica.Linearizable)
+	return query[*pb.AuthRoleGetResponse](ctx, s.server, request, read.Linearizable)
 }
 
 func (s authService) RoleList(ctx context.Context, request *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
-	return read[*pb.AuthRoleListResponse](ctx, s.server, request, replica.Linearizable)
+	return query[*pb.AuthRoleListResponse](ctx, s.server, request, read.Linearizable)
 }
 
 func (s authService) RoleDelete(ctx context.Context, request *pb.AuthRoleDeleteRequest) (*pb.AuthRoleDeleteResponse, error) {

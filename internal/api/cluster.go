@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
@@ -19,13 +18,7 @@ type clusterService struct {
 }
 
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	switch {
-	case request.Linearizable:
-		return read[*pb.MemberListResponse](ctx, s.server, request, replica.Linearizable)
-	case s.replica.Blank():
-		return nil, replica.ErrBehind
-	}
-	return readLocal[*pb.MemberListResponse](ctx, s.server, request)
+	return query[*pb.MemberListResponse](ctx, s.server, request, consistencyOf(!request.Linearizable))
 }
 
 func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {

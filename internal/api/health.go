@@ -12,11 +12,13 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // Clients turn features on by these versions, so they name the etcd whose API
@@ -26,22 +28,68 @@ const (
 	etcdClusterVersion = "3.7.0"
 )
 
-const probeTimeout = 2 * time.Second
+// healthKey is what etcdctl endpoint health reads, as do scripts that copy it.
+const healthKey = "health"
 
-// healthService is the standard one, with its streams ended by a drain.
+// isHealthCheck recognises that read. Tools take any answer to it, a denial too, to
+// mean that they may stop the next replica. So no peer answers it in this one's place.
+func isHealthCheck(r *pb.RangeRequest) bool {
+	return string(r.Key) == healthKey && len(r.RangeEnd) == 0 && !r.Serializable
+}
+
+// healthService is gRPC's standard one. Like /health?serializable=true it needs no
+// leader, since clients that follow it would send nothing anywhere during an election.
 type healthService struct {
-	*health.Server
-	streams *streams
+	grpc_health_v1.UnimplementedHealthServer
+	*server
+}
+
+// healthPoll is how often a watched health check is repeated.
+const healthPoll = time.Second
+
+func (h healthService) status(service string) *grpc_health_v1.HealthCheckResponse {
+	reply := &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}
+	switch {
+	case service != "":
+		reply.Status = grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
+	case h.stopping.Load() || h.replica.Healthy(read.Serializable) != nil:
+		reply.Status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	}
+	return reply
+}
+
+func (h healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	if request.Service != "" {
+		return nil, status.Error(codes.NotFound, "unknown service")
+	}
+	return h.status(""), nil
+}
+
+func (h healthService) List(context.Context, *grpc_health_v1.HealthListRequest) (*grpc_health_v1.HealthListResponse, error) {
+	return &grpc_health_v1.HealthListResponse{Statuses: map[string]*grpc_health_v1.HealthCheckResponse{"": h.status("")}}, nil
 }
 
 func (h healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
-	return h.streams.serve(stream.Context(), func() error { return h.Server.Watch(request, stream) })
+	ctx := stream.Context()
+	return h.streams.serve(ctx, func() error {
+		for told := grpc_health_v1.HealthCheckResponse_UNKNOWN; ; {
+			if now := h.status(request.Service); now.Status != told {
+				if err := stream.Send(now); err != nil {
+					return err
+				}
+				told = now.Status
+			}
+			if !wait.Beat(ctx, healthPoll) {
+				return status.FromContextError(ctx.Err()).Err()
+			}
+		}
+	})
 }
 
 // A check is one line of /livez or /readyz.
 type check struct {
 	name string
-	run  func(context.Context) error
+	run  func() error
 }
 
 func (s *server) httpHandler(others http.Handler) http.Handler {
@@ -53,11 +101,11 @@ func (s *server) httpHandler(others http.Handler) http.Handler {
 	for path, checks := range map[string][]check{
 		// A replica that is fetching a file can serve no read of its own, and
 		// must not be restarted for it. The check keeps etcd's name for probes that use it.
-		"/livez": {{"serializable_read", func(context.Context) error { return nil }}},
+		"/livez": {{"serializable_read", func() error { return nil }}},
 		"/readyz": {
 			{"data_corruption", s.checkNotCorrupt},
-			{"serializable_read", func(ctx context.Context) error { return s.probe(ctx, replica.Serializable) }},
-			{"linearizable_read", func(ctx context.Context) error { return s.probe(ctx, replica.Linearizable) }},
+			{"serializable_read", func() error { return s.reads.Current(read.Serializable) }},
+			{"linearizable_read", func() error { return s.reads.Current(read.Linearizable) }},
 			{"non_learner", s.checkNotLearner},
 		},
 	} {
@@ -87,7 +135,7 @@ func serveVersion(w http.ResponseWriter, _ *http.Request) {
 
 func (s *server) serveHealth(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
-	reason := s.whyUnhealthy(r.Context(), query["exclude"], query.Get("serializable") == "true")
+	reason := s.whyUnhealthy(query["exclude"], query.Get("serializable") == "true")
 	code := http.StatusOK
 	if reason != "" {
 		code = http.StatusServiceUnavailable
@@ -96,7 +144,7 @@ func (s *server) serveHealth(w http.ResponseWriter, r *http.Request) {
 	respond(w, code, "application/json", fmt.Sprintf(`{"health":"%t","reason":%s}`, reason == "", quoted))
 }
 
-func (s *server) whyUnhealthy(ctx context.Context, excusedAlarms []string, serializable bool) string {
+func (s *server) whyUnhealthy(excusedAlarms []string, serializable bool) string {
 	alarms, err := s.localAlarms()
 	for _, alarm := range alarms {
 		if name := alarm.Alarm.String(); !slices.Contains(excusedAlarms, name) {
@@ -106,11 +154,8 @@ func (s *server) whyUnhealthy(ctx context.Context, excusedAlarms []string, seria
 	if !serializable && !s.replica.HasLeader() {
 		return "RAFT NO LEADER"
 	}
-	if err == nil && !serializable {
-		err = s.probe(ctx, replica.Linearizable)
-	}
 	if err == nil {
-		err = s.probe(ctx, replica.Serializable) // a peer may have answered the first
+		err = s.replica.Healthy(consistencyOf(serializable))
 	}
 	if err != nil {
 		return "RANGE ERROR:" + rpctypes.ErrorDesc(err)
@@ -127,7 +172,7 @@ func serveChecks(checks ...check) http.HandlerFunc {
 			if slices.Contains(query["exclude"], one.name) {
 				continue
 			}
-			if err := one.run(r.Context()); err != nil {
+			if err := one.run(); err != nil {
 				passed = false
 				fmt.Fprintf(&lines, "[-]%s failed: %s\n", one.name, rpctypes.ErrorDesc(err))
 			} else {
@@ -153,14 +198,7 @@ func respond(w http.ResponseWriter, code int, contentType, body string) {
 	_, _ = w.Write([]byte(body)) // nobody is left to tell
 }
 
-func (s *server) probe(ctx context.Context, consistency replica.Consistency) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	_, err := s.replica.Read(ctx, state.Server, &pb.RangeRequest{Key: []byte("health"), CountOnly: true}, consistency)
-	return err
-}
-
-func (s *server) checkNotCorrupt(context.Context) error {
+func (s *server) checkNotCorrupt() error {
 	alarms, err := s.localAlarms()
 	if slices.ContainsFunc(alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_CORRUPT }) {
 		return errors.New("alarm activated: CORRUPT")
@@ -168,7 +206,7 @@ func (s *server) checkNotCorrupt(context.Context) error {
 	return err
 }
 
-func (s *server) checkNotLearner(context.Context) error {
+func (s *server) checkNotLearner() error {
 	if s.replica.Status().Learner {
 		return errors.New("not supported for learner")
 	}

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -16,7 +16,13 @@ type kvService struct {
 }
 
 func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return read[*pb.RangeResponse](ctx, s.server, request, consistencyOf(request.Serializable))
+	if isHealthCheck(request) {
+		if err := s.replica.Healthy(read.Linearizable); err != nil {
+			return nil, err
+		}
+		request.Serializable = true // the file has just been found current
+	}
+	return query[*pb.RangeResponse](ctx, s.server, request, consistencyOf(request.Serializable))
 }
 
 func (s kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
@@ -29,7 +35,7 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 
 func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if state.ReadOnly(request) {
-		return read[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
+		return query[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
 	}
 	return write[*pb.TxnResponse](ctx, s.server, request)
 }
@@ -47,19 +53,20 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		}
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
 	}
-	view, err := s.replica.Pin(consistencyOf(request.Serializable))
-	if errors.Is(err, replica.ErrBehind) {
-		whole, err := s.Range(ctx, request)
-		if err != nil {
-			return err
-		}
-		return send(whole)
+	view, err := s.reads.Pin(consistencyOf(request.Serializable))
+	behind := errors.Is(err, read.ErrBehind)
+	if err == nil {
+		defer view.Release()
+		err = s.streams.servePinned(ctx, view.Expired(), func() error {
+			return state.RangeStream(ctx, view, s.credential(ctx), request, send)
+		})
 	}
+	if !behind && (!request.Serializable || !read.Provisional(err)) {
+		return err
+	}
+	whole, err := s.Range(ctx, request) // nothing has been sent yet
 	if err != nil {
 		return err
 	}
-	defer view.Release()
-	return s.streams.servePinned(ctx, view.Expired(), func() error {
-		return state.RangeStream(ctx, view, s.credential(ctx), request, send)
-	})
+	return send(whole)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -37,11 +38,12 @@ func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRe
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	return read[*pb.LeaseTimeToLiveResponse](ctx, s.server, request, replica.Linearizable)
+	reply, err := s.replica.TimeToLive(ctx, s.credential(ctx), request)
+	return signed[*pb.LeaseTimeToLiveResponse](s.server, reply, err)
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, request *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	return read[*pb.LeaseLeasesResponse](ctx, s.server, request, replica.Linearizable)
+	return query[*pb.LeaseLeasesResponse](ctx, s.server, request, read.Linearizable)
 }
 
 // LeaseKeepAlive answers in order. Requests that arrive while some are being
@@ -102,12 +104,12 @@ func (s leaseService) renewUnder(stream pb.Lease_LeaseKeepAliveServer, pace batc
 // and why not. Renewals enter the log without their credentials, so this is the
 // only check. It is a linearizable read: this replica's file may lack a revocation.
 func (s leaseService) renewable(ctx context.Context, pace batch.Pace, credential state.Credential, ids []int64) ([]int64, error) {
-	round := s.replica.AwaitRound(pace)
+	round := s.reads.AwaitRound(pace)
 	for tries := 1; round.Err != nil && tries < renewalRounds; tries++ {
-		round = s.replica.AwaitRound(pace)
+		round = s.reads.AwaitRound(pace)
 	}
 	for i, id := range ids {
-		_, err := s.replica.ReadAfter(ctx, round, credential, &pb.LeaseKeepAliveRequest{ID: id})
+		_, err := s.reads.ReadAfter(ctx, round, credential, &pb.LeaseKeepAliveRequest{ID: id})
 		if refused(err) {
 			err = lease.ErrCannotRenew
 		}

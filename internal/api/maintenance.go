@@ -11,8 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/replica"
-	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/storage/backup"
 )
 
@@ -21,32 +20,21 @@ type maintenanceService struct {
 	*server
 }
 
-// authorize guards a call that concerns this replica alone.
-func (s *server) authorize(ctx context.Context, may func(backend.Reader, state.Credential) error) error {
-	view := s.replica.PinLocal()
-	defer view.Release()
-	return replica.AsStatus(may(view, s.credential(ctx)))
-}
-
-// authorizeRoot is authorize for a call that a blank file, which has
-// authentication off whatever the cluster has, must not let through.
+// authorizeRoot guards a call that concerns this replica alone.
 func (s *server) authorizeRoot(ctx context.Context) error {
-	if s.replica.Blank() {
-		return replica.ErrBehind
-	}
-	return s.authorize(ctx, state.MayAdminister)
+	return replica.AsStatus(s.reads.MayAdminister(ctx, s.credential(ctx)))
 }
 
 func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.Action == pb.AlarmRequest_GET {
-		return read[*pb.AlarmResponse](ctx, s.server, request, replica.Linearizable)
+		return query[*pb.AlarmResponse](ctx, s.server, request, read.Linearizable)
 	}
 	return write[*pb.AlarmResponse](ctx, s.server, request)
 }
 
 func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	if err := s.authorize(ctx, state.MayObserve); err != nil {
-		return nil, err
+	if err := s.reads.MayObserve(ctx, s.credential(ctx)); err != nil {
+		return nil, replica.AsStatus(err)
 	}
 	alarms, err := s.localAlarms()
 	if err != nil {
@@ -63,6 +51,9 @@ func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 	if now.Leader == 0 {
 		reply.Errors = append(reply.Errors, rpctypes.ErrNoLeader.Error())
 	}
+	if !now.Ready || now.Transfer.Active {
+		reply.Errors = append(reply.Errors, rpctypes.ErrorDesc(read.ErrBehind))
+	}
 	for _, alarm := range alarms {
 		reply.Errors = append(reply.Errors, alarm.String())
 	}
@@ -70,18 +61,19 @@ func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 }
 
 func (s maintenanceService) Hash(ctx context.Context, request *pb.HashRequest) (*pb.HashResponse, error) {
-	return readLocal[*pb.HashResponse](ctx, s.server, request)
+	return hashLocal[*pb.HashResponse](ctx, s.server, request)
 }
 
 func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	return readLocal[*pb.HashKVResponse](ctx, s.server, request)
+	return hashLocal[*pb.HashKVResponse](ctx, s.server, request)
 }
 
-// readLocal reads this replica's file, however far behind it is.
-func readLocal[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
-	view := s.replica.PinLocal()
-	defer view.Release()
-	reply, err := state.Query(ctx, view, s.credential(ctx), request)
+// hashLocal hashes this replica's file, however far behind it is. Its caller is judged at the present.
+func hashLocal[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
+	if err := s.authorizeRoot(ctx); err != nil {
+		return none, err
+	}
+	reply, err := s.reads.Inspect(ctx, request)
 	return signed[R](s, reply, err)
 }
 

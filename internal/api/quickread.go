@@ -4,12 +4,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
 
-// keyRead is a call as a [replica.KeyRead].
+// keyRead is a call as a [read.KeyRead].
 type keyRead struct {
 	server  *server
 	call    *rpc.Stream
@@ -18,13 +18,13 @@ type keyRead struct {
 
 // quickRead takes a Range of one key's current value, without a goroutine.
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
-	read := &keyRead{server: s, call: call}
-	request := &read.request
+	k := &keyRead{server: s, call: call}
+	request := &k.request
 	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil ||
-		len(request.RangeEnd) > 0 || request.Revision > 0 {
+		len(request.RangeEnd) > 0 || request.Revision > 0 || isHealthCheck(request) {
 		return false
 	}
-	s.replica.ReadKey(paceOf(call), consistencyOf(request.Serializable), read)
+	s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
 	return true
 }
 
@@ -40,5 +40,5 @@ func (k *keyRead) Deliver() { k.call.Deliver() }
 
 // readsOneKey reports whether a request that quickRead does not take is held to the same time limit.
 func readsOneKey(encoded []byte, request proto.Message) bool {
-	return proto.Unmarshal(encoded, request) == nil && replica.IsOneKey(request)
+	return proto.Unmarshal(encoded, request) == nil && read.IsOneKey(request)
 }

@@ -37,7 +37,7 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {
-			watches.Handle(request)
+			watches.Handle(stream.Context(), request)
 		}
 		if errors.Is(err, io.EOF) {
 			return nil // the client has no more requests, but is still listening

@@ -57,8 +57,10 @@ func (a *auditor) drain() {
 	}
 }
 
-// sound reports whether this replica's file may still be used.
-func (r *Replica) sound() bool { return !r.auditor.diverged.Load() && r.life.Err() == nil }
+// sound reports whether this replica's file may be used.
+func (r *Replica) sound() bool {
+	return r.store.Backend.Checked() && !r.auditor.diverged.Load() && r.life.Err() == nil
+}
 
 // callAudits returns the chore in which the leader starts each audit.
 func (r *Replica) callAudits() chore {
@@ -107,7 +109,6 @@ func (r *Replica) audit(ctx context.Context) {
 // resign stops a replica whose state is wrong, so that it rejoins with the majority's.
 func (r *Replica) resign(ctx context.Context, own, agreed raftnode.Audit) {
 	r.auditor.diverged.Store(true)
-	r.ready.Store(false)
 	if r.node != nil {
 		r.HandOver()
 		ctx, cancel := context.WithTimeout(ctx, alarmLimit)

@@ -25,7 +25,7 @@ func (r *Replica) wireUpkeep() {
 func (r *Replica) keepHouse(ctx context.Context) {
 	chores := []chore{r.publish, r.upgrade.Tend, r.clearSpaceAlarm(), r.compactHistory(), r.callAudits()}
 	for pause := catchUpPause; wait.Beat(ctx, pause); {
-		if !r.ready.Load() {
+		if !r.reads.CaughtUp() {
 			continue
 		}
 		pause = choreInterval
@@ -40,7 +40,7 @@ func (r *Replica) keepHouse(ctx context.Context) {
 // catchUp runs read rounds until one finds this replica up to date, in case
 // no client asks for one. From then on, it has no use for a disk that was set aside.
 func (r *Replica) catchUp(ctx context.Context) {
-	for !r.AwaitRound(batch.Prompt).Here {
+	for !r.reads.AwaitRound(batch.Prompt).Here {
 		if !wait.Sleep(ctx, catchUpPause) {
 			return
 		}

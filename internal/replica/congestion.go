@@ -70,21 +70,21 @@ func (t *roundTimes) forgetQueue() {
 	t.lateSince = time.Time{}
 }
 
-// noteRound learns from a round that has its index, or has failed to get one.
-func (r *Replica) noteRound(round Round) {
+// NoteRound learns from a round that has its index, or has failed to get one.
+func (r readLoad) NoteRound(took time.Duration, failed bool) {
 	now, congested := time.Now(), r.congested(health.LateRounds)
 	if !congested && !r.health.InTouch() {
 		r.roundTimes.forgetQueue()
 		return
 	}
 	way, _ := r.routes.Get()
-	queued, lateFor := r.roundTimes.note(way.Leader, now.Sub(round.opened), round.Err != nil, now)
+	queued, lateFor := r.roundTimes.note(way.Leader, took, failed, now)
 	if lateFor >= lateBeats*r.config.HeartbeatInterval {
 		r.health.NoteLate(health.LateRounds)
 	}
 	if !congested {
 		queued = 0
-	} else if round.Err != nil {
+	} else if failed {
 		r.health.NoteLate(health.LateRenewals) // those that the network drops are never seen here
 	}
 	r.throttle.note(onLinks, queued-lateRound+slowDelay, now)
@@ -96,8 +96,8 @@ func (r *Replica) renewalsCongested() bool {
 	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
 }
 
-// refusal returns the error for a read that failed for this reason.
-func (r *Replica) refusal(why error) error {
+// Refusal returns the error for a read that failed for this reason.
+func (r readLoad) Refusal(why error) error {
 	if r.congested(health.LateRounds) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}

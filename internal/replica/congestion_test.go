@@ -19,7 +19,7 @@ func TestRoundsAreLateOnlyBesideTheQuickest(t *testing.T) {
 	}
 	const near, far = time.Millisecond, 160 * time.Millisecond
 	storetest.Equal(t, "a distant leader", lateFor(far, time.Minute, false), 0)
-	storetest.Equal(t, "rounds that fail", lateFor(indexLimit, time.Second, true), time.Second)
+	storetest.Equal(t, "rounds that fail", lateFor(220*time.Millisecond, time.Second, true), time.Second)
 	storetest.Equal(t, "a near leader", lateFor(near, time.Second, false), 0)
 	storetest.Equal(t, "a queue on the way to it", lateFor(far, time.Second, false), time.Second)
 	storetest.Equal(t, "a way that has become longer for good", lateFor(far, 2*quickestPeriod+time.Second, false), 0)

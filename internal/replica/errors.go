@@ -7,8 +7,7 @@ import (
 )
 
 var (
-	// ErrBehind refuses a read that this replica cannot prove right.
-	ErrBehind   = status.Error(codes.Unavailable, "swapline: this replica is catching up")
+	errNoVote   = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
 	errNoBackup = status.Error(codes.Unavailable,
 		"swapline: this replica cannot prove that its state is current: back up another, or stop this one and copy its storage file")
 	// errUnknown is the answer to a write that may or may not take effect. Its

@@ -45,8 +45,11 @@ func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 	return results[0].Err
 }
 
-// timeToLive asks the leader, for the same reason.
-func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
+// leaderPatience is how long TimeToLive looks for a leader: about as long as a read does.
+const leaderPatience = 220 * time.Millisecond
+
+// TimeToLive asks the leader, since only its timers count.
+func (r *Replica) TimeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
 	command, err := state.Request(c, req)
 	if err != nil {
 		return nil, err
@@ -54,13 +57,13 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 	var result state.Result
 	err = r.run(ctx, errand{
 		repeatable: true,
-		patience:   indexLimit,
+		patience:   leaderPatience,
 		here: func(ctx context.Context) error {
-			round := r.AwaitRound(batch.Prompt)
+			round := r.reads.AwaitRound(batch.Prompt)
 			if !round.Here {
 				return raftnode.ErrNotLeader
 			}
-			result.Reply, result.Err = r.query(ctx, c, req)
+			result.Reply, result.Err = r.reads.ReadAfter(ctx, round, c, req)
 			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {
 				if left, timed := r.timers.Remaining(req.ID); timed {
 					reply.TTL = int64(left / time.Second)

@@ -11,18 +11,18 @@ import (
 // lets a follower apply a compaction that has just been acknowledged. One that is
 // behind or cut off goes ahead without it, since it may need the room.
 func (r *Replica) Defragment(ctx context.Context) error {
-	r.AwaitRound(batch.Prompt)
+	r.reads.AwaitRound(batch.Prompt)
 	return AsStatus(r.store.Backend.Defragment(ctx))
 }
 
 // Checkpoint pins a whole file, for a backup. It has every write acknowledged
 // before the call: a replica that is cut off would hand out old ones unnoticed.
 func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
-	round := r.awaitIndex(batch.Prompt)
-	if round.Err != nil || !r.sound() {
+	index, err := r.reads.AwaitIndex(batch.Prompt)
+	if err != nil || !r.sound() {
 		return nil, errNoBackup
 	}
-	if err := r.store.Applier.Await(ctx, round.Index); err != nil {
+	if err := r.store.Applier.Await(ctx, index); err != nil {
 		return nil, AsStatus(err)
 	}
 	checkpoint, err := r.store.Backend.Checkpoint(ctx)

@@ -38,7 +38,7 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 			return err
 		},
 	})
-	r.reach(result.Index)
+	r.reads.ShowWrite(result.Index)
 	return result, err
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	readRounds, refusedReads, forwardedReads, forwardedWrites prometheus.Counter
-	audits, disputedAudits, throttledWrites, shortcuts        prometheus.Counter
+	forwardedReads, forwardedWrites                    prometheus.Counter
+	audits, disputedAudits, throttledWrites, shortcuts prometheus.Counter
 }
 
 func newMetrics(r *Replica) metrics {
@@ -24,9 +24,7 @@ func newMetrics(r *Replica) metrics {
 	declare.GaugeFunc("swapline_lease_slowdown", "How many times slower than real time leases age, since renewals are late.",
 		func() float64 { return float64(r.leaseSlowdown()) })
 	return metrics{
-		readRounds:      declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		shortcuts:       declare.Counter("swapline_read_round_shortcuts_total", "Read indexes that came straight from the voter above the upstream."),
-		refusedReads:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		throttledWrites: declare.Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor or the network."),
 		audits:          declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
 		disputedAudits:  declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from the majority's."),

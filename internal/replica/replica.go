@@ -1,12 +1,9 @@
-// Package replica wires one replica together, and decides for each request
-// whether to answer it here, forward it or refuse it.
+// Package replica wires one replica together, and takes its writes to the
+// leader. Package read decides the calls that change nothing.
 //
 // Invariants:
-//  1. A read pins one view and reads nothing else.
-//  2. After a start, nothing is served from the file until the replica has
-//     caught up once, so the revision that it shows never goes back.
-//  3. A write is only sent again after a definite refusal.
-//  4. Every error that leaves the package is a gRPC status.
+//  1. A write is only sent again after a definite refusal.
+//  2. Every error that leaves the package is a gRPC status.
 package replica
 
 import (
@@ -28,7 +25,7 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/memory"
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -43,8 +40,6 @@ var ErrRejoin = errors.New("the disk was set aside")
 // source is where a replica's committed entries come from.
 type source interface {
 	Run(context.Context) error
-	// Helpers returns other replicas that can answer reads while this one is behind.
-	Helpers() []peer.Address
 	// AgreedAudit returns the hash that a majority of the voters has.
 	AgreedAudit(own raftnode.Audit) (agreed raftnode.Audit, disputed int)
 }
@@ -68,7 +63,6 @@ type Replica struct {
 	feeds   *follow.Server
 	auditor *auditor
 	upgrade *upkeep.Upgrade
-	budget  *state.Budget
 	metrics metrics
 
 	// life ends when the replica stops, and its cause says why.
@@ -78,9 +72,8 @@ type Replica struct {
 	peerPort      context.Context
 	closePeerPort context.CancelFunc
 
-	reads      *batch.Batcher[reader]
-	localReads *batch.Batcher[KeyRead]
-	writes     *batch.Batcher[write]
+	reads  *read.Reader
+	writes *batch.Batcher[write]
 	// writeBytes is the weight of the writes that are not yet answered.
 	writeBytes  atomic.Int64
 	writeBudget int64
@@ -88,23 +81,14 @@ type Replica struct {
 	throttle    throttle
 	shortcut    shortcut
 	roundTimes  roundTimes
-	coldReads   coldReads
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
-	// ready is set once the replica has caught up.
-	ready atomic.Bool
-	// missed is the last index that the applier did not reach in time.
-	missed atomic.Uint64
-	// turn spreads forwarded reads over the helpers.
-	turn atomic.Uint64
-	// forwarding counts the calls that are out with helpers.
-	forwarding atomic.Int64
 }
 
 // Open opens the data directory and the peer port. It does not wait for peers.
 // The caller must then call Run.
 func Open(config Config) (_ *Replica, err error) {
-	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor(), budget: state.NewBudget()}
+	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor()}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	r.peerPort, r.closePeerPort = context.WithCancel(r.life)
 	dir, err := datadir.Open(config.DataDir)
@@ -129,15 +113,10 @@ func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
 	r.health = newJudge(c, r.store, r.routes)
-	r.reads = batch.New(batch.Spacing{Prompt: readSpacing, Relaxed: r.thrift() * readSpacing}, r.runReadRound)
 	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
-	r.localReads = batch.New(batch.Spacing{}, r.runLocalReads)
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: r.thrift() * 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
 		Commit: r.commitRenewals, SlowElsewhere: r.renewalsCongested, Logger: c.Logger, Metrics: c.Metrics,
-	})
-	r.watches = watch.NewHub(watch.Options{
-		Pin: r.PinLocal, Ready: r.ready.Load, ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity {
@@ -149,6 +128,14 @@ func (r *Replica) wire() error {
 		ServerTLS:       c.PeerServerTLS, ClientTLS: c.PeerClientTLS, LocalUser: c.PeerLocalUser, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.wireUpkeep()
+	r.reads = read.New(r.life, read.Options{
+		Store: r.store, Sound: r.sound, Network: r.network, Upstream: upstream{r}, Load: readLoad{r},
+		ReadReplica: len(c.Follow) > 0, Thrift: r.thrift(), Forwarded: r.metrics.forwardedReads, Metrics: c.Metrics,
+	})
+	r.watches = watch.NewHub(watch.Options{
+		Pin: r.PinLocal, Ready: r.reads.CaughtUp, Revision: r.reads.Revision, MayRead: r.reads.MayRead,
+		ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
+	})
 	r.servePeers()
 	if len(c.Follow) > 0 {
 		r.wireReadReplica()
@@ -251,11 +238,9 @@ func (r *Replica) Run(ctx context.Context) error {
 		r.stop(nil)
 	case <-r.life.Done():
 	}
-	r.ready.Store(false)
 	tasks.Wait()
 	r.auditor.drain()
-	r.reads.Wait()
-	r.localReads.Wait()
+	r.reads.Drain()
 	r.writes.Wait()
 	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {
 		return r.close(cause)
@@ -287,6 +272,9 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 	}
 	return ErrRejoin
 }
+
+// Reads decides the calls that change nothing.
+func (r *Replica) Reads() *read.Reader { return r.reads }
 
 // Renewer takes this replica's keep-alives.
 func (r *Replica) Renewer() *lease.Renewer { return r.renewer }

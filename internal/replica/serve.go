@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
@@ -19,8 +21,8 @@ type callHandler func(ctx context.Context, body []byte) ([]byte, error)
 // servePeers registers what this replica does for others.
 func (r *Replica) servePeers() {
 	for method, handler := range map[peer.Method]callHandler{
-		peer.CallRead:          r.serveRead,
-		peer.CallReadKeys:      r.serveKeyReads,
+		peer.CallRead:          r.reads.ServeRead,
+		peer.CallReadKeys:      r.reads.ServeKeyReads,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallEvents:        r.serveExcerpt,
@@ -48,7 +50,7 @@ func (r *Replica) servePeers() {
 
 // mayDonate waits until this replica's file is as new as a peer needs.
 func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
-	if !r.awaitApplied(ctx, minIndex, r.config.ElectionTimeout) || !r.sound() {
+	if !r.reads.Reaches(ctx, minIndex, r.config.ElectionTimeout) {
 		return errors.New("this replica is behind too")
 	}
 	return nil
@@ -67,42 +69,12 @@ func (r *Replica) forLeader(handler callHandler) callHandler {
 }
 
 func (r *Replica) serveReadIndex(ctx context.Context, _ []byte) ([]byte, error) {
-	round := r.awaitIndex(batch.PaceOf(ctx))
-	return binary.BigEndian.AppendUint64(nil, round.Index), round.Err
-}
-
-// serveRead answers from this replica's own file or not at all.
-func (r *Replica) serveRead(ctx context.Context, body []byte) ([]byte, error) {
-	command, err := r.reachIndexIn(ctx, body)
-	if err != nil {
-		return nil, err
-	}
-	c, req, err := state.Command(command).Decode()
-	if err != nil {
-		return nil, err
-	}
-	reply, err := r.query(ctx, c, req)
-	if interrupted(err) || !r.sound() {
-		return nil, ErrBehind
-	}
-	return state.Result{Reply: reply, Err: err}.AppendBinary(nil)
-}
-
-// reachIndexIn waits for the index that a forwarded read starts with, and returns what follows it.
-func (r *Replica) reachIndexIn(ctx context.Context, body []byte) ([]byte, error) {
-	var index uint64
-	n, err := binary.Decode(body, binary.BigEndian, &index)
-	if err != nil {
-		return nil, err
-	}
-	if r.store.Applier.Applied() < index && !r.awaitApplied(ctx, index, helperLimit) {
-		return nil, ErrBehind
-	}
-	return body[n:], nil
+	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
+	return binary.BigEndian.AppendUint64(nil, index), err
 }
 
 func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) {
-	commands, err := splitList[state.Command](body)
+	commands, err := peer.SplitList[state.Command](body)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +98,7 @@ func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) 
 			return nil, errUnknown
 		}
 	}
-	return appendList(nil, encoded), nil
+	return peer.AppendList(nil, encoded), nil
 }
 
 // serveRenew takes lease IDs of 8 bytes each, and one byte more if nobody has authorised them.
@@ -159,6 +131,10 @@ func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	reply, err := r.Read(ctx, c, req, Linearizable)
-	return state.Result{Reply: reply, Err: err}.AppendBinary(nil)
+	ttl, ok := req.(*pb.LeaseTimeToLiveRequest)
+	if !ok {
+		return nil, errors.New("not a request for a lease's time to live")
+	}
+	reply, err := r.TimeToLive(ctx, c, ttl)
+	return state.Result{Reply: reply, Err: AsStatus(err)}.AppendBinary(nil)
 }

@@ -45,29 +45,23 @@ func (s *shortcut) rest(now time.Time) {
 	s.next = now.Add(shortcutRest)
 }
 
-// roundIndex finds the index for a round of so many reads, by the shortcut if it can.
-func (r *Replica) roundIndex(reads int, info batch.Info) (uint64, error) {
-	way, _ := r.routes.Get()
-	if way.Voter.URL == "" || reads < shortcutCrowd || time.Since(info.Opened) > indexLimit-shortcutLimit || !r.shortcut.take(time.Now()) {
-		return r.readIndex(info)
+// tryShortcut finds the index for a round of so many reads, if that may ask the voter and it answers.
+func (u upstream) tryShortcut(ctx context.Context, reads int, pace batch.Pace) (uint64, bool) {
+	way, _ := u.routes.Get()
+	if way.Voter.URL == "" || reads < shortcutCrowd {
+		return 0, false
 	}
-	ctx, cancel := context.WithTimeout(r.life, shortcutLimit)
+	limit := max(shortcutLimit, u.Distance())
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) < limit || !u.shortcut.take(time.Now()) {
+		return 0, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	index, err := r.askIndex(ctx, way.Voter, info.Pace)
+	index, err := u.askIndex(ctx, way.Voter, pace)
 	if err != nil {
-		r.shortcut.rest(time.Now())
-		return r.readIndex(info)
+		u.shortcut.rest(time.Now())
+		return 0, false
 	}
-	r.metrics.shortcuts.Inc()
-	return index, nil
-}
-
-// awaitFeed waits, until indexLimit, on a read replica that follows closely. Its
-// only helper is its upstream, and a feed is usually late because that is busy.
-// Passing reads up would then make it later still.
-func (r *Replica) awaitFeed(round Round) {
-	if applied := r.store.Applier.Applied(); r.follower != nil && round.Err == nil &&
-		applied < round.Index && applied >= r.missed.Load() && r.follower.Position().Current {
-		r.awaitApplied(r.life, round.Index, indexLimit-time.Since(round.opened))
-	}
+	u.metrics.shortcuts.Inc()
+	return index, true
 }

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"slices"
+
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 )
@@ -30,7 +34,7 @@ func (r *Replica) Status() Status {
 	way, _ := r.routes.Get()
 	s := Status{
 		Name: r.config.Name, Cluster: id.Cluster, Member: id.Member, Leader: way.Leader, Term: way.Term,
-		ReadReplica: r.node == nil, Ready: r.ready.Load(),
+		ReadReplica: r.node == nil, Ready: r.reads.CaughtUp(),
 		Committed: mark.Index, Applied: mark.Index, Revision: mark.Revision, Quota: r.config.Quota,
 		Transfer: r.store.Receiver.Progress(), Swaps: r.store.Backend.History(),
 	}
@@ -49,8 +53,19 @@ func (r *Replica) mark() backend.Mark {
 	return view.Mark()
 }
 
-// Blank reports whether this replica has no state yet. Once false, it stays so.
-func (r *Replica) Blank() bool { return r.store.Applier.Applied() == 0 }
+// Healthy returns nil if tools may count on this replica: it can answer from its own
+// file, and it votes if it is meant to. It takes no longer than a read of one key.
+func (r *Replica) Healthy(consistency read.Consistency) error {
+	if err := r.reads.Current(consistency); err != nil || r.node == nil {
+		return err
+	}
+	members, _, err := r.store.Members()
+	id := r.store.Identity().Member
+	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == id && (!m.Learner || !m.WantsVote) }) {
+		return errNoVote
+	}
+	return AsStatus(err)
+}
 
 // Identity returns what goes into every response's header.
 func (r *Replica) Identity() (cluster, member, term uint64) {

@@ -64,7 +64,7 @@ func TestRefusalsAreKeptBackOnlySoonAfterTheSocketsWereSlow(t *testing.T) {
 	expect("with time to spare", 0, 0)
 	th.note(inSockets, 2*slowDelay, now)
 	expect("a new read", 0, refusalDelay)
-	expect("a read that has waited", indexLimit, 0)
+	expect("a read that has waited", 220*time.Millisecond, 0)
 	now = now.Add(2 * shortFor)
 	expect("later", 0, 0)
 }

@@ -20,7 +20,7 @@ const (
 func (r *Replica) tidy(ctx context.Context) {
 	for pause := tidyInterval; wait.Sleep(ctx, pause/2+rand.N(pause)); {
 		pause = tidyInterval
-		if !r.ready.Load() || !r.store.Backend.Fragmented() {
+		if !r.reads.CaughtUp() || !r.store.Backend.Fragmented() {
 			continue
 		}
 		if err := r.defragmentInTurn(ctx); err != nil && ctx.Err() == nil {

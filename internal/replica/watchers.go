@@ -7,6 +7,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/watch"
 )
 
@@ -20,13 +21,10 @@ func (r *Replica) tendWatchers(ctx context.Context) {
 // watchCluster implements [watch.Cluster].
 type watchCluster struct{ *Replica }
 
-func (c watchCluster) Committed() (uint64, error) {
-	round := c.awaitIndex(batch.Prompt)
-	return round.Index, round.Err
-}
+func (c watchCluster) Committed() (uint64, error) { return c.reads.AwaitIndex(batch.Prompt) }
 
 func (c watchCluster) Applied(ctx context.Context, index uint64, limit time.Duration) bool {
-	return c.awaitApplied(ctx, index, limit)
+	return c.reads.Reaches(ctx, index, limit)
 }
 
 func (c watchCluster) Transferring() bool { return c.store.Receiver.Progress().Active }
@@ -34,12 +32,12 @@ func (c watchCluster) Transferring() bool { return c.store.Receiver.Progress().A
 func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
 	hop := 0
 	if from.Upstream {
-		hop = maxHops - 1
+		hop = read.MaxHops - 1
 	}
-	helper, ok := c.pickHelper(from.Turn, hop)
+	helper, ok := upstream(c).Helper(from.Turn, hop)
 	body, err := binary.Append(nil, binary.BigEndian, want)
-	if err != nil || !ok {
-		return nil, ErrBehind
+	if err != nil || !ok || !c.sound() { // watchers that borrow also read the file
+		return nil, read.ErrBehind
 	}
 	ctx, cancel := context.WithTimeout(ctx, excerptLimit)
 	defer cancel()
@@ -57,8 +55,8 @@ func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, AsStatus(err)
 	}
-	if !r.ready.Load() || !r.sound() {
-		return nil, ErrBehind
+	if !r.reads.CaughtUp() {
+		return nil, read.ErrBehind
 	}
 	return excerpt, nil
 }

@@ -194,15 +194,14 @@ func (r *Replica) attempt(writes []write, send func([]state.Command) ([]state.Re
 	if err != nil {
 		return writes, err
 	}
-	// As on etcd, a client that goes on to read or watch here should find its
-	// write. The entry is only a moment behind the reply, unless this replica lags.
+	// A client that goes on to read or watch here must find its write.
 	var newest uint64
 	for i, w := range writes {
 		if !w.relayed {
 			newest = max(newest, results[i].Index)
 		}
 	}
-	r.reach(newest)
+	r.reads.ShowWrite(newest)
 
 	again := writes[:0]
 	for i, w := range writes {
@@ -217,11 +216,11 @@ func (r *Replica) attempt(writes []write, send func([]state.Command) ([]state.Re
 
 func (r *Replica) forwardWrites(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]state.Result, error) {
 	r.metrics.forwardedWrites.Add(float64(len(commands)))
-	reply, err := r.network.Call(ctx, to, peer.CallWrite, appendList(r.callHeader(pace), commands))
+	reply, err := r.network.Call(ctx, to, peer.CallWrite, peer.AppendList(r.callHeader(pace), commands))
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := splitList[[]byte](reply)
+	encoded, err := peer.SplitList[[]byte](reply)
 	if err != nil || len(encoded) != len(commands) {
 		return nil, errUnknown
 	}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
@@ -34,7 +35,7 @@ func BenchmarkWrite(b *testing.B) {
 					prefix = fmt.Sprintf("machine/%06d+/", i)
 				}
 				create := &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + "\xff")}
-				f.hub.Open(countingSink{pending: &pending}).Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+				f.hub.Open(countingSink{pending: &pending}).Handle(context.Background(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 			}
 			pending.Wait()
 			perStream := (liveHeap() - before) / float64(streams)
@@ -95,7 +96,7 @@ func BenchmarkReplay(b *testing.B) {
 				for i := range watchers {
 					create := &pb.WatchCreateRequest{Key: fmt.Append(nil, i, "/"), RangeEnd: fmt.Append(nil, i, "0"), StartRevision: int64(2 + i*revisions)}
 					stream := f.hub.Open(&replaySink{left: revisions * each * valueBytes, filled: &filled})
-					stream.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+					stream.Handle(context.Background(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 					go func() { filled.Wait(); stream.Close() }()
 				}
 				filled.Wait()

@@ -122,7 +122,7 @@ func (d *delivery) finish() {
 	sent := 0
 	for _, w := range d.takers {
 		w.stream.out.queue.Push(message{
-			watchID: w.id, revision: d.hub.head, events: w.events, bytes: w.bytes, mayFragment: w.mayFragment,
+			watchID: w.id, revision: w.delivered(), events: w.events, bytes: w.bytes, mayFragment: w.mayFragment,
 		})
 		sent += len(w.events)
 		w.events, w.bytes, w.heard = nil, 0, true

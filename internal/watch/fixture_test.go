@@ -31,6 +31,7 @@ type fixture struct {
 	t        testing.TB
 	hub      *Hub
 	notReady atomic.Bool
+	shown    atomic.Int64 // a revision that a peer has given a client
 
 	mu     sync.Mutex
 	frozen *backend.View // all that the hub can see while it lags
@@ -39,6 +40,7 @@ type fixture struct {
 func newFixture(t testing.TB, progressInterval time.Duration) *fixture {
 	f := &fixture{Store: statetest.New(t), t: t}
 	f.hub = NewHub(Options{
+		Revision: f.revision, MayRead: f.mayRead,
 		Pin: f.pin, Ready: func() bool { return !f.notReady.Load() }, ProgressInterval: progressInterval,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
@@ -66,6 +68,23 @@ func (f *fixture) pin() *backend.View {
 	}
 	f.frozen.Retain()
 	return f.frozen
+}
+
+func (f *fixture) revision() int64 {
+	view := f.pin()
+	defer view.Release()
+	return max(view.Mark().Revision, f.shown.Load())
+}
+
+// mayRead judges by the whole store, as a peer would.
+func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte) (bool, error) {
+	view := f.Pin()
+	defer view.Release()
+	rights, err := state.RightsOf(view, c)
+	if err != nil {
+		return true, err
+	}
+	return true, rights.MayRead(key, end)
 }
 
 // lag hides further writes from the hub, until swap.
@@ -169,7 +188,7 @@ func (c *client) End(reason error) {
 }
 
 func (c *client) request(request *pb.WatchCreateRequest) {
-	c.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+	c.Handle(context.Background(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }
 
 func (c *client) watch(request *pb.WatchCreateRequest) *pb.WatchResponse {
@@ -183,11 +202,11 @@ func (c *client) watch(request *pb.WatchCreateRequest) *pb.WatchResponse {
 }
 
 func (c *client) askProgress() {
-	c.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	c.Handle(context.Background(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 }
 
 func (c *client) cancel(id int64) {
-	c.Handle(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}})
+	c.Handle(context.Background(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}})
 }
 
 func (c *client) next() *pb.WatchResponse {

@@ -11,6 +11,7 @@
 //     revision at a time, so there is no gap and no repeat. A cursor below the
 //     compaction floor ends as compacted.
 //  3. Events, progress and cancellations share the outbox, so none overtakes another.
+//     While a watcher lasts, no header claims a revision whose events are yet to come.
 //  4. The head never passes a change of permissions before every watcher that
 //     it concerns has been checked against it.
 //  5. The applier never waits for the hub, nor the hub for a client.
@@ -46,6 +47,11 @@ type Options struct {
 	Pin func() *backend.View
 	// Ready is false while nothing may be served from the file. Streams are refused meanwhile, unless a peer lends their events.
 	Ready func() bool
+	// Revision is the newest that the replica holds or has shown. A watch "from now" starts after it.
+	Revision func() int64
+	// MayRead judges a new watcher by the replica's present, which the file may lack.
+	// If decided is false it is asked again, since clients take a refusal as final.
+	MayRead func(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error)
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
 	Logger           *slog.Logger
@@ -61,7 +67,6 @@ type Hub struct {
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	queuedBytes atomic.Int64 // in all outboxes
-	reported    atomic.Int64 // the newest revision that this replica has told a client of
 
 	// Owned by Run.
 	head     int64 // every watcher that is not behind has had everything up to here
@@ -100,14 +105,6 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 	}
 	published := batch{view: view, events: slices.Clone(fx.Events), authChanged: fx.AuthChanged, recheck: slices.Clone(fx.Recheck)}
 	h.inbox.put(func(w *work) { w.add(published) })
-}
-
-// Reported notes a revision that this replica is telling a client of. A peer may
-// have given that answer, and a watch "from now" must still start after it.
-func (h *Hub) Reported(revision int64) {
-	for known := h.reported.Load(); known < revision && !h.reported.CompareAndSwap(known, revision); {
-		known = h.reported.Load()
-	}
 }
 
 // Swapped tells the hub that the applier has installed another file.

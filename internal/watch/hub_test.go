@@ -58,7 +58,7 @@ func TestCancelledWatcherHearsNoMore(t *testing.T) {
 func TestWatchFromNowSkipsAWriteThatAPeerAnswered(t *testing.T) {
 	f := newFixture(t, 0)
 	f.lag()
-	f.hub.Reported(f.Do(put("a", "before")).Revision)
+	f.shown.Store(f.Do(put("a", "before")).Revision)
 	c := f.connect(nobody)
 	c.watch(key("a"))
 	f.Do(put("a", "after"))
@@ -151,8 +151,8 @@ func TestPassEndsWhenItsWatchersAreFullThoughOthersLieAhead(t *testing.T) {
 	f.connect(nobody).watch(key("quiet")) // so that the hub has a head
 	f.hub.await(func() {
 		full, ahead := f.connect(nobody), f.connect(nobody)
-		full.create(nobody, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-		ahead.create(nobody, &pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
+		full.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+		ahead.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
 		if f.hub.catchUp(); !ahead.watchers[0].behind {
 			t.Error("the pass read on through revisions that no watcher could take")
 		}
@@ -176,7 +176,7 @@ func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
 				t.Error("the first replay got no further")
 				return
 			}
-			c.create(nobody, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
+			c.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
 			f.hub.catchUp()
 			if newcomer := c.watchers[int64(passes+1)]; passes > 0 {
 				f.hub.remove(newcomer)

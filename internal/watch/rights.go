@@ -1,14 +1,17 @@
 package watch
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // dependents finds the streams whose rights come from a user or a role, so that
@@ -34,9 +37,43 @@ func (d dependents) set(s *Stream, rights state.Rights) {
 	}
 }
 
-// authorize decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
-func (s *Stream) authorize(r backend.Reader, credential state.Credential, w *watcher) error {
-	rights, err := state.RightsOf(r, credential)
+// judgePause spaces the attempts to establish a new watcher's rights.
+const judgePause = 100 * time.Millisecond
+
+// A verdict says whether a credential may have a new watcher.
+type verdict struct {
+	credential state.Credential
+	denial     error
+}
+
+// judge decides on a new watcher by the credential as it is now, so a stream does not outlive
+// its token. Open watchers are checked against the file, so a grant is waited for until it is there.
+func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte) verdict {
+	for {
+		if decided, denial := h.opts.MayRead(ctx, c, key, end); decided && (denial != nil || h.fileAllows(c, key, end) == nil) {
+			return verdict{c, denial}
+		}
+		if !wait.Sleep(ctx, judgePause) {
+			return verdict{c, ctx.Err()}
+		}
+	}
+}
+
+func (h *Hub) fileAllows(c state.Credential, key, end []byte) error {
+	view := h.opts.Pin()
+	defer view.Release()
+	rights, err := state.RightsOf(view, c)
+	if err != nil {
+		return err
+	}
+	return rights.MayRead(key, end)
+}
+
+// authorize ties a new watcher to the rights in the file, so that it ends with them.
+func (s *Stream) authorize(credential state.Credential, w *watcher) error {
+	view := s.hub.opts.Pin()
+	defer view.Release()
+	rights, err := state.RightsOf(view, credential)
 	if err != nil {
 		return err
 	}
@@ -104,13 +141,17 @@ func (h *Hub) recheck(streams map[*Stream]struct{}) {
 	view := h.opts.Pin() // the newest, since a watcher may have been created by rights that the batch lacks
 	defer view.Release()
 	for s := range streams {
-		switch err := s.stillPermitted(view); {
-		case err == nil:
-		case s.out.sink.Resumes():
-			s.move()
-		default:
-			s.finish(err)
+		if err := s.stillPermitted(view); err != nil {
+			s.loseRights(err)
 		}
+	}
+}
+
+func (s *Stream) loseRights(why error) {
+	if s.out.sink.Resumes() {
+		s.move()
+	} else {
+		s.finish(why)
 	}
 }
 

@@ -1,13 +1,13 @@
 package watch
 
 import (
+	"context"
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (
@@ -71,18 +71,19 @@ func (h *Hub) Open(sink Sink) *Stream {
 	return s
 }
 
-// Handle takes one request. It blocks while the client is not reading its responses.
-func (s *Stream) Handle(request *pb.WatchRequest) {
+// Handle takes one request. Until ctx ends, it blocks while the client is not
+// reading its responses, and while a new watcher's rights cannot be established.
+func (s *Stream) Handle(ctx context.Context, request *pb.WatchRequest) {
 	s.out.queue.WaitBelow(maxUnsent)
-	var credential state.Credential
-	if request.GetCreateRequest() != nil {
-		credential = s.out.sink.Credential()
+	var judged verdict
+	if create := request.GetCreateRequest(); create != nil {
+		judged = s.hub.judge(ctx, s.out.sink.Credential(), keyOf(create), create.RangeEnd)
 	}
 	s.hub.inbox.postWhenRoom(func() {
 		switch {
 		case s.leaving || s.out.closed.Load():
 		case request.GetCreateRequest() != nil:
-			s.create(credential, request.GetCreateRequest())
+			s.create(judged, request.GetCreateRequest())
 		case request.GetCancelRequest() != nil:
 			if w := s.watchers[request.GetCancelRequest().WatchId]; w != nil {
 				w.cancel(newResponse(w.id, s.hub.head))
@@ -103,32 +104,38 @@ func (s *Stream) reply(response *pb.WatchResponse) {
 	s.out.queue.Push(message{control: response})
 }
 
-func (s *Stream) create(credential state.Credential, request *pb.WatchCreateRequest) {
-	view := s.hub.opts.Pin()
-	defer view.Release()
-	now := max(view.Mark().Revision, s.hub.head, s.hub.reported.Load())
+func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
+	now := max(s.hub.opts.Revision(), s.hub.head)
 	response := newResponse(noWatchID, now)
 	response.Created = true
 	w := s.newWatcher(request, now)
-	if err := s.mayCreate(view, credential, w); err != nil {
+	if err := s.mayCreate(judged, w); err != nil {
 		s.refuse(response, err)
+		return
+	}
+	if err := s.authorize(judged.credential, w); err != nil { // the file has moved on since the verdict
+		s.loseRights(err)
 		return
 	}
 	if w.id == 0 {
 		w.id = s.freeID()
 	}
-	response.WatchId = w.id
+	// Some clients resume after the last header, this one included.
+	response.WatchId, response.Header.Revision = w.id, min(now, w.next-1)
 	s.reply(response)
 	s.hub.add(w)
 }
 
-func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher {
-	key := request.Key
-	if len(key) == 0 {
-		key = []byte{0}
+func keyOf(request *pb.WatchCreateRequest) []byte {
+	if len(request.Key) == 0 {
+		return []byte{0}
 	}
+	return request.Key
+}
+
+func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher {
 	w := &watcher{
-		span: spanOf(key, request.RangeEnd), oneKey: len(request.RangeEnd) == 0,
+		span: spanOf(keyOf(request), request.RangeEnd), oneKey: len(request.RangeEnd) == 0,
 		stream: s, id: request.WatchId,
 		next: request.StartRevision, firstProgress: request.StartRevision,
 		prevKV: request.PrevKv, mayFragment: request.Fragment, wantsProgress: request.ProgressNotify,
@@ -143,12 +150,12 @@ func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher 
 	return w
 }
 
-func (s *Stream) mayCreate(r backend.Reader, credential state.Credential, w *watcher) error {
+func (s *Stream) mayCreate(judged verdict, w *watcher) error {
 	if w.next < 0 {
 		return rpctypes.ErrCompacted
 	}
-	if err := s.authorize(r, credential, w); err != nil {
-		return err
+	if judged.denial != nil {
+		return judged.denial
 	}
 	if w.empty() {
 		return errEmptyRange
@@ -177,6 +184,14 @@ func (s *Stream) reportProgress() {
 	if len(s.watchers) > 0 {
 		s.reply(newResponse(noWatchID, s.hub.head))
 	}
+}
+
+// delivered returns the revision through which all of the watcher's events are in its outbox.
+func (w *watcher) delivered() int64 {
+	if w.behind {
+		return w.next - 1
+	}
+	return w.stream.hub.head
 }
 
 // current reports whether progress at the hub's head would be true of this watcher.

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -15,8 +18,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/status"
 )
 
 // probeTimeout bounds one question to a node that may be frozen or cut off.
@@ -57,11 +64,47 @@ func (n *Node) disconnect() {
 	}
 }
 
-// Status asks the node for its term, leader, indexes and file size.
+// Status asks the node for its term, leader, indexes and file size. A node that cannot
+// tell who may know that, as after a start without a leader, is asked for its status page.
 func (n *Node) Status(ctx context.Context) (*pb.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	call, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return pb.NewMaintenanceClient(n.Conn()).Status(ctx, &pb.StatusRequest{}, grpc.WaitForReady(true))
+	reply, err := pb.NewMaintenanceClient(n.Conn()).Status(call, &pb.StatusRequest{}, grpc.WaitForReady(true))
+	if grpcstatus.Code(err) == codes.Unavailable {
+		if reply, ok := n.statusFromPage(ctx); ok {
+			return reply, nil
+		}
+	}
+	return reply, err
+}
+
+// statusFromPage gives the leader only if that answers too, and the applied index for the committed one.
+func (n *Node) statusFromPage(ctx context.Context) (*pb.StatusResponse, bool) {
+	var survey status.Cluster
+	if page, err := n.Get(ctx, "/status"); err != nil || json.Unmarshal(page, &survey) != nil {
+		return nil, false
+	}
+	i := slices.IndexFunc(survey.Replicas, func(r status.Replica) bool { return r.Name == n.Name && r.Role != status.Unreachable })
+	if i < 0 {
+		return nil, false
+	}
+	id := func(hex string) uint64 {
+		id, _ := strconv.ParseUint(hex, 16, 64) // a blank node has no cluster ID
+		return id
+	}
+	own := survey.Replicas[i]
+	reply := &pb.StatusResponse{
+		Header:   &pb.ResponseHeader{ClusterId: id(survey.ID), MemberId: id(own.ID), Revision: own.Revision, RaftTerm: own.Term},
+		RaftTerm: own.Term, RaftIndex: own.Applied, RaftAppliedIndex: own.Applied,
+		DbSize: own.FileBytes, DbSizeInUse: own.InUseBytes, DbSizeQuota: own.QuotaBytes,
+		IsLearner: own.Role == status.Learner || own.Role == status.Joining, Errors: own.Problems,
+	}
+	for _, r := range survey.Replicas {
+		if r.Role == status.Leader && r.Term == own.Term {
+			reply.Leader = id(r.ID)
+		}
+	}
+	return reply, true
 }
 
 // Get fetches a path, such as "/readyz", from the node's client URL. Any

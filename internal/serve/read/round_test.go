@@ -1,4 +1,4 @@
-package replica
+package read
 
 import (
 	"testing"
@@ -10,9 +10,9 @@ import (
 
 // If each round moved the mark, a replica that is always one round behind would never wait again.
 func TestOnlyAWaitThatFailedStopsTheWaiting(t *testing.T) {
-	r := &Replica{store: storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store, life: t.Context()}
+	r := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
 	for _, index := range []uint64{5, 6, 7} {
-		storetest.Equal(t, "reached", r.reach(index), false)
+		storetest.Equal(t, "reached", r.file.reach(t.Context(), index, applyLimit), false)
 	}
-	storetest.Equal(t, "index from which it waits again", r.missed.Load(), 5)
+	storetest.Equal(t, "index from which it waits again", r.file.missed.Load(), 5)
 }

@@ -1,4 +1,4 @@
-package replica
+package read
 
 // A lookup that waits for the disk cannot be interrupted. So while the disk is
 // slow, lookups run on a goroutine of their own, and their reads can be refused in time.
@@ -12,14 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// lookUpInTime is lookUp, but does not wait past the deadline for a slow disk.
-func (r *Replica) lookUpInTime(reads []KeyRead, deadline time.Time) []KeyRead {
-	if !r.store.Backend.DiskBound() {
-		return r.lookUp(reads, deadline)
-	}
-	return r.coldReads.await(reads, deadline, func(reads []KeyRead) { r.lookUp(reads, deadline) })
-}
-
 // coldReads waits for lookups on a slow disk.
 type coldReads struct {
 	// overdue counts the lookups that nobody waits for any more. No other starts
@@ -27,7 +19,7 @@ type coldReads struct {
 	overdue atomic.Int32
 }
 
-// await returns the reads that lookUp has not answered by the deadline. Its later answers are dropped.
+// await returns the reads that lookUp has not answered by the deadline, or at all. Its later answers are dropped.
 func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]KeyRead)) (late []KeyRead) {
 	if c.overdue.Load() > 0 || time.Until(deadline) <= 0 {
 		return reads

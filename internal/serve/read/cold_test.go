@@ -1,4 +1,4 @@
-package replica
+package read
 
 import (
 	"bytes"
@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -53,11 +53,11 @@ func rebooted(t *testing.T, d storetest.Disk) storetest.Disk {
 }
 
 // readSince has a replica on d answer a read of key 1 that arrived then.
-func readSince(d storetest.Disk, arrived time.Time) *testRead {
-	r := &Replica{store: d.Store, auditor: newAuditor()}
-	r.metrics.refusedReads = prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"})
+func readSince(t *testing.T, d storetest.Disk, arrived time.Time) *testRead {
+	r := testReader(t, d.Store)
+	r.present.found.Store(true)
 	read := &testRead{request: &pb.RangeRequest{Key: []byte{1}}}
-	r.answerKeys(Round{Here: true, opened: arrived, consistency: Serializable}, []KeyRead{read})
+	r.runLocal([]KeyRead{read}, batch.Info{Opened: arrived})
 	return read
 }
 
@@ -71,7 +71,7 @@ func TestOnlyASlowDiskHasALateReadRefused(t *testing.T) {
 	waittest.Until(t, "two reads fall within one spell of a slow disk", func() bool {
 		d = rebooted(t, d)
 		began := time.Now()
-		timely, late = readSince(d, began), readSince(d, began.Add(-cutOff))
+		timely, late = readSince(t, d, began), readSince(t, d, began.Add(-cutOff))
 		return d.Backend.DiskBound() && time.Since(began) < cutOff/3
 	})
 	storetest.Equal(t, "a read that is in time is answered from a slow disk", answered(timely), true)
@@ -79,17 +79,17 @@ func TestOnlyASlowDiskHasALateReadRefused(t *testing.T) {
 	storetest.Equal(t, "its answers", late.answers, 1)
 
 	waittest.Until(t, "the file is in memory", func() bool { return !d.Backend.DiskBound() })
-	storetest.Equal(t, "a late read is answered from memory", answered(readSince(d, time.Now().Add(-cutOff))), true)
+	storetest.Equal(t, "a late read is answered from memory", answered(readSince(t, d, time.Now().Add(-cutOff))), true)
 }
 
 func TestAReadThatWaitsForTheDiskIsGivenUpAtItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const eachRead = forwardLimit * 2 / 3
+		const eachRead = answerLimit * 2 / 3
 		var cold coldReads
 		// try returns how many reads were given up, and how long that took.
 		try := func(reads ...KeyRead) (int, time.Duration) {
 			began := time.Now()
-			late := cold.await(reads, began.Add(forwardLimit), func(reads []KeyRead) {
+			late := cold.await(reads, began.Add(answerLimit), func(reads []KeyRead) {
 				for _, read := range reads {
 					time.Sleep(eachRead)
 					read.Answer(&pb.RangeResponse{}, nil)
@@ -100,7 +100,7 @@ func TestAReadThatWaitsForTheDiskIsGivenUpAtItsDeadline(t *testing.T) {
 		first, second, third := new(testRead), new(testRead), new(testRead)
 		late, took := try(first, second)
 		storetest.Equal(t, "reads given up", late, 1)
-		storetest.Equal(t, "after", took, forwardLimit)
+		storetest.Equal(t, "after", took, answerLimit)
 
 		late, took = try(third)
 		storetest.Equal(t, "reads given up while a lookup is overdue", late, 1)

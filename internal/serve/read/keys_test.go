@@ -1,4 +1,4 @@
-package replica
+package read
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,13 +43,38 @@ func testNetwork(t *testing.T) *peer.Network {
 	return n
 }
 
+// calm is the Load of a replica with time to spare.
+type calm struct{}
+
+func (calm) NoteRound(time.Duration, bool)        {}
+func (calm) NoteDelay(time.Duration)              {}
+func (calm) RefusalPause(time.Time) time.Duration { return 0 }
+func (calm) Refusal(why error) error              { return why }
+
+// testReader has no upstream.
+func testReader(t *testing.T, s *store.Store) *Reader {
+	r := New(t.Context(), Options{
+		Store: s, Sound: func() bool { return true }, Network: testNetwork(t), Load: calm{},
+		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}), Metrics: prometheus.NewRegistry(),
+	})
+	t.Cleanup(r.Drain)
+	return r
+}
+
+// offerKeys returns how many of the reads a helper leaves unanswered.
+func offerKeys(t *testing.T, helper peer.Address, index uint64, reads ...KeyRead) int {
+	keys := keyReads{reader: testReader(t, nil), reads: reads}
+	keys.offer(t.Context(), helper, index)
+	return keys.unanswered()
+}
+
 // largeValue is the value of key i. Three of them fill a helper's reply.
 func largeValue(i int) []byte { return bytes.Repeat([]byte{byte(i)}, keyRepliesBytes/3+100-i) }
 
 // startHelper serves a file with that many keys by one method, and counts its calls.
 func startHelper(t *testing.T, keys int, method peer.Method) (peer.Address, *atomic.Int64) {
-	r := &Replica{store: storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store, life: t.Context(), auditor: newAuditor(), budget: state.NewBudget()}
-	batch := r.store.Backend.Begin()
+	r := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
+	batch := r.file.store.Backend.Begin()
 	for i := range keys {
 		put, err := state.Internal(&pb.PutRequest{Key: fmt.Append(nil, i), Value: largeValue(i)})
 		storetest.Must(t, err)
@@ -58,7 +84,7 @@ func startHelper(t *testing.T, keys int, method peer.Method) (peer.Address, *ato
 	batch.Publish()
 
 	network, calls := testNetwork(t), new(atomic.Int64)
-	handler := map[peer.Method]callHandler{peer.CallRead: r.serveRead, peer.CallReadKeys: r.serveKeyReads}[method]
+	handler := map[peer.Method]func(context.Context, []byte) ([]byte, error){peer.CallRead: r.ServeRead, peer.CallReadKeys: r.ServeKeyReads}[method]
 	network.HandleCall(method, func(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
 		calls.Add(1)
 		return handler(ctx, body)
@@ -88,8 +114,7 @@ func TestForwardedKeysEachGetTheirOwnAnswer(t *testing.T) {
 			for i := range keys {
 				reads = append(reads, &testRead{request: &pb.RangeRequest{Key: fmt.Append(nil, i)}})
 			}
-			asker := &Replica{network: testNetwork(t)}
-			storetest.Equal(t, "reads left", len(asker.passKeys(t.Context(), helper, 1, append(reads, absent))), 0)
+			storetest.Equal(t, "reads left", offerKeys(t, helper, 1, append(reads, absent)...), 0)
 			storetest.Equal(t, "calls", calls.Load(), c.calls)
 			storetest.Equal(t, "error", rpctypes.Error(failing.err), rpctypes.ErrFutureRev)
 			storetest.Equal(t, "absent key", absent.answers == 1 && absent.err == nil && len(absent.reply.Kvs) == 0, true)
@@ -105,7 +130,6 @@ func TestForwardedKeysEachGetTheirOwnAnswer(t *testing.T) {
 func TestAHelperThatIsBehindAnswersNoKey(t *testing.T) {
 	helper, _ := startHelper(t, 1, peer.CallReadKeys)
 	read := &testRead{request: &pb.RangeRequest{Key: []byte("0")}}
-	asker := &Replica{network: testNetwork(t)}
-	storetest.Equal(t, "reads left", len(asker.passKeys(t.Context(), helper, 1000, []KeyRead{read})), 1)
+	storetest.Equal(t, "reads left", offerKeys(t, helper, 1000, read), 1)
 	storetest.Equal(t, "answers", read.answers, 0)
 }

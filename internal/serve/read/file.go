@@ -1,0 +1,57 @@
+package read
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// file is the replica's own state, and the ways of waiting for it.
+type file struct {
+	store *store.Store
+	sound func() bool
+	// missed is the last index that the applier did not reach in time.
+	missed atomic.Uint64
+}
+
+func (f *file) pin() *backend.View { return f.store.Backend.Pin() }
+
+func (f *file) mark() backend.Mark {
+	view := f.pin()
+	defer view.Release()
+	return view.Mark()
+}
+
+// cold reports whether a lookup would probably wait for the disk.
+func (f *file) cold() bool { return f.store.Backend.DiskBound() }
+
+// holds reports whether every view pinned from now on may answer at index.
+func (f *file) holds(index uint64) bool { return f.store.Applier.Applied() >= index && f.sound() }
+
+// await reports whether the file holds index within limit.
+func (f *file) await(ctx context.Context, index uint64, limit time.Duration) bool {
+	if f.holds(index) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return f.store.Applier.Await(ctx, index) == nil && f.sound()
+}
+
+// lagging reports whether a wait has failed, and what it waited for is still ahead.
+func (f *file) lagging() bool { return !f.holds(f.missed.Load()) }
+
+// reach is await, but does not wait for a file that is lagging.
+func (f *file) reach(ctx context.Context, index uint64, limit time.Duration) bool {
+	if f.lagging() {
+		return f.holds(index)
+	}
+	reached := f.await(ctx, index, limit)
+	if !reached {
+		f.missed.Store(index)
+	}
+	return reached
+}

@@ -1,0 +1,182 @@
+package read
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// keysInShare is how many of a round's reads share a goroutine, and a call to a
+// helper. Each looks a key up, perhaps on disk, and writes to a socket.
+const keysInShare = 64
+
+// A KeyRead is the commonest call, a read of one key. It is all waiting and
+// hardly any work, so it has no goroutine: its round answers it, or forwards it
+// together with others.
+type KeyRead interface {
+	Request() (state.Credential, *pb.RangeRequest)
+	// Answer is called once, and must not block. The reply is only lent.
+	Answer(*pb.RangeResponse, error)
+	// Deliver follows once the reads near it have their answers too.
+	Deliver()
+}
+
+// ReadKey is Read for a KeyRead. It never blocks.
+func (r *Reader) ReadKey(pace batch.Pace, consistency Consistency, read KeyRead) {
+	if consistency == Linearizable {
+		r.rounds.Add(pace, waiter{key: read})
+	} else {
+		r.local.Add(pace, read)
+	}
+}
+
+// runLocal answers serializable reads, or passes them on to a round.
+func (r *Reader) runLocal(reads []KeyRead, info batch.Info) {
+	if !r.holdsPresent() {
+		r.promote(reads, info)
+		return
+	}
+	inShares(reads, func(share []KeyRead) {
+		keys := keyReads{reader: r, reads: share, serializable: true}
+		keys.lookUp(r.life, info.Opened.Add(answerLimit))
+		if len(keys.reads) > 0 {
+			r.promote(keys.reads, info)
+		}
+	})
+}
+
+// promote makes serializable reads linearizable, if there is still time.
+func (r *Reader) promote(reads []KeyRead, info batch.Info) {
+	if time.Since(info.Opened) > localLimit {
+		r.refuse(&keyReads{reads: reads}, info.Opened, ErrBehind)
+		return
+	}
+	waiters := make([]waiter, len(reads))
+	for i, read := range reads {
+		waiters[i].key = read
+	}
+	r.rounds.Add(info.Pace, waiters...)
+}
+
+// inShares calls answer for each share of the reads, side by side, and returns when all calls have.
+func inShares(reads []KeyRead, answer func([]KeyRead)) {
+	var others sync.WaitGroup
+	for ; len(reads) > keysInShare; reads = reads[keysInShare:] {
+		share := reads[:keysInShare]
+		others.Go(func() { answer(share) })
+	}
+	answer(reads)
+	others.Wait()
+}
+
+// keyReads is the job of a share of one-key reads.
+type keyReads struct {
+	reader *Reader
+	reads  []KeyRead // unanswered
+	// serializable is set if the reads have had no round, so that none may be denied.
+	serializable bool
+}
+
+func (k *keyReads) unanswered() int { return len(k.reads) }
+
+func (*keyReads) small() bool { return true }
+
+// deliver sends the answers of the first n reads.
+func (k *keyReads) deliver(n int) {
+	for _, read := range k.reads[:n] {
+		read.Deliver()
+	}
+	k.reads = k.reads[n:]
+}
+
+func (k *keyReads) refuse(why error) {
+	for _, read := range k.reads {
+		read.Answer(nil, why)
+	}
+	k.deliver(len(k.reads))
+}
+
+// lookUp does not wait past the deadline for a slow disk.
+func (k *keyReads) lookUp(_ context.Context, deadline time.Time) {
+	if !k.reader.file.cold() {
+		k.answerFromFile(deadline)
+		return
+	}
+	apart := *k
+	k.reads = k.reader.coldReads.await(k.reads, deadline, func(reads []KeyRead) {
+		apart.reads = reads
+		apart.answerFromFile(deadline)
+	})
+}
+
+var keyReplies = sync.Pool{New: func() any { return new(state.KeyReply) }}
+
+// answerFromFile stops at the deadline if the disk has become slow.
+func (k *keyReads) answerFromFile(deadline time.Time) {
+	file := &k.reader.file
+	view, scratch := file.pin(), keyReplies.Get().(*state.KeyReply)
+	answered := 0
+	for i := 0; i < len(k.reads) && (time.Until(deadline) > 0 || !file.cold()); i++ {
+		read := k.reads[i]
+		c, request := read.Request()
+		reply, err := scratch.Query(view, c, request)
+		if k.serializable && Provisional(err) {
+			continue
+		}
+		read.Answer(reply, err)
+		k.reads[answered], k.reads[i] = read, k.reads[answered]
+		answered++
+	}
+	view.Release()
+	keyReplies.Put(scratch)
+	k.deliver(answered)
+}
+
+// offer stays with one helper for as long as it answers.
+func (k *keyReads) offer(ctx context.Context, helper peer.Address, index uint64) {
+	for answered := 1; answered > 0 && len(k.reads) > 0; k.deliver(answered) {
+		answered = k.call(ctx, helper, index)
+	}
+}
+
+// call makes one call to a helper, and returns how many of the first reads that answered.
+func (k *keyReads) call(ctx context.Context, helper peer.Address, index uint64) int {
+	commands := make([]state.Command, len(k.reads))
+	for i, read := range k.reads {
+		var err error
+		if commands[i], err = state.Request(read.Request()); err != nil {
+			return 0
+		}
+	}
+	network, header := k.reader.network, binary.BigEndian.AppendUint64(nil, index)
+	reply, err := network.Call(ctx, helper, peer.CallReadKeys, peer.AppendList(header, commands))
+	if errors.Is(err, peer.ErrNotSent) {
+		// A helper of an earlier version takes only one read at a time.
+		reply, err = network.Call(ctx, helper, peer.CallRead, append(header, commands[0]...))
+		reply = peer.AppendList(nil, [][]byte{reply})
+	}
+	if err != nil {
+		return 0
+	}
+	results, err := peer.SplitList[[]byte](reply)
+	if err != nil || len(results) > len(k.reads) {
+		return 0
+	}
+	for i, encoded := range results {
+		result, decoded := k.reader.accept(encoded, index)
+		answer, ok := result.Reply.(*pb.RangeResponse)
+		if !decoded || !ok && result.Err == nil {
+			return i
+		}
+		k.reads[i].Answer(answer, result.Err)
+	}
+	return len(results)
+}

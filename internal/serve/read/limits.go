@@ -1,0 +1,50 @@
+package read
+
+import "time"
+
+// A read of one key is answered or refused within 500 ms of its arrival. These are the parts.
+const (
+	// localLimit is how long a serializable read may have taken here, and still be made linearizable.
+	localLimit = 50 * time.Millisecond
+	// roundSpacing is how long a read may wait for its round to start. The limits below include that wait.
+	roundSpacing = time.Millisecond
+	// indexLimit is when a round gives up on the leader.
+	indexLimit = 220 * time.Millisecond
+	// applyLimit is how much longer it waits for this replica to reach the index, if the round was quick.
+	applyLimit = 15 * time.Millisecond
+	// hopLimit is how long it then waits for one helper before it tries the next.
+	hopLimit = 120 * time.Millisecond
+	// helperLimit is how much of that the helper may spend on reaching the index.
+	helperLimit = 50 * time.Millisecond
+	// helperPause follows when every helper has failed.
+	helperPause = 10 * time.Millisecond
+	// answerLimit is when the read gives up on helpers, and on a slow disk.
+	answerLimit = 300 * time.Millisecond
+	// slack is left for the client's network, and for a machine that is busy starting up.
+	slack = 150 * time.Millisecond
+)
+
+// The limits above have room for round trips of this length.
+const (
+	indexRoom = 100 * time.Millisecond
+	hopRoom   = 50 * time.Millisecond
+)
+
+// limits are indexLimit, hopLimit and answerLimit, with room for longer round trips.
+type limits struct{ index, hop, answer time.Duration }
+
+func limitsAt(distance time.Duration) limits {
+	hop := hopLimit + max(distance-hopRoom, 0)
+	return limits{
+		index:  indexLimit + max(distance-indexRoom, 0),
+		hop:    hop,
+		answer: max(answerLimit, distance+applyLimit+hop),
+	}
+}
+
+// applyPatience is how long a round that took this long waits for the applier.
+// Forwarding would take a round trip too, and on a slow network its replies would
+// hold up the very entries that are awaited. It leaves time for one helper.
+func (l limits) applyPatience(took time.Duration) time.Duration {
+	return max(min(took, l.answer-l.hop-took), applyLimit)
+}

@@ -1,0 +1,30 @@
+package read
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThePartsOfAReadFitItsLimit(t *testing.T) {
+	const promise = 500 * time.Millisecond
+	near := limitsAt(0)
+	for what, fits := range map[string]bool{
+		"a read that is made linearizable and then refused leaves the slack": localLimit+near.answer+slack <= promise,
+		"the slowest round leaves time for a helper that has to wait":        near.index+applyLimit+helperLimit <= near.answer,
+		"a quick round leaves time to try a helper after a silent one":       roundSpacing+applyLimit+2*near.hop <= near.answer,
+	} {
+		if !fits {
+			t.Errorf("it is not true that %s", what)
+		}
+	}
+	for distance := time.Duration(0); distance <= time.Second; distance += 10 * time.Millisecond {
+		l := limitsAt(distance)
+		if l.index <= distance+roundSpacing || l.hop <= distance+helperLimit || l.answer < distance+applyLimit+l.hop {
+			t.Errorf("%+v leave no time for a round and a helper that are %v away", l, distance)
+		}
+		longest := localLimit + max(l.index+applyLimit, l.answer)
+		if room := 2*distance + slack; longest > promise && room <= promise {
+			t.Errorf("a read can take %v, though two round trips of %v and the slack fit", longest, distance)
+		}
+	}
+}

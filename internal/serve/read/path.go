@@ -1,0 +1,100 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// MaxHops is how many helpers a read is offered to before it pauses.
+	MaxHops = 3
+	// maxForwarding bounds the calls that are out with helpers, each of which holds
+	// a goroutine. Past it, clients do better to go there themselves.
+	maxForwarding = 4096
+)
+
+// A job is reads that go the same way: one request of any kind, or a share of a round's one-key reads.
+type job interface {
+	// unanswered counts the reads that still wait. The other methods act on those.
+	unanswered() int
+	// small reports whether they are held to the 500 ms.
+	small() bool
+	// lookUp answers from this replica's file.
+	lookUp(ctx context.Context, deadline time.Time)
+	// offer has a helper answer at or above index, if it will.
+	offer(ctx context.Context, helper peer.Address, index uint64)
+	refuse(why error)
+}
+
+// finish answers reads whose round is over: from the file if it has the round's
+// index, or else through a helper. If neither works in time, it refuses them.
+func (r *Reader) finish(ctx context.Context, round Round, j job) {
+	if round.Err == nil {
+		if round.cold || !round.Here && !r.soonReaches(ctx, round, j) {
+			r.forward(ctx, round, j)
+		}
+		if j.unanswered() > 0 && r.file.holds(round.Index) {
+			j.lookUp(ctx, round.deadline())
+		}
+	}
+	if j.unanswered() > 0 {
+		r.refuse(j, round.opened, r.load.Refusal(cmp.Or(round.Err, ErrBehind)))
+	}
+}
+
+func (r *Reader) refuse(j job, arrived time.Time, why error) {
+	time.Sleep(r.load.RefusalPause(arrived))
+	r.refused.Add(float64(j.unanswered()))
+	j.refuse(why)
+}
+
+// soonReaches waits for the index of a large read on a voter that follows closely,
+// until there is just time for a helper. That spares its link a very large reply.
+func (r *Reader) soonReaches(ctx context.Context, round Round, j job) bool {
+	if j.small() || r.readReplica || !r.upstream.Following() || !r.CaughtUp() || r.file.cold() {
+		return false
+	}
+	return r.file.await(ctx, round.Index, round.left()-round.limits.hop)
+}
+
+// forward offers reads to one helper after another. The round's index goes along,
+// so a helper needs no round of its own. It gives up when time runs out, or once
+// this replica can answer by itself.
+func (r *Reader) forward(ctx context.Context, round Round, j job) {
+	r.forwarded.Add(float64(j.unanswered()))
+	defer r.forwarding.Add(-1)
+	if r.forwarding.Add(1) > maxForwarding {
+		return
+	}
+	for hop, turn := 0, r.turn.Add(1); ctx.Err() == nil && round.left() > 0; hop++ {
+		if helper, ok := r.upstream.Helper(turn, hop%MaxHops); ok {
+			offer(ctx, round, j, helper)
+		}
+		if j.unanswered() == 0 {
+			return
+		}
+		// When all have failed, perhaps all are behind, as just after a large
+		// write. Or the connections to them are only now coming back.
+		exhausted := hop%MaxHops == MaxHops-1
+		if (exhausted || !round.cold) && r.file.holds(round.Index) {
+			return
+		}
+		if exhausted && wait.Sleep(ctx, helperPause) && r.file.holds(round.Index) {
+			return
+		}
+	}
+}
+
+// offer waits for a helper for as long as it lives, unless the reads are small.
+func offer(ctx context.Context, round Round, j job, helper peer.Address) {
+	if j.small() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, min(round.limits.hop, round.left()))
+		defer cancel()
+	}
+	j.offer(ctx, helper, round.Index)
+}

@@ -1,0 +1,81 @@
+package read
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/batch"
+)
+
+// present is the newest state that the replica has shown any client. The file
+// can be older, since peers commit its writes, and answer its reads and lend it
+// events while it lags. Each part is raised before the reply that shows it leaves.
+//
+// All of it is committed, so any read index that is asked for later covers it.
+// That is why a call may be made linearizable without knowing where the present is.
+type present struct {
+	// found is set by the first read index that the file reaches in time. That
+	// index covers whatever the replica had shown before its start.
+	found atomic.Bool
+	// index covers what moves no revision, such as a change of rights.
+	index atomic.Uint64
+	// revision covers what comes without an index, such as an event.
+	revision atomic.Int64
+}
+
+func (p *present) showIndex(index uint64) {
+	for known := p.index.Load(); known < index && !p.index.CompareAndSwap(known, index); {
+		known = p.index.Load()
+	}
+}
+
+// ShowRevision must be called before a client is told of a revision.
+func (r *Reader) ShowRevision(revision int64) {
+	p := &r.present
+	for known := p.revision.Load(); known < revision && !p.revision.CompareAndSwap(known, revision); {
+		known = p.revision.Load()
+	}
+}
+
+// ShowWrite must be called before a client is told what the entry at index did.
+// It gives the applier a moment, so that the file seldom falls behind the present.
+func (r *Reader) ShowWrite(index uint64) {
+	r.file.reach(r.life, index, applyLimit)
+	r.present.showIndex(index)
+}
+
+// Reaches reports whether the file is sound, and has applied index within limit.
+func (r *Reader) Reaches(ctx context.Context, index uint64, limit time.Duration) bool {
+	return r.file.await(ctx, index, limit)
+}
+
+// Revision returns the newest revision that this replica holds or has shown.
+func (r *Reader) Revision() int64 { return max(r.present.revision.Load(), r.file.mark().Revision) }
+
+// CaughtUp reports whether the file has been up to date at some time since the start, and is still sound.
+func (r *Reader) CaughtUp() bool { return r.present.found.Load() && r.file.sound() }
+
+// holdsPresent reports whether every view pinned from now on may decide a call that has already arrived.
+func (r *Reader) holdsPresent() bool {
+	// The present is read first, since replies from newer views keep raising it.
+	index, revision := r.present.index.Load(), r.present.revision.Load()
+	mark := r.file.mark()
+	return mark.Index >= index && mark.Revision >= revision && r.CaughtUp()
+}
+
+// Current returns nil if this replica's own file could answer a read now. It
+// waits for that no longer than a read of one key does.
+func (r *Reader) Current(consistency Consistency) error {
+	if consistency == Serializable && r.holdsPresent() && !r.file.store.Receiver.Progress().Active {
+		return nil
+	}
+	round := r.AwaitRound(batch.Prompt)
+	switch {
+	case round.Err != nil:
+		return round.Err
+	case round.Here, r.CaughtUp() && r.file.await(r.life, round.Index, round.left()):
+		return nil
+	}
+	return ErrBehind
+}

@@ -1,0 +1,125 @@
+package read
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Read answers any request that [state.Query] knows.
+func (r *Reader) Read(ctx context.Context, c state.Credential, req proto.Message, consistency Consistency) (proto.Message, error) {
+	return r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: IsOneKey(req)}, consistency)
+}
+
+func (r *Reader) run(ctx context.Context, q *query, consistency Consistency) (proto.Message, error) {
+	if arrived := time.Now(); consistency == Serializable && r.holdsPresent() {
+		if q.lookUp(ctx, time.Time{}); !Provisional(q.result.Err) {
+			return q.result.Reply, q.result.Err
+		}
+		if q.answered = false; q.small() && time.Since(arrived) > localLimit {
+			r.refuse(q, arrived, ErrBehind)
+			return nil, q.result.Err
+		}
+	}
+	r.finish(ctx, r.AwaitRound(batch.Prompt), q)
+	return q.result.Reply, q.result.Err
+}
+
+// ReadAfter finishes a linearizable read whose round is over.
+func (r *Reader) ReadAfter(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
+	q := &query{reader: r, credential: c, request: req, isSmall: IsOneKey(req)}
+	r.finish(ctx, round, q)
+	return q.result.Reply, q.result.Err
+}
+
+// Inspect answers a request about this replica's own file, however old that is. It authorises nothing.
+func (r *Reader) Inspect(ctx context.Context, req proto.Message) (proto.Message, error) {
+	if !r.file.sound() {
+		return nil, ErrBehind
+	}
+	result := r.query(ctx, state.Server, req)
+	return result.Reply, result.Err
+}
+
+// A query is the job of one request, whose goroutine waits for it.
+type query struct {
+	reader     *Reader
+	credential state.Credential
+	request    proto.Message
+	isSmall    bool
+
+	answered bool
+	result   state.Result
+}
+
+func (q *query) unanswered() int {
+	if q.answered {
+		return 0
+	}
+	return 1
+}
+
+func (q *query) small() bool { return q.isSmall }
+
+func (q *query) answer(result state.Result) { q.result, q.answered = result, true }
+
+func (q *query) refuse(why error) { q.answer(state.Result{Err: why}) }
+
+func (q *query) lookUp(ctx context.Context, _ time.Time) {
+	q.answer(q.reader.query(ctx, q.credential, q.request))
+}
+
+func (r *Reader) query(ctx context.Context, c state.Credential, req proto.Message) state.Result {
+	view := r.file.pin()
+	defer view.Release()
+	reply, err := r.budget.Query(ctx, view, c, req)
+	return state.Result{Index: view.Mark().Index, Reply: reply, Err: err}
+}
+
+func (q *query) offer(ctx context.Context, helper peer.Address, index uint64) {
+	command, err := state.Request(q.credential, q.request)
+	if err != nil {
+		q.refuse(err)
+		return
+	}
+	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), index), command...)
+	reply, err := q.reader.network.Call(ctx, helper, peer.CallRead, body)
+	if err != nil {
+		return
+	}
+	if result, ok := q.reader.accept(reply, index); ok {
+		q.answer(result)
+	}
+}
+
+// accept decodes what a helper answered at or above index, and makes it part of the present.
+func (r *Reader) accept(encoded []byte, index uint64) (result state.Result, ok bool) {
+	if result.UnmarshalBinary(encoded) != nil {
+		return result, false
+	}
+	r.present.showIndex(max(index, result.Index)) // a helper of an earlier version names no index
+	return result, true
+}
+
+// IsOneKey reports whether a request is small enough to be held to the 500 ms limit.
+func IsOneKey(req proto.Message) bool {
+	switch req := req.(type) {
+	case *pb.RangeRequest:
+		return len(req.RangeEnd) == 0
+	case *pb.TxnRequest:
+		wide := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil || !IsOneKey(op.GetRequestRange()) }
+		return !slices.ContainsFunc(req.Compare, func(c *pb.Compare) bool { return len(c.RangeEnd) > 0 }) &&
+			!slices.ContainsFunc(req.Success, wide) && !slices.ContainsFunc(req.Failure, wide)
+	case *pb.AlarmRequest, *pb.MemberListRequest, *pb.LeaseKeepAliveRequest:
+		return true
+	}
+	return false
+}

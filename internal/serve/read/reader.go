@@ -1,0 +1,152 @@
+// Package read decides every call that changes nothing: from this replica's
+// file, through a peer, or not at all.
+//
+// Invariants:
+//
+//  1. A read pins one view and reads nothing else.
+//  2. A linearizable read is decided at or above a read index that was asked for after it arrived.
+//  3. Every other call is decided at or above the replica's present: all that it has
+//     shown any client. While the file is older, such a call is made linearizable.
+//  4. After a start, the file decides nothing until a read index has found it up to date.
+//  5. A denial comes only from a linearizable read, since clients take it as final.
+package read
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// ErrBehind refuses a call that this replica cannot prove right. Clients retry it.
+var ErrBehind = status.Error(codes.Unavailable, "swapline: this replica is catching up")
+
+// Consistency says how new a read's answer must be.
+type Consistency int
+
+const (
+	// Linearizable reads see every write acknowledged before they began.
+	Linearizable Consistency = iota
+	// Serializable reads see at least what this replica had shown before they began.
+	Serializable
+)
+
+// Upstream is the rest of the cluster, as a voter or a read replica reaches it.
+type Upstream interface {
+	// ReadIndex returns an index that covers every write acknowledged before the
+	// call. A round of so many reads waits for it, until ctx ends.
+	ReadIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error)
+	// Helper picks a replica that can answer in this one's place. Successive turns
+	// spread the load, and hop counts those that have failed, below MaxHops.
+	Helper(turn uint64, hop int) (peer.Address, bool)
+	// Following reports whether entries arrive here about as soon as they are committed.
+	Following() bool
+	// Distance is what one read index costs in round trips alone.
+	Distance() time.Duration
+}
+
+// Load is the replica's guard against overload, which reads both inform and obey.
+type Load interface {
+	// NoteRound takes how long a round needed to get its index, or to fail.
+	NoteRound(took time.Duration, failed bool)
+	// NoteDelay takes how long a round's reads then waited for their answers.
+	NoteDelay(time.Duration)
+	// RefusalPause returns how long to keep back the refusal of reads that arrived then.
+	RefusalPause(arrived time.Time) time.Duration
+	// Refusal returns the error for a read that failed for want of other replicas.
+	Refusal(why error) error
+}
+
+// Options connects a Reader to its replica.
+type Options struct {
+	Store *store.Store
+	// Sound is false while nothing may be answered from the file, however new it is.
+	Sound    func() bool
+	Network  *peer.Network
+	Upstream Upstream
+	Load     Load
+	// ReadReplica is set if the replica's only helper is its upstream.
+	ReadReplica bool
+	// Thrift is how many times further apart relaxed rounds start than prompt ones.
+	Thrift time.Duration
+	// Forwarded counts the reads that are passed to a peer.
+	Forwarded prometheus.Counter
+	Metrics   prometheus.Registerer
+}
+
+// A Reader answers one replica's reads, and those that its peers forward.
+type Reader struct {
+	life        context.Context
+	file        file
+	present     present
+	network     *peer.Network
+	upstream    Upstream
+	load        Load
+	readReplica bool
+
+	rounds *batch.Batcher[waiter]
+	// local gathers serializable reads of one key, which need no round.
+	local     *batch.Batcher[KeyRead]
+	budget    *state.Budget
+	coldReads coldReads
+	// turn spreads forwarded reads over the helpers.
+	turn atomic.Uint64
+	// forwarding counts the calls that are out with helpers.
+	forwarding atomic.Int64
+
+	roundCount, refused, forwarded prometheus.Counter
+}
+
+// New returns a Reader that works until life ends.
+func New(life context.Context, o Options) *Reader {
+	declare := metric.In(o.Metrics)
+	r := &Reader{
+		life: life, file: file{store: o.Store, sound: o.Sound},
+		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
+		budget:     state.NewBudget(),
+		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
+		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
+		forwarded:  o.Forwarded,
+	}
+	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Relaxed: o.Thrift * roundSpacing}, r.runRound)
+	r.local = batch.New(batch.Spacing{}, r.runLocal)
+	return r
+}
+
+// Gather calls burst, and keeps the reads that it starts together.
+func (r *Reader) Gather(burst func()) {
+	r.local.Gather(func() { r.rounds.Gather(burst) })
+}
+
+// Drain returns once every read has been answered. It is for shutting down.
+func (r *Reader) Drain() {
+	r.local.Wait() // first, since its reads may go on to a round
+	r.rounds.Wait()
+}
+
+// Pin returns a view that is new enough, or ErrBehind if only another replica has one.
+func (r *Reader) Pin(consistency Consistency) (*backend.View, error) {
+	if consistency == Serializable {
+		if !r.holdsPresent() {
+			return nil, ErrBehind
+		}
+		return r.file.pin(), nil
+	}
+	switch round := r.AwaitRound(batch.Prompt); {
+	case round.Err != nil:
+		return nil, round.Err
+	case !round.Here:
+		return nil, ErrBehind
+	}
+	return r.file.pin(), nil
+}

@@ -1,0 +1,57 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+// provisional lists the errors that a newer state might not give.
+var provisional = []error{
+	rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
+	rpctypes.ErrGRPCUserNotFound, rpctypes.ErrGRPCFutureRev,
+}
+
+// Provisional reports whether a serializable read's error must be confirmed by a
+// linearizable one. The client may know of a grant or a revision from another
+// replica, and would not ask again.
+func Provisional(err error) bool {
+	return err != nil && slices.ContainsFunc(provisional, func(p error) bool { return errors.Is(err, p) })
+}
+
+// A call that only this replica can carry out, such as a watch or a defragmentation,
+// may still need a peer to judge its caller. So it is authorised by a small read that
+// needs the same rights, and whose reply is dropped.
+
+// MayObserve authorises what any user may see, such as this replica's status.
+func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {
+	return r.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+}
+
+// MayAdminister authorises what needs the root role.
+func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
+	err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"})
+	if errors.Is(err, rpctypes.ErrGRPCRoleNotFound) { // the caller was allowed to look
+		return nil
+	}
+	return err
+}
+
+// MayRead authorises watching a range, in etcd's notation, unless nobody can decide just now.
+func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error) {
+	// Both branches of a transaction are authorised, and this one never runs.
+	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
+	err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}})
+	return err == nil || Provisional(err), err
+}
+
+func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message) error {
+	_, err := r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: true}, Serializable)
+	return err
+}

@@ -1,0 +1,105 @@
+package read
+
+import (
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/batch"
+)
+
+// Round is what one read round found out. Every write acknowledged before any
+// of its reads arrived is at or below Index.
+type Round struct {
+	Index uint64
+	// Here is set if this replica's file holds Index.
+	Here bool
+	Err  error
+	// cold is set if the file is not in memory, so that a peer would be quicker.
+	cold bool
+	// opened is when the round's first read arrived.
+	opened time.Time
+	limits limits
+}
+
+// deadline is when the round's small reads are refused.
+func (r Round) deadline() time.Time { return r.opened.Add(r.limits.answer) }
+
+func (r Round) left() time.Duration { return time.Until(r.deadline()) }
+
+// A waiter waits for a round: it is a read of one key, or else a goroutine that wants the outcome.
+type waiter struct {
+	key     KeyRead
+	outcome chan<- Round
+	// indexOnly spares the goroutine the wait for this replica to reach the index.
+	indexOnly bool
+}
+
+// AwaitRound returns the outcome of a round that starts after this call. It
+// needs no context, since a round always ends in time.
+func (r *Reader) AwaitRound(pace batch.Pace) Round { return r.await(pace, false) }
+
+// AwaitIndex is AwaitRound for a caller that wants only the index.
+func (r *Reader) AwaitIndex(pace batch.Pace) (uint64, error) {
+	round := r.await(pace, true)
+	return round.Index, round.Err
+}
+
+func (r *Reader) await(pace batch.Pace, indexOnly bool) Round {
+	outcome := make(chan Round, 1)
+	r.rounds.Add(pace, waiter{outcome: outcome, indexOnly: indexOnly})
+	return <-outcome
+}
+
+func (r *Reader) runRound(waiters []waiter, info batch.Info) {
+	round := r.findIndex(len(waiters), info)
+	keys, waiting := make([]KeyRead, 0, len(waiters)), waiters[:0]
+	for _, w := range waiters {
+		switch {
+		case w.key != nil:
+			keys = append(keys, w.key)
+		case w.indexOnly:
+			w.outcome <- round
+		default:
+			waiting = append(waiting, w)
+		}
+	}
+	if len(keys)+len(waiting) == 0 {
+		return
+	}
+	r.awaitFeed(round)
+	indexed := time.Now()
+	patience := round.limits.applyPatience(indexed.Sub(round.opened))
+	if round.Here = round.Err == nil && r.file.reach(r.life, round.Index, patience); round.Here {
+		r.present.found.Store(true)
+		round.cold = r.file.cold()
+	}
+	for _, w := range waiting {
+		w.outcome <- round
+	}
+	if len(keys) == 0 {
+		return
+	}
+	inShares(keys, func(share []KeyRead) { r.finish(r.life, round, &keyReads{reader: r, reads: share}) })
+	if round.Err == nil {
+		r.load.NoteDelay(time.Since(indexed) - (patience - applyLimit))
+	}
+}
+
+func (r *Reader) findIndex(reads int, info batch.Info) Round {
+	round := Round{opened: info.Opened, limits: limitsAt(r.upstream.Distance())}
+	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
+	defer cancel()
+	round.Index, round.Err = r.upstream.ReadIndex(ctx, reads, info.Pace)
+	r.roundCount.Inc()
+	r.load.NoteRound(time.Since(round.opened), round.Err != nil)
+	return round
+}
+
+// awaitFeed waits, for as long as it would for the index, on a read replica that
+// follows closely. Its only helper is its upstream, and a feed is usually late
+// because that is busy. Passing reads up would then make it later still.
+func (r *Reader) awaitFeed(round Round) {
+	if r.readReplica && round.Err == nil && !r.file.holds(round.Index) && !r.file.lagging() && r.upstream.Following() {
+		r.file.await(r.life, round.Index, round.limits.index-time.Since(round.opened))
+	}
+}

@@ -1,0 +1,87 @@
+package read
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// keyRepliesBytes is where a helper stops adding answers to one reply. It is
+// asked again for the rest.
+const keyRepliesBytes = 1 << 20
+
+var errNotKeyRead = errors.New("not a read of one key")
+
+// ServeRead answers a read that a peer has forwarded, from this replica's own file or not at all.
+func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
+	command, err := r.reachIndexIn(ctx, body)
+	if err != nil {
+		return nil, err
+	}
+	c, req, err := state.Command(command).Decode()
+	if err != nil {
+		return nil, err
+	}
+	return r.encode(ctx, r.query(ctx, c, req))
+}
+
+// ServeKeyReads is ServeRead for a list of one-key reads. It answers at least the first.
+func (r *Reader) ServeKeyReads(ctx context.Context, body []byte) ([]byte, error) {
+	list, err := r.reachIndexIn(ctx, body)
+	if err != nil {
+		return nil, err
+	}
+	commands, err := peer.SplitList[state.Command](list)
+	if err != nil {
+		return nil, err
+	}
+	view, scratch := r.file.pin(), keyReplies.Get().(*state.KeyReply)
+	defer view.Release()
+	defer keyReplies.Put(scratch)
+	var results [][]byte
+	for size := 0; size < keyRepliesBytes && len(results) < len(commands); {
+		c, request, err := commands[len(results)].Decode()
+		one, ok := request.(*pb.RangeRequest)
+		if err != nil || !ok || len(one.RangeEnd) > 0 {
+			return nil, errNotKeyRead
+		}
+		result := state.Result{Index: view.Mark().Index}
+		if result.Reply, result.Err = scratch.Query(view, c, one); result.Err != nil {
+			result.Reply = nil
+		}
+		encoded, err := r.encode(ctx, result)
+		if err != nil {
+			return nil, err
+		}
+		results, size = append(results, encoded), size+len(encoded)
+	}
+	return peer.AppendList(nil, results), nil
+}
+
+// reachIndexIn waits for the index that a forwarded read starts with, and returns what follows it.
+func (r *Reader) reachIndexIn(ctx context.Context, body []byte) ([]byte, error) {
+	var index uint64
+	n, err := binary.Decode(body, binary.BigEndian, &index)
+	if err != nil {
+		return nil, err
+	}
+	if !r.file.await(ctx, index, helperLimit) {
+		return nil, ErrBehind
+	}
+	return body[n:], nil
+}
+
+// encode passes on only what the state machine answered. After a failure of this
+// replica's own, the asker should try another, if it has not moved on already.
+func (r *Reader) encode(ctx context.Context, result state.Result) ([]byte, error) {
+	if _, answered := status.FromError(result.Err); !answered || ctx.Err() != nil || !r.file.sound() {
+		return nil, ErrBehind
+	}
+	return result.AppendBinary(nil)
+}
