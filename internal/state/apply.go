@@ -102,6 +102,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 	switch e.kind {
 	case kindRenew:
 		result.TTLs, err = u.renew(e.body)
+	case kindKeepAlives:
+		result.TTLs, err = u.keepAlive(e.body)
 	case kindExpire:
 		err = u.expire(e.body)
 	case kindAudit:

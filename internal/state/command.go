@@ -155,8 +155,8 @@ func grows(req proto.Message) bool {
 	return false
 }
 
-// A Warrant is the reason for which keep-alives may be renewed. They enter the
-// log without their clients' credentials.
+// A Warrant is the reason for which keep-alives may be renewed. In a cluster at
+// version 1 they enter the log without their clients' credentials.
 type Warrant uint8
 
 const (
@@ -165,12 +165,14 @@ const (
 	// AuthOff keep-alives were not checked, as their replica's file has
 	// authentication off. They end in [ErrAuthIsOn] if that file was out of date.
 	AuthOff
+	// Presented keep-alives carry their credentials: see [KeepAlives].
+	Presented
 )
 
 // ErrAuthIsOn refuses keep-alives whose warrant is [AuthOff].
 var ErrAuthIsOn = rpctypes.ErrGRPCInvalidAuthToken
 
-// Renew encodes keep-alives.
+// Renew encodes keep-alives that are [Authorised] or [AuthOff].
 func Renew(w Warrant, ids []int64) Command {
 	e := envelope{kind: kindRenew, credential: Server}
 	if w == AuthOff {
@@ -226,9 +228,9 @@ func Audit() Command { return envelope{kind: kindAudit, credential: Server}.seal
 // IsAudit reports whether the command was made by [Audit].
 func (c Command) IsAudit() bool { return len(c) >= commandPrefix && kind(c[1]) == kindAudit }
 
-// KeepsLeases reports whether the command was made by [Renew] or [Expire].
+// KeepsLeases reports whether the command was made by [KeepAlives], [Renew] or [Expire].
 func (c Command) KeepsLeases() bool {
-	return len(c) >= commandPrefix && (kind(c[1]) == kindRenew || kind(c[1]) == kindExpire)
+	return len(c) >= commandPrefix && (kind(c[1]) == kindKeepAlives || kind(c[1]) == kindRenew || kind(c[1]) == kindExpire)
 }
 
 // MemberChange is the inverse of [ChangeMembers].

@@ -30,6 +30,7 @@ const (
 	// From here on the kinds need cluster version 2.
 	kindRaiseVersion kind = 35
 	kindBoundedTxn   kind = 36 // kindTxn, but it may copy only maxCopiedBytes
+	kindKeepAlives   kind = 40
 )
 
 // since returns the cluster version that brought the kind.
@@ -74,6 +75,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	34:              {&pb.LeaseKeepAliveRequest{}, &pb.LeaseKeepAliveResponse{}},
 
 	kindRaiseVersion: {},
+	kindKeepAlives:   {},
 	kindBoundedTxn:   {}, // opened as kindTxn
 }
 

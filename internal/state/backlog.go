@@ -1,0 +1,104 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A Backlog knows how committed commands that are not yet applied could bear on
+// a keep-alive. Most cannot, however long they take, so the keep-alives behind
+// them can be answered first. Each number in it is the last log index at which
+// something may happen. The zero value is empty.
+type Backlog struct {
+	anything uint64           // a change of rights, or a command that is not understood here
+	anyGrant uint64           // a grant whose ID is yet to be picked
+	changed  map[int64]uint64 // by lease: its grant or its end
+	attached map[int64][]attachment
+}
+
+// An attachment is a key that may join a lease, whose holder may then need the right to write it.
+type attachment struct {
+	index uint64
+	key   []byte
+}
+
+// Add takes the next command of the log.
+func (b *Backlog) Add(index uint64, cmd Command) {
+	if b.changed == nil {
+		b.changed, b.attached = map[int64]uint64{}, map[int64][]attachment{}
+	}
+	e, err := cmd.open()
+	switch {
+	case len(cmd) == 0:
+	case err != nil:
+		b.anything = index
+	case e.kind == kindRenew, e.kind == kindKeepAlives, e.kind == kindAudit, e.kind == kindMembers:
+	case e.kind == kindExpire:
+		pairs, _ := decodeInts(e.body) // a malformed one does nothing
+		for pair := range slices.Chunk(pairs, 2) {
+			b.changed[pair[0]] = index
+		}
+	default:
+		req, _ := e.borrowedRequest()
+		b.addRequest(index, req)
+	}
+}
+
+func (b *Backlog) addRequest(index uint64, req proto.Message) {
+	switch req := req.(type) {
+	case *pb.PutRequest:
+		if req.Lease != 0 {
+			b.attached[req.Lease] = append(b.attached[req.Lease], attachment{index, bytes.Clone(req.Key)})
+		}
+	case *pb.TxnRequest:
+		everyOp(req, func(op *pb.RequestOp) bool {
+			b.addRequest(index, requestOf(op))
+			return true
+		})
+	case *pb.LeaseGrantRequest:
+		if b.changed[req.ID] = index; req.ID == 0 {
+			b.anyGrant = index
+		}
+	case *pb.LeaseRevokeRequest:
+		b.changed[req.ID] = index
+	case *pb.RangeRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.AlarmRequest:
+	case *pb.AuthUserAddRequest, *pb.AuthRoleAddRequest, *pb.AuthUserGrantRoleRequest: // these take no right away
+	default:
+		b.anything = index
+	}
+}
+
+// Trim frees what concerns the commands up to an applied index.
+func (b *Backlog) Trim(applied uint64) {
+	maps.DeleteFunc(b.changed, func(_ int64, index uint64) bool { return index <= applied })
+	maps.DeleteFunc(b.attached, func(_ int64, keys []attachment) bool { return keys[len(keys)-1].index <= applied })
+}
+
+// Foresee returns the TTLs that applying keep-alives will give, if every command
+// between r and them has been added. Those that depend on the backlog are [Unsettled].
+// It returns nil if they all do.
+func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
+	applied := r.Mark().Index
+	if b.anything > applied {
+		return nil, nil
+	}
+	ttls := make([]int64, len(all))
+	for i, k := range all {
+		ttl, caller, err := k.judge(r)
+		if err != nil {
+			return nil, err
+		}
+		forbidden := func(a attachment) bool { return a.index > applied && caller.modify(a.key, nil, false) != nil }
+		if ttl == Unsettled || b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {
+			ttl = Unsettled
+		}
+		ttls[i] = ttl
+	}
+	return ttls, nil
+}
