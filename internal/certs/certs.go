@@ -25,7 +25,7 @@ type Files struct {
 	Authorities string
 	// Revocations lists certificates that are no longer accepted.
 	Revocations string
-	// If Names or Hosts is set, a caller's certificate must have one of these
+	// If Names or Hosts is set, the other end's certificate must have one of these
 	// common names or be valid for one of these hosts.
 	Names, Hosts []string
 
@@ -39,8 +39,11 @@ type Store struct {
 	files  Files
 	logger *slog.Logger
 
-	mu      sync.Mutex
-	stamps  []stamp // of the files that were last tried
+	boundary *Boundary
+
+	mu      *sync.Mutex // shared across a Boundary
+	stamps  []stamp     // of the files that were last tried
+	refused bool        // those files were whole, but would have breached the boundary
 	current *contents
 }
 
@@ -54,10 +57,10 @@ type stamp struct {
 // Open loads the files.
 func Open(files Files, logger *slog.Logger) (*Store, error) {
 	files.ClientCert, files.ClientKey = cmp.Or(files.ClientCert, files.Cert), cmp.Or(files.ClientKey, files.Key)
-	s := &Store{files: files, logger: logger}
+	s := &Store{files: files, logger: logger, mu: new(sync.Mutex)}
 	s.stamps = s.stat()
 	var err error
-	s.current, err = load(files)
+	s.current, err = load(files, s.admit)
 	return s, err
 }
 
@@ -65,27 +68,27 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 func (s *Store) Server() *tls.Config {
 	return &tls.Config{
 		NextProtos:         s.files.Protocols,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.latest().server, nil },
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.refreshed().server, nil },
 	}
 }
 
 // Client returns a configuration for one dial. The caller must not change it.
-func (s *Store) Client() *tls.Config { return s.latest().client }
+func (s *Store) Client() *tls.Config { return s.refreshed().client }
 
-// Admits reports whether s would accept a caller on the strength of a
-// certificate from one of other's authorities, whatever name it bears.
-func (s *Store) Admits(other *Store) bool {
-	if len(s.files.Names)+len(s.files.Hosts) > 0 {
-		return false
+// admit is the last check of a handshake, at either end.
+func (s *Store) admit(state tls.ConnectionState) error {
+	if s.files.Authorities == "" {
+		return nil
 	}
-	for _, ours := range s.latest().authorities {
-		for _, theirs := range other.latest().authorities {
-			if ours.Equal(theirs) || theirs.CheckSignatureFrom(ours) == nil || ours.CheckSignatureFrom(theirs) == nil {
-				return true
-			}
-		}
+	return cmp.Or(s.files.allow(state.PeerCertificates[0]), s.boundary.check(s, state))
+}
+
+// refreshed is latest, after a look at the clients' files, on which the peers' may be waiting.
+func (s *Store) refreshed() *contents {
+	if b := s.boundary; b != nil && s == b.peers {
+		b.clients.latest()
 	}
-	return false
+	return s.latest()
 }
 
 // latest reloads the files if they have changed. Looking costs a few
@@ -97,7 +100,11 @@ func (s *Store) latest() *contents {
 	if slices.Equal(stamps, s.stamps) {
 		return s.current
 	}
-	loaded, err := load(s.files)
+	loaded, err := load(s.files, s.admit)
+	if err == nil {
+		err = s.boundary.accept(s, loaded)
+	}
+	s.refused = errors.Is(err, errWouldShare)
 	if !errors.Is(err, syscall.EMFILE) { // that one is worth another try
 		s.stamps = stamps
 	}

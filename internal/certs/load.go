@@ -2,6 +2,7 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -16,7 +17,7 @@ type contents struct {
 	authorities    []*x509.Certificate
 }
 
-func load(files Files) (*contents, error) {
+func load(files Files, admit func(tls.ConnectionState) error) (*contents, error) {
 	listening, err := loadPair(files.Cert, files.Key)
 	if err != nil {
 		return nil, err
@@ -32,7 +33,8 @@ func load(files Files) (*contents, error) {
 	c := &contents{}
 	c.client = &tls.Config{
 		MinVersion: files.MinVersion, MaxVersion: files.MaxVersion, CipherSuites: files.CipherSuites,
-		NextProtos: files.Protocols, Certificates: dialling, VerifyConnection: revoked.check,
+		NextProtos: files.Protocols, Certificates: dialling,
+		VerifyConnection: func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), admit(state)) },
 	}
 	c.server = c.client.Clone()
 	c.server.Certificates = listening
@@ -50,21 +52,17 @@ func load(files Files) (*contents, error) {
 	}
 	c.client.RootCAs, c.server.ClientCAs = pool, pool
 	c.server.ClientAuth = tls.RequireAndVerifyClientCert
-	c.server.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := revoked.check(state); err != nil {
-			return err
-		}
-		return files.allow(state.PeerCertificates[0])
-	}
 	return c, nil
 }
 
-func (f Files) allow(caller *x509.Certificate) error {
-	validFor := func(host string) bool { return caller.VerifyHostname(host) == nil }
-	if len(f.Names)+len(f.Hosts) == 0 || slices.Contains(f.Names, caller.Subject.CommonName) || slices.ContainsFunc(f.Hosts, validFor) {
+func (f Files) named() bool { return len(f.Names)+len(f.Hosts) > 0 }
+
+func (f Files) allow(other *x509.Certificate) error {
+	validFor := func(host string) bool { return other.VerifyHostname(host) == nil }
+	if !f.named() || slices.Contains(f.Names, other.Subject.CommonName) || slices.ContainsFunc(f.Hosts, validFor) {
 		return nil
 	}
-	return fmt.Errorf("the certificate of %q has none of the allowed names", caller.Subject.CommonName)
+	return fmt.Errorf("the certificate of %q has none of the allowed names", other.Subject.CommonName)
 }
 
 func loadPair(cert, key string) ([]tls.Certificate, error) {

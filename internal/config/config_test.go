@@ -231,3 +231,27 @@ func TestPeerExposure(t *testing.T) {
 		}
 	}
 }
+
+func TestBlankGuardIsRefusedWhereItWouldMatter(t *testing.T) {
+	const (
+		peers   = "listen-peer-urls: https://a:2\npeer-transport-security:\n  cert-file: c\n  key-file: k\n"
+		clients = "listen-client-urls: https://a:1\nclient-transport-security:\n  cert-file: c\n  key-file: k\n"
+		blank   = "  trusted-ca-file:\n"
+	)
+	expect := func(flags, yaml string, refused bool) {
+		t.Helper()
+		if _, _, err := parse(t, flags, yaml); (err != nil) != refused || refused && !strings.Contains(err.Error(), "is blank") {
+			t.Errorf("%q with %q: %v", flags, yaml, err)
+		}
+	}
+	expect("", peers, false)
+	expect("", peers+blank, true)
+	expect("", clients+blank, true)
+	expect("", peers+"  trusted-ca-file: ca\n  crl-file: ''\n", true)
+	expect("--peer-trusted-ca-file=", peers, true)
+	expect("--peer-trusted-ca-file=ca", peers+blank, false)
+	expect("", clients+blank+"  client-cert-auth: false\n", false)
+	expect("", "name: a\npeer-transport-security:\n  cert-file:\n"+blank, false)
+	t.Setenv("SWAPLINE_PEER_TRUSTED_CA_FILE", "")
+	expect("", peers, true)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -34,7 +35,7 @@ type settingsFile struct {
 	lines   map[string]int // where each setting was seen
 }
 
-// readFile lists the settings in a YAML file. One with an empty value is left out.
+// readFile lists the settings in a YAML file, blank ones included.
 func readFile(path string) ([]entry, error) {
 	input, err := os.ReadFile(path)
 	if err != nil {
@@ -52,7 +53,7 @@ func readFile(path string) ([]entry, error) {
 			return nil, err
 		}
 	}
-	if len(file.entries) == 0 {
+	if !slices.ContainsFunc(file.entries, func(e entry) bool { return !e.blank() }) {
 		// With the defaults, a voter would start over as an empty store of its own.
 		return nil, fmt.Errorf("%s holds no settings: restore the file, or leave out --config-file", path)
 	}
@@ -113,9 +114,7 @@ func (f *settingsFile) add(name string, line int, value *yaml.Node) error {
 			texts = append(texts, strings.TrimSpace(item.Value))
 		}
 	}
-	if text := strings.Join(texts, ","); text != "" {
-		f.entries = append(f.entries, entry{name: name, value: text, origin: origin, nanoseconds: value.ShortTag() == "!!int"})
-	}
+	f.entries = append(f.entries, entry{name: name, value: strings.Join(texts, ","), origin: origin, nanoseconds: value.ShortTag() == "!!int"})
 	return nil
 }
 

@@ -71,6 +71,23 @@ func (s *Security) checkTLS(m *Member) error {
 	return errors.Join(append(mistakes, err)...)
 }
 
+// AfterApply is kong's hook. It refuses a blank where a template may have failed
+// to name a file, which would let in whomever that file was meant to keep out.
+func (s *Settings) AfterApply(named mentions) error {
+	var mistakes []error
+	blank := func(flag, value string, matters bool) {
+		if matters && named[flag] && value == "" {
+			mistakes = append(mistakes, fmt.Errorf("--%s is blank, so it keeps nobody out: name the file, or leave the setting out", flag))
+		}
+	}
+	// etcd's sample file leaves the clients' authority blank, but says with client-cert-auth whether one is wanted.
+	blank("trusted-ca-file", s.TrustedCAFile, s.CertFile != "" && !named["client-cert-auth"])
+	blank("client-crl-file", s.ClientCRLFile, s.TrustedCAFile != "")
+	blank("peer-trusted-ca-file", s.PeerTrustedCAFile, s.PeerCertFile != "")
+	blank("peer-crl-file", s.PeerCRLFile, s.PeerTrustedCAFile != "")
+	return errors.Join(mistakes...)
+}
+
 func (s *Security) cipherSuites() (ids []uint16, err error) {
 	known := tls.CipherSuites()
 	for _, name := range s.CipherSuites {
@@ -84,7 +101,10 @@ func (s *Security) cipherSuites() (ids []uint16, err error) {
 }
 
 // Certificates holds each side's certificates, or nil for a side without TLS.
-type Certificates struct{ Client, Peer *certs.Store }
+type Certificates struct {
+	Client, Peer *certs.Store
+	Boundary     *certs.Boundary
+}
 
 // OpenCertificates loads the files that valid settings name.
 func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err error) {
@@ -111,6 +131,7 @@ func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err er
 	}); err != nil {
 		return c, fmt.Errorf("peer TLS (--peer-cert-file and its companions): %w", err)
 	}
+	c.Boundary = certs.Separate(c.Peer, c.Client)
 	return c, nil
 }
 
@@ -127,14 +148,15 @@ func (s *Settings) GuardsLoopback() bool {
 }
 
 // PeerExposure explains how someone other than a replica could use the peer
-// port, where no password is asked for. It is nil if nobody could.
+// port, where no password is asked for, with the certificates as they are now.
+// It is nil if nobody could.
 func (s *Settings) PeerExposure(c Certificates) error {
 	for _, u := range s.ListenPeerURLs {
 		switch {
 		case u.ip().IsLoopback():
 		case !u.TLS || s.PeerTrustedCAFile == "":
 			return fmt.Errorf("anyone can connect to %s as a replica: use https with --peer-trusted-ca-file, or listen on loopback", u)
-		case c.Client != nil && c.Peer.Admits(c.Client):
+		case c.Boundary.Shared():
 			return fmt.Errorf("any client's certificate is accepted at %s as a replica's: give peers an authority of their own, or set --peer-cert-allowed-cn", u)
 		}
 	}

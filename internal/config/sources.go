@@ -21,6 +21,8 @@ type entry struct {
 	nanoseconds bool   // a bare number, which is how etcd's file gives a duration
 }
 
+func (e entry) blank() bool { return e.value == "" }
+
 // BeforeResolve is kong's hook. It offers the environment and the file to
 // every flag that the command line left unset.
 func (*Settings) BeforeResolve(command *kong.Context) error {
@@ -43,15 +45,16 @@ func (*Settings) BeforeResolve(command *kong.Context) error {
 		entries = append(fromFile, entries...)
 	}
 
+	command.Bind(mentionsIn(command, entries))
 	values := map[*kong.Flag]any{}
 	var mistakes []error
 	for _, e := range variables("ETCD_") {
 		// Ignoring one of these could leave a replica without the protection that it asks for.
-		if flags[e.name] != nil {
+		if flags[e.name] != nil && !e.blank() {
 			mistakes = append(mistakes, fmt.Errorf("%s is etcd's variable: rename it to %s, or unset it", e.origin, strings.Replace(e.origin, "ETCD_", variablePrefix, 1)))
 		}
 	}
-	for _, e := range entries {
+	for _, e := range slices.DeleteFunc(entries, entry.blank) {
 		value, err := e.check(flags[e.name])
 		if err != nil {
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", e.origin, err))
@@ -62,6 +65,22 @@ func (*Settings) BeforeResolve(command *kong.Context) error {
 		return values[flag], nil
 	}))
 	return errors.Join(mistakes...)
+}
+
+// mentions holds the settings that a flag, a variable or the file names, even with no value.
+type mentions map[string]bool
+
+func mentionsIn(command *kong.Context, entries []entry) mentions {
+	names := mentions{}
+	for _, e := range entries {
+		names[e.name] = true
+	}
+	for _, element := range command.Path {
+		if element.Flag != nil {
+			names[element.Flag.Name] = true
+		}
+	}
+	return names
 }
 
 // check returns the entry's value as its flag would take it. Trying it here lets an error say where it came from.
@@ -82,11 +101,11 @@ func (e entry) check(flag *kong.Flag) (string, error) {
 	return e.value, trial.Parse(kong.Scan().PushTyped(e.value, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem())
 }
 
-// variables lists the variables with this prefix that are not empty.
+// variables lists the variables with this prefix.
 func variables(prefix string) (entries []entry) {
 	for _, assignment := range os.Environ() {
 		variable, value, _ := strings.Cut(assignment, "=")
-		if name, ok := strings.CutPrefix(variable, prefix); ok && value != "" {
+		if name, ok := strings.CutPrefix(variable, prefix); ok {
 			entries = append(entries, entry{name: strings.ToLower(strings.ReplaceAll(name, "_", "-")), value: value, origin: variable})
 		}
 	}
@@ -104,7 +123,7 @@ func IgnoredVariables(command *kong.Context) (names []string) {
 		}
 	}
 	for _, e := range variables(variablePrefix) {
-		if !known[e.origin] && !slices.ContainsFunc(command.Selected().Flags, func(flag *kong.Flag) bool { return flag.Name == e.name }) {
+		if !e.blank() && !known[e.origin] && !slices.ContainsFunc(command.Selected().Flags, func(flag *kong.Flag) bool { return flag.Name == e.name }) {
 			names = append(names, e.origin)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/certs"
 )
 
 // Config describes one replica. Every field is required unless it says otherwise.
@@ -21,9 +23,11 @@ type Config struct {
 	PeerClientTLS func() *tls.Config
 	// PeerLocalUser says which users may be peers on loopback. Optional: all may.
 	PeerLocalUser func(id uint32) bool
-	// PeerExposure says how a stranger could use the peer port, or is nil if
-	// none could. Authentication would be no barrier then, and is refused.
-	PeerExposure error
+	// PeerExposure says how a stranger could use the peer port, or returns nil if
+	// none could. Authentication would be no barrier then, and is refused. Optional.
+	PeerExposure func() error
+	// Authorities keeps clients' certificates off the peer port. Optional.
+	Authorities *certs.Boundary
 	// ExpectsNoPeers is set if nobody asked for the peer port. A lone replica
 	// then closes it once authentication is on. Optional.
 	ExpectsNoPeers bool

@@ -19,12 +19,14 @@ import (
 func (r *Replica) guardAuth() error {
 	view := r.PinLocal()
 	defer view.Release()
-	switch enabled, err := state.AuthEnabled(view); {
-	case !enabled:
+	enabled, err := state.AuthEnabled(view)
+	if r.config.Authorities.Hold(enabled); !enabled {
 		return err
-	case r.config.PeerExposure != nil:
-		return fmt.Errorf("authentication is on, but %w", r.config.PeerExposure)
-	case r.config.ExpectsNoPeers && len(r.knownMembers()) == 1 && r.peerPort.Err() == nil:
+	}
+	if exposure := r.exposure(); exposure != nil {
+		return fmt.Errorf("authentication is on, but %s", exposure)
+	}
+	if r.config.ExpectsNoPeers && len(r.knownMembers()) == 1 && r.peerPort.Err() == nil {
 		r.config.Logger.Info("authentication is on: closing the peer port, which read replicas can have if --listen-peer-urls names it")
 		r.closePeerPort()
 	}
@@ -51,5 +53,8 @@ func (r *Replica) exposure() []byte {
 	if r.config.PeerExposure == nil {
 		return nil
 	}
-	return []byte(r.config.PeerExposure.Error())
+	if err := r.config.PeerExposure(); err != nil {
+		return []byte(err.Error())
+	}
+	return nil
 }

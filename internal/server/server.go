@@ -154,7 +154,8 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		Gatherer:              registry,
 		Version:               s.Version,
 		ExpectsNoPeers:        set.ExpectsNoPeers(),
-		PeerExposure:          set.PeerExposure(s.Certificates),
+		PeerExposure:          func() error { return set.PeerExposure(s.Certificates) },
+		Authorities:           s.Certificates.Boundary,
 	}
 	c.SnapshotCount, c.SnapshotCatchupEntries = set.LogTrim()
 	if set.GuardsLoopback() {

@@ -2,6 +2,7 @@
 package certstest
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -26,7 +27,7 @@ type Pair struct {
 // Authority returns a self-signed certificate.
 func Authority(t testing.TB, name string) Pair { return Pair{}.Issue(t, name) }
 
-// Issue returns a certificate with this common name, signed by p.
+// Issue returns a certificate with this common name, signed by p. Its file also has the intermediates above it.
 func (p Pair) Issue(t testing.TB, name string) Pair {
 	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := &x509.Certificate{
@@ -35,15 +36,29 @@ func (p Pair) Issue(t testing.TB, name string) Pair {
 		IsCA: true, BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature | x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
+	var intermediates [][]byte
+	if p.Leaf != nil && !bytes.Equal(p.Leaf.RawIssuer, p.Leaf.RawSubject) {
+		intermediates = p.Certificate.Certificate
+	}
 	if p.Leaf == nil {
 		p.Leaf, p.PrivateKey = template, key
 	}
+	der := must(x509.CreateCertificate(rand.Reader, template, p.Leaf, key.Public(), p.PrivateKey))
 	issued := Pair{
-		CertFile: write(t, "CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, p.Leaf, key.Public(), p.PrivateKey))),
+		CertFile: write(t, "CERTIFICATE", append([][]byte{der}, intermediates...)...),
 		KeyFile:  write(t, "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key))),
 	}
 	issued.Certificate = must(tls.LoadX509KeyPair(issued.CertFile, issued.KeyFile))
 	return issued
+}
+
+// Bundle returns the path of a file that has just these certificates.
+func Bundle(t testing.TB, authorities ...Pair) string {
+	var all [][]byte
+	for _, authority := range authorities {
+		all = append(all, authority.Leaf.Raw)
+	}
+	return write(t, "CERTIFICATE", all...)
 }
 
 // Revoke returns the path of a revocation list signed by p.
@@ -76,9 +91,13 @@ func Replace(t testing.TB, to, from string) {
 	}
 }
 
-func write(t testing.TB, kind string, der []byte) string {
+func write(t testing.TB, kind string, blocks ...[]byte) string {
+	var text []byte
+	for _, der := range blocks {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
+	}
 	path := filepath.Join(t.TempDir(), "file.pem")
-	if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600); err != nil {
+	if err := os.WriteFile(path, text, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	return path

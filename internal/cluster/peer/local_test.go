@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"net"
 	"testing"
 )
 
@@ -28,6 +29,37 @@ func TestLoopbackAdmitsOnlyTrustedUsers(t *testing.T) {
 		}
 		if (err == nil) != c.connects {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestLoopbackPortChecksACallerFromAnotherAddress(t *testing.T) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var dialler net.Dialer
+	for _, address := range addresses {
+		if own, ok := address.(*net.IPNet); ok && own.IP.To4() != nil && !own.IP.IsLoopback() {
+			dialler.LocalAddr = &net.TCPAddr{IP: own.IP}
+		}
+	}
+	if dialler.LocalAddr == nil {
+		t.Skip("this machine has only loopback addresses")
+	}
+	for _, trusted := range []bool{true, false} {
+		server := newNetwork(t, bob)
+		server.options.LocalUser = func(id uint32) bool { return trusted && OwnUser(id) }
+		server.Handle(Raft, func(ctx context.Context, _ *Conn) { <-ctx.Done() })
+		to, _ := serve(t, server, plain)
+		u, _ := ParseURL(to.URL)
+		socket, err := dialler.DialContext(t.Context(), "tcp", u.Host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		if err := newNetwork(t, alice).introduce(t.Context(), &opened{Conn: socket}, hello{Service: Raft, From: alice}); (err == nil) != trusted {
+			t.Errorf("a caller from %v, trusted %t: %v", dialler.LocalAddr, trusted, err)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/swapline/swapline/internal/certs"
 	"github.com/swapline/swapline/internal/compat"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	// LocalUser says which users may be at the other end of a loopback
 	// connection without a certificate. If it is nil, all may.
 	LocalUser func(id uint32) bool
+	// Authorities says whether a certificate could be a client's. Optional.
+	Authorities *certs.Boundary
 	// ElectionTimeout lengthens the time limits if it is over a second. Optional.
 	ElectionTimeout time.Duration
 	// Lookup finds a host name's addresses. If it is nil, the system does.
