@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -29,6 +31,8 @@ const (
 	// A failed search is repeated after a random pause that grows between these.
 	minSearchPause = 20 * time.Millisecond
 	maxSearchPause = 400 * time.Millisecond
+	// One failed search in unhurriedEvery is followed by one that waits for distant replicas.
+	unhurriedEvery = 8
 	// desperateAfter is how long a replica does without before it asks the leader.
 	desperateAfter = 2 * time.Second
 	// leaderlessNews outlasts the pause between the searches of a replica three hops down.
@@ -145,10 +149,14 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	way, _ := f.Routes.Get()
 	f.Routes.Set(route.Route{Leader: way.Leader, Term: way.Term})
 
-	began, takesFile, warned := time.Now(), f.received.Load() == 0, false
-	hopeful := began
+	began, takesFile, complaints := time.Now(), f.received.Load() == 0, newComplaints()
+	hopeful, failures, unhurried := began, 0, false
 	for pause := minSearchPause; ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
+		if err := f.chooseCluster(ctx); err != nil {
+			return nil, err
+		}
 		s := f.newSearch()
+		s.unhurried = unhurried
 		if pause == minSearchPause && f.latest != nil {
 			s.avoid(f.latest)
 		}
@@ -160,16 +168,22 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		if found := f.look(ctx, s); found != nil {
 			return found, nil
 		}
-		if s.foundedAgain() {
-			return nil, &store.Doubt{Reason: "the cluster was founded again, and this file is from before"}
+		if next := f.replacedBy(ctx, s); next != 0 {
+			return nil, &store.Doubt{Reason: fmt.Sprintf("cluster %x has taken the voters' places, and this file is from before", next)}
 		}
+		if s.mayBeReplaced() && f.received.Load() == 0 { // it has no file yet, so its seeds decide
+			if err := f.setCluster(0); err != nil {
+				return nil, err
+			}
+		}
+		failures++
+		unhurried = !s.answered && failures > 1 || failures%unhurriedEvery == 0
 		takesFile = takesFile || s.tooOld
 		if time.Since(began) > upstreamSilence {
 			f.Routes.Set(route.Route{Term: way.Term})
 		}
-		if s.request.Desperate && !warned {
-			warned = true
-			f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked))
+		if s.request.Desperate {
+			complaints.Do(func() { f.complain(s) })
 		}
 		wait.Sleep(ctx, max(about(pause), s.appointment))
 		if s.busy { // waiting in a crowd is no reason to trouble the leader
@@ -200,12 +214,46 @@ func (f *Follower) entryPoints() []string {
 	return urls
 }
 
-// adopt notes the cluster of a blank replica's first upstream.
-func (f *Follower) adopt(cluster uint64) error {
-	if f.Store.Identity().Cluster != 0 {
-		return nil
+// chooseCluster returns once a replica that has no cluster has the one of its seeds.
+func (f *Follower) chooseCluster(ctx context.Context) error {
+	complaints := newComplaints()
+	for pause := minSearchPause; f.Store.Identity().Cluster == 0 && ctx.Err() == nil; pause = min(2*pause, maxSearchPause) {
+		s := f.newSearch()
+		s.unhurried = true
+		cluster, err := clusterOfSeeds(ctx, s, f.Seeds)
+		if err == nil {
+			return f.setCluster(cluster)
+		}
+		if pause == maxSearchPause {
+			complaints.Do(func() { f.Logger.Warn("not in a cluster yet", "reason", err) })
+		}
+		wait.Sleep(ctx, about(pause))
 	}
+	return nil
+}
+
+func (f *Follower) setCluster(cluster uint64) error {
 	return f.Store.UpdateIdentity(func(id *datadir.Identity) { id.Cluster = cluster })
+}
+
+// replacedBy returns the cluster that has taken the place of this replica's, if a search that failed points to one.
+func (f *Follower) replacedBy(ctx context.Context, s *search) uint64 {
+	if !s.mayBeReplaced() {
+		return 0
+	}
+	members, _, _ := f.Store.Members() // an unreadable file names no successor
+	return successor(ctx, f.Network, f.Store.Identity().Cluster, members)
+}
+
+func newComplaints() *rate.Sometimes { return &rate.Sometimes{Interval: time.Minute} }
+
+func (f *Follower) complain(s *search) {
+	if s.mayBeReplaced() {
+		f.Logger.Warn("another cluster answers in place of this replica's, which it keeps to: to follow the other, correct --follow and empty the data directory",
+			"failures", s.failures())
+		return
+	}
+	f.Logger.Warn("no upstream has room or is up to date; still looking", "asked", len(s.asked), "failures", s.failures())
 }
 
 func (f *Follower) keepLog(ctx context.Context) error {

@@ -86,6 +86,8 @@ type beat struct {
 	Sent time.Duration
 	// Voters is the health of the voters. Earlier versions send none.
 	Voters health.Summary `json:",omitzero"`
+	// Distance is the sender's own: see route.Table. Earlier versions send none.
+	Distance time.Duration `json:",omitempty"`
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
 	// Voter is set by a read replica that follows one directly.

@@ -67,7 +67,7 @@ func (s *session) review(ctx context.Context) *feed {
 			s.end(errBetter)
 			return better
 		}
-		if (look.tooOld && look.request.Desperate || look.foundedAgain()) && !upstream.Current {
+		if !upstream.Current && (look.tooOld && look.request.Desperate || s.replacedBy(ctx, look) != 0) {
 			s.end(errors.New("the upstream is behind, and only a file would help"))
 		}
 	}

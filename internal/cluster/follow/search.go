@@ -1,19 +1,27 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
-// levelSample is how many replicas of one level of the tree a search asks
-// before it goes down a level. It covers all the voters.
-const levelSample = 7
+const (
+	// levelSample is how many replicas of one level of the tree a search asks
+	// before it goes down a level. It covers all the voters.
+	levelSample = 7
+	// askTrips are the round trips of TCP, TLS, the hello and a question.
+	askTrips = 4
+	// keptFailures is how many errors of a search go into the log.
+	keptFailures = 5
+)
 
 // search is one walk down the tree, from the top, for a replica with room.
 type search struct {
@@ -23,23 +31,24 @@ type search struct {
 	maxPath int
 	// stagger, if not zero, is how long one replica is waited for before the next is asked too.
 	stagger time.Duration
+	// unhurried waits for each dial as long as the network does. That finds a
+	// distant replica, whose round trip is not known until it has been dialled.
+	unhurried bool
 
 	asked []string
 	// levels holds what is known of the tree, from the top.
 	levels []level
-	// complete is set once all who were asked have answered or timed out.
-	complete bool
-	// avoided is set if the last upstream, perhaps a voter, was not asked.
-	avoided bool
+	// answered is set if any replica of this cluster did, and anyCurrent if one of those was current.
+	answered, anyCurrent bool
+	// strangers is set if another cluster answered at the top of the tree.
+	strangers bool
+	failed    []string
 	// tooOld is set if some replica's log did not reach back far enough.
 	tooOld bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
 	// appointment is the longest wait that any asked for.
 	appointment time.Duration
-	// ownVoters and strangers count who answered at the top of the tree: voters
-	// of this replica's cluster, and replicas of another.
-	ownVoters, strangers int
 	// leaderless counts the voters that knew of no leader, and mostLeaderless is set once that is a majority.
 	leaderless     int
 	mostLeaderless bool
@@ -58,13 +67,20 @@ type outcome struct {
 	err   error
 }
 
-// foundedAgain reports whether another cluster has taken this one's place. One
-// stranger proves nothing beside voters: its address may just have been reused.
-// Nor does a search that was cut short or left one out, which may not have heard the voters.
-func (s *search) foundedAgain() bool { return s.complete && !s.avoided && s.strangers > s.ownVoters }
+// mayBeReplaced reports whether another cluster answered, and no replica of this one is current.
+func (s *search) mayBeReplaced() bool { return s.strangers && !s.anyCurrent }
+
+func (s *search) noteFailure(err error) {
+	if len(s.failed) < keptFailures {
+		s.failed = append(s.failed, err.Error())
+	}
+}
+
+// failures says why some replicas gave no answer.
+func (s *search) failures() string { return cmp.Or(strings.Join(s.failed, "; "), "all answered") }
 
 // avoid leaves out an upstream that fell silent, which others still list.
-func (s *search) avoid(silent *feed) { s.asked, s.avoided = append(s.asked, silent.address.URL), true }
+func (s *search) avoid(silent *feed) { s.asked = append(s.asked, silent.address.URL) }
 
 // run returns a feed from the first replica that accepts, or nil. It asks the highest first.
 func (s *search) run(ctx context.Context, top []string) *feed {
@@ -82,7 +98,7 @@ func (s *search) run(ctx context.Context, top []string) *feed {
 			if s.stagger > 0 {
 				overdue = time.After(s.stagger)
 			}
-		} else if s.complete = pending == 0; s.complete {
+		} else if pending == 0 {
 			break
 		}
 		select {
@@ -115,9 +131,8 @@ func (s *search) next() (url string, level int, ok bool) {
 // settles reports whether an outcome ends the search, and otherwise learns from it.
 func (s *search) settles(o outcome) bool {
 	if o.err != nil {
-		if o.level == 0 && errors.Is(o.err, peer.ErrOtherCluster) {
-			s.strangers++
-		}
+		s.strangers = s.strangers || o.level == 0 && errors.Is(o.err, peer.ErrOtherCluster)
+		s.noteFailure(o.err)
 		return false
 	}
 	a := o.feed.answer
@@ -125,8 +140,9 @@ func (s *search) settles(o outcome) bool {
 		return true
 	}
 	_ = o.feed.conn.Close()
+	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
 	if len(a.Beside) > 0 {
-		if s.ownVoters++; a.Beat.Leader == 0 {
+		if a.Beat.Leader == 0 {
 			s.leaderless++
 		}
 		s.mostLeaderless = 2*s.leaderless > len(a.Beside)
@@ -159,15 +175,19 @@ func (s *search) report(ctx context.Context, url string, level int, to chan<- ou
 
 func (s *search) ask(ctx context.Context, url string) (*feed, error) {
 	began := time.Now()
-	dialling, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn, err := s.network.Dial(dialling, peer.Address{URL: url}, peer.Feed)
+	to, dialling := peer.Address{URL: url}, ctx
+	if !s.unhurried {
+		var cancel context.CancelFunc
+		dialling, cancel = context.WithTimeout(ctx, s.network.Stretch(to, handshakeTimeout, askTrips))
+		defer cancel()
+	}
+	conn, err := s.network.Dial(dialling, to, peer.Feed)
 	if err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	f := &feed{conn: conn, address: peer.Address{URL: url, Member: conn.Remote.Member}}
-	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(handshakeTimeout, 2)))
 	if err = peer.WriteJSON(conn, s.request); err == nil {
 		f.answer, err = peer.ReadJSON[answer](conn)
 	}

@@ -20,11 +20,6 @@ func networkOf(t *testing.T, cluster uint64) *peer.Network {
 	return network
 }
 
-// leaderlessVoter returns the URL of a voter that declines every request.
-func leaderlessVoter(t *testing.T, cluster uint64) string {
-	return answering(t, cluster, func(url string) answer { return answer{Beside: []string{url}} })
-}
-
 // answering returns the URL of a replica that gives every request the same answer.
 func answering(t *testing.T, cluster uint64, reply func(url string) answer) string {
 	network := networkOf(t, cluster)
@@ -42,27 +37,6 @@ func answering(t *testing.T, cluster uint64, reply func(url string) answer) stri
 	return url
 }
 
-func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
-	const own, other = 1, 2
-	for name, c := range map[string]struct {
-		clusters []uint64
-		want     bool
-	}{
-		"one address was reused":     {[]uint64{own, own, other}, false},
-		"one old voter was left on":  {[]uint64{own, other, other}, true},
-		"the only voter started new": {[]uint64{other}, true},
-	} {
-		var urls []string
-		for _, cluster := range c.clusters {
-			urls = append(urls, leaderlessVoter(t, cluster))
-		}
-		s := search{network: networkOf(t, own)}
-		if found := s.run(t.Context(), urls); found != nil || s.foundedAgain() != c.want {
-			t.Errorf("%s: found %v, founded again: %v", name, found, s.foundedAgain())
-		}
-	}
-}
-
 // silentVoter returns the URL of a voter that takes connections and says nothing, as a frozen one does.
 func silentVoter(t *testing.T) string {
 	listener, err := networkOf(t, 1).Listen("http://127.0.0.1:0")
@@ -71,26 +45,6 @@ func silentVoter(t *testing.T) string {
 	}
 	t.Cleanup(func() { _ = listener.Close() })
 	return "http://" + listener.Addr().String()
-}
-
-func TestASearchCutShortAtASilentVoterConcludesNothing(t *testing.T) {
-	const own, other = 1, 2
-	ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout/2)
-	defer cancel()
-	s := search{network: networkOf(t, own), stagger: leastStagger}
-	if found := s.run(ctx, []string{silentVoter(t), leaderlessVoter(t, other)}); found != nil || s.foundedAgain() {
-		t.Errorf("found %v after asking %v; founded again: %v", found, s.asked, s.foundedAgain())
-	}
-}
-
-func TestASearchThatAvoidsAVoterConcludesNothing(t *testing.T) {
-	const own, other = 1, 2
-	left := leaderlessVoter(t, own)
-	s := search{network: networkOf(t, own)}
-	s.avoid(&feed{address: peer.Address{URL: left}})
-	if found := s.run(t.Context(), []string{left, leaderlessVoter(t, other)}); found != nil || s.foundedAgain() {
-		t.Errorf("found %v after asking %v; founded again: %v", found, s.asked, s.foundedAgain())
-	}
 }
 
 func TestASearchDoesNotWaitOutEachSilentReplica(t *testing.T) {

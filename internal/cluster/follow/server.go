@@ -94,6 +94,7 @@ func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
 	b.Voters = s.Health.Summary()
+	b.Distance = s.Routes.Distance()
 	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
 		b.Voter = way.Upstream
 	}
@@ -109,7 +110,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	_ = conn.SetDeadline(time.Now().Add(downstreamSilence))
+	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(downstreamSilence, 2)))
 	req, err := peer.ReadJSON[request](conn)
 	if err != nil {
 		return
@@ -204,7 +205,7 @@ func (s *Server) drop(d *downstream) {
 // hearAcks returns when the downstream has gone.
 func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) {
 	for {
-		_ = conn.SetReadDeadline(time.Now().Add(downstreamSilence))
+		_ = conn.SetReadDeadline(time.Now().Add(conn.Stretch(downstreamSilence, 2)))
 		a, err := peer.ReadJSON[ack](conn)
 		if err != nil {
 			return

@@ -14,7 +14,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
@@ -53,9 +52,6 @@ type session struct {
 // found, which it then returns. An error means that the disk has failed.
 func (f *Follower) follow(ctx context.Context, from *feed) (better *feed, err error) {
 	defer from.conn.Close()
-	if err := f.adopt(from.conn.Remote.Cluster); err != nil {
-		return nil, err
-	}
 	attached, end := context.WithCancelCause(ctx)
 	defer context.AfterFunc(attached, func() { _ = from.conn.Close() })()
 	f.latest = from
@@ -89,7 +85,8 @@ func (s *session) receive(ctx context.Context) error {
 		return err
 	}
 	var acked time.Time
-	silence := time.AfterFunc(upstreamQuiet, s.suspect)
+	resend := s.conn.RoundTrip() // what a lost packet adds
+	silence := time.AfterFunc(upstreamQuiet+resend, s.suspect)
 	defer func() {
 		silence.Stop()
 		s.mu.Lock()
@@ -97,8 +94,8 @@ func (s *session) receive(ctx context.Context) error {
 		s.over = true
 	}()
 	alive := func() {
-		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence))
-		silence.Reset(upstreamQuiet)
+		_ = s.conn.SetReadDeadline(time.Now().Add(upstreamSilence + 2*resend))
+		silence.Reset(upstreamQuiet + resend)
 		s.quiet.Store(false)
 		if time.Since(acked) > ackInterval {
 			acked = time.Now()
@@ -123,6 +120,7 @@ func (s *session) receive(ctx context.Context) error {
 			s.relay(frame, entries)
 			err = s.take(ctx, entries)
 		default:
+			s.Routes.SetDistance(b.Distance + s.conn.RoundTrip())
 			err = s.hear(*b)
 		}
 		if err != nil {
@@ -203,7 +201,7 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= received })
 	commands := make([]apply.Entry, len(entries))
 	for i, e := range entries {
-		if commands[i] = raftnode.ToApply(e); e.GetIndex() != received+1+uint64(i) {
+		if commands[i] = apply.FromLog(e); e.GetIndex() != received+1+uint64(i) {
 			return fmt.Errorf("%w: entry %d is out of order", errBadFrame, e.GetIndex())
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -25,9 +24,6 @@ func packMemberChange(command state.Command) (*raftpb.Entry, error) {
 	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: command})
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, err
 }
-
-// ToApply returns the command in a log entry.
-func ToApply(e *raftpb.Entry) apply.Entry { return apply.FromLog(e) }
 
 func confState(members []state.Member) *raftpb.ConfState {
 	conf := new(raftpb.ConfState)

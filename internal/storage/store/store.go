@@ -101,6 +101,9 @@ func Open(o Options) (_ *Store, err error) {
 	s.Applier = apply.New(s.Backend, s.noteVersion)
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, Logger: o.Logger, Metrics: o.Metrics})
 	s.trimmer = trimmer{Retention: o.Retention, lastCut: s.Applier.Applied()}
+	if o.ReadReplica && id.Member != 0 {
+		id.Member = datadir.NewID() // copies of this disk may be running too
+	}
 	s.identity.Store(&id)
 
 	switch {

@@ -1,0 +1,87 @@
+package follow
+
+// Which cluster a read replica belongs to is decided only by replicas that
+// answer. Silence is no evidence: the voters may be paused or cut off, while an
+// address that they once had leads to another store.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs
+// to the cluster that answers there, and to any that lists it as a member.
+func clusterOfSeeds(ctx context.Context, s *search, seeds []string) (uint64, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
+	for _, seed := range seeds {
+		asking.Go(func() { s.report(ctx, seed, 0, outcomes) })
+	}
+	places := map[uint64][]string{}
+	for range seeds {
+		var o outcome
+		select {
+		case o = <-outcomes:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+		if o.err != nil {
+			s.noteFailure(o.err)
+			continue
+		}
+		_ = o.feed.conn.Close()
+		cluster := o.feed.conn.Remote.Cluster
+		places[cluster] = slices.Concat(places[cluster], o.feed.answer.Beside, []string{o.feed.address.URL})
+		own := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return !peer.Overlap(places[cluster], []string{seed}) })
+		if cluster != 0 && 2*len(own) > len(seeds) {
+			return cluster, nil
+		}
+	}
+	return 0, fmt.Errorf("no cluster has most of the addresses in --follow, so correct any that are outdated: %s", s.failures())
+}
+
+// successor returns the cluster that has taken the place of the one with these
+// members, or zero. It has if it answers at most of the voters' addresses under
+// those voters' names, as after a restore.
+func successor(ctx context.Context, network *peer.Network, own uint64, members []state.Member) uint64 {
+	voters := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Learner })
+	found := make([]uint64, len(voters))
+	var asking sync.WaitGroup
+	for i, voter := range voters {
+		asking.Go(func() { found[i] = clusterInPlaceOf(ctx, network, voter) })
+	}
+	asking.Wait()
+	places := map[uint64]int{}
+	for _, cluster := range found {
+		if places[cluster]++; cluster != 0 && cluster != own && 2*places[cluster] > len(voters) {
+			return cluster
+		}
+	}
+	return 0
+}
+
+// clusterInPlaceOf returns the cluster of whoever has a voter's address and name, or zero.
+func clusterInPlaceOf(ctx context.Context, network *peer.Network, voter state.Member) uint64 {
+	for _, url := range voter.PeerURLs {
+		asking, cancel := context.WithTimeout(ctx, network.Stretch(peer.Address{URL: url}, handshakeTimeout, askTrips))
+		reply, err := network.Inquire(asking, url, peer.CallStanding)
+		cancel()
+		var standing struct {
+			Name    string
+			Cluster uint64
+		}
+		if err == nil && json.Unmarshal(reply, &standing) == nil && standing.Name == voter.Name {
+			return standing.Cluster
+		}
+	}
+	return 0
+}

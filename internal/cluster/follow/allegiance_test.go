@@ -1,0 +1,69 @@
+package follow
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// occupant is who answers at a voter's address. The zero occupant is silent.
+type occupant struct {
+	Cluster uint64
+	Name    string
+}
+
+func (o occupant) url(t *testing.T) string {
+	if o.Cluster == 0 {
+		return silentVoter(t)
+	}
+	network := networkOf(t, o.Cluster)
+	network.HandleCall(peer.CallStanding, func(context.Context, peer.Identity, []byte) ([]byte, error) { return json.Marshal(o) })
+	listener, err := network.Listen("http://127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = network.Serve(t.Context(), listener) }()
+	return "http://" + listener.Addr().String()
+}
+
+func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
+	const own, other, third = 1, 2, 3
+	for name, c := range map[string]struct {
+		occupants []occupant
+		want      uint64
+	}{
+		"one address was reused":            {[]occupant{{own, "a"}, {own, "b"}, {other, "c"}}, 0},
+		"and the other voters are silent":   {[]occupant{{}, {}, {other, "c"}}, 0},
+		"half of the addresses":             {[]occupant{{}, {other, "b"}}, 0},
+		"two stores took an address each":   {[]occupant{{}, {third, "b"}, {other, "c"}}, 0},
+		"a store with other names took all": {[]occupant{{other, "x"}, {other, "y"}, {other, "z"}}, 0},
+		"one old voter was left on":         {[]occupant{{own, "a"}, {other, "b"}, {other, "c"}}, other},
+		"the only voter started new":        {[]occupant{{other, "a"}}, other},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var voters []state.Member
+			for i, o := range c.occupants {
+				voters = append(voters, state.Member{Name: "abc"[i : i+1], PeerURLs: []string{o.url(t)}})
+			}
+			if got := successor(t.Context(), networkOf(t, own), own, voters); got != c.want {
+				t.Errorf("the successor is %d, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+func TestABlankReplicaGoesByMostOfItsSeeds(t *testing.T) {
+	const own, other = 1, 2
+	down, alsoDown := silentVoter(t), silentVoter(t)
+	voter := answering(t, own, func(url string) answer { return answer{Beside: []string{url, down, alsoDown}} })
+	stranger := answering(t, other, func(url string) answer { return answer{Beside: []string{url}} })
+	for want, seeds := range map[uint64][]string{own: {stranger, voter, down}, 0: {stranger, down, alsoDown}, other: {stranger}} {
+		if got, err := clusterOfSeeds(t.Context(), &search{network: networkOf(t, 0)}, seeds); got != want {
+			t.Errorf("it chose cluster %d, want %d: %v", got, want, err)
+		}
+	}
+}
