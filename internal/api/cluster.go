@@ -18,7 +18,11 @@ type clusterService struct {
 }
 
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	return query[*pb.MemberListResponse](ctx, s.server, request, consistencyOf(!request.Linearizable))
+	list, err := query[*pb.MemberListResponse](ctx, s.server, request, consistencyOf(!request.Linearizable))
+	if err == nil {
+		s.replica.SettleMembers(ctx)
+	}
+	return list, err
 }
 
 func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {

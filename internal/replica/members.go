@@ -18,6 +18,14 @@ func (r *Replica) knownMembers() []state.Member {
 	return r.store.Identity().Members
 }
 
+// SettleMembers waits until the membership that was last read here would outlast a crash
+// of every voter. Without a majority it gives up, since an operator then needs the list most.
+func (r *Replica) SettleMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*r.config.ElectionTimeout)
+	defer cancel()
+	_ = raftnode.AwaitMarker(ctx, r.store)
+}
+
 // ChangeMembers has the leader make a change, and returns the new membership.
 func (r *Replica) ChangeMembers(ctx context.Context, c state.Credential, change state.MemberChange) ([]state.Member, error) {
 	result, err := r.changeMembers(ctx, state.ChangeMembers(c, change))

@@ -56,6 +56,9 @@ func (j *Joiner) VetGrowth(ctx context.Context, change state.MemberChange) error
 func (j *Joiner) vetSettings(ctx context.Context) error {
 	founders, id := names(j.Founders), j.store.Identity()
 	members, err := j.namedMembers()
+	if len(id.Members) > len(members) { // the file was last flushed before they joined
+		members = slices.Clone(id.Members)
+	}
 	switch {
 	case err != nil || j.Existing:
 		return err

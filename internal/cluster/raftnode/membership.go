@@ -1,8 +1,16 @@
 package raftnode
 
+// A change of voters takes three entries:
+//
+//  1. A marker, which is an empty entry. A majority of the future voters must save
+//     it, which shows that they can take over now and not just that they could lately.
+//  2. The change. Writes wait until it has committed.
+//  3. Another marker. An entry is synced together with the commit index that it came
+//     with, so once this one has committed, any majority that restarts knows of the
+//     change. Only then is the change reported.
+
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -10,59 +18,90 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
 	// changeTimeout bounds a membership change that the leader makes of its own accord.
 	changeTimeout = 5 * time.Second
+	// markerPoll is how often the leader looks at who has saved a marker.
+	markerPoll = 2 * time.Millisecond
 	// maxMembers keeps what members remember of each other within the log's note.
 	// Read replicas are not members, and are the way to have more.
 	maxMembers = 32
 )
 
-var (
-	errNoPlace = status.Error(codes.NotFound,
-		"no member has this replica's peer URL: add it with `etcdctl member add`")
-	errPlaceTaken = status.Error(codes.FailedPrecondition,
-		"the member with this replica's peer URL is still running")
-)
+// changes decides membership changes on the leader.
+type changes struct {
+	node *Node
+	// turn lets one change be decided at a time.
+	turn chan struct{}
+
+	// The rest is used inside drive.
+
+	// index and term are those of the last change of voters that this node proposed.
+	index, term uint64
+	// promotedAt is the index of the entry that made this node a voter, if it was the last one applied then.
+	promotedAt uint64
+}
 
 // ChangeMembers decides and commits a membership change on the leader. It
 // refuses one that would leave the cluster without a working majority.
 func (n *Node) ChangeMembers(ctx context.Context, command state.Command) (state.Result, error) {
+	return n.changes.commit(ctx, command)
+}
+
+func (c *changes) commit(ctx context.Context, command state.Command) (state.Result, error) {
+	n := c.node
 	change, err := command.MemberChange()
 	if err != nil {
-		return state.Result{}, err
-	}
-	select {
-	case n.changingMembers <- struct{}{}:
-		defer func() { <-n.changingMembers }()
-	case <-ctx.Done():
-		return state.Result{}, errUnknown
-	}
-	if err := n.joiner.VetGrowth(ctx, change); err != nil {
 		return state.Result{}, err
 	}
 	entry, err := packMemberChange(command)
 	if err != nil {
 		return state.Result{}, err
 	}
-	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error { return n.vetChange(change, status) })
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+	case <-ctx.Done():
+		return state.Result{}, errUnknown
+	}
+	if err := n.joiner.VetGrowth(ctx, change); err != nil {
+		return state.Result{}, err
+	}
+	changesVoters, err := c.confirmMajority(ctx, change)
 	if err != nil {
 		return state.Result{}, err
 	}
-	return results[0], results[0].Err
+	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error {
+		err := c.vet(change, status)
+		if err == nil && changesVoters {
+			c.index, c.term = n.Store.LastIndex()+1, status.GetTerm()
+		}
+		return err
+	})
+	if err != nil {
+		return state.Result{}, err
+	}
+	result := results[0]
+	// A leader that has removed itself hears of no later commit.
+	if result.Err == nil && changesVoters && change.ID != n.id && n.Store.Applier.Await(ctx, result.Index+1) != nil {
+		return state.Result{}, errUnknown
+	}
+	return result, result.Err
 }
 
-func (n *Node) vetChange(change state.MemberChange, status raft.BasicStatus) error {
-	if status.Applied < n.termStart {
-		return ErrNotLeader // it does not know the members yet
+// vet refuses a change that is unsafe by what the leader already knows.
+func (c *changes) vet(change state.MemberChange, status raft.BasicStatus) error {
+	n := c.node
+	if status.RaftState != raft.StateLeader || status.Applied < n.termStart {
+		return ErrNotLeader // or it does not know the members yet
 	}
 	target, listed := findMember(n.members, change.ID)
 	switch change.Kind {
@@ -70,101 +109,149 @@ func (n *Node) vetChange(change state.MemberChange, status raft.BasicStatus) err
 		if len(n.members) >= maxMembers {
 			return rpctypes.ErrGRPCTooManyLearners
 		}
-	case state.MemberRemove:
-		rest := slices.DeleteFunc(confState(n.members).GetVoters(), func(id uint64) bool { return id == change.ID })
-		if listed && !target.Learner && !hasMajority(rest, n.isUp) {
-			return rpctypes.ErrGRPCUnhealthy
-		}
 	case state.MemberPromote:
-		if listed && target.Learner && !n.fitToVote(target) {
+		if listed && target.Learner && !c.fitToVote(target) {
 			return rpctypes.ErrGRPCLearnerNotReady
 		}
 	case state.MemberReplace:
-		if listed && n.isUp(change.ID) {
+		if listed && c.isUp(change.ID) {
 			return errPlaceTaken
 		}
+	}
+	sharesURL := func(m state.Member) bool {
+		return m.ID != change.ID && peer.Overlap(m.PeerURLs, change.Member.PeerURLs)
+	}
+	if (listed || change.Kind == state.MemberAdd) && slices.ContainsFunc(n.members, sharesURL) {
+		return rpctypes.ErrGRPCPeerURLExist // the state machine knows only one spelling
+	}
+	if voters, differ := c.votersAfter(change); differ && !hasMajority(voters, c.isUp) {
+		return rpctypes.ErrGRPCUnhealthy
 	}
 	return nil
 }
 
+// votersAfter returns who would vote after a change, and whether that is anybody new or fewer.
+func (c *changes) votersAfter(change state.MemberChange) (voters []uint64, differ bool) {
+	voters = slices.Clone(c.node.voters)
+	switch target, listed := findMember(c.node.members, change.ID); {
+	case listed && target.Learner && change.Kind == state.MemberPromote:
+		return append(voters, change.ID), true
+	case listed && !target.Learner && (change.Kind == state.MemberRemove || change.Kind == state.MemberReplace):
+		return slices.DeleteFunc(voters, func(id uint64) bool { return id == change.ID }), true
+	}
+	return voters, false
+}
+
+// confirmMajority vets a change. If it is one of voters, it returns once most of
+// the future voters have saved a marker, or with a refusal once they cannot.
+func (c *changes) confirmMajority(ctx context.Context, change state.MemberChange) (changesVoters bool, err error) {
+	n := c.node
+	var marker, term uint64
+	for confirmed := false; ; {
+		err = ErrNotLeader
+		n.drive(func() {
+			status := n.raft.BasicStatus()
+			if err = c.vet(change, status); err != nil {
+				return
+			}
+			var voters []uint64
+			switch voters, changesVoters = c.votersAfter(change); {
+			case !changesVoters:
+				confirmed = true
+			case term != status.GetTerm():
+				marker, term, err = n.Store.LastIndex()+1, status.GetTerm(), c.appendMarker()
+			default:
+				saved := map[uint64]bool{}
+				n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { saved[id] = p.Match >= marker })
+				confirmed = hasMajority(voters, func(id uint64) bool { return saved[id] })
+			}
+		})
+		if confirmed || err != nil {
+			return changesVoters, err
+		}
+		if !wait.Sleep(ctx, markerPoll) {
+			return changesVoters, rpctypes.ErrGRPCUnhealthy
+		}
+	}
+}
+
+// appendMarker proposes an empty entry, which every release applies as nothing.
+func (c *changes) appendMarker() error {
+	n := c.node
+	if n.raft.BasicStatus().RaftState != raft.StateLeader || n.raft.Propose(nil) != nil {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// admitWrites refuses writes while a change of voters has yet to commit. They
+// would follow it in the log with an older commit index, and pass for its marker.
+func (c *changes) admitWrites(status raft.BasicStatus) error {
+	if status.GetCommit() < c.index && status.GetTerm() == c.term && c.node.Store.LastIndex() >= c.index {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// committed follows each change among these entries with a marker, on the leader.
+func (c *changes) committed(entries []*raftpb.Entry) {
+	if slices.ContainsFunc(entries, isChange) {
+		_ = c.appendMarker() // if another leads, its first entry serves
+	}
+}
+
+func isChange(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
+
+// AwaitMarker waits while the last entry that any kind of replica has applied is
+// a membership change, so that the membership may be reported.
+func AwaitMarker(ctx context.Context, s *store.Store) error {
+	applied := s.Applier.Applied()
+	if !sendsMarkers(s) || applied < s.FirstIndex() || applied > s.LastIndex() {
+		return nil
+	}
+	if entries, _ := s.Log.Entries(applied, applied+1, 0); !slices.ContainsFunc(entries, isChange) { // or it was trimmed
+		return nil
+	}
+	return s.Applier.Await(ctx, applied+1)
+}
+
+// sendsMarkers reports whether any leader of the cluster would.
+func sendsMarkers(s *store.Store) bool { return s.Version() > compat.First }
+
+// newlyPromoted reports whether this node's promotion still lacks its marker.
+func (c *changes) newlyPromoted(status raft.BasicStatus) bool {
+	return c.promotedAt != 0 && status.Applied <= c.promotedAt && sendsMarkers(c.node.Store)
+}
+
 // isUp reports whether a member has answered this leader lately.
-func (n *Node) isUp(id uint64) bool {
+func (c *changes) isUp(id uint64) bool {
+	n := c.node
 	return id == n.id || time.Since(n.lastHeard[id]) < n.ElectionTimeout/2
 }
 
 // fitToVote reports whether a learner has caught up.
-func (n *Node) fitToVote(m state.Member) (fit bool) {
+func (c *changes) fitToVote(m state.Member) (fit bool) {
+	n := c.node
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == m.ID {
-			fit = n.isUp(id) && p.State == tracker.StateReplicate && n.Health.Follows(id) && p.Match >= n.membersIndex
+			fit = c.isUp(id) && p.State == tracker.StateReplicate && n.Health.Follows(id) && p.Match >= n.membersIndex
 		}
 	})
 	return fit
 }
 
 // promoteLearners gives the vote to a learner that was meant to have it, once it has caught up.
-func (n *Node) promoteLearners() {
-	m, ok := firstMember(n.members, func(m state.Member) bool { return m.Learner && m.WantsVote && n.fitToVote(m) })
-	if !ok || len(n.changingMembers) > 0 {
+func (c *changes) promoteLearners() {
+	n := c.node
+	m, ok := firstMember(n.members, func(m state.Member) bool { return m.Learner && m.WantsVote && c.fitToVote(m) })
+	if !ok || len(c.turn) > 0 {
 		return
 	}
 	n.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(n.ctx, changeTimeout)
+		ctx, cancel := context.WithTimeout(n.ctx, n.Network.Stretch(peer.Address{Member: m.ID}, changeTimeout, 3))
 		defer cancel()
-		if _, err := n.ChangeMembers(ctx, state.ChangeMembers(state.Server, state.MemberChange{Kind: state.MemberPromote, ID: m.ID})); err == nil {
+		if _, err := c.commit(ctx, state.ChangeMembers(state.Server, state.MemberChange{Kind: state.MemberPromote, ID: m.ID})); err == nil {
 			n.Logger.Info("promoted a member that has caught up", "member", hexID(m.ID), "name", m.Name)
 		}
-	})
-}
-
-// serveAdmit lets a new disk in as a learner. A place that nobody has held is
-// claimed, and keeps the ID that the operator was given. Otherwise the ID is
-// replaced, so that what the old disk promised cannot be broken in its name.
-func (n *Node) serveAdmit(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
-	var applicant join.Application
-	if err := json.Unmarshal(body, &applicant); err != nil {
-		return nil, err
-	}
-	index, err := n.ReadIndex(ctx)
-	if err == nil {
-		err = n.Store.Applier.Await(ctx, index)
-	}
-	if err != nil {
-		return nil, err
-	}
-	members, index, err := n.Store.Members()
-	if err != nil {
-		return nil, err
-	}
-	place, ok := memberAt(members, applicant.PeerURLs)
-	if !ok {
-		return nil, errNoPlace
-	}
-	consent := join.Admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members}
-	if place.Claim == applicant.Disk {
-		return json.Marshal(consent) // an earlier answer was lost
-	}
-	if !n.answersAt(ctx, applicant.Disk, place.PeerURLs) {
-		return nil, errPlaceTaken
-	}
-	change := state.MemberChange{Kind: state.MemberClaim, ID: place.ID, Member: state.Member{Claim: applicant.Disk}}
-	if place.Claim != 0 {
-		change = state.MemberChange{Kind: state.MemberReplace, ID: place.ID, Member: state.Member{ID: applicant.Disk}}
-		consent.Member = applicant.Disk
-	}
-	result, err := n.ChangeMembers(ctx, state.ChangeMembers(state.Server, change))
-	if err != nil {
-		return nil, err
-	}
-	n.Logger.Info("admitted a new disk as a learner", "name", place.Name, "was", hexID(place.ID), "member", hexID(consent.Member))
-	consent.Since, consent.Members = result.Index, result.Members
-	return json.Marshal(consent)
-}
-
-// answersAt reports whether the disk with this ID is the one behind these URLs.
-func (n *Node) answersAt(ctx context.Context, disk uint64, urls []string) bool {
-	return slices.ContainsFunc(urls, func(url string) bool {
-		s, err := n.joiner.Ask(ctx, url)
-		return err == nil && s.ID == disk
 	})
 }

@@ -70,13 +70,12 @@ type Node struct {
 	links    *links
 	inlets   *inlets
 	prober   *prober
+	changes  *changes
 	peers    *peers
 	writer   *writer
 	storage  *storage
 	joined   chan struct{} // closed once the node knows its cluster
 	nextTick *time.Timer
-	// changingMembers lets one membership change be decided at a time.
-	changingMembers chan struct{}
 
 	mu sync.Mutex // guards raft and all below
 	// raft is nil before the node has started and after it has stopped.
@@ -116,17 +115,16 @@ type Node struct {
 // New prepares a node and registers its services with the network.
 func New(o Options) (*Node, error) {
 	n := &Node{
-		Options:         o,
-		id:              o.Store.Identity().Member,
-		metrics:         newMetrics(o.Metrics),
-		nextTick:        time.NewTimer(o.HeartbeatInterval),
-		joined:          make(chan struct{}),
-		changingMembers: make(chan struct{}, 1),
-		proposals:       map[uint64]proposal{},
-		polls:           polls{boot: datadir.NewID(), waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
-		lastHeard:       map[uint64]time.Time{},
-		offers:          map[uint64]offer{},
-		refills:         map[uint64]*refill{},
+		Options:   o,
+		id:        o.Store.Identity().Member,
+		metrics:   newMetrics(o.Metrics),
+		nextTick:  time.NewTimer(o.HeartbeatInterval),
+		joined:    make(chan struct{}),
+		proposals: map[uint64]proposal{},
+		polls:     polls{boot: datadir.NewID(), waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
+		lastHeard: map[uint64]time.Time{},
+		offers:    map[uint64]offer{},
+		refills:   map[uint64]*refill{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error
@@ -137,10 +135,11 @@ func New(o Options) (*Node, error) {
 	n.joiner = join.New(o.Settings, o.Store, o.Network, o.Logger)
 	n.links, n.inlets = newLinks(n), &inlets{node: n}
 	n.prober = newProber(n.links, o.Network)
+	n.changes = &changes{node: n, turn: make(chan struct{}, 1)}
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
 	o.Network.Handle(peer.Raft, n.inlets.serve)
-	o.Network.HandleCall(peer.CallAdmit, n.serveAdmit)
+	o.Network.HandleCall(peer.CallAdmit, admissions{n}.serve)
 	return n, nil
 }
 
@@ -245,6 +244,9 @@ type Status struct {
 // Status returns the node's state now.
 func (n *Node) Status() Status {
 	status := Status{Learner: true}
-	n.drive(func() { status = Status{Committed: n.raft.BasicStatus().GetCommit(), Learner: n.isLearner()} })
+	n.drive(func() {
+		now := n.raft.BasicStatus()
+		status = Status{Committed: now.GetCommit(), Learner: n.isLearner() || n.changes.newlyPromoted(now)}
+	})
 	return status
 }

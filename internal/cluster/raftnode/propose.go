@@ -33,7 +33,7 @@ func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.R
 	for i, command := range commands {
 		entries[i] = &raftpb.Entry{Data: command}
 	}
-	return n.propose(ctx, entries, func(raft.BasicStatus) error { return nil })
+	return n.propose(ctx, entries, n.changes.admitWrites)
 }
 
 // propose lets vet refuse the entries, in the very state in which the leader would take them.
@@ -108,11 +108,16 @@ func (n *Node) apply(m *raftpb.Message) {
 	n.refuseProposalsBefore(entries[len(entries)-1].Term)
 	last := entries[len(entries)-1].Index
 	n.storage.handed.Store(last)
+	n.changes.committed(m.GetEntries())
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
 		n.storage.readAhead()
 		n.drive(func() {
 			if members != nil {
+				wasLearner := n.isLearner()
 				n.reconfigure(members, last)
+				if wasLearner && !n.isLearner() && isChange(m.GetEntries()[len(entries)-1]) {
+					n.changes.promotedAt = last
+				}
 			}
 			for _, response := range m.GetResponses() {
 				n.step(response)

@@ -73,7 +73,7 @@ func (n *Node) upkeep() {
 	n.reviewHealth(status)
 	if status.RaftState == raft.StateLeader {
 		n.expireOffers()
-		n.promoteLearners()
+		n.changes.promoteLearners()
 		n.handOverIfStalled(status)
 	}
 	n.steerTransfer(status)

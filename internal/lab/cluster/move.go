@@ -31,3 +31,6 @@ func (n *Node) Move(listen, advertise string) {
 	}
 	n.joinFlags = append(flags, "--listen-peer-urls="+listen, "--initial-advertise-peer-urls="+advertise)
 }
+
+// Stay undoes a Move that changed only where the node listens.
+func (n *Node) Stay() { n.Move(n.listenPeerURL, n.PeerURL) }

@@ -1,0 +1,131 @@
+package raftnode
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// The applicant logs these refusals.
+var (
+	errNoPlace = status.Error(codes.NotFound,
+		"no member has this replica's peer URL: add it with `etcdctl member add`")
+	errPlaceTaken = status.Error(codes.FailedPrecondition,
+		"the member with this replica's peer URL is still running")
+)
+
+// admissions lets new disks into the cluster, on the leader.
+type admissions struct{ node *Node }
+
+// serve lets a new disk in as a learner. A place that nobody has held is
+// claimed, and keeps the ID that the operator was given. Otherwise the ID is
+// replaced, so that what the old disk promised cannot be broken in its name.
+func (a admissions) serve(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+	n := a.node
+	var applicant join.Application
+	if err := json.Unmarshal(body, &applicant); err != nil {
+		return nil, err
+	}
+	if way, _ := n.Routes.Get(); !way.Leading {
+		return nil, ErrNotLeader
+	}
+	index, err := n.ReadIndex(ctx)
+	if err == nil {
+		err = n.Store.Applier.Await(ctx, index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	members, index, err := n.Store.Members()
+	if err != nil {
+		return nil, err
+	}
+	place, err := a.placeOf(ctx, applicant, members)
+	if err != nil {
+		return nil, err
+	}
+	consent := join.Admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members}
+	if place.Claim == applicant.Disk {
+		return json.Marshal(consent) // an earlier answer was lost
+	}
+	change := state.MemberChange{Kind: state.MemberClaim, ID: place.ID, Member: state.Member{Claim: applicant.Disk}}
+	if place.Claim != 0 {
+		change = state.MemberChange{Kind: state.MemberReplace, ID: place.ID, Member: state.Member{ID: applicant.Disk}}
+		consent.Member = applicant.Disk
+	}
+	result, err := n.changes.commit(ctx, state.ChangeMembers(state.Server, change))
+	if err != nil {
+		return nil, err
+	}
+	n.Logger.Info("admitted a new disk as a learner", "name", place.Name, "was", hexID(place.ID), "member", hexID(consent.Member))
+	consent.Since, consent.Members = result.Index, result.Members
+	return json.Marshal(consent)
+}
+
+// placeOf returns the member at whose address the applicant answers. One that
+// cannot be dialled may only have a place that was added for its URL and never held.
+func (a admissions) placeOf(ctx context.Context, applicant join.Application, members []state.Member) (state.Member, error) {
+	if place, ok := firstMember(members, func(m state.Member) bool { return m.Claim == applicant.Disk }); ok {
+		return place, nil
+	}
+	place, ok := memberAt(members, applicant.PeerURLs)
+	if !ok {
+		return a.searchPlaces(ctx, applicant.Disk, members)
+	}
+	switch err := a.answersAt(ctx, applicant.Disk, place.PeerURLs); {
+	case errors.Is(err, errPlaceTaken):
+		return place, errPlaceTaken
+	case err != nil && place.Claim != 0:
+		return place, status.Errorf(codes.FailedPrecondition, "the leader cannot reach this replica at its peer URL: %v", err)
+	}
+	return place, nil
+}
+
+// searchPlaces finds a disk that is listed by another name for its address, by dialling every absent member.
+func (a admissions) searchPlaces(ctx context.Context, disk uint64, members []state.Member) (state.Member, error) {
+	absent := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.ID == a.node.id || a.node.inlet(m.ID) != nil })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures := make([]error, len(absent))
+	var dials sync.WaitGroup
+	for i, m := range absent {
+		dials.Go(func() {
+			if failures[i] = a.answersAt(ctx, disk, m.PeerURLs); failures[i] == nil {
+				cancel()
+			}
+		})
+	}
+	dials.Wait()
+	if i := slices.Index(failures, nil); i >= 0 {
+		return absent[i], nil
+	}
+	return state.Member{}, errNoPlace
+}
+
+// answersAt returns nil if the disk is behind one of these URLs. Otherwise its
+// error wraps errPlaceTaken if another replica is.
+func (a admissions) answersAt(ctx context.Context, disk uint64, urls []string) error {
+	var failures []error
+	for _, url := range urls {
+		conn, err := a.node.Network.Dial(ctx, peer.Address{URL: url}, peer.Calls)
+		if err == nil {
+			_ = conn.Close()
+			if conn.Remote.Member == disk {
+				return nil
+			}
+			err = errPlaceTaken
+		}
+		failures = append(failures, err)
+	}
+	return cmp.Or(errors.Join(failures...), errNoPlace)
+}

@@ -1,0 +1,73 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+func (s *stage) setRoundTrip(far, near []*node, roundTrip time.Duration) {
+	s.SetLinks(far, near, cluster.Link{Delay: roundTrip / 2})
+	s.SetLinks(near, far, cluster.Link{Delay: roundTrip / 2})
+}
+
+// steadilyServes requires a node to take writes and answer reads without one refusal, once it has begun to.
+func (s *stage) steadilyServes(n *node) {
+	s.t.Helper()
+	s.allServe(n)
+	kv := pb.NewKVClient(n.Conn())
+	for i := range 3 {
+		_, err := kv.Put(s.within(patience), &pb.PutRequest{Key: []byte("far"), Value: fmt.Append(nil, i)})
+		s.must(err)
+		if value, err := s.tryGet(n, "far", false); err != nil || value != fmt.Sprint(i) {
+			s.t.Fatalf("%s answered %q, %v; want %d", n.Name, value, err, i)
+		}
+	}
+}
+
+func TestDistantMemberFoundsServesAndHeals(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3, TLS: true, Flags: []string{"--election-timeout=5000"}})
+	far := s.Node(2)
+	s.setRoundTrip([]*node{far}, s.Nodes(), 500*time.Millisecond)
+	s.must(s.StartAll())
+	s.lead(s.Node(0))
+	s.whole(far)
+	s.steadilyServes(far)
+
+	s.must(errors.Join(far.Wipe(), far.Start()))
+	s.whole(far)
+	s.steadilyServes(far)
+}
+
+func TestVotersThatAreAllDistantElectAndServe(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3, TLS: true, Flags: []string{"--election-timeout=5000"}})
+	s.setRoundTrip(s.Nodes(), s.Nodes(), 500*time.Millisecond)
+	s.must(s.StartAll())
+	leader, followers := s.roles()
+	s.steadilyServes(leader)
+	leader.Kill()
+	for _, n := range followers {
+		s.steadilyServes(n)
+	}
+}
+
+func TestDistantReadReplicaServes(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3, TLS: true})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.must(reader.Wipe())
+	s.setRoundTrip([]*node{reader}, s.Voters(), 500*time.Millisecond)
+	s.run(reader)
+	s.must(reader.WaitHealthy(s.within(patience)))
+	s.awaitMetric(reader, installs, 1)
+	s.steadilyServes(reader)
+}

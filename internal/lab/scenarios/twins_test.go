@@ -1,0 +1,50 @@
+package scenarios
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"testing"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// cloneDisk copies a running node's disk as a machine image would, so that its log passes for the original.
+func (s *stage) cloneDisk(from, to *node) {
+	s.t.Helper()
+	const inodeAt, birthAt, checksumAt = 24, 32, 508
+	from.Pause()
+	defer from.Resume()
+	s.must(os.CopyFS(to.DataDir, os.DirFS(from.DataDir)))
+	for _, path := range s.segments(to) {
+		file, err := vfs.Open(path)
+		s.must(err)
+		id, err := file.Identity()
+		s.must(errors.Join(err, file.Close()))
+		s.editInPlace(path, func(header []byte) {
+			binary.LittleEndian.PutUint64(header[inodeAt:], id.Inode)
+			binary.LittleEndian.PutUint64(header[birthAt:], uint64(id.Birth))
+			binary.LittleEndian.PutUint32(header[checksumAt:], crc32.Checksum(header[:checksumAt], crc32.MakeTable(crc32.Castagnoli)))
+		})
+	}
+}
+
+// The cluster is idle, so no peer has seen a later state of the disk than the clone has.
+func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) {
+	s := start(t, 3)
+	original, members := s.Node(0), s.Nodes()
+	id := s.whole(original)
+	s.put(original, "saved", "yes")
+	clone, err := s.AddMember()
+	s.must(err)
+	s.throughout(longEnough, original.Crashed)
+	s.cloneDisk(original, clone)
+	s.run(clone)
+	s.awaitLog(clone, "another process with this member's ID")
+	s.awaitLog(clone, "no member has this replica's peer URL")
+	if now := s.whole(original); now != id {
+		t.Errorf("the original was %x and is %x", id, now)
+	}
+	s.allServe(members...)
+}
