@@ -46,11 +46,40 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has not freed a replaced file."}
+      # History may fill 70% of the quota as fast as it likes, since it is compacted from there on.
+      - alert: SwaplineQuotaFilling
+        expr: >-
+          predict_linear(etcd_mvcc_db_total_size_in_use_in_bytes{job=~".*swapline.*"}[3m], 15 * 60) > etcd_server_quota_backend_bytes
+          and (swapline_keeps_all_history == 1 or etcd_mvcc_db_total_size_in_use_in_bytes / etcd_server_quota_backend_bytes > 0.8)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} will use up its quota within 15 minutes at this rate."}
       - alert: SwaplineNearQuota
         expr: etcd_mvcc_db_total_size_in_use_in_bytes{job=~".*swapline.*"} / etcd_server_quota_backend_bytes > 0.85
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} will refuse writes when its quota is used up."}
+      - alert: SwaplineAlarm
+        expr: swapline_alarm_nospace == 1 or swapline_alarm_corrupt == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses writes because of an alarm."}
+      - alert: SwaplineReplicasDiffer
+        expr: swapline_audit_differing_members > 0 or increase(swapline_audit_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has found another replica's state to differ from its own."}
+      - alert: SwaplineAuditsDropped
+        expr: increase(swapline_audits_dropped_total[1h]) > 2.5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has had three audits come to nothing in an hour."}
+      - alert: SwaplineDiskKept
+        expr: swapline_kept_directories > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps files that only an operator may delete."}
+      - alert: SwaplineUpgradeUnfinished
+        expr: swapline_cluster_version < swapline_newest_cluster_version
+        for: 6h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a newer build than some member of its cluster."}
       - alert: SwaplineSlowDisk
         expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job=~".*swapline.*"}[5m])) > 0.1
         for: 10m

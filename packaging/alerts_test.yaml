@@ -31,7 +31,34 @@ tests:
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="swapline",le="+Inf"}', values: 0+20x60}
       - {series: 'process_open_fds{job="swapline"}', values: 90+0x60}
       - {series: 'process_max_fds{job="swapline"}', values: 100+0x60}
+      - {series: swapline_alarm_nospace, values: 1+0x60}
+      - {series: swapline_audit_differing_members, values: 1+0x60}
+      - {series: swapline_audits_dropped_total, values: 0+0.1x60}
+      - {series: swapline_kept_directories, values: 1+0x60}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 16}]
+  # 6,000 writes a second take 3.7% of the default quota a minute.
+  - name: a store that keeps all history is warned of ten minutes ahead, and one that compacts is not
+    interval: 15s
+    input_series:
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="swapline",instance="keeps"}', values: 47+0x20 47+0.92x60}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="swapline",instance="compacts"}', values: 47+0x20 47+0.92x32 77+0x27}
+      - {series: 'etcd_server_quota_backend_bytes{job="swapline",instance="keeps"}', values: 100+0x81}
+      - {series: 'etcd_server_quota_backend_bytes{job="swapline",instance="compacts"}', values: 100+0x81}
+      - {series: 'swapline_keeps_all_history{job="swapline",instance="keeps"}', values: 1+0x81}
+      - {series: 'swapline_keeps_all_history{job="swapline",instance="compacts"}', values: 0+0x81}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m30s
+        exp_samples: [{labels: '{instance="keeps"}', value: 1}]
+      - {expr: 'count(max_over_time(ALERTS{alertstate="firing",instance="compacts"}[20m]))', eval_time: 20m, exp_samples: []}
+  - name: an upgrade that is left unfinished
+    interval: 1m
+    input_series:
+      - {series: swapline_cluster_version, values: 1+0x400}
+      - {series: swapline_newest_cluster_version, values: 2+0x400}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1h, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 6h10m, exp_samples: [{labels: "{}", value: 1}]}

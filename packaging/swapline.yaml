@@ -4,9 +4,11 @@ name: default
 data-dir: /var/lib/swapline
 listen-client-urls: http://localhost:2379
 
-# Keep an hour of history. Leave this out if the clients compact, as Kubernetes does.
+# These suit 8 GB of data and 6,000 writes a second. docs/operations.md has the rule, under "Space".
+# Leave the retention out if the clients compact, as Kubernetes does.
+quota-backend-bytes: 25769803776 # 24 GiB
 auto-compaction-mode: periodic
-auto-compaction-retention: 1h
+auto-compaction-retention: 5m
 
 # For a cluster, use this machine's address and https in the URL above, and add:
 #

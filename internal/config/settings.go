@@ -44,15 +44,17 @@ type Settings struct {
 
 // Storage says how much is kept.
 type Storage struct {
-	QuotaBackendBytes       int64         `placeholder:"BYTES" help:"Refuse writes once this much of the file is in use (default: 16 GiB)."`
+	QuotaBackendBytes       int64         `placeholder:"BYTES" help:"The most of the file that may be in use. Old history goes first, and then writes are refused (default: 16 GiB)."`
 	AutoCompactionMode      string        `default:"periodic" enum:"periodic,revision" help:"Whether the retention is a time (periodic) or a count (revision)."`
-	AutoCompactionRetention string        `default:"0" help:"History to keep: a time such as 30m (a bare number is hours), or a count of revisions. 0 keeps all."`
+	AutoCompactionRetention string        `placeholder:"AMOUNT" help:"History to keep, if it fits the quota: a time such as 30m (a bare number is hours), or a count of revisions (default: all that fits). 0 keeps all, even if writes stop."`
 	SnapshotCount           uint64        `placeholder:"N" help:"Trim the log every N entries (default: keep the log by size)."`
 	SnapshotCatchupEntries  *uint64       `placeholder:"N" help:"Entries left after such a trim. A replica further behind needs a snapshot."`
 	CorruptCheckTime        time.Duration `default:"10m" help:"How often replicas compare hashes of their state."`
 
 	CompactRevisions int64         `kong:"-"`
 	CompactPeriod    time.Duration `kong:"-"`
+	// KeepAllHistory is set by a retention of zero, and not by its absence.
+	KeepAllHistory bool `kong:"-"`
 }
 
 // Insight says what the replica reveals about itself.
@@ -91,12 +93,15 @@ func (s *Storage) LogTrim() (every, keep uint64) {
 
 func (s *Storage) parseRetention() error {
 	text := s.AutoCompactionRetention
+	if text == "" {
+		return nil
+	}
 	count, err := strconv.ParseUint(text, 10, 63)
 	if s.AutoCompactionMode == "revision" {
 		if err != nil {
 			return fmt.Errorf("--auto-compaction-retention %q is not a count of revisions: give a whole number, or set --auto-compaction-mode periodic", text)
 		}
-		s.CompactRevisions = int64(count)
+		s.CompactRevisions, s.KeepAllHistory = int64(count), count == 0
 		return nil
 	}
 	if err == nil {
@@ -105,6 +110,7 @@ func (s *Storage) parseRetention() error {
 	if s.CompactPeriod, err = time.ParseDuration(text); err != nil || s.CompactPeriod < 0 {
 		return fmt.Errorf("--auto-compaction-retention %q is not a time: give one such as 30m or 12h, or set --auto-compaction-mode revision", s.AutoCompactionRetention)
 	}
+	s.KeepAllHistory = s.CompactPeriod == 0
 	return nil
 }
 

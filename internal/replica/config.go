@@ -57,6 +57,8 @@ type Config struct {
 	// CompactPeriod of history. Zero turns each off.
 	CompactRevisions int64
 	CompactPeriod    time.Duration
+	// KeepAllHistory forbids compacting to stay within the quota. Optional.
+	KeepAllHistory bool
 
 	// AuditInterval is how often replicas compare hashes of their state.
 	AuditInterval time.Duration

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	forwardedReads, forwardedWrites                    prometheus.Counter
-	audits, disputedAudits, throttledWrites, shortcuts prometheus.Counter
+	forwardedReads, forwardedWrites prometheus.Counter
+	throttledWrites, shortcuts      prometheus.Counter
 }
 
 func newMetrics(r *Replica) metrics {
@@ -26,8 +26,6 @@ func newMetrics(r *Replica) metrics {
 	return metrics{
 		shortcuts:       declare.Counter("swapline_read_round_shortcuts_total", "Read indexes that came straight from the voter above the upstream."),
 		throttledWrites: declare.Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor or the network."),
-		audits:          declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
-		disputedAudits:  declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from the majority's."),
 		forwardedReads:  forwarded.WithLabelValues("read"),
 		forwardedWrites: forwarded.WithLabelValues("write"),
 	}

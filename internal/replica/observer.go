@@ -18,7 +18,7 @@ func (o observer) Applied(view *backend.View, effects state.Effects) {
 	}
 }
 
-func (o observer) Audited(view *backend.View) { o.auditor.offer(view) }
+func (o observer) Audited(view *backend.View) { o.audit.Offer(view) }
 
 func (o observer) Swapped() {
 	if o.timers != nil {

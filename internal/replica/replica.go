@@ -40,8 +40,8 @@ var ErrRejoin = errors.New("the disk was set aside")
 // source is where a replica's committed entries come from.
 type source interface {
 	Run(context.Context) error
-	// AgreedAudit returns the hash that a majority of the voters has.
-	AgreedAudit(own raftnode.Audit) (agreed raftnode.Audit, disputed int)
+	// Ballots exchanges hashes for an audit; see upkeep.AuditOptions.
+	Ballots(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
 }
 
 // Replica is one running replica.
@@ -61,8 +61,9 @@ type Replica struct {
 	renewer *lease.Renewer
 	watches *watch.Hub
 	feeds   *follow.Server
-	auditor *auditor
-	upgrade *upkeep.Upgrade
+	audit   *upkeep.Audit
+	quota   *upkeep.Quota
+	chores  []chore
 	metrics metrics
 
 	// life ends when the replica stops, and its cause says why.
@@ -83,12 +84,14 @@ type Replica struct {
 	roundTimes  roundTimes
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
+	// outvoted is set once an audit has found this replica's state wrong.
+	outvoted atomic.Bool
 }
 
 // Open opens the data directory and the peer port. It does not wait for peers.
 // The caller must then call Run.
 func Open(config Config) (_ *Replica, err error) {
-	r := &Replica{config: config, routes: route.NewTable(), auditor: newAuditor()}
+	r := &Replica{config: config, routes: route.NewTable()}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	r.peerPort, r.closePeerPort = context.WithCancel(r.life)
 	dir, err := datadir.Open(config.DataDir)
@@ -182,7 +185,7 @@ func (r *Replica) wireReadReplica() {
 func (r *Replica) wireMember() (err error) {
 	c := r.config
 	r.wireFeeds(func() follow.Position {
-		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.health.Fit(), Audit: *r.auditor.agreed.Load()}
+		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.health.Fit(), Audit: r.audit.Agreed()}
 	})
 	r.node, err = raftnode.New(raftnode.Options{
 		Settings: join.Settings{
@@ -223,9 +226,10 @@ func (r *Replica) Run(ctx context.Context) error {
 	start(r.renewer.Run)
 	start(r.watches.Run)
 	start(r.tendWatchers)
-	start(r.audit)
+	start(r.audit.Run)
 	start(r.catchUp)
 	start(r.keepHouse)
+	start(r.quota.Run)
 	start(r.tidy)
 	if r.node != nil {
 		start(r.timers.Run)
@@ -239,7 +243,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	case <-r.life.Done():
 	}
 	tasks.Wait()
-	r.auditor.drain()
+	r.audit.Close()
 	r.reads.Drain()
 	r.writes.Wait()
 	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {
@@ -275,6 +279,11 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 
 // Reads decides the calls that change nothing.
 func (r *Replica) Reads() *read.Reader { return r.reads }
+
+// sound reports whether this replica's file may be used.
+func (r *Replica) sound() bool {
+	return r.store.Backend.Checked() && !r.outvoted.Load() && r.life.Err() == nil
+}
 
 // Renewer takes this replica's keep-alives.
 func (r *Replica) Renewer() *lease.Renewer { return r.renewer }

@@ -114,7 +114,7 @@ func (r *Replica) problems(s Status) (problems []string) {
 		problems = append(problems, "has not caught up since it started")
 	}
 	for _, kind := range []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT} {
-		for _, alarm := range r.alarms(kind) {
+		for _, alarm := range r.quota.Alarms(kind) {
 			if alarm.MemberID == s.Member || s.role() == status.Leader {
 				problems = append(problems, fmt.Sprintf("reports a %v alarm on member %x", kind, alarm.MemberID))
 			}

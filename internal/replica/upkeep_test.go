@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -21,7 +19,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -85,46 +82,6 @@ func (r rig) accept(n *cluster.Node) {
 	}
 }
 
-// tamper changes a stopped replica's state as a bug might: with good checksums, and at the same index.
-func (r rig) tamper(n *cluster.Node, key, value string) {
-	file, err := backend.Open(backend.Options{
-		Dir: filepath.Join(n.DataDir, "replica", "state"), Quota: 1 << 30, Sweep: state.Sweep, Fail: func(err error) { r.Error(err) },
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-	})
-	r.must(err)
-	command, err := state.Internal(&pb.PutRequest{Key: []byte(key), Value: []byte(value)})
-	r.must(err)
-	batch := file.Begin()
-	_, err = state.Apply(batch, batch.Mark().Index, batch.Mark().Term, command, false, new(state.Effects))
-	batch.Publish()
-	r.must(errors.Join(err, file.Close()))
-}
-
-func TestAReplicaThatDiffersFromTheMajorityIsReplaced(t *testing.T) {
-	r := start(t, 3, "--corrupt-check-time=1s")
-	wrong, witness := r.Node(2), r.Node(0)
-	r.must(r.put(wrong, "key", "right"))
-	r.must(witness.WaitMetric(r.ctx, "swapline_audits_total", 1))
-	oldID := r.status(wrong).Header.MemberId
-	r.must(wrong.Terminate(r.ctx))
-	r.tamper(wrong, "key", "wrong")
-	r.must(wrong.Start())
-
-	r.eventually(func() error {
-		if s := r.status(wrong); s.Header.MemberId == oldID || s.IsLearner {
-			return errors.New("the wrong replica has not rejoined as a new voter")
-		}
-		return nil
-	})
-	if got := r.get(wrong, "key"); got != "right" {
-		t.Errorf("it now answers %q", got)
-	}
-	if !strings.Contains(wrong.Log(), "the majority's") {
-		t.Error("its log does not give the hash as the reason")
-	}
-	r.eventually(func() error { return r.put(witness, "after", "the alarm is cleared") })
-}
-
 func TestAcceptedDisksFoundAClusterFromTheMostAdvanced(t *testing.T) {
 	r := start(t, 3)
 	stale, copied, wiped := r.Node(0), r.Node(1), r.Node(2)
@@ -157,7 +114,7 @@ func TestAcceptedDisksFoundAClusterFromTheMostAdvanced(t *testing.T) {
 }
 
 func TestTheSpaceAlarmComesAndGoesByItself(t *testing.T) {
-	r := start(t, 1, "--quota-backend-bytes=16777216")
+	r := start(t, 1, "--quota-backend-bytes=16777216", "--auto-compaction-retention=0")
 	n, value := r.Node(0), strings.Repeat("v", 256<<10)
 	r.eventually(func() error {
 		for range 16 {
@@ -173,7 +130,9 @@ func TestTheSpaceAlarmComesAndGoesByItself(t *testing.T) {
 }
 
 func TestAutoCompactionKeepsWhatWasAskedFor(t *testing.T) {
-	r := start(t, 1, "--auto-compaction-mode=revision", "--auto-compaction-retention=10")
+	const period = 2 * time.Second
+	r := start(t, 1, fmt.Sprint("--auto-compaction-retention=", period))
+	began := time.Now()
 	for i := range 30 {
 		r.must(r.put(r.Node(0), "key", fmt.Sprint(i)))
 	}
@@ -182,12 +141,15 @@ func TestAutoCompactionKeepsWhatWasAskedFor(t *testing.T) {
 		return err
 	}
 	r.eventually(func() error {
-		if err := readAt(20); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			return fmt.Errorf("revision 20 of 31 is not compacted: %w", err)
+		if err := readAt(30); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return fmt.Errorf("revision 30 of 31 is not compacted: %w", err)
 		}
 		return nil
 	})
-	r.must(readAt(21))
+	if age := time.Since(began); age < period {
+		t.Errorf("it was kept for %v", age)
+	}
+	r.must(readAt(31))
 }
 
 func TestAReplicaThatCannotProveItsStateGivesNoBackup(t *testing.T) {

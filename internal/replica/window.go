@@ -17,6 +17,8 @@ const (
 	// applier as much as windowOverhead bytes more.
 	windowBytes    = 16 << 20
 	windowOverhead = 4 << 10
+	// maxBatchCost lets any two batches in together.
+	maxBatchCost = windowBytes / 2
 	// windowPatience leaves a write that gets in over half of its time to commit.
 	windowPatience = 3 * time.Second
 )
@@ -40,15 +42,15 @@ func (w *window) crowded() bool { return w.wanted.Load() > windowBytes/2 }
 func (w *window) enter(leading context.Context, writes []write, opened time.Time) (leave func(), err error) {
 	var cost int64
 	for _, each := range writes {
-		cost += int64(len(each.command)) + windowOverhead
+		cost += int64(each.size) + windowOverhead
 	}
-	cost = min(cost, windowBytes/2)
+	cost = min(cost, maxBatchCost)
 	w.wanted.Add(cost)
 	if !w.room.TryAcquire(cost) {
 		if slices.ContainsFunc(writes, write.keepsLeases) {
 			return func() { w.wanted.Add(-cost) }, nil
 		}
-		if err := w.await(leading, cost, opened); err != nil {
+		if err := awaitOutsideLog(leading, opened, func(ctx context.Context) bool { return w.room.Acquire(ctx, cost) == nil }); err != nil {
 			w.wanted.Add(-cost)
 			return nil, err
 		}
@@ -59,11 +61,12 @@ func (w *window) enter(leading context.Context, writes []write, opened time.Time
 	}, nil
 }
 
-func (w *window) await(leading context.Context, cost int64, opened time.Time) error {
+// awaitOutsideLog gives await what is left of a batch's patience, and returns the refusal if it does not succeed.
+func awaitOutsideLog(leading context.Context, opened time.Time, await func(context.Context) bool) error {
 	ctx, cancel := context.WithDeadline(leading, opened.Add(windowPatience))
 	defer cancel()
 	switch {
-	case w.room.Acquire(ctx, cost) == nil:
+	case await(ctx):
 		return nil
 	case leading.Err() != nil:
 		return raftnode.ErrNotLeader

@@ -38,6 +38,8 @@ type write struct {
 	done    func(state.Result)
 	// relayed is set for another replica's write, whose client will not read here.
 	relayed bool
+	// size is about how much it will write: its own bytes, and any that it copies.
+	size int
 }
 
 // Write commits any request that state.Apply knows, and returns its reply.
@@ -51,6 +53,7 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 	if err != nil {
 		return nil, err
 	}
+	command.Bound(r.store.Version())
 	if command.Grows() {
 		if !r.throttle.begin(time.Now()) {
 			r.metrics.throttledWrites.Inc()
@@ -83,6 +86,9 @@ func (r *Replica) commit(ctx context.Context, command state.Command) state.Resul
 // those that find the queue full. Keep-alives and expiries never find it full:
 // their own batching bounds them.
 func (r *Replica) submit(pace batch.Pace, writes ...write) {
+	for i, w := range writes {
+		writes[i].size = len(w.command) + r.copiedBytes(w.command)
+	}
 	r.writes.Add(pace, slices.DeleteFunc(writes, func(w write) bool {
 		err := w.command.Check(r.store.Version())
 		if r.writeBytes.Add(w.weight()) > r.writeBudget && !w.keepsLeases() && err == nil {
@@ -95,9 +101,22 @@ func (r *Replica) submit(pace batch.Pace, writes ...write) {
 	})...)
 }
 
+// copiedBytes goes by this replica's file, which is close enough for queueing. It
+// counts up to what fills a batch, so that the smallest budget has room for one.
+func (r *Replica) copiedBytes(command state.Command) int {
+	if !command.Copies() {
+		return 0
+	}
+	view := r.PinLocal()
+	defer view.Release()
+	return command.CopiedBytes(view, maxBatchCost)
+}
+
+func (w write) grows() bool { return w.command.Grows() }
+
 func (w write) keepsLeases() bool { return w.command.KeepsLeases() }
 
-func (w write) weight() int64 { return int64(len(w.command)) + writeOverhead }
+func (w write) weight() int64 { return int64(w.size) + writeOverhead }
 
 func (r *Replica) finish(w write, result state.Result) {
 	r.writeBytes.Add(-w.weight())
@@ -110,8 +129,8 @@ func (r *Replica) runWrites(writes []write, info batch.Info) {
 		r.writes.Add(batch.Prompt, writes[n:]...)
 		writes = writes[:n]
 	}
-	// Keep-alives must not wait for the leader's window, nor share a reply with writes that do.
-	if !r.leading() || r.window.crowded() {
+	// Keep-alives must not wait for the leader's window or quota, nor share a reply with writes that do.
+	if !r.leading() || r.window.crowded() || r.quota.Undecided() {
 		if leases, others := partLeases(writes); len(leases) > 0 && len(others) > 0 {
 			var apart sync.WaitGroup
 			defer apart.Wait()
@@ -152,7 +171,10 @@ func (r *Replica) deliverWrites(writes []write, info batch.Info) {
 				return err
 			}
 			defer leave()
-			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.propose(ctx, commands) })
+			if err := r.awaitQuota(valid, writes, info.Opened); err != nil {
+				return err
+			}
+			return attempt(func(commands []state.Command) ([]state.Result, error) { return r.node.Propose(ctx, commands) })
 		},
 		there: func(ctx context.Context, to peer.Address) error {
 			return attempt(func(commands []state.Command) ([]state.Result, error) {
@@ -165,11 +187,20 @@ func (r *Replica) deliverWrites(writes []write, info batch.Info) {
 	}
 }
 
+// awaitQuota holds back a batch that would add to a full file, until compaction
+// has made room or the alarm is raised. It waits no longer than for the window.
+func (r *Replica) awaitQuota(leading context.Context, writes []write, opened time.Time) error {
+	if !r.quota.Undecided() || !slices.ContainsFunc(writes, write.grows) || slices.ContainsFunc(writes, write.keepsLeases) {
+		return nil
+	}
+	return awaitOutsideLog(leading, opened, r.quota.AwaitDecision)
+}
+
 // fitting returns how many of the writes go in one call.
 func fitting(writes []write) int {
 	size := 0
 	for i, w := range writes {
-		if size += len(w.command); size > maxCallBytes && i > 0 {
+		if size += w.size; size > maxCallBytes && i > 0 {
 			return i
 		}
 	}

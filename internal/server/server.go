@@ -147,6 +147,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		Quota:                 set.QuotaBackendBytes,
 		CompactRevisions:      set.CompactRevisions,
 		CompactPeriod:         set.CompactPeriod,
+		KeepAllHistory:        set.KeepAllHistory,
 		AuditInterval:         set.CorruptCheckTime,
 		WatchProgressInterval: set.WatchProgressNotifyInterval,
 		Logger:                s.Logger,

@@ -43,7 +43,7 @@ func (u *Upgrade) Tend(ctx context.Context) error {
 	}
 	common, behind := commonVersion(members, reports)
 	if common > now {
-		return r.Commit(ctx, state.RaiseVersion(common)).Err
+		return r.Propose(ctx, state.RaiseVersion(common))
 	}
 	if awaited := strings.Join(behind, ","); awaited != u.awaited {
 		u.awaited = awaited

@@ -118,9 +118,14 @@ func (f *Follower) look(ctx context.Context, s *search) *feed {
 // Helpers returns nobody: a read replica that is behind turns to its upstream.
 func (f *Follower) Helpers() []peer.Address { return nil }
 
-// AgreedAudit returns the voters' hash, as passed down the tree.
-func (f *Follower) AgreedAudit(raftnode.Audit) (agreed raftnode.Audit, disputed int) {
-	return f.Position().Audit, 0
+// Ballots returns the voters' verdict, as passed down the tree. It stands as the
+// one ballot of the voter at the top.
+func (f *Follower) Ballots(raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64) {
+	p := f.Position()
+	if len(p.Path) == 0 {
+		return nil, nil
+	}
+	return map[uint64]raftnode.Ballot{p.Path[0]: p.Audit}, p.Path[:1]
 }
 
 // Run follows one upstream after another until ctx ends or the disk fails.

@@ -106,7 +106,7 @@ type Position struct {
 	// Strained is set if the replica itself is too slow for that, whatever those above it do.
 	Strained bool
 	// Audit is the latest hash on which a majority of the voters agreed.
-	Audit raftnode.Audit
+	Audit raftnode.Ballot
 }
 
 // ack tells an upstream that its downstream lives, and how far it is.

@@ -3,6 +3,7 @@ package raftnode
 // What members settle among themselves through their reports, outside raft.
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/swapline/swapline/internal/wait"
@@ -11,30 +12,33 @@ import (
 // Audit is the hash of a member's state at one index.
 type Audit struct{ Index, Hash uint64 }
 
-// AgreedAudit tells the peers this node's latest hash. It returns the one that
-// a majority of the voters has, if any, and how many members dispute it.
-func (n *Node) AgreedAudit(own Audit) (agreed Audit, disputed int) {
-	n.peers.audit.Store(&own)
-	known := n.peers.membership.Load()
-	if known == nil {
-		return Audit{}, 0
-	}
-	audits := map[uint64]Audit{n.Store.Identity().Member: own}
+// A Ballot is a member's part in an audit.
+type Ballot struct {
+	Audit
+	// Origin is the member whose applying made the state, and Build stands for the
+	// code that holds it. Build is zero for the first release.
+	Origin, Build uint64
+}
+
+// Ballots tells the peers this node's latest ballot. It returns that of each
+// member that has been heard from lately, this one too, and the voters.
+func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) {
+	n.peers.ballot.Store(&own)
+	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
 	for id, r := range n.peers.recent(reportLifetime) {
-		audits[id] = r.Audit
+		ballots[id] = cmp.Or(r.Ballot, Ballot{Audit: r.Audit, Origin: id})
 	}
-	voters := confState(known.members).GetVoters()
-	for _, candidate := range audits {
-		if hasMajority(voters, func(id uint64) bool { return audits[id] == candidate }) {
-			agreed = candidate
-		}
+	if known := n.peers.membership.Load(); known != nil {
+		voters = confState(known.members).GetVoters()
 	}
-	for _, audit := range audits {
-		if audit.Index == agreed.Index && audit != agreed {
-			disputed++
-		}
-	}
-	return agreed, disputed
+	return ballots, voters
+}
+
+// originOf returns the origin of a peer's file. The first release gives none, and counts as its own.
+func (p *peers) originOf(id uint64) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return cmp.Or(p.reports[id].Origin, id)
 }
 
 // TakeTurn claims the right to heavy disk work, unless another member has it or

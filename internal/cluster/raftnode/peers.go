@@ -36,10 +36,15 @@ type report struct {
 	Fit           bool
 	// HasTurn is set by a member that is defragmenting.
 	HasTurn bool
-	Audit   Audit
+	// Audit is sent only by the first release. It would let any majority outvote
+	// it, whatever their builds, so it is told no hashes.
+	Audit Audit
 	// What follows is not sent by every version, and is then zero.
 	Late   health.Delays
 	Vitals health.Vitals
+	Ballot Ballot
+	// Origin is that of the file as it is now, which may not be the one that was hashed.
+	Origin uint64
 }
 
 func (r report) frame() []byte {
@@ -61,7 +66,7 @@ type roster struct {
 // peers is what this node has heard from the others.
 type peers struct {
 	membership atomic.Pointer[roster]
-	audit      atomic.Pointer[Audit]
+	ballot     atomic.Pointer[Ballot]
 	hasTurn    atomic.Bool
 
 	// sent is this node's last report. It is used inside drive.
@@ -80,7 +85,7 @@ type heardReport struct {
 
 func newPeers() *peers {
 	p := &peers{reports: map[uint64]heardReport{}, boots: map[uint64]uint64{}}
-	p.audit.Store(new(Audit))
+	p.ballot.Store(new(Ballot))
 	return p
 }
 
@@ -133,7 +138,7 @@ func (n *Node) report() report {
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		HasTurn: n.peers.hasTurn.Load(),
-		Audit:   *n.peers.audit.Load(),
+		Ballot:  *n.peers.ballot.Load(), Origin: n.Store.Origin(),
 	}
 }
 

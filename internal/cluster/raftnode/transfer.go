@@ -77,6 +77,8 @@ type transfer struct {
 type fetchedFile struct {
 	snapshot.File
 	members []state.Member
+	// origin is the member whose applying made it.
+	origin uint64
 	// append is raft's order to store the file.
 	append *raftpb.Message
 }
@@ -191,7 +193,7 @@ func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) 
 		file.Discard()
 		return nil, err
 	}
-	return &fetchedFile{File: file, members: members}, nil
+	return &fetchedFile{File: file, members: members, origin: n.peers.originOf(donor.Member)}, nil
 }
 
 // steerTransfer moves the transfer on, as far as raft's state allows.

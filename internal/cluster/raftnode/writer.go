@@ -127,7 +127,9 @@ func (w *writer) sync() error {
 		err = n.Store.SyncLog(n.ctx)
 	} else {
 		last = file.Mark().Index
-		err = n.Store.Swap(n.ctx, file.Staged)
+		if err = n.Store.NoteOrigin(file.origin, last); err == nil {
+			err = n.Store.Swap(n.ctx, file.Staged)
+		}
 	}
 	synced()
 	if err != nil {

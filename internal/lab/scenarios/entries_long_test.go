@@ -48,6 +48,32 @@ func allAtOnce(ctx context.Context, count int, call func() error) error {
 	return calls.Wait()
 }
 
+// The commands add up to 200 KB, and write 1 GiB.
+func TestSmallCommandsThatWriteMuchAreAppliedAndReplayedInBoundedMemory(t *testing.T) {
+	const keys, size, transactions, limit = 64, 128 << 10, 128, 512 << 20
+	s := startAlone(t, 3, "--quota-backend-bytes=268435456")
+	leader, followers := s.roles()
+	s.fill(leader, "large/", keys, size)
+	away := followers[0]
+	away.Kill()
+
+	ctx := s.within(3 * patience)
+	s.staysWithin(limit, func() error {
+		return allAtOnce(ctx, transactions, func() error {
+			_, err := pb.NewKVClient(leader.Conn()).Txn(ctx, touchAll("large/", keys))
+			return err
+		})
+	}, leader, followers[1])
+
+	last := s.put(leader, "last", "")
+	s.run(away)
+	s.staysWithin(limit, func() error { return away.WaitMetric(ctx, "etcd_debugging_mvcc_current_revision", float64(last)) }, away)
+	if s.metric(away, installs) != 0 {
+		t.Error("it took a file, and replayed nothing")
+	}
+	s.converged(s.Nodes()...)
+}
+
 // Each write asks for 16 MiB back, 4 GiB in all.
 func TestRepliesToWritesAreBounded(t *testing.T) {
 	const keys, size, transactions, limit = 128, 128 << 10, 256, 1 << 30

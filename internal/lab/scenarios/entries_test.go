@@ -1,10 +1,12 @@
 package scenarios
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,6 +15,16 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 )
+
+// touchAll returns a transaction that writes the first keys of a fill anew, with the values that they have.
+func touchAll(prefix string, count int) *pb.TxnRequest {
+	txn := new(pb.TxnRequest)
+	for i := range count {
+		put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s%06d", prefix, i), IgnoreValue: true}
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+	}
+	return txn
+}
 
 func TestForwardedCommandThatNoReplicaCouldApplyIsRefused(t *testing.T) {
 	s := start(t, 3)
@@ -43,4 +55,22 @@ func TestForwardedCommandThatNoReplicaCouldApplyIsRefused(t *testing.T) {
 	}
 	s.put(leader, "after", "1")
 	s.expect("after", "1", s.Nodes()...)
+}
+
+func TestTransactionMayCopyOnlySoMuch(t *testing.T) {
+	s := start(t, 1)
+	n := s.Node(0)
+	s.fill(n, "large/", 33, 1<<20)
+	before := s.put(n, "mark", "")
+	kv := pb.NewKVClient(n.Conn())
+	nested := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: touchAll("large/", 33)}}}}
+	for _, txn := range []*pb.TxnRequest{touchAll("large/", 33), nested} {
+		if _, err := kv.Txn(s.within(patience), txn); status.Code(err) != codes.InvalidArgument {
+			t.Fatalf("copying 33 MiB gave %v", err)
+		}
+	}
+	reply, err := kv.Txn(s.within(patience), touchAll("large/", 32))
+	if s.must(err); reply.Header.Revision != before+1 {
+		t.Errorf("the revision went from %d to %d", before, reply.Header.Revision)
+	}
 }

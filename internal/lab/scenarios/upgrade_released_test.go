@@ -74,7 +74,7 @@ func (m *mixed) addReader() *node {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	m := startReleased(t, 3, "--corrupt-check-time=1s")
+	m := startReleased(t, 3, auditOften)
 	reader := m.addReader()
 	first, last := m.Node(0), m.Node(2)
 	id := m.whole(last)
@@ -91,7 +91,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		for _, n := range m.Nodes() {
 			m.awaitMetric(n, clusterVersion, float64(compat.Newest))
 		}
-		m.awaitMetric(first, "swapline_audits_total", m.metric(first, "swapline_audits_total")+2)
+		m.awaitMetric(first, audits, m.metric(first, audits)+2)
 	})
 	m.converged(m.Nodes()...)
 	for _, n := range m.Nodes() {
@@ -162,4 +162,21 @@ func TestFoundersOfBothBuildsStartAtTheFirstVersion(t *testing.T) {
 			m.expectVersion(compat.First, m.Node(current))
 		})
 	}
+}
+
+func TestNewBuildsDoNotOutvoteAnOldOne(t *testing.T) {
+	m := startReleased(t, 3, auditOften)
+	old, upgraded := m.Node(0), m.Nodes()[1:]
+	m.put(old, "key", "right")
+	m.roll(m.current, upgraded...)
+	m.converged(m.Nodes()...)
+	for _, n := range upgraded {
+		m.tamper(n, "key", "wrong")
+	}
+	m.run(upgraded...)
+	for _, n := range upgraded {
+		m.awaitLog(n, "mixedBuilds=true")
+		m.awaitMetric(n, differingMembers, 1)
+	}
+	m.keepTheirDisks(m.Nodes()...)
 }

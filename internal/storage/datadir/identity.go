@@ -34,10 +34,15 @@ type Identity struct {
 	ReadReplica bool `json:",omitempty"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.
 	Keep bool `json:",omitempty"`
+	// Received is set from a swap until an audit has confirmed the file.
+	Received Received `json:",omitzero"`
 	// Version is the highest that the cluster is known to have reached. It is
 	// stored as the version of the file, so that an older build refuses the disk.
 	Version compat.Version `json:"-"`
 }
+
+// Received says that the file at Index was a copy of what the member Origin had applied.
+type Received struct{ Origin, Index uint64 }
 
 // Founding records who started a cluster, and from which contents.
 type Founding struct {

@@ -1,0 +1,161 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+const (
+	auditOften = "--corrupt-check-time=1s"
+
+	audits           = "swapline_audits_total"
+	auditsDropped    = "swapline_audits_dropped_total"
+	differingMembers = "swapline_audit_differing_members"
+)
+
+// tamper stops a replica, and changes a key as a bug might: with good checksums, and at the same index.
+func (s *stage) tamper(n *node, key, value string) {
+	s.t.Helper()
+	s.must(n.Terminate(s.within(patience)))
+	file, err := backend.Open(backend.Options{
+		Dir: liveDisk(n).State(), Quota: 1 << 30, Sweep: state.Sweep, Fail: func(err error) { s.t.Error(err) },
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	s.must(err)
+	command, err := state.Internal(&pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+	s.must(err)
+	batch := file.Begin()
+	_, err = state.Apply(batch, batch.Mark().Index, batch.Mark().Term, command, false, new(state.Effects))
+	batch.Publish()
+	s.must(errors.Join(err, file.Close()))
+}
+
+// keepTheirDisks requires that the nodes sit through several audits, and that none sets its disk aside.
+func (s *stage) keepTheirDisks(nodes ...*node) {
+	s.t.Helper()
+	s.throughout(longEnough, func() error {
+		for _, n := range nodes {
+			if strings.Contains(n.Log(), "cannot be trusted") {
+				return fmt.Errorf("%s set its disk aside", n.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped(t *testing.T) {
+	s := start(t, 3, auditOften)
+	witness := s.Node(0)
+	s.put(witness, "key", "right")
+	// The second can be outvoted only if the first, with its received file, is a witness again.
+	for _, wrong := range s.Others(witness) {
+		s.expect("key", "right", wrong)
+		oldID := s.whole(wrong)
+		s.tamper(wrong, "key", "wrong")
+		s.run(wrong)
+		s.eventually("it rejoins as a new voter", func() error {
+			if _, err := s.tryPut(witness, &pb.PutRequest{Key: []byte("other")}); errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+				t.Fatal("the sound majority refused a write:", err)
+			}
+			if status := s.status(wrong); status.Header.MemberId == oldID || status.IsLearner {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+		s.whole(wrong)
+		s.expect("key", "right", wrong)
+		s.awaitLog(wrong, "the majority's")
+		s.awaitLog(witness, fmt.Sprintf(`differs from this one's" member=%x`, oldID))
+		s.awaitMetric(wrong, "swapline_kept_directories", 1)
+		if kept, _ := filepath.Glob(filepath.Join(wrong.DataDir, "kept", "*", "state", "*.db")); len(kept) != 1 {
+			t.Errorf("it has kept %q, want the file that was outvoted", kept)
+		}
+		s.awaitMetric(wrong, audits, 2)
+	}
+	if s.metric(witness, "swapline_audit_mismatches_total") < 2 {
+		t.Error("the witness has not counted both")
+	}
+}
+
+func TestCopyOfAWrongFileDoesNotOutvoteTheRightOne(t *testing.T) {
+	s := start(t, 3)
+	right, wrong, wiped := s.Node(0), s.Node(1), s.Node(2)
+	s.put(right, "key", "right")
+	s.expect("key", "right", wrong)
+	s.tamper(wrong, "key", "wrong")
+	s.run(wrong)
+	s.whole(wrong)
+	s.eventually("the wiped replica takes the wrong file", func() error {
+		s.lead(right) // a follower is the first choice of donor
+		s.must(wiped.Wipe())
+		s.run(wiped)
+		s.whole(wiped)
+		if got, err := s.tryGet(wiped, "key", true); got != "wrong" {
+			return errors.Join(err, fmt.Errorf("it has %q", got))
+		}
+		return nil
+	})
+	// It must remember whose copy it has.
+	for _, n := range []*node{wiped, wrong, right} {
+		s.must(n.Terminate(s.within(patience)))
+		s.must(n.StartWith([]string{auditOften}, nil))
+		s.whole(n)
+	}
+	s.awaitMetric(right, differingMembers, 2)
+	s.awaitMetric(wrong, differingMembers, 1)
+	s.keepTheirDisks(right)
+	if got, err := s.tryGet(right, "key", true); got != "right" {
+		t.Errorf("the right replica has %q, %v", got, err)
+	}
+}
+
+func TestTwoThatDifferSaySoWhileTheThirdIsDown(t *testing.T) {
+	s := start(t, 3, auditOften)
+	right, wrong, down := s.Node(0), s.Node(1), s.Node(2)
+	s.put(right, "key", "right")
+	s.expect("key", "right", wrong, down)
+	down.Kill()
+	s.tamper(wrong, "key", "wrong")
+	s.run(wrong)
+	for _, n := range []*node{right, wrong} {
+		s.awaitLog(n, "another replica's state differs")
+		s.awaitMetric(n, differingMembers, 1)
+		s.awaitLog(n, "an audit was dropped")
+		s.awaitMetric(n, auditsDropped, 1)
+	}
+	s.keepTheirDisks(right, wrong)
+
+	s.run(down)
+	s.awaitLog(wrong, "the majority's")
+	s.eventually("the alert ends", func() error {
+		if s.metric(right, differingMembers) != 0 {
+			return errors.New("a member still differs")
+		}
+		return nil
+	})
+	s.expect("key", "right", s.Nodes()...)
+}
+
+func TestReadReplicaThatDiffersTakesANewFile(t *testing.T) {
+	s := start(t, 1, auditOften)
+	s.put(s.Node(0), "key", "right")
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.awaitMetric(reader, audits, 1)
+	s.tamper(reader, "key", "wrong")
+	s.run(reader)
+	s.awaitLog(reader, "the majority's")
+	s.expect("key", "right", reader)
+	s.keepTheirDisks(s.Node(0))
+}

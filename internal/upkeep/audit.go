@@ -1,0 +1,193 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// comparePause is how soon a replica looks again for ballots that are missing.
+const comparePause = 250 * time.Millisecond
+
+// AuditOptions configures an Audit.
+type AuditOptions struct {
+	// Interval is how often the leader starts an audit. Zero means never.
+	Interval time.Duration
+	// Build names the code that applies entries and stores them: the release, and its storage engine.
+	Build func() string
+	// Ballots offers this replica's ballot to the others. It returns the latest
+	// of each member, and which of them vote.
+	Ballots func(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
+	// Resign stops a replica that was outvoted, so that it rejoins with the others' state.
+	Resign func(*store.Doubt)
+}
+
+// An Audit finds a replica whose state differs from the others'. The leader puts
+// a marker into the log, every replica hashes the view at the marker, and the
+// members tell each other the hashes. Every disagreement is reported, and
+// [judge] says when one is clear enough to act on.
+type Audit struct {
+	AuditOptions
+	replica Replica
+	started time.Time // when the last audit was, by this replica
+
+	// views has room for the one view that waits to be hashed, and skipped counts those that found none.
+	views   chan *backend.View
+	skipped atomic.Int64
+	// agreed is the last verdict, for read replicas to compare with.
+	agreed atomic.Pointer[raftnode.Ballot]
+
+	decided, mismatches, dropped prometheus.Counter
+	differing                    prometheus.Gauge
+}
+
+// round is this replica's part in one audit.
+type round struct {
+	own      raftnode.Ballot
+	hashed   time.Time
+	decided  bool
+	reported []uint64 // the members that were logged as differing
+}
+
+// NewAudit returns an Audit that the caller must Run.
+func NewAudit(r Replica, options AuditOptions) *Audit {
+	declare := metric.In(r.Metrics)
+	a := &Audit{
+		AuditOptions: options, replica: r, started: time.Now(), views: make(chan *backend.View, 1),
+		decided:    declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
+		mismatches: declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from this replica's."),
+		dropped:    declare.Counter("swapline_audits_dropped_total", "Audits that this replica could not hash, or that came to no verdict."),
+		differing:  declare.Gauge("swapline_audit_differing_members", "Members whose hash differed from this replica's, when last compared."),
+	}
+	a.agreed.Store(new(raftnode.Ballot))
+	return a
+}
+
+// Tend has the leader start an audit if one is due. It is called about once a second.
+func (a *Audit) Tend(ctx context.Context) error {
+	if a.Interval == 0 || time.Since(a.started) < a.Interval || !a.replica.Leading() {
+		return nil
+	}
+	a.started = time.Now()
+	return a.replica.Propose(ctx, state.Audit())
+}
+
+// Offer takes the view at a marker from the applier. It does not block.
+func (a *Audit) Offer(view *backend.View) {
+	view.Retain()
+	select {
+	case a.views <- view:
+	default:
+		view.Release()
+		a.skipped.Add(1)
+	}
+}
+
+// Agreed returns the last hash that the voters decided on.
+func (a *Audit) Agreed() raftnode.Ballot { return *a.agreed.Load() }
+
+// Close releases a view that was never hashed. Run and the applier must have stopped.
+func (a *Audit) Close() {
+	if len(a.views) > 0 {
+		(<-a.views).Release()
+	}
+}
+
+// Run hashes the view at each marker and compares the hashes, until ctx ends.
+func (a *Audit) Run(ctx context.Context) {
+	var (
+		current *round
+		compare <-chan time.Time
+	)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case view := <-a.views:
+			next := a.hash(ctx, view)
+			if next == nil {
+				continue
+			}
+			if current != nil && !current.decided {
+				a.compare(current) // the others may have finished meanwhile
+			}
+			if current != nil && !current.decided {
+				a.drop(1, "too few independent voters agreed on a hash", "index", current.own.Index)
+			}
+			current, compare = next, time.After(0)
+		case <-compare:
+			if !a.compare(current) {
+				compare = time.After(comparePause + time.Since(current.hashed)/16) // a member may be down for long
+			}
+		}
+	}
+}
+
+// hash releases the view, and returns nil if it could not be hashed.
+func (a *Audit) hash(ctx context.Context, view *backend.View) *round {
+	defer view.Release()
+	index := view.Mark().Index
+	hash, err := state.Hash(ctx, view)
+	if skipped := a.skipped.Swap(0); skipped > 0 {
+		a.drop(skipped, "an earlier one was still being hashed", "count", skipped)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			a.drop(1, err.Error(), "index", index)
+		}
+		return nil
+	}
+	own := raftnode.Ballot{Audit: raftnode.Audit{Index: index, Hash: hash}, Origin: a.replica.Store.Origin(), Build: xxhash.Sum64String(a.Build())}
+	return &round{own: own, hashed: time.Now()}
+}
+
+func (a *Audit) drop(count int64, reason string, key string, value any) {
+	a.dropped.Add(float64(count))
+	a.replica.Logger.Warn("an audit was dropped", "reason", reason, key, value)
+}
+
+// compare acts on the ballots so far, and reports whether all are in.
+func (a *Audit) compare(r *round) (complete bool) {
+	ballots, voters := a.Ballots(r.own)
+	v := judge(r.own, ballots, voters)
+	for _, id := range v.differing {
+		if !slices.Contains(r.reported, id) {
+			r.reported = append(r.reported, id)
+			a.mismatches.Inc()
+			a.replica.Logger.Error("another replica's state differs from this one's", "member", strconv.FormatUint(id, 16), "index", r.own.Index,
+				"hash", strconv.FormatUint(r.own.Hash, 16), "itsHash", strconv.FormatUint(ballots[id].Hash, 16), "mixedBuilds", v.mixed)
+		}
+	}
+	if len(r.reported) > 0 || v.decided {
+		a.differing.Set(float64(len(r.reported)))
+	}
+	if v.decided && !r.decided {
+		r.decided = true
+		a.accept(r.own, v.hash)
+	}
+	return v.complete
+}
+
+func (a *Audit) accept(own raftnode.Ballot, hash uint64) {
+	agreed := own
+	agreed.Hash = hash
+	a.agreed.Store(&agreed)
+	a.decided.Inc()
+	if own != agreed {
+		a.Resign(&store.Doubt{Reason: fmt.Sprintf("at index %d its state has hash %x, and the majority's %x", own.Index, own.Hash, hash), Keep: true})
+	} else if err := a.replica.Store.Confirm(own.Index); err != nil {
+		a.replica.Logger.Warn("cannot note that the audit has confirmed a received file", "error", err)
+	}
+}

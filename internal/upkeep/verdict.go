@@ -1,0 +1,63 @@
+package upkeep
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+)
+
+// A verdict is what the ballots for one audit add up to.
+type verdict struct {
+	// decided is set if the voters have settled that hash is the right one.
+	decided bool
+	hash    uint64
+	// differing lists those whose hash is not this replica's.
+	differing []uint64
+	// mixed is set if the ballots come from more than one build.
+	mixed bool
+	// complete is set once no ballot is still to come.
+	complete bool
+}
+
+// A witness is one independent account of the state. A received file is as
+// right or wrong as its donor's, so those of one origin that agree are one witness.
+type witness struct{ origin, hash uint64 }
+
+// judge counts the ballots, among which an outdated one stands for a member
+// that has not given one. A hash wins with a majority of the witnesses. It also
+// needs a majority of the voters, or the losers would take the quorum with them.
+//
+// Between two builds nothing says which is right, however many run each. So a
+// disagreement among mixed builds is never decided.
+func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uint64) verdict {
+	v := verdict{complete: true}
+	voterCount, witnesses, silent := map[uint64]int{}, map[witness]bool{}, len(voters)
+	for _, id := range slices.Sorted(maps.Keys(ballots)) {
+		b := ballots[id]
+		if b.Index != own.Index {
+			v.complete = false
+			continue
+		}
+		v.mixed = v.mixed || b.Build != own.Build
+		if b.Hash != own.Hash {
+			v.differing = append(v.differing, id)
+		}
+		if slices.Contains(voters, id) {
+			voterCount[b.Hash]++
+			witnesses[witness{b.Origin, b.Hash}] = true
+			silent--
+		}
+	}
+	witnessCount := map[uint64]int{}
+	for w := range witnesses {
+		witnessCount[w.hash]++
+	}
+	for hash, count := range voterCount {
+		if 2*count > len(voters) && 2*witnessCount[hash] > len(witnesses)+silent && (!v.mixed || len(v.differing) == 0) {
+			v.decided, v.hash = true, hash
+		}
+	}
+	v.complete = v.complete && silent == 0 && len(voters) > 0
+	return v
+}
