@@ -51,7 +51,7 @@ func (j *Joiner) found(answers []answer) error {
 func (j *Joiner) whyNotFounding(self Standing) notYet {
 	obstacle := notYet{reason: "no peer that answers belongs to a cluster, and this replica may not found one", majorityLost: self.HasDoubted}
 	if len(j.store.Identity().Members) > 0 && !self.HasDoubted {
-		obstacle.reason += ", since a member of one has called it: to start with no data, delete its data directory"
+		obstacle.reason += ", since a member of one has called it: to start with no data, move its data directory away"
 		obstacle.majorityLost = true
 	}
 	return obstacle

@@ -83,12 +83,12 @@ func (d *Dir) release(disk Disk, cluster, index uint64) error {
 // that was founded from the same data. A read replica's disk is only a copy.
 func (d Disk) supersededBy(cluster, index uint64) bool {
 	id, _ := d.Identity() // either part may be missing or damaged
-	fileCluster, mark, _ := d.Origin()
-	if id.ReadReplica {
-		return true
+	if id.Keep || id.ReadReplica {
+		return !id.Keep
 	}
+	fileCluster, mark, _ := d.Origin()
 	ours := func(named uint64) bool { return named == 0 || named == cluster }
-	return !id.Keep && id.Cluster|fileCluster != 0 && ours(id.Cluster) && ours(fileCluster) && mark.Index <= index
+	return id.Cluster|fileCluster != 0 && ours(id.Cluster) && ours(fileCluster) && mark.Index <= index
 }
 
 // Origin returns the cluster that wrote the closed disk's storage file, and how

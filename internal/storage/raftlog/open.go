@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -87,9 +85,8 @@ func segmentPaths(dir string) ([]string, error) {
 	names, err := os.ReadDir(dir)
 	var paths []string
 	for _, name := range names {
-		number, _ := strconv.ParseUint(strings.TrimSuffix(name.Name(), segmentSuffix), 10, 64)
-		if path := filepath.Join(dir, name.Name()); path == segmentPath(dir, number) { // any other file is not ours
-			paths = append(paths, path)
+		if isSegment(name.Name()) { // any other file is not ours
+			paths = append(paths, filepath.Join(dir, name.Name()))
 		}
 	}
 	return paths, err

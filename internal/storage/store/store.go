@@ -74,6 +74,11 @@ func Open(o Options) (_ *Store, err error) {
 	if hasIdentity && id.ReadReplica != o.ReadReplica {
 		return nil, roleMismatch(o)
 	}
+	if id.Member == 0 && !o.ReadReplica {
+		if err := vfs.RequireLastingIdentity(o.Dir.Path()); err != nil {
+			return nil, err
+		}
+	}
 
 	s := &Store{Dir: o.Dir, logger: o.Logger}
 	defer func() {

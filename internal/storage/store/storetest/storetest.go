@@ -14,6 +14,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -44,7 +45,7 @@ func Open(t *testing.T, path string, retention store.Retention) (Disk, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
-	go func() { stopped <- s.Applier.Run(ctx, nobody{}) }()
+	go func() { stopped <- s.Applier.Run(ctx, apply.Unobserved{}) }()
 	stop := sync.OnceFunc(func() {
 		cancel()
 		Must(t, errors.Join(<-stopped, s.Close(), dir.Close()))
@@ -52,12 +53,6 @@ func Open(t *testing.T, path string, retention store.Retention) (Disk, error) {
 	t.Cleanup(stop)
 	return Disk{s, stop}, nil
 }
-
-type nobody struct{}
-
-func (nobody) Applied(*backend.View, state.Effects) {}
-func (nobody) Swapped()                             {}
-func (nobody) Audited(*backend.View)                {}
 
 // Found returns the disk of a new cluster's first member, at index 1 and term 1.
 func Found(t *testing.T, retention store.Retention, members ...state.Member) Disk {
