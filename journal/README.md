@@ -23,6 +23,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [sparing-sparse-leaves](sparing-sparse-leaves.md) | Compaction leaves garbage whose removal frees no page: half the disk writes, for a longer transfer |
 | [pacing-the-sweep](pacing-the-sweep.md) | Spreading compaction's scattered writes, a disk that stalls on them, and files that grew with each restart |
 | [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
+| [believing-damage](believing-damage.md) | Lost writes, failed syncs and I/O errors: checking a file before it is used, and a scrub that adds up |
 | [lagging-watchers](lagging-watchers.md) | Borrowing events from a peer, against moving them or waiting |
 
 ## Consensus

@@ -50,7 +50,7 @@ type tortureRun struct {
 	Voters       int           `default:"5" enum:"3,5,7" help:"Voters in each cluster: 3, 5 or 7."`
 	ReadReplicas int           `help:"Read replicas in each cluster."`
 	Secure       bool          `help:"Use TLS for clients and peers, and turn authentication on."`
-	Faults       []string      `help:"Kinds of fault to use. Default: all. An unknown name lists them."`
+	Faults       []string      `help:"Kinds of fault to use. Default: all that this build has. An unknown name lists them."`
 	Rest         time.Duration `help:"Pause up to this much longer between faults, so that replicas also reach a steady state."`
 	Runs         int           `default:"1" help:"How many clusters to run, each with the next seed."`
 	Parallel     int           `default:"1" help:"How many of them run at once."`
@@ -94,6 +94,11 @@ func (c *tortureRun) Run(ctx context.Context) error {
 func (c *tortureRun) runOne(ctx context.Context, options torture.Options) (report *history.Report, err error) {
 	if options.Dir, err = os.MkdirTemp(c.Dir, fmt.Sprintf("swapline-torture-%d-", options.Seed)); err != nil {
 		return nil, err
+	}
+	if len(c.Server) == 0 {
+		if options.Disks, err = ownDisks(options); err != nil {
+			return nil, err
+		}
 	}
 	fmt.Fprintf(os.Stderr, "seed %d: running for %v in %s\n", options.Seed, options.Duration, options.Dir)
 	report, err = torture.Run(ctx, options)

@@ -1,9 +1,11 @@
 package torture
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -112,4 +114,66 @@ func spoil(content []byte, random *rand.Rand) string {
 		return fmt.Sprintf("zeroed %d pages", count)
 	}
 	return fmt.Sprintf("flipped %d bits", count)
+}
+
+// readFiles returns the contents of the files under a directory that is in use,
+// by path. It leaves out those that go meanwhile.
+func readFiles(dir string) map[string][]byte {
+	contents := map[string][]byte{}
+	files, _ := listFiles(dir)
+	for _, name := range files {
+		if content, err := os.ReadFile(filepath.Join(dir, name)); err == nil {
+			contents[filepath.Join(dir, name)] = content
+		}
+	}
+	return contents
+}
+
+// A block is a part of a file that has been overwritten.
+type block struct {
+	path    string
+	offset  int
+	earlier []byte
+	// alike is how many of its first bytes are as they were.
+	alike int
+}
+
+// blockSize is that of one write to a storage file.
+const blockSize = 16 << 10
+
+// overwrittenBlocks compares the files with their earlier contents.
+func overwrittenBlocks(earlier map[string][]byte) (blocks []block) {
+	for _, path := range slices.Sorted(maps.Keys(earlier)) {
+		now, _ := os.ReadFile(path) // one that has gone has no blocks
+		for at := 0; at+blockSize <= min(len(now), len(earlier[path])); at += blockSize {
+			if b := (block{path: path, offset: at, earlier: earlier[path][at:][:blockSize]}); !bytes.Equal(b.earlier, now[at:][:blockSize]) {
+				for b.earlier[b.alike] == now[at+b.alike] {
+					b.alike++
+				}
+				blocks = append(blocks, b)
+			}
+		}
+	}
+	return blocks
+}
+
+// loseWrites puts back up to four overwritten blocks, and says which. It chooses
+// among those that start most as they did, which are the hardest to tell from new.
+func loseWrites(earlier map[string][]byte, random *rand.Rand) (detail string, err error) {
+	blocks := overwrittenBlocks(earlier)
+	slices.SortStableFunc(blocks, func(a, b block) int { return b.alike - a.alike })
+	blocks = blocks[:(len(blocks)+1)/2]
+	for range min(len(blocks), 1+random.IntN(4)) {
+		b := pick(random, blocks)
+		file, err := os.OpenFile(b.path, os.O_WRONLY, 0)
+		if err != nil {
+			return "", err
+		}
+		_, err = file.WriteAt(b.earlier, int64(b.offset))
+		if err := errors.Join(err, file.Close()); err != nil {
+			return "", err
+		}
+		detail += fmt.Sprintf("%s at %d. ", filepath.Base(b.path), b.offset)
+	}
+	return detail, nil
 }

@@ -22,6 +22,7 @@ type fault struct {
 	votersOnly bool
 	badDisk    bool // the victim counts for nothing until it has healed
 	alone      bool // no other fault runs beside it
+	simulated  bool // it needs simulated disks
 }
 
 var allFaults = []fault{
@@ -41,7 +42,11 @@ var allFaults = []fault{
 	{name: "copy", weight: 2, run: (*episode).restoreCopy, badDisk: true},
 	{name: "rollback", weight: 1, run: (*episode).rollBack, badDisk: true, alone: true},
 	{name: "damage", weight: 1, run: (*episode).damage, badDisk: true, alone: true},
+	{name: "lost-write", weight: 1, run: (*episode).lostWrite, badDisk: true, alone: true},
 	{name: "member", weight: 1, run: (*episode).replaceMember, badDisk: true, votersOnly: true},
+	{name: "slow-disks", weight: 3, run: (*episode).slowDisks, simulated: true},
+	{name: "hung-disk", weight: 4, run: (*episode).hungDisk, simulated: true},
+	{name: "failed-sync", weight: 3, run: (*episode).failedSync, simulated: true},
 }
 
 // FaultNames lists the kinds of fault.
@@ -54,15 +59,22 @@ func FaultNames() []string {
 }
 
 // chooseFaults lists each named fault as many times as its weight.
-func chooseFaults(names []string) ([]fault, error) {
+func chooseFaults(names []string, simulatedDisks bool) ([]fault, error) {
 	if len(names) == 0 {
-		names = FaultNames()
+		for _, f := range allFaults {
+			if simulatedDisks || !f.simulated {
+				names = append(names, f.name)
+			}
+		}
 	}
 	var chosen []fault
 	for _, name := range names {
 		i := slices.Index(FaultNames(), name)
 		if i < 0 {
 			return nil, fmt.Errorf("no fault is called %q; choose from %v", name, FaultNames())
+		}
+		if allFaults[i].simulated && !simulatedDisks {
+			return nil, fmt.Errorf("the fault %q needs simulated disks: run `go run -tags crashpoints ./cmd/swapline torture`, without --server", name)
 		}
 		chosen = append(chosen, slices.Repeat(allFaults[i:i+1], allFaults[i].weight)...)
 	}
@@ -255,6 +267,17 @@ func (e *episode) damage() error {
 		return err
 	}
 	return e.awaitWhole(e.victim)
+}
+
+// lostWrite takes a few blocks of the stopped victim's files back to what they held
+// a moment ago. The victim must find that out before it serves, if it matters.
+func (e *episode) lostWrite() error {
+	earlier := readFiles(e.victim.DataDir)
+	sleep(e.ctx, between(e.random, time.Second, 3*time.Second)) // a few flushes
+	return e.spoilDisk(func() (err error) {
+		e.detail, err = loseWrites(earlier, e.random)
+		return err
+	})
 }
 
 // replaceMember removes the victim as an operator would, and adds it again with an empty disk.

@@ -5,8 +5,6 @@ package torture_test
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,31 +13,29 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/history"
 	"github.com/swapline/swapline/internal/lab/torture"
-	"github.com/swapline/swapline/internal/storage/vfs/fault"
+	"github.com/swapline/swapline/internal/lab/torture/simulated"
 )
 
-// tearingDisks lose a random part of what was not synced.
-type tearingDisks []*fault.Disk
-
-func (d tearingDisks) Env(node int) []string   { return []string{d[node].Env()} }
-func (d tearingDisks) PowerCut(node int) error { return d[node].TornPowerCut(rand.Uint64()) }
-func (d tearingDisks) Settle(node int) error   { return d[node].Settle() }
-
-func dataDir(dir string, node int) string { return filepath.Join(dir, fmt.Sprint("replica-", node+1)) }
-
-func threeTearingDisks(t *testing.T, dir string) (disks tearingDisks) {
-	for node := range 3 {
-		disk, err := fault.NewDisk(t.TempDir(), dataDir(dir, node))
-		must(t, err)
-		disks = append(disks, disk)
-	}
+func simulatedDisks(t *testing.T, dir string, nodes int) simulated.Disks {
+	disks, err := simulated.NewDisks(dir, nodes)
+	must(t, err)
 	return disks
+}
+
+func TestPromisesHoldOnSickDisks(t *testing.T) {
+	t.Parallel()
+	dir := t.ArtifactDir()
+	holds(t, torture.Options{
+		Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}, Dir: dir, Disks: simulatedDisks(t, dir, 4),
+		Voters: 3, ReadReplicas: 1, Duration: 45 * time.Second,
+		Faults: []string{"slow-disks", "hung-disk", "failed-sync", "lost-write", "lost-write", "kill", "broken-install"},
+	})
 }
 
 func TestPromisesHoldWhenEveryKillIsAPowerCut(t *testing.T) {
 	t.Parallel()
 	dir := t.ArtifactDir()
-	disks := threeTearingDisks(t, dir)
+	disks := simulatedDisks(t, dir, 3)
 	holds(t, torture.Options{
 		Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}, Dir: dir, Disks: disks,
 		Voters: len(disks), Duration: time.Minute, Faults: []string{"kill", "kill-all", "broken-install", "defragment", "wipe", "broken-rejoin", "member"},

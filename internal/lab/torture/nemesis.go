@@ -27,6 +27,7 @@ type nemesis struct {
 	faults   []fault
 	hardware Disks
 	installs *installCounter
+	ids      memberIDs
 
 	calm  sync.RWMutex // a fault that needs a healthy cluster holds it alone
 	disks sync.Mutex   // held while a voter's disk is bad or its membership changes
@@ -36,7 +37,10 @@ type nemesis struct {
 }
 
 func newNemesis(c *cluster.Cluster, w *Workload, faults []fault, hardware Disks) *nemesis {
-	return &nemesis{Workload: w, cluster: c, faults: faults, hardware: hardware, installs: newInstallCounter(w), busy: map[*cluster.Node]bool{}}
+	return &nemesis{
+		Workload: w, cluster: c, faults: faults, hardware: hardware,
+		installs: newInstallCounter(w), ids: newMemberIDs(c.Nodes()), busy: map[*cluster.Node]bool{},
+	}
 }
 
 // strike makes faults for a time, and returns with all of them healed.
@@ -85,20 +89,26 @@ func (n *nemesis) strikeOnce(ctx, striking context.Context, random *rand.Rand) e
 	if f.alone && !e.allWhole() {
 		return errBroken
 	}
+	if err := n.noteNewID(e.victim); err != nil {
+		return err
+	}
 	began := n.log.Now()
 	err := f.run(e)
+	if f.badDisk {
+		n.ids.accept(e.victim)
+	}
 	n.log.Add(&history.Record{Node: e.victim.Index, Call: began, Return: n.log.Now(), Fault: &history.Fault{Name: f.name, Detail: e.detail}})
 	return err
 }
 
-// findCrash records every node that has exited by itself, outside any fault.
+// findCrash records every node that has exited by itself or changed its ID, outside any fault.
 func (n *nemesis) findCrash() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var err error
 	for _, node := range n.cluster.Nodes() {
 		if !n.busy[node] {
-			err = errors.Join(err, n.noteCrash(node))
+			err = errors.Join(err, n.noteCrash(node), n.noteNewID(node))
 		}
 	}
 	return err
@@ -116,7 +126,7 @@ func (n *nemesis) noteCrash(node *cluster.Node) error {
 // takeStock runs last, while the history is still open.
 func (n *nemesis) takeStock(ctx context.Context) {
 	for _, node := range n.cluster.Nodes() {
-		if n.noteCrash(node) == nil {
+		if n.noteCrash(node) == nil && n.noteNewID(node) == nil {
 			n.countInstalls(ctx, node)
 		}
 	}

@@ -26,29 +26,12 @@ type Options struct {
 	Voters       int
 	ReadReplicas int
 	Secure       bool     // TLS everywhere, and authentication
-	Faults       []string // from FaultNames; empty means all
+	Faults       []string // from FaultNames; empty means all that the Disks allow
 	Duration     time.Duration
 	// Rest lengthens the longest pause between faults, so that replicas also get into a steady state.
 	Rest  time.Duration
 	Disks Disks // nil for plain directories
 }
-
-// Disks simulates the hardware under each node, for a server that is built for it.
-type Disks interface {
-	// Env is asked at each start of a node.
-	Env(node int) []string
-	// PowerCut discards what a killed node had not synced.
-	PowerCut(node int) error
-	// Settle makes what is in a stopped node's directory durable.
-	Settle(node int) error
-}
-
-// plainDisks keep everything, as the kernel does when only a process dies.
-type plainDisks struct{}
-
-func (plainDisks) Env(int) []string   { return nil }
-func (plainDisks) PowerCut(int) error { return nil }
-func (plainDisks) Settle(int) error   { return nil }
 
 // ShortLog makes a replica that misses a fraction of a second of the load need a snapshot.
 func ShortLog(load Load) []string {
@@ -59,12 +42,13 @@ func ShortLog(load Load) []string {
 // Run starts a cluster, puts it under load and faults, heals it and judges the
 // history. An error means that there is no verdict.
 func Run(ctx context.Context, options Options) (*history.Report, error) {
-	faults, err := chooseFaults(options.Faults)
+	if options.Disks == nil {
+		options.Disks = PlainDisks{}
+	}
+	_, plain := options.Disks.(PlainDisks)
+	faults, err := chooseFaults(options.Faults, !plain)
 	if err != nil {
 		return nil, err
-	}
-	if options.Disks == nil {
-		options.Disks = plainDisks{}
 	}
 	c, err := startCluster(ctx, &options)
 	if err != nil {

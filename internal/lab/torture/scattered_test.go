@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/lab/torture/simulated"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -21,11 +22,11 @@ import (
 func TestPromisesHoldWithDeferredEntriesAndSparedGarbage(t *testing.T) {
 	t.Parallel()
 	dir := t.ArtifactDir()
-	disks := &inspectedDisks{tearingDisks: threeTearingDisks(t, dir), dir: dir}
+	disks := &inspectedDisks{Disks: simulatedDisks(t, dir, 3), dir: dir}
 	holds(t, torture.Options{
 		Load:    torture.Load{Ballast: 8 << 20, BallastValue: 128, BallastRate: 2000},
 		Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}, Dir: dir, Disks: disks,
-		Voters: len(disks.tearingDisks), Duration: 80 * time.Second, Rest: 8 * time.Second,
+		Voters: len(disks.Disks), Duration: 80 * time.Second, Rest: 8 * time.Second,
 		Faults: []string{"kill", "kill", "broken-install", "defragment"},
 	})
 	t.Logf("power cuts left %d files with deferred entries, and %d with spared garbage", disks.deferring.Load(), disks.sparing.Load())
@@ -36,17 +37,17 @@ func TestPromisesHoldWithDeferredEntriesAndSparedGarbage(t *testing.T) {
 
 // inspectedDisks count what the storage files held when their power was cut.
 type inspectedDisks struct {
-	tearingDisks
+	simulated.Disks
 	dir                string
 	deferring, sparing atomic.Int64
 }
 
 func (d *inspectedDisks) PowerCut(node int) error {
-	if err := d.tearingDisks.PowerCut(node); err != nil {
+	if err := d.Disks.PowerCut(node); err != nil {
 		return err
 	}
 	// A replica that was hit early has no file yet. A broken one is for the replica to find.
-	if path, err := backend.NewestFile(filepath.Join(dataDir(d.dir, node), "replica", "state")); err == nil {
+	if path, err := backend.NewestFile(filepath.Join(simulated.DataDir(d.dir, node), "replica", "state")); err == nil {
 		if db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second}); err == nil {
 			defer db.Close()
 			return db.View(d.inspect)

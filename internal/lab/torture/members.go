@@ -1,0 +1,43 @@
+package torture
+
+import (
+	"path/filepath"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+// A replica that doubts its disk takes a new ID and a peer's file. Clients see
+// nothing of that, so it would hide any bug that loses or damages data on one
+// replica. Only a fault that spoils the disk may lead to a new ID.
+
+// memberID reads a node's ID from its disk, which works whatever state it is in.
+// It is zero for a disk that has none, as for another server's.
+func memberID(node *cluster.Node) uint64 {
+	identity, _ := datadir.Disk(filepath.Join(node.DataDir, "replica")).Identity()
+	return identity.Member
+}
+
+// memberIDs are the IDs that the nodes must keep, by index. Each is used by the
+// lane that has claimed its node, or under nemesis.mu if none has.
+type memberIDs []uint64
+
+func newMemberIDs(nodes []*cluster.Node) memberIDs {
+	ids := make(memberIDs, len(nodes))
+	for _, node := range nodes {
+		ids.accept(node)
+	}
+	return ids
+}
+
+func (ids memberIDs) accept(node *cluster.Node) { ids[node.Index] = memberID(node) }
+
+// noteNewID records a node whose ID is not the one that it must keep.
+func (n *nemesis) noteNewID(node *cluster.Node) error {
+	before := n.ids[node.Index]
+	if n.ids.accept(node); n.ids[node.Index] == before {
+		return nil
+	}
+	n.stuck(node.Index, "gave up member ID %x, though no fault had spoiled its disk", before)
+	return errBroken
+}
