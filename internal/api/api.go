@@ -12,6 +12,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -32,6 +33,7 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/token"
 	"github.com/swapline/swapline/internal/watch"
 )
 
@@ -50,7 +52,7 @@ type Options struct {
 	Listeners []rpc.Listener
 	// ClientCertAuth takes the common name of a verified certificate as a user name.
 	ClientCertAuth bool
-	// TokenTTL is how long a token from Authenticate lasts; zero means DefaultTokenTTL.
+	// TokenTTL is how long a token from Authenticate may be idle; zero means DefaultTokenTTL.
 	TokenTTL time.Duration
 	// HTTP serves every path but /health, /livez, /readyz and /version.
 	HTTP    http.Handler
@@ -61,9 +63,10 @@ type Options struct {
 // Serve answers clients until ctx ends or a listener fails. It then closes the
 // listeners, sends streams elsewhere and lets calls in flight finish.
 func Serve(ctx context.Context, opts Options) error {
+	opts.TokenTTL = cmp.Or(opts.TokenTTL, DefaultTokenTTL)
 	s := newServer(opts)
 	front, err := rpc.NewServer(rpc.Options{
-		HTTP: s.httpHandler(opts.HTTP), Check: s.checkLeader, MaxRequest: maxMessageBytes,
+		HTTP: s.httpHandler(opts.HTTP), Check: s.check, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Budget: int(memory.Budget(rpc.DefaultBudget)),
 		Burst: s.reads.Gather, OnLap: s.replica.NoteSocketDelay, Logger: opts.Logger, Metrics: opts.Metrics,
 	})
@@ -76,6 +79,7 @@ func Serve(ctx context.Context, opts Options) error {
 	for _, listener := range opts.Listeners {
 		group.Go(func() error { return front.Serve(listener) })
 	}
+	group.Go(func() error { s.tokens.Run(ctx); return nil })
 	s.streams.endWhenLeaderless(ctx)
 
 	s.stopping.Store(true)
@@ -100,6 +104,7 @@ func reportTraffic(front *rpc.Server, registry prometheus.Registerer) {
 type server struct {
 	replica        *replica.Replica
 	reads          *read.Reader
+	tokens         *token.Keeper
 	clientCertAuth bool
 	streams        *streams
 	stopping       atomic.Bool
@@ -110,6 +115,7 @@ func newServer(opts Options) *server {
 	return &server{
 		replica:        opts.Replica,
 		reads:          opts.Replica.Reads(),
+		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
 		clientCertAuth: opts.ClientCertAuth,
 		streams:        newStreams(opts.Replica.HasLeader),
 		log:            opts.Logger,

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// DefaultTokenTTL is longer than etcd's, because use does not extend a token here.
+// DefaultTokenTTL is how long a token may be idle.
 const DefaultTokenTTL = time.Hour
 
 type authService struct {
@@ -30,26 +29,33 @@ type authService struct {
 
 func newAuthService(s *server, tokenTTL time.Duration) authService {
 	slots := max(1, cores.Most()/2)
-	return authService{server: s, tokenTTL: cmp.Or(tokenTTL, DefaultTokenTTL), hashing: semaphore.NewWeighted(int64(slots))}
+	return authService{server: s, tokenTTL: tokenTTL, hashing: semaphore.NewWeighted(int64(slots))}
 }
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.hashing.Acquire(ctx, 1); err != nil {
-		return nil, status.FromContextError(err).Err()
+	reply, err := s.checkPassword(ctx, request)
+	if err == nil {
+		reply.Token, err = s.tokens.Issue(ctx, reply.Token)
 	}
-	defer s.hashing.Release(1)
-	reply, err := query[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
 	if refused(err) {
 		return nil, postponeLogin(err)
 	}
 	return reply, err
 }
 
+func (s authService) checkPassword(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	if err := s.hashing.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer s.hashing.Release(1)
+	return query[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
+}
+
 // postponeLogin returns the error for a login that may work later. etcd's Go client
 // logs in again to resume a watch. It gives the watch up on any of etcd's own errors,
 // such as "no leader" or "too many requests", and retries on this one.
 func postponeLogin(why error) error {
-	return status.Error(codes.Unavailable, "swapline: cannot check a password now: "+status.Convert(why).Message())
+	return status.Error(codes.Unavailable, "swapline: cannot log in now: "+status.Convert(why).Message())
 }
 
 // refused reports whether a small read failed for want of a leader, a current replica or capacity.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -17,13 +18,27 @@ func (s *server) credential(ctx context.Context) state.Credential {
 	return s.credentialOf(rpc.StreamOf(ctx))
 }
 
+// credentialOf counts as a use of the call's token. A stream asks again for each request that it authorises.
 func (s *server) credentialOf(call *rpc.Stream) state.Credential {
-	token := cmp.Or(call.Metadata(rpctypes.TokenFieldNameGRPC), call.Metadata(rpctypes.TokenFieldNameSwagger))
 	var name string
 	if s.clientCertAuth {
 		name = commonName(call)
 	}
-	return state.Present(token, name, time.Now())
+	c := state.Present(tokenOf(call), name, time.Now())
+	s.tokens.Use(c)
+	return c
+}
+
+func tokenOf(call *rpc.Stream) string {
+	return cmp.Or(call.Metadata(rpctypes.TokenFieldNameGRPC), call.Metadata(rpctypes.TokenFieldNameSwagger))
+}
+
+// check refuses a call before it is read.
+func (s *server) check(call *rpc.Stream) error {
+	if tokenOf(call) != "" && s.tokens.Unsure() {
+		return read.ErrBehind
+	}
+	return s.checkLeader(call)
 }
 
 func commonName(call *rpc.Stream) string {

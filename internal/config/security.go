@@ -18,7 +18,7 @@ type Security struct {
 	ClientCertAuth            bool     `help:"Also take the common name in a client's certificate as its user name."`
 	ClientCRLFile             string   `name:"client-crl-file" placeholder:"FILE" help:"Client certificates that have been revoked."`
 	ClientCertAllowedHostname []string `placeholder:"HOST" help:"Admit only clients whose certificate is valid for one of these hosts."`
-	AuthTokenTTL              uint32   `name:"auth-token-ttl" default:"3600" help:"Seconds for which a token lasts."`
+	AuthTokenTTL              uint32   `name:"auth-token-ttl" default:"3600" help:"Seconds for which a token may be idle."`
 
 	PeerCertFile            string   `placeholder:"FILE" help:"Certificate to show other replicas."`
 	PeerKeyFile             string   `placeholder:"FILE" help:"Its key."`

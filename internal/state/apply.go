@@ -109,6 +109,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 	case kindAudit:
 	case kindRaiseVersion:
 		err = u.raiseVersion(e.body)
+	case kindOpenSession, kindExtendSessions:
+		err = u.keepSessions(e)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:

@@ -27,7 +27,7 @@ type auth struct {
 	enabled  bool
 	revision uint64 // etcd's auth revision, which starts at 1
 	epoch    epoch
-	secret   []byte // signs tokens; drawn anew each time that auth is enabled
+	secret   []byte // signs claims; drawn anew each time that auth is enabled
 }
 
 func loadAuth(r backend.Reader) (auth, error) {

@@ -56,7 +56,11 @@ func (n *node) tryLogin(name, password string) (Credential, error) {
 	if err != nil {
 		return Credential{}, err
 	}
-	return Present(reply.(*pb.AuthenticateResponse).Token, "", loginTime), nil
+	token := reply.(*pb.AuthenticateResponse).Token
+	if NeedsSession(token) {
+		token = n.openSession(token)
+	}
+	return Present(token, "", loginTime), nil
 }
 
 func (n *node) login(name string) Credential {
@@ -128,10 +132,7 @@ func TestPermissions(t *testing.T) {
 	wantError(t, n.queryError(alice, &pb.LeaseKeepAliveRequest{ID: mixed}), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, MayRead(v, alice, []byte("a"), []byte{0}), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, RangeStream(t.Context(), v, alice, keys("a", "d"), nil), rpctypes.ErrGRPCPermissionDenied)
-	wantError(t, MayObserve(v, alice), nil)
-	wantError(t, MayObserve(v, Credential{}), rpctypes.ErrGRPCUserEmpty)
-	wantError(t, MayAdminister(v, alice), rpctypes.ErrGRPCPermissionDenied)
-	wantError(t, MayAdminister(v, n.login("root")), nil)
+	wantError(t, n.queryError(n.login("root"), &pb.HashRequest{}), nil)
 	expect(alice, allowed, nil)
 }
 
@@ -166,14 +167,15 @@ func TestWhatEndsAToken(t *testing.T) {
 		"disabling and enabling": {[]proto.Message{&pb.AuthDisableRequest{}, &pb.AuthEnableRequest{}}, rpctypes.ErrGRPCInvalidAuthToken},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newNode(t)
-			n.enableAuth()
-			n.addUser("alice", readWrite("a", ""))
-			alice := n.login("alice")
-			n.check(n.send(alice, keys("a", "")))
-			n.do(c.changes...)
-			wantError(t, n.send(alice, keys("a", "")), c.want)
-			wantError(t, n.send(alice, put("a", "")), c.want)
+			for _, n := range []*node{newNode(t), newUpgradedNode(t)} {
+				n.enableAuth()
+				n.addUser("alice", readWrite("a", ""))
+				alice := n.login("alice")
+				n.check(n.send(alice, keys("a", "")))
+				n.do(c.changes...)
+				wantError(t, n.send(alice, keys("a", "")), c.want)
+				wantError(t, n.send(alice, put("a", "")), c.want)
+			}
 		})
 	}
 }
@@ -188,17 +190,22 @@ func TestExpiredAndAlteredTokens(t *testing.T) {
 	}
 	wantError(t, at("Bearer "+token, time.Hour-time.Second), nil)
 	wantError(t, at(token, time.Hour), rpctypes.ErrGRPCInvalidAuthToken)
+	for _, token := range alterations(token) {
+		wantError(t, at(token, 0), rpctypes.ErrGRPCInvalidAuthToken)
+	}
+	n.do(&pb.AuthDisableRequest{})
+	wantError(t, at(token, 2*time.Hour), nil)
+}
+
+// alterations returns near misses of one of alice's tokens.
+func alterations(token string) []string {
 	altered := []string{strings.Replace(token, tokenEncoding.EncodeToString([]byte("alice")), tokenEncoding.EncodeToString([]byte("root")), 1)}
 	for i := range len(token) {
 		flipped := []byte(token)
 		flipped[i] ^= 1
 		altered = append(altered, string(flipped), token[:i+1]+"0"+token[i+1:], token[:i]+".")
 	}
-	for _, token := range altered {
-		wantError(t, at(token, 0), rpctypes.ErrGRPCInvalidAuthToken)
-	}
-	n.do(&pb.AuthDisableRequest{})
-	wantError(t, at(token, 2*time.Hour), nil)
+	return altered
 }
 
 func TestPasswordsStayOutOfTheLog(t *testing.T) {

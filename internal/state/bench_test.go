@@ -205,21 +205,19 @@ func BenchmarkLargeDeletion(b *testing.B) {
 
 // BenchmarkMayRead times the permission check with a user for each machine.
 func BenchmarkMayRead(b *testing.B) {
-	n := newNode(b)
+	n := newUpgradedNode(b)
 	n.enableAuth()
+	credentials, own := make([]Credential, hotKeys), make([][]byte, hotKeys)
 	for i := range hotKeys {
 		n.addUser(numbered(i), readWrite(string(fleetKey(i)), string(fleetKey(i+1))))
+		credentials[i], own[i] = Credential{Token: n.openSession(n.forge(numbered(i), noExpiry))}, fleetKey(i)
 	}
 	n.flush()
 	v := n.Pin()
 	defer v.Release()
 	a, err := loadAuth(v)
 	n.check(err)
-	credentials, own := make([]Credential, hotKeys), make([][]byte, hotKeys)
 	for i := range hotKeys {
-		u, err := findUser(v, numbered(i))
-		n.check(err)
-		credentials[i], own[i] = Credential{Token: signToken(a.secret, u, "1900000000")}, fleetKey(i)
 		n.check(MayRead(v, credentials[i], own[i], nil))
 	}
 	b.Run("cached", func(b *testing.B) {

@@ -71,6 +71,13 @@ func (u *update) raiseVersion(body []byte) error {
 	if err != nil {
 		return err
 	}
+	if from, err := ClusterVersion(u.r); err != nil {
+		return err
+	} else if from == compat.First && to > from {
+		if err := u.beginClaimGrace(); err != nil {
+			return err
+		}
+	}
 	u.effects.Version = max(u.effects.Version, to)
 	return SetClusterVersion(u.batch, to)
 }

@@ -28,9 +28,11 @@ const (
 	kindAuthEnable  kind = 16
 
 	// From here on the kinds need cluster version 2.
-	kindRaiseVersion kind = 35
-	kindBoundedTxn   kind = 36 // kindTxn, but it may copy only maxCopiedBytes
-	kindKeepAlives   kind = 40
+	kindRaiseVersion   kind = 35
+	kindBoundedTxn     kind = 36 // kindTxn, but it may copy only maxCopiedBytes
+	kindKeepAlives     kind = 40
+	kindOpenSession    kind = 48
+	kindExtendSessions kind = 49
 )
 
 // since returns the cluster version that brought the kind.
@@ -74,9 +76,11 @@ var messages = [...]struct{ request, reply proto.Message }{
 	33:              {&pb.MemberListRequest{}, &pb.MemberListResponse{}},
 	34:              {&pb.LeaseKeepAliveRequest{}, &pb.LeaseKeepAliveResponse{}},
 
-	kindRaiseVersion: {},
-	kindKeepAlives:   {},
-	kindBoundedTxn:   {}, // opened as kindTxn
+	kindRaiseVersion:   {},
+	kindKeepAlives:     {},
+	kindBoundedTxn:     {}, // opened as kindTxn
+	kindOpenSession:    {},
+	kindExtendSessions: {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

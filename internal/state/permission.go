@@ -16,28 +16,13 @@ func AuthEnabled(r backend.Reader) (bool, error) {
 	return a.enabled, err
 }
 
-// MayRead authorises reading or watching a range in etcd's notation.
+// MayRead authorises reading a range in etcd's notation.
 func MayRead(r backend.Reader, c Credential, key, end []byte) error {
-	return may(r, c, func(p *principal) error { return p.access(p.read, key, end) })
-}
-
-// MayAdminister authorises what needs the root role.
-func MayAdminister(r backend.Reader, c Credential) error {
-	return may(r, c, (*principal).administer)
-}
-
-// MayObserve authorises what any authenticated caller may see, such as a
-// replica's status.
-func MayObserve(r backend.Reader, c Credential) error {
-	return may(r, c, (*principal).authenticated)
-}
-
-func may(r backend.Reader, c Credential, check func(*principal) error) error {
 	p, err := identify(r, c)
 	if err != nil {
 		return err
 	}
-	return check(p)
+	return p.access(p.read, key, end)
 }
 
 // authorize holds the rule for every request. What it does not list needs root.
@@ -83,9 +68,9 @@ func (p *principal) mayInspect(req proto.Message) bool {
 	case *pb.AuthStatusRequest:
 		return true
 	case *pb.AlarmRequest:
-		return req.Action == pb.AlarmRequest_GET && p.name != ""
+		return req.Action == pb.AlarmRequest_GET && p.authenticated() == nil
 	case *pb.MemberListRequest:
-		return p.name != ""
+		return p.authenticated() == nil
 	case *pb.AuthUserGetRequest:
 		return req.Name == p.name
 	case *pb.AuthRoleGetRequest:
@@ -105,17 +90,22 @@ func (p *principal) authorizeTxn(r backend.Reader, t *pb.TxnRequest) error {
 }
 
 func (p *principal) authenticated() error {
-	if !p.root && p.name == "" {
+	switch {
+	case p.root || p.exists || p.tolerated:
+		return nil
+	case p.name == "":
 		return rpctypes.ErrGRPCUserEmpty
 	}
-	return nil
+	return rpctypes.ErrGRPCPermissionDenied
 }
 
 func (p *principal) administer() error {
-	if err := p.authenticated(); err != nil || p.root {
-		return err
-	}
-	if !p.exists {
+	switch {
+	case p.root:
+		return nil
+	case p.name == "":
+		return rpctypes.ErrGRPCUserEmpty
+	case !p.exists:
 		return rpctypes.ErrGRPCUserNotFound
 	}
 	return rpctypes.ErrGRPCPermissionDenied

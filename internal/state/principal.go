@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -14,6 +15,7 @@ import (
 type principal struct {
 	name        string // empty if no credential was given
 	exists      bool   // a certificate can name a user that does not
+	tolerated   bool   // and the first cluster version lets it do what any user may
 	root        bool
 	seal        string // see auth.sealOf
 	roles       []string
@@ -27,13 +29,18 @@ var (
 	unrestricted = &principal{root: true}
 	anonymous    = &principal{}
 
-	bearers    epochCache[string, *principal] // by token
+	holders    epochCache[string, holder]     // by token
+	claimants  epochCache[string, *principal] // by claim
 	principals epochCache[string, *principal] // by user name
 	grants     epochCache[string, grant]      // by role name
 )
 
 // identify returns the caller's rights in r. It fails for an invalid token.
 func identify(r backend.Reader, c Credential) (*principal, error) {
+	return identifyBy(r, c, auth.bearer)
+}
+
+func identifyBy(r backend.Reader, c Credential, checkToken func(auth, string) (*principal, error)) (*principal, error) {
 	if c.server {
 		return unrestricted, nil
 	}
@@ -44,15 +51,21 @@ func identify(r backend.Reader, c Credential) (*principal, error) {
 	case !a.enabled:
 		return unrestricted, nil
 	case c.Token != "":
-		return a.bearer(c.Token)
+		return checkToken(a, c.Token)
 	case c.CommonName == "":
 		return anonymous, nil
 	}
 	p, err := a.principal(c.CommonName)
-	if err == nil && c.seal != "" && c.seal != p.seal {
+	switch {
+	case err != nil:
+		return nil, err
+	case c.seal != "" && c.seal != p.seal:
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	case p.exists:
+		return p, nil
 	}
-	return p, err
+	version, err := ClusterVersion(r)
+	return &principal{name: p.name, tolerated: version == compat.First}, err
 }
 
 func (a auth) principal(name string) (*principal, error) {

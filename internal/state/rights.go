@@ -1,6 +1,10 @@
 package state
 
-import "github.com/swapline/swapline/internal/storage/backend"
+import (
+	"strings"
+
+	"github.com/swapline/swapline/internal/storage/backend"
+)
 
 // A Subject is a user or a role. The zero Subject stands for all of them.
 type Subject struct {
@@ -17,9 +21,11 @@ type Rights struct {
 	caller  *principal
 }
 
-// RightsOf fails if the credential is not valid in r.
+// RightsOf returns what a credential that has just passed a [Query] may do in r.
+// That query may have been answered by a peer, from a state with sessions that
+// r lacks. So of a token only the claim is checked here.
 func RightsOf(r backend.Reader, c Credential) (Rights, error) {
-	p, err := identify(r, c)
+	p, err := identifyBy(r, c, auth.claimantIn)
 	if err != nil {
 		return Rights{}, err
 	}
@@ -27,6 +33,13 @@ func RightsOf(r backend.Reader, c Credential) (Rights, error) {
 		c = Credential{CommonName: p.name, seal: p.seal}
 	}
 	return Rights{Lasting: c, caller: p}, nil
+}
+
+func (a auth) claimantIn(token string) (*principal, error) {
+	if strings.HasPrefix(token, sessionPrefix) {
+		_, token = splitSessionToken(token)
+	}
+	return a.claimant(token)
 }
 
 // MayRead authorises reading or watching a range in etcd's notation.

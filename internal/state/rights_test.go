@@ -2,7 +2,6 @@ package state
 
 import (
 	"runtime"
-	"strconv"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,7 +10,7 @@ import (
 // heapPerToken returns what each new token leaves on the heap when 100 users share a role with 1,000 permissions.
 func heapPerToken(t testing.TB) int64 {
 	const users, permissions, tokens = 100, 1000, 2000
-	n := newNode(t)
+	n := newUpgradedNode(t)
 	n.enableAuth()
 	n.addUser("shared")
 	for i := range permissions {
@@ -21,11 +20,13 @@ func heapPerToken(t testing.TB) int64 {
 		n.addUser(numbered(i), readWrite("own/"+numbered(i), ""))
 		n.do(&pb.AuthUserGrantRoleRequest{User: numbered(i), Role: "shared"})
 	}
+	var issued []string
+	for i := range tokens {
+		issued = append(issued, n.openSession(n.forge(numbered(i%users), noExpiry)))
+	}
 	n.flush()
 	v := n.Pin()
 	defer v.Release()
-	a, err := loadAuth(v)
-	n.check(err)
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -34,10 +35,8 @@ func heapPerToken(t testing.TB) int64 {
 		return int64(stats.HeapAlloc)
 	}
 	before := heap()
-	for i := range tokens {
-		u, err := findUser(v, numbered(i%users))
-		n.check(err)
-		n.check(MayRead(v, Credential{Token: signToken(a.secret, u, strconv.Itoa(i))}, []byte(numbered(i%permissions)), nil))
+	for i, token := range issued {
+		n.check(MayRead(v, Credential{Token: token}, []byte(numbered(i%permissions)), nil))
 	}
 	return (heap() - before) / tokens
 }

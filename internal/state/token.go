@@ -13,13 +13,20 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
-// A token is "1.EXPIRY.NAME.SIGNATURE": a version, Unix seconds, and two fields
-// in base64. No replica stores it. The signature also covers the user's stored
-// password, so the token dies when that changes or the user is deleted.
+// A claim is "1.EXPIRY.NAME.SIGNATURE": a version, Unix seconds, and two fields
+// in base64. The signature also covers the user's stored password, so the claim
+// dies when that changes or the user is deleted.
+//
+// At the first cluster version a claim is the whole token. But whoever reads a
+// backup can sign one. So from then on it has no expiry, and counts only as part
+// of a [session]'s token.
 const (
-	tokenPrefix = "1."
+	claimPrefix = "1."
+	noExpiry    = "0"
 	// maxTokenBytes fits the longest user name.
 	maxTokenBytes = 2 * MaxKeyBytes
 	// rejectedToken stands in for a token that has expired or is none of ours.
@@ -46,21 +53,24 @@ type Credential struct {
 var Server = Credential{server: true}
 
 // Present makes the credential of a request that arrives now. This is the only
-// place where a token's expiry is checked, since Apply has no clock. An expired
-// token is refused later, and only if authentication is enabled.
+// place where a bare claim's expiry is checked, since Apply has no wall clock. An
+// expired one is refused later, and only if authentication is enabled.
 func Present(token, commonName string, now time.Time) Credential {
-	if token != "" {
-		token = strings.TrimPrefix(token, "Bearer ")
-		expiry, _, _ := splitToken(token)
-		if seconds, err := strconv.ParseInt(expiry, 10, 64); err != nil || now.Unix() >= seconds || len(token) > maxTokenBytes {
-			token = rejectedToken
-		}
+	c := Credential{Token: strings.TrimPrefix(token, "Bearer "), CommonName: commonName}
+	if token != "" && (len(c.Token) > maxTokenBytes || !c.HasSession() && !unexpired(c.Token, now)) {
+		c.Token = rejectedToken
 	}
-	return Credential{Token: token, CommonName: commonName}
+	return c
 }
 
-func splitToken(token string) (expiry, encodedName string, ok bool) {
-	rest, ok := strings.CutPrefix(token, tokenPrefix)
+func unexpired(claim string, now time.Time) bool {
+	expiry, _, _ := splitClaim(claim)
+	seconds, err := strconv.ParseInt(expiry, 10, 64)
+	return err == nil && now.Unix() < seconds
+}
+
+func splitClaim(claim string) (expiry, encodedName string, ok bool) {
+	rest, ok := strings.CutPrefix(claim, claimPrefix)
 	if !ok {
 		return "", "", false
 	}
@@ -69,11 +79,11 @@ func splitToken(token string) (expiry, encodedName string, ok bool) {
 	return expiry, encodedName, ok
 }
 
-func signToken(secret []byte, u *user, expiry string) string {
-	claims := tokenPrefix + expiry + "." + tokenEncoding.EncodeToString(u.Name) + "."
+func signClaim(secret []byte, u *user, expiry string) string {
+	fields := claimPrefix + expiry + "." + tokenEncoding.EncodeToString(u.Name) + "."
 	mac := hmac.New(sha256.New, secret)
-	mac.Write(appendInt(appendBytes(appendBytes(nil, claims), u.Password), int64(u.passwordSet)))
-	return claims + tokenEncoding.EncodeToString(mac.Sum(nil))
+	mac.Write(appendInt(appendBytes(appendBytes(nil, fields), u.Password), int64(u.passwordSet)))
+	return fields + tokenEncoding.EncodeToString(mac.Sum(nil))
 }
 
 // sealOf digests all that ends a user's tokens when it changes.
@@ -82,12 +92,25 @@ func (a auth) sealOf(u *user) string {
 	return string(sum[:])
 }
 
-// bearer returns whom a token was issued to.
+// bearer returns whom a token was issued to, if it is still valid.
 func (a auth) bearer(token string) (*principal, error) {
-	if p, found := bearers.get(a.epoch, token); found {
+	if strings.HasPrefix(token, sessionPrefix) {
+		return a.sessionHolder(token)
+	}
+	if taken, err := a.takesBareClaims(); err != nil {
+		return nil, err
+	} else if !taken {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return a.claimant(token)
+}
+
+// claimant returns the user whom a claim names, if its signature is right.
+func (a auth) claimant(claim string) (*principal, error) {
+	if p, found := claimants.get(a.epoch, claim); found {
 		return p, nil
 	}
-	expiry, encodedName, ok := splitToken(token)
+	expiry, encodedName, ok := splitClaim(claim)
 	name, err := tokenEncoding.DecodeString(encodedName)
 	if !ok || err != nil {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
@@ -95,21 +118,28 @@ func (a auth) bearer(token string) (*principal, error) {
 	switch u, err := findUser(a.r, string(name)); {
 	case err != nil:
 		return nil, err
-	case u == nil || !hmac.Equal([]byte(token), []byte(signToken(a.secret, u, expiry))):
+	case u == nil || !hmac.Equal([]byte(claim), []byte(signClaim(a.secret, u, expiry))):
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	p, err := a.principal(string(name))
 	if err == nil {
-		bearers.put(a.epoch, strings.Clone(token), p)
+		claimants.put(a.epoch, strings.Clone(claim), p)
 	}
 	return p, err
 }
 
-// Login makes the request with which [Query] checks a password and answers with
-// an AuthenticateResponse. That can take tens of milliseconds of CPU and writes
-// nothing. The view must be linearizable, or an old password could still work.
+// Login makes the request with which [Query] checks a password, and answers with an
+// AuthenticateResponse whose token is a claim: see [NeedsSession]. That can take tens of
+// milliseconds of CPU. The view must be linearizable, or an old password could still work.
+// The expiry counts only at the first cluster version.
 func Login(req *pb.AuthenticateRequest, expiry time.Time) proto.Message {
 	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
+}
+
+// NeedsSession reports whether a claim from [Login] is no token until [OpenSession] has made it one.
+func NeedsSession(claim string) bool {
+	expiry, _, _ := splitClaim(claim)
+	return expiry == noExpiry
 }
 
 func (k keyspace) authenticate(req *pb.InternalAuthenticateRequest) (*pb.AuthenticateResponse, error) {
@@ -129,5 +159,10 @@ func (k keyspace) authenticate(req *pb.InternalAuthenticateRequest) (*pb.Authent
 	case u == nil || !verified.matches(u.Password, req.Password):
 		return nil, rpctypes.ErrGRPCAuthFailed
 	}
-	return &pb.AuthenticateResponse{Header: k.header(), Token: signToken(a.secret, u, req.SimpleToken)}, nil
+	expiry := noExpiry
+	version, err := ClusterVersion(k.r)
+	if version == compat.First {
+		expiry = req.SimpleToken
+	}
+	return &pb.AuthenticateResponse{Header: k.header(), Token: signClaim(a.secret, u, expiry)}, err
 }

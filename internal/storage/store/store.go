@@ -103,7 +103,7 @@ func Open(o Options) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Applier = apply.New(s.Backend, s.noteVersion)
+	s.Applier = apply.New(s.Backend, s.NoteVersion)
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, Logger: o.Logger, Metrics: o.Metrics})
 	s.trimmer = trimmer{Retention: o.Retention, lastCut: s.Applier.Applied()}
 	if o.ReadReplica && id.Member != 0 {

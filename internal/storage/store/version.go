@@ -12,9 +12,9 @@ import (
 // of the views, whose own version [state.ClusterVersion] gives.
 func (s *Store) Version() compat.Version { return s.Identity().Version.OrFirst() }
 
-// noteVersion closes the disk to builds older than v. It comes before the
+// NoteVersion closes the disk to builds older than v. It comes before the
 // storage file holds anything of that version.
-func (s *Store) noteVersion(v compat.Version) error {
+func (s *Store) NoteVersion(v compat.Version) error {
 	if v <= s.Version() {
 		return nil
 	}
@@ -25,11 +25,11 @@ func (s *Store) noteVersion(v compat.Version) error {
 	return err
 }
 
-// noteVersionOf is noteVersion for a file that was opened or received.
+// noteVersionOf is NoteVersion for a file that was opened or received.
 func (s *Store) noteVersionOf(file backend.Reader) error {
 	v, err := state.ClusterVersion(file)
 	if err != nil {
 		return err
 	}
-	return s.noteVersion(v)
+	return s.NoteVersion(v)
 }

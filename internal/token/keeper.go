@@ -1,0 +1,206 @@
+// Package token opens sessions for logins, and keeps those that are in use alive.
+//
+// Sessions and their clock are part of the replicated state, which alone says
+// whether a token is valid. Each replica only reports to it, through the log: that
+// time has passed, and which tokens it has been shown.
+package token
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A TTL has so many periods. The clock ticks, and a token's use is reported, about once in each.
+	periods = 20
+	// slackPeriods are added to a session's life, for a use that goes unreported and a report that waits.
+	slackPeriods = 2
+	// leadPeriods is the most that the clock moves for time in which the log took nothing.
+	// Clients cannot use their tokens then, and should not lose them for it.
+	leadPeriods = 5
+
+	longestPause = 5 * time.Second
+	// startPause is the pause until the first report after a start.
+	startPause = 20 * time.Millisecond
+	// voteWait is how long after its own first report a voter expects the others'.
+	voteWait = time.Second
+
+	// tokensInCommand keeps the applier for a few milliseconds.
+	tokensInCommand = 1024
+	// freshLogins in one period get a session each, and the user's further logins
+	// share the last. A client that logs in for every request must not fill the file.
+	freshLogins = 256
+)
+
+// Options connects a Keeper to its replica.
+type Options struct {
+	// TTL is how long a token may be idle.
+	TTL    time.Duration
+	Pin    func() *backend.View
+	Member func() uint64
+	// CaughtUp reports whether the file has been up to date since the start.
+	CaughtUp func() bool
+	Commit   func(context.Context, state.Command) state.Result
+	// Upgraded is told that the cluster has sessions, which a replica with a blank file may not know.
+	Upgraded func() error
+	// Wall is the wall clock.
+	Wall func() time.Time
+}
+
+// A Keeper is one replica's part in keeping sessions. It is safe for concurrent use.
+type Keeper struct {
+	opts   Options
+	period time.Duration
+	uses   uses
+	// settled is set once the token clock has made up for any time that this replica was stopped.
+	settled atomic.Bool
+
+	mu       sync.Mutex
+	now      time.Duration // the token clock, carried forward
+	readAt   time.Time
+	reported time.Time         // when the first reading was committed
+	logins   map[string]logins // in this period, by claim
+}
+
+type logins struct {
+	count int
+	last  string
+}
+
+// NewKeeper returns a Keeper that extends nothing until Run is called.
+func NewKeeper(opts Options) *Keeper {
+	return &Keeper{opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, logins: map[string]logins{}}
+}
+
+// Issue returns a token for the claim of a user whose password has been checked.
+func (k *Keeper) Issue(ctx context.Context, claim string) (string, error) {
+	if !state.NeedsSession(claim) {
+		return claim, nil
+	}
+	k.mu.Lock()
+	earlier := k.logins[claim]
+	k.mu.Unlock()
+	if earlier.count >= freshLogins {
+		k.uses.note(earlier.last)
+		return earlier.last, nil
+	}
+	if err := k.opts.Upgraded(); err != nil {
+		return "", err
+	}
+	reading, _ := k.read()
+	command, tokenAt := state.OpenSession(reading, claim, k.opts.TTL+slackPeriods*k.period)
+	result := k.opts.Commit(ctx, command)
+	if result.Err != nil {
+		return "", result.Err
+	}
+	token := tokenAt(result.Index)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.logins[claim] = logins{k.logins[claim].count + 1, token}
+	return token, nil
+}
+
+// Use notes that a client has presented a credential.
+func (k *Keeper) Use(c state.Credential) {
+	if c.HasSession() {
+		k.uses.note(c.Token)
+	}
+}
+
+// Unsure reports whether tokens may have expired while the cluster was stopped,
+// though the token clock does not show it yet. That lasts for moments after a start.
+func (k *Keeper) Unsure() bool {
+	if k.settled.Load() {
+		return false
+	}
+	_, t := k.read()
+	return max(t.ByWall, t.Vote)-t.Now > leadPeriods*k.period
+}
+
+// read carries the token clock forward from the file's. A file that cannot be
+// read stops the replica by other means, and meanwhile counts as having no sessions.
+func (k *Keeper) read() (state.ClockReading, state.TokenTime) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	view := k.opts.Pin()
+	defer view.Release()
+	member, wall, now := k.opts.Member(), k.opts.Wall(), time.Now()
+	t, _ := state.ReadTokenTime(view, member, wall)
+	if t.Running && !k.readAt.IsZero() {
+		k.now = min(max(k.now+now.Sub(k.readAt), t.Now), t.Now+leadPeriods*k.period)
+	} else {
+		k.now = t.Now
+	}
+	k.readAt = now
+	return state.ClockReading{Member: member, Now: k.now, Wall: wall, Restarted: k.reported.IsZero(), TTL: k.opts.TTL}, t
+}
+
+// Run reports until ctx ends. What fails to be committed goes into the next report.
+func (k *Keeper) Run(ctx context.Context) {
+	pause := min(k.period/2, longestPause)
+	periodBegan, usesTaken := time.Now(), time.Now()
+	for wait.Beat(ctx, k.nextPause(pause)) {
+		var used []string
+		if time.Since(usesTaken) >= pause/2 {
+			used, usesTaken = k.uses.take(), time.Now()
+		}
+		if time.Since(periodBegan) >= k.period {
+			k.beginPeriod()
+			periodBegan = time.Now()
+		}
+		k.report(ctx, used)
+	}
+}
+
+func (k *Keeper) nextPause(usual time.Duration) time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.reported.IsZero() && time.Since(k.reported) >= voteWait {
+		k.settled.Store(true)
+		return usual
+	}
+	return min(usual, startPause)
+}
+
+func (k *Keeper) beginPeriod() {
+	k.uses.forget()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.logins = map[string]logins{}
+}
+
+func (k *Keeper) report(ctx context.Context, used []string) {
+	caughtUp := k.opts.CaughtUp()
+	reading, t := k.read()
+	batches := slices.Collect(slices.Chunk(used, tokensInCommand))
+	if len(batches) == 0 && t.Voter && (reading.Restarted || caughtUp && k.tickDue(reading, t)) {
+		batches = [][]string{nil}
+	}
+	for i, batch := range batches {
+		if k.opts.Commit(ctx, state.ExtendSessions(reading, batch)).Err != nil {
+			k.uses.forget()
+			for _, token := range used[i*tokensInCommand:] {
+				k.uses.note(token)
+			}
+			return
+		}
+	}
+	if reading.Restarted && (len(batches) > 0 || caughtUp) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.reported = time.Now()
+	}
+}
+
+// tickDue is true when no other replica has moved the clock for a period, or this one's wall clock has been set.
+func (k *Keeper) tickDue(reading state.ClockReading, t state.TokenTime) bool {
+	return reading.Now-t.Now >= k.period || (t.ByWall-reading.Now).Abs() >= k.period
+}

@@ -1,0 +1,171 @@
+package token
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/statetest"
+)
+
+// A trio is the state of three voters, whose keepers all apply their commands to it directly.
+type trio struct {
+	*statetest.Store
+	t      *testing.T
+	ttl    time.Duration
+	claim  string // root's
+	closed atomic.Bool
+}
+
+func newTrio(t *testing.T, ttl time.Duration) *trio {
+	t.Parallel()
+	c := &trio{Store: statetest.New(t), t: t, ttl: ttl}
+	var voters []state.Member
+	for id := range uint64(3) {
+		voters = append(voters, state.Member{ID: id + 1, PeerURLs: []string{fmt.Sprint("http://", id)}})
+	}
+	batch := c.Begin()
+	foundErr := errors.Join(state.Found(batch, 1, voters), state.SetClusterVersion(batch, compat.Newest))
+	batch.Publish()
+	hash, hashErr := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
+	c.Do(&pb.AuthUserAddRequest{Name: "root", HashedPassword: base64.StdEncoding.EncodeToString(hash)},
+		&pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}, &pb.AuthEnableRequest{})
+	view := c.Pin()
+	defer view.Release()
+	reply, err := state.Query(t.Context(), view, state.Credential{}, state.Login(&pb.AuthenticateRequest{Name: "root", Password: "secret"}, time.Now()))
+	if err := errors.Join(foundErr, hashErr, err); err != nil {
+		t.Fatal(err)
+	}
+	c.claim = reply.(*pb.AuthenticateResponse).Token
+	return c
+}
+
+// run starts a voter's keeper, whose wall clock is ahead by so many nanoseconds.
+func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
+	k := NewKeeper(Options{
+		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return true },
+		Upgraded: func() error { return nil },
+		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
+		Commit: func(_ context.Context, command state.Command) state.Result {
+			if c.closed.Load() {
+				return state.Result{Err: rpctypes.ErrGRPCNoLeader}
+			}
+			return c.Apply(command)
+		},
+	})
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { k.Run(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	c.t.Cleanup(stop)
+	return k, stop
+}
+
+func (c *trio) login(k *Keeper) state.Credential {
+	token, err := k.Issue(c.t.Context(), c.claim)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return state.Credential{Token: token}
+}
+
+func (c *trio) expectValid(what string, credential state.Credential, want bool) {
+	c.t.Helper()
+	view := c.Pin()
+	defer view.Release()
+	if err := state.MayRead(view, credential, []byte("key"), nil); (err == nil) != want {
+		c.t.Fatalf("%s: got %v, want valid to be %t", what, err, want)
+	}
+}
+
+func TestOneWrongWallClockEndsNoToken(t *testing.T) {
+	c := newTrio(t, time.Minute)
+	var right, wrong atomic.Int64
+	wrong.Store(int64(2 * time.Hour))
+	first, _ := c.run(1, &right)
+	c.run(2, &right)
+	third, stop := c.run(3, &wrong)
+	tokens := []state.Credential{c.login(first), c.login(third)}
+	for _, step := range []time.Duration{2 * time.Hour, -9 * time.Hour, 20 * time.Hour} {
+		wrong.Add(int64(step))
+		time.Sleep(5 * startPause)
+		stop()
+		wrong.Add(int64(step))
+		third, stop = c.run(3, &wrong)
+		for third.Unsure() {
+			time.Sleep(startPause)
+		}
+		tokens = append(tokens, c.login(third))
+		for _, token := range tokens {
+			c.expectValid(fmt.Sprint("after steps of ", step), token, true)
+		}
+	}
+}
+
+func TestTimeWithoutAMajorityEndsNoTokenThatIsTried(t *testing.T) {
+	const ttl = 2 * time.Second
+	c := newTrio(t, ttl)
+	k, _ := c.run(1, new(atomic.Int64))
+	c.run(2, new(atomic.Int64))
+	busy, idle := c.login(k), c.login(k)
+	for _, closed := range []bool{true, false} {
+		c.closed.Store(closed)
+		for end := time.Now().Add(2 * ttl); time.Now().Before(end); time.Sleep(ttl / 10) {
+			k.Use(busy)
+			c.expectValid("a token in use", busy, true)
+		}
+		c.expectValid("an idle token", idle, closed)
+	}
+}
+
+func TestAFloodOfLoginsOpensFewSessions(t *testing.T) {
+	c := newTrio(t, time.Hour)
+	k, _ := c.run(1, new(atomic.Int64))
+	distinct := map[state.Credential]bool{}
+	for range 3 * freshLogins {
+		token := c.login(k)
+		c.expectValid("a new token", token, true)
+		distinct[token] = true
+	}
+	if len(distinct) != freshLogins {
+		t.Errorf("%d sessions were opened, want %d", len(distinct), freshLogins)
+	}
+}
+
+func TestMadeUpTokensCostBoundedMemory(t *testing.T) {
+	k := NewKeeper(Options{TTL: time.Hour})
+	for i := range 3 * shards * tokensInShard {
+		k.Use(state.Credential{Token: "2." + strconv.Itoa(i)})
+	}
+	if kept := len(k.uses.take()); kept != shards*tokensInShard {
+		t.Errorf("%d tokens were kept", kept)
+	}
+	if k.Use(state.Credential{Token: "2.later"}); len(k.uses.take()) != 1 {
+		t.Error("a later use went unnoted")
+	}
+}
+
+// BenchmarkUse times what a request pays to have its token's use noted, among 40,000 machines.
+func BenchmarkUse(b *testing.B) {
+	k := NewKeeper(Options{TTL: time.Hour})
+	fleet := make([]state.Credential, 40_000)
+	for i := range fleet {
+		fleet[i].Token = fmt.Sprintf("2.%098d", i)
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i = (i + 7919) % len(fleet) {
+		k.Use(fleet[i])
+	}
+}
