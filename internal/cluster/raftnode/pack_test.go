@@ -61,6 +61,7 @@ type addressedConn struct {
 }
 
 func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.ip} }
+func (c addressedConn) LocalAddr() net.Addr  { return c.RemoteAddr() }
 
 func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
 	from := func(ip net.IP, hello greeting) *inlet {
