@@ -23,13 +23,15 @@ const (
 	batchSpacing = 10 * time.Millisecond
 	// relaxedSpacing is nothing beside a TTL of seconds.
 	relaxedSpacing = 20 * time.Millisecond
-	// maxUnanswered is three whole fleets' worth, and keeps an entry near 1 MB.
-	maxUnanswered = 1 << 17
+	// maxUnanswered is three whole fleets' worth, and keeps an entry to a few MB.
+	// A keep-alive counts once more for each usualCredential bytes of its credential.
+	maxUnanswered   = 1 << 17
+	usualCredential = 256
 	// A failed batch is retried for retryWindow, which outlasts an election, so
 	// that a change of leader does not end every keep-alive stream.
 	retryWindow = time.Second
 	retryPause  = 50 * time.Millisecond
-	// commitTimeout leaves a client with a 5 s TTL time to renew elsewhere.
+	// commitTimeout, beyond what any commit takes, leaves a client with a 5 s TTL time to renew elsewhere.
 	commitTimeout = 2 * time.Second
 	// patientTimeout replaces both limits while renewals are as slow elsewhere.
 	// Sending clients away would then only add their reconnections to the load.
@@ -43,29 +45,38 @@ var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica can
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
 	// Commit puts one renewal of these leases through the log.
-	Commit func(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error)
+	Commit func(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error)
 	// SlowElsewhere reports whether a client would fare no better at another replica.
 	SlowElsewhere func() bool
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// CommitTime returns how long the voters' disks and the distance to them make any commit take.
+	CommitTime func() time.Duration
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // A Renewer gathers keep-alives, from clients and downstream replicas alike,
 // into few log entries.
 type Renewer struct {
 	opts       RenewerOptions
-	batches    [state.AuthOff + 1]*batch.Batcher[renewal] // by warrant
+	batches    [state.Presented + 1]*batch.Batcher[renewal] // by warrant
 	running    context.Context
 	stop       context.CancelFunc
-	unanswered atomic.Int64 // leases
+	unanswered atomic.Int64 // the weight of the keep-alives
 	failing    atomic.Bool  // the last batch failed: send clients elsewhere without retrying
 
 	renewed, failed prometheus.Counter
 }
 
 type renewal struct {
-	ids  []int64
+	all  []state.KeepAlive
 	done func(ttls []int64, revision int64, err error)
+}
+
+func weight(all []state.KeepAlive) (sum int64) {
+	for _, k := range all {
+		sum += 1 + int64(len(k.Credential.Token)+len(k.Credential.CommonName))/usualCredential
+	}
+	return sum
 }
 
 // NewRenewer returns a Renewer that works until the context given to Run ends.
@@ -84,22 +95,22 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 	return r
 }
 
-// Renew adds ids to the next batch. It calls done exactly once, with each lease's
-// TTL in seconds (0 if the lease is gone) or with ErrCannotRenew or state.ErrAuthIsOn.
-// done must not block.
-func (r *Renewer) Renew(pace batch.Pace, w state.Warrant, ids []int64, done func(ttls []int64, revision int64, err error)) {
+// Renew adds keep-alives to the next batch. It calls done exactly once, with each
+// lease's TTL in seconds (0 if the lease is gone, or state.Unsettled) or with
+// ErrCannotRenew or state.ErrAuthIsOn. done must not block.
+func (r *Renewer) Renew(pace batch.Pace, w state.Warrant, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
 	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
-		r.fail(ErrCannotRenew, renewal{ids, done})
+		r.fail(ErrCannotRenew, renewal{all, done})
 		return
 	}
-	r.unanswered.Add(int64(len(ids)))
-	r.batches[w].Add(pace, renewal{ids, done})
+	r.unanswered.Add(weight(all))
+	r.batches[w].Add(pace, renewal{all, done})
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
-func (r *Renewer) Await(pace batch.Pace, w state.Warrant, ids []int64) (ttls []int64, revision int64, err error) {
+func (r *Renewer) Await(pace batch.Pace, w state.Warrant, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
 	finished := make(chan struct{})
-	r.Renew(pace, w, ids, func(gotTTLs []int64, gotRevision int64, gotErr error) {
+	r.Renew(pace, w, all, func(gotTTLs []int64, gotRevision int64, gotErr error) {
 		ttls, revision, err = gotTTLs, gotRevision, gotErr
 		close(finished)
 	})
@@ -117,12 +128,12 @@ func (r *Renewer) Run(ctx context.Context) {
 }
 
 func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
-	var ids []int64
+	var all []state.KeepAlive
 	for _, one := range renewals {
-		ids = append(ids, one.ids...)
+		all = append(all, one.all...)
 	}
-	defer r.unanswered.Add(-int64(len(ids)))
-	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), w, ids)
+	defer r.unanswered.Add(-weight(all))
+	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), w, all)
 	if errors.Is(err, state.ErrAuthIsOn) {
 		r.fail(state.ErrAuthIsOn, renewals...)
 		return
@@ -135,25 +146,26 @@ func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
 		return
 	}
 	r.failing.Store(false)
-	r.renewed.Add(float64(len(ids)))
+	r.renewed.Add(float64(len(all)))
 	for _, one := range renewals {
-		one.done(result.TTLs[:len(one.ids)], result.Revision, nil)
-		result.TTLs = result.TTLs[len(one.ids):]
+		one.done(result.TTLs[:len(one.all)], result.Revision, nil)
+		result.TTLs = result.TTLs[len(one.all):]
 	}
 }
 
 // commitWithRetries may commit twice, which only lengthens the leases.
-func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, ids []int64) (state.Result, error) {
+func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
 	defer cancel()
+	began := time.Now()
 	defer time.AfterFunc(commitTimeout, func() {
-		for ctx.Err() == nil && r.opts.SlowElsewhere() {
+		for ctx.Err() == nil && (r.opts.SlowElsewhere() || time.Since(began) < commitTimeout+r.opts.CommitTime()) {
 			wait.Sleep(ctx, retryWindow)
 		}
 		cancel()
 	}).Stop()
-	for began := time.Now(); ; time.Sleep(retryPause) {
-		result, err := r.opts.Commit(ctx, w, ids)
+	for ; ; time.Sleep(retryPause) {
+		result, err := r.opts.Commit(ctx, w, all)
 		if err == nil {
 			err = result.Err
 		}
@@ -166,7 +178,7 @@ func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, ids []
 
 func (r *Renewer) fail(err error, renewals ...renewal) {
 	for _, one := range renewals {
-		r.failed.Add(float64(len(one.ids)))
+		r.failed.Add(float64(len(one.all)))
 		one.done(nil, 0, err)
 	}
 }

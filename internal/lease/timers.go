@@ -41,6 +41,9 @@ const (
 	expiryPause = 5 * time.Millisecond
 	// expiryTimeout bounds the wait for one entry; what is still due is proposed again.
 	expiryTimeout = 5 * time.Second
+	// MostSlowdown is how many times slower leases age while most renewals are held
+	// up. The clock never stops for that, so an abandoned lease ends in any overload.
+	MostSlowdown = 10
 )
 
 // TimerOptions connects Timers to its replica.
@@ -48,6 +51,10 @@ type TimerOptions struct {
 	Pin func() *backend.View
 	// HasLeader is called by Observe, so it must not wait for the applier.
 	HasLeader, IsLeader func() bool
+	// Blindness is how long HasLeader may stay true in an outage.
+	Blindness time.Duration
+	// Progress returns the applied index and the commit index.
+	Progress func() (applied, committed uint64)
 	// Slowdown says how many times slower than real time leases should age just
 	// now: at least 1. It must not wait either.
 	Slowdown func() int
@@ -62,6 +69,7 @@ type Timers struct {
 	opts    TimerOptions
 	wake    wait.Signal
 	expired prometheus.Counter
+	applier applierWatch
 
 	mu         sync.Mutex
 	clock      clock
@@ -85,18 +93,25 @@ type rebuild struct {
 func NewTimers(opts TimerOptions) *Timers {
 	declare := metric.In(opts.Metrics)
 	t := &Timers{
-		opts:  opts,
-		wake:  wait.NewSignal(),
-		clock: clock{hasLeader: opts.HasLeader, slowdown: opts.Slowdown, lastRead: time.Now()},
-		byID:  map[int64]timer{},
+		opts: opts,
+		wake: wait.NewSignal(),
+		byID: map[int64]timer{},
 		byDeadline: btree.NewBTreeGOptions(func(a, b timer) bool {
 			return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.ID, b.ID)) < 0
 		}, btree.Options{NoLocks: true}),
 		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
 	}
+	t.clock = clock{hasLeader: opts.HasLeader, slowdown: t.slowdown, blindness: opts.Blindness, lastRead: time.Now()}
 	declare.GaugeFunc("swapline_leases", "Leases being timed.",
 		func() float64 { return float64(t.count()) })
 	return t
+}
+
+func (t *Timers) slowdown() int {
+	if t.applier.stuck.Load() {
+		return MostSlowdown
+	}
+	return t.opts.Slowdown()
 }
 
 // Observe takes the grants, renewals and ends that the applier has just published.
@@ -203,8 +218,9 @@ func (t *Timers) finishRebuild() error {
 
 // expireDue proposes one batch of expiries and reports whether more may be due.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
+	t.applier.look(t.opts.Progress())
 	due := t.due()
-	if len(due) == 0 || !t.opts.IsLeader() {
+	if len(due) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)

@@ -28,6 +28,7 @@ type fixture struct {
 	timers               *Timers
 	leaderless, follower atomic.Bool
 	slowdown             atomic.Int64
+	unapplied            atomic.Uint64
 	onPin, onExpire      func([]state.LeaseStamp) // set before the call that they interrupt
 }
 
@@ -42,6 +43,7 @@ func withTimers(t *testing.T, test func(*fixture)) {
 			HasLeader: func() bool { return !f.leaderless.Load() },
 			IsLeader:  func() bool { return !f.leaderless.Load() && !f.follower.Load() },
 			Slowdown:  func() int { return max(int(f.slowdown.Load()), 1) },
+			Progress:  func() (applied, committed uint64) { return 1, 1 + f.unapplied.Load() },
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
 				interrupt(&f.onExpire, stamps)
 				return f.Apply(state.Expire(stamps)).Err
@@ -140,6 +142,41 @@ func TestOutageDoesNotCount(t *testing.T) {
 		synctest.Wait()
 		f.leaderless.Store(false)
 		f.expectEndAfter(6 * time.Second)
+	})
+}
+
+func TestTimeBeforeAnOutageWasNoticedIsGivenBack(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.timers.mu.Lock()
+		f.timers.clock.blindness = 3 * time.Second
+		f.timers.mu.Unlock()
+		outage := func(d time.Duration) {
+			synctest.Wait()
+			f.leaderless.Store(true)
+			time.Sleep(d)
+			synctest.Wait()
+			f.leaderless.Store(false)
+		}
+		f.grant(1, 10)
+		time.Sleep(4 * time.Second)
+		outage(time.Minute)
+		time.Sleep(4 * time.Second)
+		outage(time.Second) // a short one gives back only its own length
+		f.expectEndAfter((10 - 4 + 3 - 4 + 1) * time.Second)
+	})
+}
+
+func TestStuckApplierEndsNoLease(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 10)
+		f.unapplied.Store(1)
+		time.Sleep(20 * time.Second)
+		if left, _ := f.timers.Remaining(1); left < 7*time.Second || left > 8*time.Second {
+			f.t.Errorf("the lease has %v left, want it to age at a tenth", left)
+		}
+		if time.Sleep(time.Hour); f.leases() != 1 {
+			f.t.Fatal("the lease ended, though its renewal may be waiting")
+		}
 	})
 }
 

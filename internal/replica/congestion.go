@@ -23,13 +23,6 @@ const (
 	// Rounds are reported once all have been late for lateBeats heartbeats. A
 	// leader that has stopped is out of touch before that.
 	lateBeats = 3
-	// lateRenewal is the slack that a lease has, and when clientv3 asks again.
-	lateRenewal = 500 * time.Millisecond
-	// Leases age this many times slower while renewals are late at some voters,
-	// whose clients can move, and at most of them. The clock never stops for it,
-	// so that an abandoned lease ends however long the overload lasts.
-	slowdownForSome = 2
-	slowdownForMost = 10
 )
 
 // roundTimes tells a standing queue on the links from distance and from a hiccup.
@@ -92,36 +85,10 @@ func (r readLoad) NoteRound(took time.Duration, failed bool) {
 
 func (r *Replica) congested(d health.Delay) bool { return r.health.Late(d) == health.AtMost }
 
-func (r *Replica) renewalsCongested() bool {
-	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
-}
-
 // Refusal returns the error for a read that failed for this reason.
 func (r readLoad) Refusal(why error) error {
 	if r.congested(health.LateRounds) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return why
-}
-
-// watchRenewal reports a renewal that is slow to end.
-func (r *Replica) watchRenewal() (ended func()) {
-	late := func() { r.health.NoteLate(health.LateRenewals) }
-	timer := time.AfterFunc(lateRenewal, late)
-	return func() {
-		if !timer.Stop() {
-			late()
-		}
-	}
-}
-
-func (r *Replica) leaseSlowdown() int {
-	switch r.health.Late(health.LateRenewals) {
-	case health.AtMost:
-		return slowdownForMost
-	case health.AtSome:
-		return slowdownForSome
-	default:
-		return 1
-	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,28 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 )
-
-// commitRenewals puts a batch of keep-alives into the log. A read replica hands
-// it to its upstream's renewer instead, so batches merge on the way up.
-func (r *Replica) commitRenewals(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
-	if r.node != nil {
-		defer r.watchRenewal()()
-		result = r.commit(ctx, state.Renew(w, ids))
-		return result, result.Err
-	}
-	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
-	if err != nil {
-		return result, err
-	}
-	if w == state.AuthOff {
-		body = append(body, byte(w)) // see serveRenew
-	}
-	err = r.run(ctx, errand{repeatable: true, there: func(ctx context.Context, to peer.Address) (err error) {
-		result, err = r.call(ctx, to, peer.CallRenew, body)
-		return err
-	}})
-	return result, err
-}
 
 // expire ends leases. It is never forwarded: only the leader's timers count.
 func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
@@ -66,7 +43,7 @@ func (r *Replica) TimeToLive(ctx context.Context, c state.Credential, req *pb.Le
 			result.Reply, result.Err = r.reads.ReadAfter(ctx, round, c, req)
 			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {
 				if left, timed := r.timers.Remaining(req.ID); timed {
-					reply.TTL = int64(left / time.Second)
+					reply.TTL = min(reply.TTL, int64(left/time.Second))
 				}
 			}
 			return nil

@@ -22,7 +22,7 @@ func newMetrics(r *Replica) metrics {
 	declare.GaugeFunc("swapline_network_congested", "1 while most voters report that their read rounds are late.",
 		func() float64 { return metric.Flag(r.congested(raftnode.LateRounds)) })
 	declare.GaugeFunc("swapline_lease_slowdown", "How many times slower than real time leases age, since renewals are late.",
-		func() float64 { return float64(r.leaseSlowdown()) })
+		func() float64 { return float64(renewals{r}.slowdown()) })
 	return metrics{
 		shortcuts:       declare.Counter("swapline_read_round_shortcuts_total", "Read indexes that came straight from the voter above the upstream."),
 		throttledWrites: declare.Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor or the network."),

@@ -22,6 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/memory"
@@ -55,16 +56,17 @@ type Replica struct {
 	source    source
 	// follower is nil on a member.
 	follower *follow.Follower
-	// node and timers are nil on a read replica.
-	node    *raftnode.Node
-	timers  *lease.Timers
-	renewer *lease.Renewer
-	watches *watch.Hub
-	feeds   *follow.Server
-	audit   *upkeep.Audit
-	quota   *upkeep.Quota
-	chores  []chore
-	metrics metrics
+	// node, timers and forecaster are nil on a read replica.
+	node       *raftnode.Node
+	timers     *lease.Timers
+	forecaster *lease.Forecaster
+	renewer    *lease.Renewer
+	watches    *watch.Hub
+	feeds      *follow.Server
+	audit      *upkeep.Audit
+	quota      *upkeep.Quota
+	chores     []chore
+	metrics    metrics
 
 	// life ends when the replica stops, and its cause says why.
 	life context.Context
@@ -118,9 +120,7 @@ func (r *Replica) wire() error {
 	r.health = newJudge(c, r.store, r.routes)
 	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
 	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: r.thrift() * 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
-	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: r.commitRenewals, SlowElsewhere: r.renewalsCongested, Logger: c.Logger, Metrics: c.Metrics,
-	})
+	renewals{r}.wireRenewer()
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity {
 			id := r.store.Identity()
@@ -198,11 +198,7 @@ func (r *Replica) wireMember() (err error) {
 		return err
 	}
 	r.source = r.node
-	r.timers = lease.NewTimers(lease.TimerOptions{
-		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.leaseSlowdown,
-		Expire: r.expire, Logger: c.Logger, Metrics: c.Metrics,
-	})
-	r.timers.Rebuild()
+	renewals{r}.wireMember()
 	return nil
 }
 
@@ -233,6 +229,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	start(r.tidy)
 	if r.node != nil {
 		start(r.timers.Run)
+		start(r.forecaster.Run)
 	}
 
 	select {
@@ -287,6 +284,9 @@ func (r *Replica) sound() bool {
 
 // Renewer takes this replica's keep-alives.
 func (r *Replica) Renewer() *lease.Renewer { return r.renewer }
+
+// Version returns a version that the cluster has reached.
+func (r *Replica) Version() compat.Version { return r.store.Version() }
 
 // Watches holds this replica's watchers.
 func (r *Replica) Watches() *watch.Hub { return r.watches }

@@ -26,7 +26,8 @@ func (r *Replica) servePeers() {
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallEvents:        r.serveExcerpt,
-		peer.CallRenew:         r.forLeader(r.serveRenew),
+		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
+		peer.CallKeepAlives:    r.forLeader(renewals{r}.serveKeepAlives),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.settling(r.serveWrites)),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
@@ -99,31 +100,6 @@ func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) 
 		}
 	}
 	return peer.AppendList(nil, encoded), nil
-}
-
-// serveRenew takes lease IDs of 8 bytes each, and one byte more if nobody has authorised them.
-func (r *Replica) serveRenew(ctx context.Context, body []byte) ([]byte, error) {
-	ids := make([]int64, len(body)/8)
-	if _, err := binary.Decode(body, binary.BigEndian, ids); err != nil {
-		return nil, err
-	}
-	warrant := state.Authorised
-	if len(body)%8 != 0 {
-		warrant = state.AuthOff
-	}
-	outcome := make(chan state.Result, 1)
-	r.renewer.Renew(batch.PaceOf(ctx), warrant, ids, func(ttls []int64, revision int64, err error) {
-		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
-	})
-	select {
-	case result := <-outcome:
-		if result.Err != nil && !errors.Is(result.Err, state.ErrAuthIsOn) {
-			return nil, result.Err
-		}
-		return result.AppendBinary(nil)
-	case <-ctx.Done():
-		return nil, errUnknown
-	}
 }
 
 func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, error) {

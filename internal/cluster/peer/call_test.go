@@ -107,7 +107,7 @@ func TestSmallCallsPassALargeReply(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	l := client.link(linkKey{alice, to})
+	l := client.link(linkKey{from: alice, to: to})
 	l.mu.Lock()
 	if len(l.pending) != 1 {
 		t.Error("the small calls waited for the whole of the large reply")

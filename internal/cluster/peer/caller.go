@@ -47,13 +47,13 @@ const (
 // ErrNotSent if the request certainly never reached a handler, and otherwise is
 // ctx's error or wraps ErrLost.
 func (n *Network) Call(ctx context.Context, to Address, m Method, body []byte) ([]byte, error) {
-	return n.call(ctx, linkKey{n.options.Identity(), to}, m, body)
+	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body)
 }
 
 // Inquire is Call from a replica that names no cluster, so whoever is at the URL
 // takes it. Only the methods that serve blank replicas answer.
 func (n *Network) Inquire(ctx context.Context, url string, m Method) ([]byte, error) {
-	return n.call(ctx, linkKey{Identity{Member: n.options.Identity().Member}, Address{URL: url}}, m, nil)
+	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, nil)
 }
 
 func (n *Network) call(ctx context.Context, key linkKey, m Method, body []byte) ([]byte, error) {
@@ -75,8 +75,9 @@ func notSent(why error) error { return fmt.Errorf("%w: %w", ErrNotSent, why) }
 
 // linkKey includes this replica's identity because a handshake vouches for only one.
 type linkKey struct {
-	from Identity
-	to   Address
+	from   Identity
+	to     Address
+	urgent bool
 }
 
 // link is one attempt at a Calls connection, from its dial to its end.

@@ -18,4 +18,8 @@ const (
 	CallExposure      Method = 21 // could a stranger use your peer port?
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
 	CallInvite        Method = 30 // a member of my cluster is missing at your address
+	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
 )
+
+// urgent calls have a connection of their own, so that on a full link they never queue behind writes.
+func (m Method) urgent() bool { return m == CallKeepAlives }

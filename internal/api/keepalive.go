@@ -1,0 +1,200 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lease"
+	"github.com/swapline/swapline/internal/pump"
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// maxUnanswered keep-alives stop a stream from being read.
+	maxUnanswered = 4096
+	// renewalRounds failed read rounds outlast an election, which must not end every stream.
+	renewalRounds = 5
+	// checkedTogether keep-alives share a read round, where each needs a read.
+	checkedTogether = 256
+)
+
+// A standing says what a stream's keep-alives take to the log, which has the last word on them.
+type standing = int32
+
+const (
+	unseen    standing = iota
+	doubted            // nothing yet: this replica's file refuses the client, and a stranger must not fill the log
+	anonymous          // no credential, since the file has authentication off
+	vouched            // the client's credential
+)
+
+// A keepAliveStream sends each keep-alive to the log as it arrives, so that none
+// waits for another's answer, and gives the answers in order.
+type keepAliveStream struct {
+	*server
+	stream   pb.Lease_LeaseKeepAliveServer
+	call     *rpc.Stream
+	standing atomic.Int32
+	asked    pump.Queue[*keepAlive]
+}
+
+// A keepAlive is one request. The rest is set once done is.
+type keepAlive struct {
+	id            int64
+	done          sync.WaitGroup
+	ttl, revision int64
+	err           error
+}
+
+func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
+	k.asked.Init(func(asked []*keepAlive) {
+		if err := k.answer(asked); err != nil {
+			k.call.End(replica.AsStatus(err))
+		}
+	})
+	return s.streams.park(k.call, k.receive, k.asked.Wait)
+}
+
+func (k *keepAliveStream) receive() error {
+	request, err := k.stream.Recv()
+	if errors.Is(err, io.EOF) {
+		k.asked.Wait()
+		k.call.End(nil)
+		return nil
+	}
+	if err == nil {
+		k.asked.WaitBelow(maxUnanswered)
+		k.asked.Push(k.begin(request.ID))
+	}
+	return err
+}
+
+// begin sends a keep-alive to the log, or else leaves it unsettled.
+func (k *keepAliveStream) begin(id int64) *keepAlive {
+	if k.standing.Load() == unseen {
+		k.standing.Store(k.firstImpression(id))
+	}
+	one, warrant := &keepAlive{id: id, ttl: state.Unsettled}, state.Presented
+	var credential state.Credential
+	switch standing, upgraded := k.standing.Load(), k.logAuthorises(); {
+	case standing == vouched && upgraded:
+		credential = k.credentialOf(k.call)
+	case standing != anonymous:
+		return one
+	case !upgraded:
+		warrant = state.AuthOff
+	}
+	one.done.Add(1)
+	k.replica.Renewer().Renew(paceOf(k.call), warrant, []state.KeepAlive{{ID: id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
+		if err == nil {
+			one.ttl, one.revision = ttls[0], revision
+		} else if !errors.Is(err, state.ErrAuthIsOn) {
+			one.err = err
+		}
+		one.done.Done()
+	})
+	return one
+}
+
+// logAuthorises reports whether keep-alives can carry their credentials.
+func (k *keepAliveStream) logAuthorises() bool { return k.replica.Version() >= state.KeepAlivesSince }
+
+// firstImpression goes by this replica's file, however old that is. It needs no peer and no applier.
+func (k *keepAliveStream) firstImpression(id int64) standing {
+	view := k.replica.PinLocal()
+	defer view.Release()
+	enabled, err := state.AuthEnabled(view)
+	if err != nil || view.Mark().Index == 0 {
+		return doubted
+	} else if !enabled {
+		return anonymous
+	}
+	if _, err := state.Query(k.stream.Context(), view, k.credentialOf(k.call), &pb.LeaseKeepAliveRequest{ID: id}); err != nil {
+		return doubted
+	}
+	return vouched
+}
+
+// answer answers up to the first keep-alive that the client may not make.
+func (k *keepAliveStream) answer(asked []*keepAlive) error {
+	for len(asked) > 0 {
+		next := asked[0]
+		if next.done.Wait(); next.err == nil && next.ttl == state.Unsettled {
+			next.err = k.settle(asked)
+		}
+		if next.err != nil {
+			return next.err
+		}
+		// The log's revision would put this replica behind what it has shown. Only the end of a lease is worth that.
+		if next.ttl > 0 {
+			next.revision = k.reads.Revision()
+		}
+		if err := k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(next.revision), ID: next.id, TTL: next.ttl}); err != nil {
+			return err
+		}
+		asked = asked[1:]
+	}
+	return nil
+}
+
+// settle gives the first keep-alive its TTL, or says why not. It renews the unsettled ones after it too, as far as it can.
+func (k *keepAliveStream) settle(asked []*keepAlive) error {
+	if err := k.stream.Context().Err(); err != nil {
+		return err
+	}
+	asked = slices.DeleteFunc(slices.Clone(asked), func(one *keepAlive) bool {
+		one.done.Wait()
+		return one.ttl != state.Unsettled || one.err != nil
+	})
+	warrant, checked := state.Presented, asked[:1]
+	if !k.logAuthorises() {
+		asked = asked[:min(len(asked), checkedTogether)]
+		warrant, checked = state.Authorised, asked
+	}
+	credential := k.credentialOf(k.call)
+	if k.check(credential, checked); asked[0].err != nil {
+		return asked[0].err
+	}
+	k.standing.Store(vouched)
+	if refused := slices.IndexFunc(asked, func(one *keepAlive) bool { return one.err != nil }); refused >= 0 {
+		asked = asked[:refused]
+	}
+	all := make([]state.KeepAlive, len(asked))
+	for i, one := range asked {
+		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
+	}
+	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), warrant, all)
+	if err != nil || ttls[0] == state.Unsettled {
+		return lease.ErrCannotRenew
+	}
+	for i, one := range asked {
+		one.ttl, one.revision = ttls[i], revision
+	}
+	return nil
+}
+
+// check sets the error of each keep-alive that the client may not make. It is a
+// linearizable read, since this replica's file may lack a grant or a revocation.
+func (k *keepAliveStream) check(credential state.Credential, asked []*keepAlive) {
+	round := k.reads.AwaitRound(paceOf(k.call))
+	for tries := 1; round.Err != nil && tries < renewalRounds; tries++ {
+		round = k.reads.AwaitRound(paceOf(k.call))
+	}
+	var reads sync.WaitGroup
+	for _, one := range asked {
+		reads.Go(func() {
+			if _, one.err = k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: one.id}); refused(one.err) {
+				one.err = lease.ErrCannotRenew
+			}
+		})
+	}
+	reads.Wait()
+}

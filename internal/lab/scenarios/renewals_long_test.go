@@ -1,0 +1,272 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/storage/vfs/fault"
+)
+
+// A holder keeps leases as most programs do: through etcd's Go client, which
+// sends them all on one stream and gives up any that is unanswered for a TTL.
+type holder struct {
+	*clientv3.Client
+	stage  *stage
+	leases []clientv3.LeaseID
+	lost   chan clientv3.LeaseID
+}
+
+// holderAt returns a holder with one endpoint. A user's password is its name.
+func (s *stage) holderAt(n *node, user string) *holder {
+	config := clientv3.Config{Endpoints: []string{n.ClientURL}, Username: user, Password: user}
+	return &holder{Client: clustertest.Client(s.t, config), stage: s, lost: make(chan clientv3.LeaseID, 1)}
+}
+
+// hold grants leases with a key each, and keeps them alive.
+func (h *holder) hold(count int, ttl int64) {
+	h.stage.t.Helper()
+	ctx := h.stage.t.Context()
+	h.leases = make([]clientv3.LeaseID, count)
+	var grants errgroup.Group
+	grants.SetLimit(200)
+	for i := range h.leases {
+		grants.Go(func() error {
+			granted, err := h.Grant(ctx, ttl)
+			if err != nil {
+				return err
+			}
+			h.leases[i] = granted.ID
+			answers, err := h.KeepAlive(ctx, granted.ID)
+			if err != nil {
+				return err
+			}
+			go func() {
+				for range answers {
+				}
+				select {
+				case h.lost <- granted.ID:
+				default:
+				}
+			}()
+			_, err = h.Put(ctx, leaseKey(int64(granted.ID)), "held", clientv3.WithLease(granted.ID))
+			return err
+		})
+	}
+	h.stage.must(grants.Wait())
+}
+
+// keeps requires the holder to have every lease after a while, and the store to agree.
+func (h *holder) keeps(after time.Duration) {
+	h.stage.t.Helper()
+	time.Sleep(after)
+	if len(h.lost) > 0 {
+		h.stage.t.Fatalf("the holder lost lease %d", <-h.lost)
+	}
+	var keys *clientv3.GetResponse
+	h.stage.eventually("list the leases' keys", func() (err error) {
+		keys, err = h.Get(h.stage.within(requestTimeout), "lease/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+		return err
+	})
+	alive := map[clientv3.LeaseID]bool{}
+	for _, kv := range keys.Kvs {
+		alive[clientv3.LeaseID(kv.Lease)] = true
+	}
+	for _, id := range h.leases {
+		if !alive[id] {
+			h.stage.t.Fatalf("lease %d has ended", id)
+		}
+	}
+}
+
+// admitHolders turns authentication on, with the users root and holder.
+func (s *stage) admitHolders(n *node) {
+	s.t.Helper()
+	ctx, c := s.within(patience), s.holderAt(n, "")
+	for _, name := range []string{"root", "holder"} {
+		_, added := c.UserAdd(ctx, name, name)
+		_, made := c.RoleAdd(ctx, name)
+		_, granted := c.UserGrantRole(ctx, name, name)
+		s.must(errors.Join(added, made, granted))
+	}
+	_, permitted := c.RoleGrantPermission(ctx, "holder", "lease/", "lease0", clientv3.PermissionType(clientv3.PermReadWrite))
+	_, enabled := c.AuthEnable(ctx)
+	s.must(errors.Join(permitted, enabled))
+}
+
+// occupyAppliers has every replica apply transactions for at least that long, with nothing in between.
+func (s *stage) occupyAppliers(c *holder, least time.Duration) {
+	s.t.Helper()
+	const width = 127
+	ctx := s.within(3 * patience)
+	var work errgroup.Group
+	work.SetLimit(8)
+	for batch := range 400 {
+		work.Go(func() error {
+			puts := make([]clientv3.Op, width)
+			for i := range puts {
+				puts[i] = clientv3.OpPut(fmt.Sprint("many/", batch*width+i), "")
+			}
+			return cluster.Poll(ctx, func() error { _, err := c.Txn(ctx).Then(puts...).Commit(); return err })
+		})
+	}
+	s.must(work.Wait())
+	scans := make([]clientv3.Cmp, width)
+	for i := range scans {
+		scans[i] = clientv3.Compare(clientv3.Version("many/"), ">", 0).WithPrefix()
+	}
+	var took time.Duration
+	for count := 1; took < least; count = int(float64(count)*least.Seconds()/took.Seconds()*1.3) + 1 {
+		began := time.Now()
+		var heavy sync.WaitGroup
+		for range count {
+			heavy.Go(func() { _, _ = c.Txn(ctx).If(scans...).Then(clientv3.OpDelete("none")).Commit() }) // it may time out
+		}
+		heavy.Wait()
+		s.eventually("the appliers are free", func() error { _, err := c.Delete(ctx, "none"); return err })
+		took = time.Since(began)
+	}
+}
+
+func TestBusyAppliersEndNoLiveLease(t *testing.T) {
+	for name, users := range map[string]struct{ admin, holder string }{"open": {}, "with authentication": {"root", "holder"}} {
+		t.Run(name, func(t *testing.T) {
+			const ttl = 3
+			s := startAlone(t, 3)
+			leader, followers := s.roles()
+			places := append(s.addReadReplicas(1), leader, followers[0])
+			if users.admin != "" {
+				s.admitHolders(leader)
+			}
+			var holders []*holder
+			for _, n := range places {
+				holders = append(holders, s.holderAt(n, users.holder))
+				holders[len(holders)-1].hold(5, ttl)
+			}
+			admin := s.holderAt(leader, users.admin)
+			abandoned, err := admin.Grant(s.within(patience), ttl)
+			s.must(err)
+			s.occupyAppliers(admin, 2*ttl*time.Second)
+			s.eventually("the abandoned lease ends", func() error {
+				if left, err := admin.TimeToLive(s.within(requestTimeout), abandoned.ID); err != nil || left.TTL >= 0 {
+					return errors.Join(errors.New("it lives"), err)
+				}
+				return nil
+			})
+			for _, h := range holders {
+				h.keeps(time.Second)
+			}
+		})
+	}
+}
+
+// The replica's file knows neither the leases nor their user, and every call to a peer takes 20 ms.
+func TestLaggingReplicaRenewsThousandsOfLeasesOnOneStream(t *testing.T) {
+	s := start(t, 3, shortLog...)
+	leader, followers := s.roles()
+	behind := followers[0]
+	s.fill(leader, "k/", fileBytes>>16, 1<<16)
+	s.lag(behind)
+	s.admitHolders(leader)
+	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 1 << 20, Delay: 20 * time.Millisecond})
+	s.SetLinks([]*node{behind}, s.Others(behind), cluster.Link{})
+	s.awaitMetric(behind, received, 1)
+	const ttl = 5
+	h := s.holderAt(behind, "holder")
+	h.hold(2000, ttl)
+	time.Sleep(2 * ttl * time.Second)
+	if s.metric(behind, installs) != 0 {
+		t.Fatal("the replica caught up, so the test shows nothing")
+	}
+	s.Heal()
+	h.keeps(0)
+}
+
+func TestSlowSyncsEndNoLiveLease(t *testing.T) {
+	s := layOut(t, cluster.Options{
+		Size: 3, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"},
+		Flags: []string{"--heartbeat-interval=500", "--election-timeout=5000"},
+	})
+	var disks []*fault.Disk
+	for _, n := range s.Nodes() {
+		disk, err := fault.NewDisk(t.TempDir(), n.DataDir)
+		s.must(err)
+		s.must(n.StartWith(nil, []string{disk.Env()}))
+		disks = append(disks, disk)
+	}
+	s.whole(s.Nodes()...)
+	_, followers := s.roles()
+	const ttl = 8 // the least that etcd grants at this election timeout
+	h := s.holderAt(followers[0], "")
+	h.hold(5, ttl)
+	for _, disk := range disks {
+		s.must(disk.Set(fault.Plan{Rules: []fault.Rule{{Step: "log.sync", Action: fault.Slow, Delay: 2300 * time.Millisecond}}}))
+	}
+	began := time.Now()
+	for time.Since(began) < 2*ttl*time.Second { // writes keep a sync ahead of every renewal
+		asked := time.Now()
+		_, err := h.Put(s.within(patience), "busy", "")
+		if s.must(err); time.Since(asked) < 2*time.Second {
+			t.Fatal("the disks are quick, so the test shows nothing")
+		}
+	}
+	h.keeps(0)
+}
+
+// Nobody renews the lease, so it must have after the outage what it had before.
+// The leader stays in office for an election timeout or two without a majority,
+// and one follower hears it all that time.
+func TestOutageThatSparesTheLeaderAtFirstEndsNoLiveLease(t *testing.T) {
+	s := start(t, 5, "--heartbeat-interval=500", "--election-timeout=5000")
+	leader, followers := s.roles()
+	witness, stopped := followers[0], followers[1:]
+	const id, ttl = 1, 4
+	s.grant(leader, id, ttl)
+	for _, n := range stopped {
+		n.Kill()
+	}
+	// This gives the witness the longest log, so that it leads next, with the timers that it has.
+	if _, err := s.tryPut(leader, &pb.PutRequest{Key: []byte("unanswered")}); err == nil {
+		t.Fatal("a minority acknowledged a write")
+	}
+	time.Sleep(2*ttl*time.Second - requestTimeout)
+	leader.Kill()
+	s.run(stopped[:2]...)
+	if elected, _ := s.roles(); elected != witness {
+		t.Fatalf("%s leads, so the test shows nothing", elected.Name)
+	}
+	s.throughout(ttl*time.Second/2, func() error { s.expect(leaseKey(id), "held", witness); return nil })
+}
+
+// Its clients' writes would fill the link for longer than the lease lasts.
+func TestReadReplicaWithAFullLinkEndsNoLiveLease(t *testing.T) {
+	s := start(t, 3)
+	replica := s.addReadReplicas(1)[0]
+	const ttl = 3
+	h := s.holderAt(replica, "")
+	h.hold(5, ttl)
+	s.SetLinks([]*node{replica}, s.Voters(), cluster.Link{BytesPerSecond: 512 << 10})
+	var writers sync.WaitGroup
+	ctx := s.within(3 * ttl * time.Second)
+	for range 64 {
+		writers.Go(func() {
+			for put := (&pb.PutRequest{Key: []byte("bulk"), Value: []byte(strings.Repeat("v", 64<<10))}); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				_, _ = pb.NewKVClient(replica.Conn()).Put(ctx, put)
+			}
+		})
+	}
+	writers.Wait()
+	s.Heal()
+	h.keeps(time.Second)
+}

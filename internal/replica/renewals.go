@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/lease"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// lateRenewal is the slack that a lease has, and when clientv3 asks again.
+	lateRenewal = 500 * time.Millisecond
+	// Leases age this many times slower while renewals are late at some voters,
+	// whose clients can move.
+	slowdownForSome = 2
+	// syncsInACommit allows for the sync that is running, the commit's own, and one to spare.
+	syncsInACommit = 3
+	// blindBeats heartbeats pass before a follower knows that its leader has lost its
+	// majority: the leader misses three, reports it, and may be missed for three itself.
+	blindBeats = 7
+	// backlogPiece is how much of the log a forecast reads at a time.
+	backlogPiece = 1 << 20
+)
+
+// renewals connects package lease to the rest of the replica.
+type renewals struct{ *Replica }
+
+func (r renewals) wireRenewer() {
+	r.renewer = lease.NewRenewer(lease.RenewerOptions{
+		Commit: r.carry, SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		CommitTime: func() time.Duration { return 2*r.routes.Distance() + syncsInACommit*r.health.SyncTime() },
+	})
+}
+
+// wireMember adds what only a member has.
+func (r renewals) wireMember() {
+	r.forecaster = lease.NewForecaster(lease.ForecastOptions{Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed})
+	r.timers = lease.NewTimers(lease.TimerOptions{
+		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.slowdown,
+		Blindness: blindBeats * r.config.HeartbeatInterval,
+		Progress:  func() (uint64, uint64) { return r.store.Applier.Applied(), r.node.Status().Committed },
+		Expire:    r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
+	})
+	r.timers.Rebuild()
+}
+
+// carry puts a batch of keep-alives into the log. Any replica but the leader hands
+// it to the next hop's renewer, so batches merge on the way up.
+func (r renewals) carry(ctx context.Context, w state.Warrant, all []state.KeepAlive) (result state.Result, err error) {
+	if r.node != nil {
+		defer r.watchLateness()()
+	}
+	if w != state.Presented {
+		return r.carryIDs(ctx, w, state.LeaseIDs(all))
+	}
+	command := state.KeepAlives(all)
+	err = r.run(ctx, errand{
+		repeatable: true,
+		here: func(ctx context.Context) error {
+			result = r.forecaster.Commit(command, func() state.Result { return r.commit(ctx, command) })
+			return result.Err
+		},
+		there: func(ctx context.Context, to peer.Address) (err error) {
+			result, err = r.call(ctx, to, peer.CallKeepAlives, append(r.callHeader(batch.PaceOf(ctx)), command...))
+			return err
+		},
+	})
+	return result, err
+}
+
+// carryIDs is carry at cluster version 1, where each voter makes entries of its own.
+func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
+	if r.node != nil {
+		result = r.commit(ctx, state.Renew(w, ids))
+		return result, result.Err
+	}
+	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
+	if err != nil {
+		return result, err
+	}
+	if w == state.AuthOff {
+		body = append(body, byte(w)) // see serveIDs
+	}
+	err = r.run(ctx, errand{repeatable: true, there: func(ctx context.Context, to peer.Address) (err error) {
+		result, err = r.call(ctx, to, peer.CallRenew, body)
+		return err
+	}})
+	return result, err
+}
+
+func (r renewals) serveKeepAlives(ctx context.Context, body []byte) ([]byte, error) {
+	all, err := state.Command(body).KeepAlives()
+	if err != nil {
+		return nil, err
+	}
+	return r.relay(ctx, state.Presented, all)
+}
+
+// serveIDs takes lease IDs of 8 bytes each, and one byte more if nobody has authorised them.
+func (r renewals) serveIDs(ctx context.Context, body []byte) ([]byte, error) {
+	all := make([]state.KeepAlive, len(body)/8)
+	for i := range all {
+		all[i].ID = int64(binary.BigEndian.Uint64(body[8*i:]))
+	}
+	if len(body)%8 != 0 {
+		return r.relay(ctx, state.AuthOff, all)
+	}
+	return r.relay(ctx, state.Authorised, all)
+}
+
+func (r renewals) relay(ctx context.Context, w state.Warrant, all []state.KeepAlive) ([]byte, error) {
+	outcome := make(chan state.Result, 1)
+	r.renewer.Renew(batch.PaceOf(ctx), w, all, func(ttls []int64, revision int64, err error) {
+		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
+	})
+	select {
+	case result := <-outcome:
+		if result.Err != nil && !errors.Is(result.Err, state.ErrAuthIsOn) {
+			return nil, result.Err
+		}
+		return result.AppendBinary(nil)
+	case <-ctx.Done():
+		return nil, errUnknown
+	}
+}
+
+func (r renewals) logEnd() (index, term uint64) {
+	if way, _ := r.routes.Get(); way.Leading {
+		term = way.Term
+	}
+	return r.store.LastIndex(), term
+}
+
+func (r renewals) committed(from uint64) ([]*raftpb.Entry, error) {
+	return r.store.Log.Entries(from, max(from, r.node.Status().Committed+1), backlogPiece)
+}
+
+func (r renewals) slowElsewhere() bool {
+	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
+}
+
+// watchLateness reports a renewal that is slow to end, for other reasons than distance.
+func (r renewals) watchLateness() (ended func()) {
+	late := func() { r.health.NoteLate(health.LateRenewals) }
+	timer := time.AfterFunc(lateRenewal+r.routes.Distance(), late)
+	return func() {
+		if !timer.Stop() {
+			late()
+		}
+	}
+}
+
+func (r renewals) slowdown() int {
+	switch r.health.Late(health.LateRenewals) {
+	case health.AtMost:
+		return lease.MostSlowdown
+	case health.AtSome:
+		return slowdownForSome
+	default:
+		return 1
+	}
+}
