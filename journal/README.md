@@ -39,6 +39,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [idle-cost](idle-cost.md) | What wakes an idle replica |
 | [failover](failover.md) | Quick elections without a short timeout |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
+| [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
 | [full-network](full-network.md) | What a saturated network did to reads and leases, and how the cluster now rides it out |
 | [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |

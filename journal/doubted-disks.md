@@ -51,6 +51,8 @@ found if *every* founder says that it is empty too.
   a holder of the data can lead, and it gets its file through the ordinary swap. The rejected alternative, the winner
   as sole voter with the rest as learners, would have acknowledged writes that were on one disk.
 
+Both rules proved too trusting, as did the evidence above. [One cluster, one history](one-history.md) has what changed.
+
 ## Adding members
 
 `MemberAdd` always adds a learner, which the leader promotes once it has caught up, so adding can never cost the

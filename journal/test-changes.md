@@ -161,3 +161,12 @@ differential test asks etcd 3.7.4 for the values and drops them itself, so it st
 to lose a permission instead of one. That the stream's other watcher goes on is now checked with the real client, in
 `TestAuthChangesReachOpenWatchesAndSurviveASwap`, which also demands the error where it accepted any end.
 `TestEnablingAuthEndsAnonymousStreams` expects another `Unavailable` error, since the old one is gone.
+
+## Founding and accepting
+
+| Change | Why it is as strict |
+|---|---|
+| `TestMajorityInDoubtWaitsForAnOperator` requires the replicas to exit | They used to wait. It still fails on any answered read, and now requires the command from all three and not from one. It no longer tries a write |
+| The crash scenario "founding from an older backup" accepts its disks after restoring them, and is "founding from an older disk" | Unequal restores now [found nothing](one-history.md#ranking-disks). The victim still has to set its disk aside, at the same steps |
+| "Accepting a doubted disk" attacks nine removals and two writes of the identity | Stricter: files are now removed one by one, and the identity is written twice |
+| `TestNoRevisionRepeatsInANewCluster` also restores with `--bump-revision` | Stricter |
