@@ -1,10 +1,10 @@
-# Auth that needs nothing rebuilt after a swap
+# Tokens, and auth that needs nothing rebuilt after a swap
 
 etcd keeps tokens and merged permissions in memory and rebuilds them after an install. It has got that wrong twice
 (etcd#14648, #13205), and replicas then decided one entry differently. Swapline also forwards requests between replicas
 and has read replicas outside raft, so a token must be good wherever it lands.
 
-## Tokens
+## The first design, and its three faults
 
 | Option | Why not, or why |
 |---|---|
@@ -13,19 +13,56 @@ and has read replicas outside raft, so a token must be good wherever it lands.
 | JWT with a key file, as etcd's other kind | A key to distribute. etcd's carry the auth revision, so adding one user logs out the fleet. |
 | **HMAC with a replicated secret** | Login is a read. Nothing is stored. |
 
-Only the last was built. The secret is drawn when `AuthEnable` is encoded, since Apply may not draw. The signature covers
-the user's password hash and the auth revision at which it was set. The hash alone would revive a token if a tool set the
-same hash again; the revision alone can repeat after a restore.
+The first release (`16c61bb`) built the last. The signature covers the user's password hash and the auth revision at which it was set. The hash alone
+would revive a token if a tool set the same hash again; the revision alone can repeat after a restore.
 
-Expiry is checked where a request enters, by reading the token's own claim; the signature check later covers that claim.
-An expired token is replaced by an invalid one and not refused on the spot, because etcd ignores tokens while auth is
-off, and only the view that answers knows whether it is.
+It saved writes, and outside checks found the price:
 
-The cost: the secret is in every backup. The docs say so.
+1. Whoever read a backup could sign root's token for the running cluster.
+2. Use did not extend a token, so python-etcd3, which logs in once, failed every call after an hour.
+3. Expiry went by each replica's wall clock. With one two hours ahead, 10 of 30 users' watches were cancelled.
+
+## Sessions
+
+| Option | Verdict |
+|---|---|
+| Blank the secret in backups | A storage file copied as a backup still has it. Mends only the first fault |
+| A signing key in each replica's memory, with its public half in the file | Mends only the first |
+| Each replica remembers when it last saw a token, as etcd does | A token that is busy on one replica is dead on the next after a failover, and a restart either kills or revives it |
+| **The table in the file after all** | Use is a fact about the cluster, so it has to be replicated. Then the file needs only a digest of the token |
+
+These were weighed, and only the last was built. A login is one small entry, keyed by its log index. Each replica gathers the tokens that it is shown, and reports each
+once in a twentieth of the TTL: by arithmetic about 220 a second for 40,000 busy machines, in a few batches.
+
+The old signature stays inside the token. It ends the token when the password changes, with no index from users to sessions. It also lets a swapping replica tie
+a watch to its user by its old file, which lacks the session. We nearly missed that: the Go client logs in for every stream, so no
+watch would have opened during a swap.
+
+Handing one user the same token at each login would bound the table. But then one client's use would keep another's idle token alive. So that starts only after 256
+logins by one user at one replica within a period.
+
+## The clock
+
+Sessions expire by a clock in the file, which replicas push forward by their monotonic clocks. That leaves two kinds of outage.
+
+- **No majority, but the replicas run.** Clients are trying and cannot be heard. Catching up afterwards would run the clock at several times its speed, and end
+  tokens that are used every half hour. So at most a quarter of the TTL is counted.
+- **All the voters are stopped.** Not counting that time would let a restart bring back a token that the first release refused. Only wall clocks know it.
+  Comparing the new leader's with the old one's brings back the third fault. Comparing each with itself cancels a steady error, but not a clock that is wrong
+  after a reboot. Believing it only in the first entry of a term fails in a rolling restart. So each voter's own comparison is a vote, and the clock goes to what a majority has reached.
+  A sole voter is believed.
+
+## The upgrade
+
+Bare signatures work for one TTL after the cluster's version is raised, and never in a cluster that was founded or restored at the new version. Turning them into
+sessions as they are used would have helped clients that log in once, but also made a forged token last for ever.
+
+The refusal is in `Apply`, by the replicated version, and not where requests enter. A wiped replica knows no version, and would have forwarded a forged write.
+A certificate of no user is refused in the same place for the same reason.
 
 ## The cache
 
-Checking a signature and merging a user's roles takes 9 to 11 us, too much for each read. The result is cached, and the
+Checking a signature and reading a user's roles takes over 10 us, too much for each read. The result is cached, and the
 question was what to key it by.
 
 - The view or the file: views are replaced thousands of times a second, and a file outlives changes of permissions.
@@ -35,9 +72,18 @@ question was what to key it by.
   right wherever its key matches and nothing is ever invalidated. Leaving the command's body out of the digest fails that
   test; ignoring the digest fails four.
 
-With 40,000 users, each with its own token and range, taken in a scattered order, a check costs 1.4 to 1.7 us, mostly in cache
-misses, and no allocation
-(`BenchmarkMayRead`, a busy shared machine). Any change to auth empties the cache: 40,000 x 11 us, spread over the next requests.
+Logins do not move that digest. An entry holds the expiry that it last saw, which only grows, so the session is read again only once the clock has passed that.
+Any change to users or roles empties the cache, at the cost of one first check for each token that is then used.
+
+With 40,000 users, each with its own token and range, taken in a scattered order (`BenchmarkMayRead`, three runs each, a busy shared machine):
+
+| | `16c61bb` | Sessions |
+|---|---|---|
+| A cached check, with no allocation | 1.4 to 1.6 us | 2.1 to 2.4 us |
+| The first check after a change | 8.8 to 9.4 us | 17.5 to 18.0 us |
+| Noting the use (`BenchmarkUse`) | | 0.2 to 0.3 us |
+
+So a request with a token pays about 1 us more. A quarter of a microsecond is two more look-ups, of the clock and the cluster's ID; the rest is cache misses.
 
 ## Leases with many keys
 

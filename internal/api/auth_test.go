@@ -220,6 +220,13 @@ func TestCertificateNamesAUser(t *testing.T) {
 	must(machine.Put(h.ctx, "mine/a", "v"))
 	h.expect("another's key", second(machine.Get(h.ctx, "theirs")), rpctypes.ErrPermissionDenied)
 	h.expect("an unknown name", second(as("stranger").Get(h.ctx, "mine/a")), rpctypes.ErrPermissionDenied)
+
+	lease := must(machine.Grant(h.ctx, 600)).ID
+	must(root.UserDelete(h.ctx, "machine"))
+	h.expect("a deleted user's grant", second(machine.Grant(h.ctx, 600)), rpctypes.ErrPermissionDenied)
+	h.expect("its renewal", second(machine.KeepAliveOnce(h.ctx, lease)), rpctypes.ErrPermissionDenied)
+	h.expect("its list of members", second(machine.MemberList(h.ctx)), rpctypes.ErrUserNotFound)
+	h.expect("its status", second(machine.Status(h.ctx, h.Node(0).ClientURL)), rpctypes.ErrUserNotFound)
 }
 
 // A blank file has authentication off, and the request outlasts it.

@@ -1,0 +1,171 @@
+package api_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+const tokenTTL = 3 * time.Second
+
+var shortTokens = []string{fmt.Sprint("--auth-token-ttl=", tokenTTL.Seconds())}
+
+// answered repeats a call for as long as it gets an error that clients retry.
+func (h harness) answered(call func() error) (err error) {
+	h.t.Helper()
+	h.expect("wait for an answer", cluster.Poll(h.ctx, func() error {
+		if err = call(); status.Code(err) == codes.Unavailable {
+			return err
+		}
+		return nil
+	}), nil)
+	return err
+}
+
+// loginOnce returns a context with a token that nothing will replace, as python-etcd3 has.
+func (h harness) loginOnce(n *cluster.Node, user string) context.Context {
+	h.t.Helper()
+	var reply *pb.AuthenticateResponse
+	h.expect("log in", h.answered(func() (err error) {
+		reply, err = pb.NewAuthClient(n.Conn()).Authenticate(h.ctx, &pb.AuthenticateRequest{Name: user, Password: password})
+		return err
+	}), nil)
+	return metadata.AppendToOutgoingContext(h.ctx, rpctypes.TokenFieldNameGRPC, reply.Token)
+}
+
+func (h harness) readAs(token context.Context, n *cluster.Node) error {
+	h.t.Helper()
+	return h.answered(func() error {
+		return second(pb.NewKVClient(n.Conn()).Range(token, &pb.RangeRequest{Key: []byte("mine/a"), Serializable: true}))
+	})
+}
+
+// outlastTokens calls use again and again, until a token that has been idle meanwhile has expired.
+func (h harness) outlastTokens(use func()) {
+	h.t.Helper()
+	for end := time.Now().Add(2 * tokenTTL); time.Now().Before(end); time.Sleep(tokenTTL / 10) {
+		use()
+	}
+}
+
+func watchRequest(key string) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}}
+}
+
+func TestTokenInUseLastsEverywhereAndAnIdleOneEnds(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Flags: shortTokens})
+	h.enableAuth(h.client(h.Node(0)))
+	reader := must(h.AddReadReplica())
+	h.expect("start a read replica", reader.WaitHealthy(h.ctx), nil)
+	lease := must(h.login("machine", reader).Grant(h.ctx, 600)).ID
+	reading, writing, renewing, idle := h.loginOnce(reader, "machine"), h.loginOnce(reader, "machine"), h.loginOnce(reader, "machine"), h.loginOnce(reader, "machine")
+	renewals := must(pb.NewLeaseClient(h.Node(1).Conn()).LeaseKeepAlive(renewing))
+	h.outlastTokens(func() {
+		h.expect("read", h.readAs(reading, reader), nil)
+		must(pb.NewKVClient(h.Node(0).Conn()).Put(writing, &pb.PutRequest{Key: []byte("mine/a")}))
+		h.expect("renew", errors.Join(renewals.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease)}), second(renewals.Recv())), nil)
+	})
+	for _, n := range h.Nodes() {
+		for _, busy := range []context.Context{reading, writing, renewing} {
+			h.expect("a busy token on "+n.Name, h.readAs(busy, n), nil)
+		}
+		h.expect("an idle token on "+n.Name, h.readAs(idle, n), rpctypes.ErrInvalidAuthToken)
+	}
+	for _, n := range h.Nodes() {
+		n.Kill()
+	}
+	h.expect("start again", h.StartAll(), nil)
+	for _, n := range h.Nodes() {
+		h.expect("after a restart of "+n.Name, h.readAs(idle, n), rpctypes.ErrInvalidAuthToken)
+	}
+}
+
+func TestTokenExpiresWhileTheClusterIsStopped(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			h := start(t, cluster.Options{Size: size, Flags: shortTokens})
+			h.enableAuth(h.client(h.Node(0)))
+			token := h.loginOnce(h.Node(0), "machine")
+			for end := time.Now().Add(tokenTTL / 2); time.Now().Before(end); time.Sleep(tokenTTL / 10) {
+				h.expect("read", h.readAs(token, h.Node(0)), nil)
+			}
+			for _, n := range h.Nodes() {
+				n.Kill()
+			}
+			time.Sleep(2 * tokenTTL)
+			h.expect("start again", h.StartAll(), nil)
+			for _, n := range h.Nodes() {
+				h.expect("the first answer of "+n.Name, h.readAs(token, n), rpctypes.ErrInvalidAuthToken)
+			}
+		})
+	}
+}
+
+func TestStreamsOpenNothingNewAfterTheirTokenButWatchesGoOn(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Flags: shortTokens})
+	n := h.Node(0)
+	h.enableAuth(h.client(n))
+	root, machine := h.login("root", n), h.login("machine", n)
+	lease := &pb.LeaseKeepAliveRequest{ID: int64(must(machine.Grant(h.ctx, 600)).ID)}
+	token := h.loginOnce(n, "machine")
+	watches, renewals := must(pb.NewWatchClient(n.Conn()).Watch(token)), must(pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(token))
+	h.expect("watch", errors.Join(watches.Send(watchRequest("mine/a")), second(watches.Recv())), nil)
+	h.expect("renew", errors.Join(renewals.Send(lease), second(renewals.Recv())), nil)
+	early := h.watch(machine, "mine/b")
+
+	h.outlastTokens(func() {
+		must(root.Put(h.ctx, "mine/a", "v"))
+		if got := must(watches.Recv()); len(got.Events) != 1 {
+			t.Fatalf("the open watch got %v", got)
+		}
+	})
+	must(root.UserGrantRole(h.ctx, "machine", "root")) // has the open watches checked again
+	h.expect("ask for another watch", watches.Send(watchRequest("mine/b")), nil)
+	if got := must(watches.Recv()); !got.Canceled || got.CancelReason != rpctypes.ErrGRPCInvalidAuthToken.Error() {
+		t.Errorf("a new watch on the old stream got %v", got)
+	}
+	h.expect("ask for another renewal", renewals.Send(lease), nil)
+	h.expect("renew on the old stream", second(renewals.Recv()), rpctypes.ErrInvalidAuthToken)
+
+	late := h.watch(machine, "mine/b") // the Go client has the password, and notices nothing
+	must(root.Put(h.ctx, "mine/b", "heard"))
+	h.expectValues(early, "heard")
+	h.expectValues(late, "heard")
+	must(root.Put(h.ctx, "mine/a", "v"))
+	if got := must(watches.Recv()); len(got.Events) != 1 {
+		t.Errorf("the open watch got %v", got)
+	}
+}
+
+func TestLoginWorksOnAReplicaWhoseFileLacksItsSession(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	lagging, leader := h.follower(), must(h.Leader(h.ctx))
+	h.enableAuth(h.client(leader))
+	root := h.login("root", leader)
+	must(h.login("machine", lagging).Get(h.ctx, "mine/a")) // so the node has applied all that
+	h.Partition(cluster.Reset, lagging)
+	h.returnFarBehind(root, lagging)
+
+	h.expect("read", h.readAs(h.loginOnce(lagging, "machine"), lagging), nil)
+	machine := h.login("machine", lagging)
+	responses := h.watch(machine, "mine/a")
+	must(machine.Put(h.ctx, "mine/a", "v", clientv3.WithLease(must(machine.Grant(h.ctx, 600)).ID)))
+	h.expectValues(responses, "v")
+	must(machine.Status(h.ctx, lagging.ClientURL))
+	h.expectNoInstall(lagging)
+
+	h.expect("start empty", errors.Join(lagging.Wipe(), lagging.Start()), nil)
+	h.expect("read through a blank file", h.readAs(h.loginOnce(lagging, "machine"), lagging), nil)
+	h.expectNoInstall(lagging)
+}
