@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
@@ -71,7 +72,12 @@ func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPro
 }
 
 func (s clusterService) change(ctx context.Context, change state.MemberChange) ([]*pb.Member, error) {
-	members, err := s.replica.ChangeMembers(ctx, s.credential(ctx), change)
+	// The log has the last word. But the leader vets a change before that, and a stranger must learn nothing from its refusals.
+	credential := s.credential(ctx)
+	if err := s.reads.MayAdminister(ctx, credential); read.Provisional(err) {
+		return nil, err
+	}
+	members, err := s.replica.ChangeMembers(ctx, credential, change)
 	return wireMembers(members), err
 }
 

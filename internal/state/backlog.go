@@ -20,6 +20,7 @@ type Backlog struct {
 	anyGrant uint64           // a grant whose ID is yet to be picked
 	changed  map[int64]uint64 // by lease: its grant or its end
 	attached map[int64][]attachment
+	ticks    pendingTicks
 }
 
 // An attachment is a key that may join a lease, whose holder may then need the right to write it.
@@ -39,6 +40,8 @@ func (b *Backlog) Add(index uint64, cmd Command) {
 	case err != nil:
 		b.anything = index
 	case e.kind == kindRenew, e.kind == kindKeepAlives, e.kind == kindAudit, e.kind == kindMembers:
+	case e.kind == kindOpenSession, e.kind == kindExtendSessions:
+		b.ticks.add(index, e.body)
 	case e.kind == kindExpire:
 		pairs, _ := decodeInts(e.body) // a malformed one does nothing
 		for pair := range slices.Chunk(pairs, 2) {
@@ -93,6 +96,11 @@ func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 		ttl, caller, err := k.judge(r)
 		if err != nil {
 			return nil, err
+		}
+		if ends, err := b.ticks.mayEnd(r, k.Credential); err != nil {
+			return nil, err
+		} else if ends {
+			ttl = Unsettled
 		}
 		forbidden := func(a attachment) bool { return a.index > applied && caller.modify(a.key, nil, false) != nil }
 		if ttl == Unsettled || b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {

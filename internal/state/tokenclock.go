@@ -226,3 +226,28 @@ func (a auth) takesBareClaims() (bool, error) {
 	cluster, clusterErr := ClusterID(a.r)
 	return grace != nil && grace.cluster == cluster && bytes.Equal(grace.secret, a.secret), cmp.Or(graceErr, clusterErr)
 }
+
+// pendingTicks is how far the commands of a [Backlog] move the token clock.
+type pendingTicks struct {
+	now time.Duration
+	// last is the index of the last tick, and lastVote that of the last which may go further than now.
+	last, lastVote uint64
+}
+
+func (p *pendingTicks) add(index uint64, body []byte) {
+	d := decoder{rest: body}
+	reading := d.clockReading()
+	if p.last, p.now = index, max(p.now, reading.Now); reading.Restarted {
+		p.lastVote = index
+	}
+}
+
+// mayEnd reports whether a credential that is valid in r could expire by those ticks.
+func (p *pendingTicks) mayEnd(r backend.Reader, c Credential) (bool, error) {
+	if p.last <= r.Mark().Index || c.Token == "" {
+		return false, nil
+	}
+	ref, _ := splitSessionToken(c.Token)
+	s, err := findSession(r, ref) // a bare claim has none, and its grace may end with any tick
+	return s.expires <= p.now || p.lastVote > r.Mark().Index, err
+}
