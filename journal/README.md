@@ -62,7 +62,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |
 | [peers-and-clients](peers-and-clients.md) | Keeping a client's certificate, and other local users, off the peer port |
-| [auth-tokens](auth-tokens.md) | Tokens and permissions that need nothing rebuilt after a swap |
+| [auth-tokens](auth-tokens.md) | Tokens as replicated sessions, their clock, and permissions that need nothing rebuilt after a swap |
 | [matching-etcd](matching-etcd.md) | Which of etcd's oddities are copied, and which are not |
 
 ## Operations
