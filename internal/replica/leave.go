@@ -11,6 +11,8 @@ import (
 const (
 	handOverTimeout = 2 * time.Second
 	settleTimeout   = 2 * time.Second
+	// handOverTrips are added to each: the successor catches up, is elected and commits.
+	handOverTrips = 3
 )
 
 // HandOver passes on the lead, if this replica has it.
@@ -18,7 +20,7 @@ func (r *Replica) HandOver() {
 	if r.node == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.life, handOverTimeout)
+	ctx, cancel := context.WithTimeout(r.life, handOverTimeout+handOverTrips*r.routes.Distance())
 	defer cancel()
 	if err := r.node.HandOver(ctx); err != nil {
 		r.config.Logger.Warn("could not hand over the lead", "error", err)
@@ -40,7 +42,7 @@ func (r *Replica) settling(handler callHandler) callHandler {
 // it has taken. What a leader proposed just before it handed over is committed
 // by its successor, and only this replica can tell the clients so.
 func (r *Replica) settle() {
-	giveUp := time.AfterFunc(settleTimeout, func() { r.stop(nil) })
+	giveUp := time.AfterFunc(settleTimeout+handOverTrips*r.routes.Distance(), func() { r.stop(nil) })
 	defer giveUp.Stop()
 	r.unsettled.Lock() // for good
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -28,8 +29,27 @@ func (r *Replica) SettleMembers(ctx context.Context) {
 
 // ChangeMembers has the leader make a change, and returns the new membership.
 func (r *Replica) ChangeMembers(ctx context.Context, c state.Credential, change state.MemberChange) ([]state.Member, error) {
+	change.Member.PeerURLs = respell(change.Member.PeerURLs, change.ID, r.knownMembers())
 	result, err := r.changeMembers(ctx, state.ChangeMembers(c, change))
 	return result.Members, err
+}
+
+// respell writes any URL that another member has as that member does. The state
+// machine, which compares letters, then refuses it.
+func respell(urls []string, id uint64, members []state.Member) []string {
+	taken := map[string]string{}
+	for _, m := range members {
+		for _, url := range m.PeerURLs {
+			if m.ID != id {
+				taken[peer.Canonical(url)] = url
+			}
+		}
+	}
+	urls = slices.Clone(urls)
+	for i, url := range urls {
+		urls[i] = cmp.Or(taken[peer.Canonical(url)], url)
+	}
+	return urls
 }
 
 func (r *Replica) changeMembers(ctx context.Context, command state.Command) (result state.Result, err error) {

@@ -17,8 +17,11 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// surveyLimit is how long a member has to answer before it counts as unreachable.
-const surveyLimit = 750 * time.Millisecond
+// A member counts as unreachable after surveyLimit, and the round trips of a call on a new connection.
+const (
+	surveyLimit = 750 * time.Millisecond
+	surveyTrips = 4
+)
 
 // Survey asks every member for its account of itself. It needs no leader.
 func (r *Replica) Survey(ctx context.Context) status.Cluster {
@@ -45,8 +48,6 @@ type answer struct {
 
 // askOthers makes the same call to all the other members that this replica knows of.
 func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []*answer) {
-	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
-	defer cancel()
 	var calls sync.WaitGroup
 	for _, m := range r.knownMembers() {
 		if m.ID == r.store.Identity().Member || len(m.PeerURLs) == 0 {
@@ -55,7 +56,10 @@ func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []
 		a := &answer{from: m}
 		answers = append(answers, a)
 		calls.Go(func() {
-			a.reply, a.err = r.network.Call(ctx, peer.Address{URL: m.PeerURLs[0], Member: m.ID}, method, nil)
+			to := peer.Address{URL: m.PeerURLs[0], Member: m.ID}
+			ctx, cancel := context.WithTimeout(ctx, surveyLimit+surveyTrips*r.network.RoundTrip(to))
+			defer cancel()
+			a.reply, a.err = r.network.Call(ctx, to, method, nil)
 		})
 	}
 	calls.Wait()

@@ -120,8 +120,8 @@ func (s *session) receive(ctx context.Context) error {
 			s.relay(frame, entries)
 			err = s.take(ctx, entries)
 		default:
-			s.Routes.SetDistance(b.Distance + s.conn.RoundTrip())
 			err = s.hear(*b)
+			s.measure(*b)
 		}
 		if err != nil {
 			return err
@@ -176,6 +176,16 @@ func (s *session) hear(b beat) error {
 	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
 	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	return nil
+}
+
+// measure adds this hop to the upstream's distance. On a full network the first
+// samples of a new upstream are all of queues, so the distance does not rise then.
+func (s *session) measure(b beat) {
+	distance := b.Distance + s.conn.RoundTrip()
+	if before := s.Routes.Distance(); before != 0 && s.Health.Late(health.LateRounds) == health.AtMost {
+		distance = min(distance, before)
+	}
+	s.Routes.SetDistance(distance)
 }
 
 // ack ends the session if the upstream cannot be told.

@@ -21,6 +21,9 @@ type Notice struct {
 	Ticket string `json:",omitempty"`
 	// Sightings are the members that the sender hears from.
 	Sightings []Sighting `json:",omitempty"`
+	// RoundTrip is the sender's measure of the way between the two. A replica that
+	// starts on a full network would take the queues for distance without it.
+	RoundTrip time.Duration `json:",omitempty"`
 }
 
 // Sighting is where a member says that it can be dialled.

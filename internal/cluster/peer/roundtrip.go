@@ -11,7 +11,7 @@ const (
 	// A peer's round trip is the quickest of its last keptSpans spans that had a
 	// sample. A queue or a pause lengthens some samples, and only distance lengthens all.
 	sampleSpan = 2 * time.Second
-	keptSpans  = 8
+	keptSpans  = 12
 	// maxMeasured bounds the table, since a read replica meets many others.
 	maxMeasured = 1024
 	// usualElectionTimeout is the one that the fixed limits suit.

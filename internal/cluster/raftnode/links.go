@@ -247,6 +247,9 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 		if err != nil {
 			return
 		}
+		if notice.RoundTrip > 0 {
+			n.Network.NoteRoundTrip(peer.Address{Member: l.id}, notice.RoundTrip)
+		}
 		for _, sighting := range notice.Sightings {
 			ls.introduce(sighting)
 		}

@@ -21,6 +21,8 @@ const twinPatience = 300 * time.Millisecond
 type inlet struct {
 	conn  *peer.Conn
 	hello greeting
+	// restarted is set if the peer's last link came from another run of it.
+	restarted bool
 	// handling is set from the reading of a frame until it has been dealt with.
 	handling atomic.Bool
 	// answered is when the last probe that it has answered was sent, by the prober's clock.
@@ -57,8 +59,9 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 		_ = ins.listen(in) // the leader sees the close
 		return
 	}
+	in.restarted = n.peers.restarted(from, hello)
 	ins.add(in)
-	if n.peers.restarted(from, hello) {
+	if in.restarted {
 		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
 		n.drive(func() { n.peerHungUp(from) })
 	}
@@ -92,6 +95,9 @@ func (ins *inlets) add(in *inlet) {
 		all, notice.Sightings = append(all, other), append(notice.Sightings, other.sighting())
 	}
 	for _, other := range all {
+		if notice.RoundTrip = 0; other == in && in.restarted {
+			notice.RoundTrip = in.conn.RoundTrip()
+		}
 		_ = peer.WriteJSON(other.conn, notice) // its reader sees a broken connection
 	}
 }

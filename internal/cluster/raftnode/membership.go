@@ -118,12 +118,6 @@ func (c *changes) vet(change state.MemberChange, status raft.BasicStatus) error 
 			return errPlaceTaken
 		}
 	}
-	sharesURL := func(m state.Member) bool {
-		return m.ID != change.ID && peer.Overlap(m.PeerURLs, change.Member.PeerURLs)
-	}
-	if (listed || change.Kind == state.MemberAdd) && slices.ContainsFunc(n.members, sharesURL) {
-		return rpctypes.ErrGRPCPeerURLExist // the state machine knows only one spelling
-	}
 	if voters, differ := c.votersAfter(change); differ && !hasMajority(voters, c.isUp) {
 		return rpctypes.ErrGRPCUnhealthy
 	}
