@@ -99,6 +99,9 @@ func (n *Node) append(m *raftpb.Message) {
 		switch {
 		case response.GetType() == raftpb.MsgStorageAppendResp:
 			n.step(response)
+		case response.GetType() == raftpb.MsgPreVoteResp:
+			// It promises nothing. Held behind a slow sync, all would arrive at once, and split the vote.
+			n.send(response)
 		case n.needlessAck && response.GetType() == raftpb.MsgAppResp && !response.GetReject():
 		default:
 			promises = append(promises, response)
