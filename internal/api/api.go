@@ -117,7 +117,7 @@ func newServer(opts Options) *server {
 		reads:          opts.Replica.Reads(),
 		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
 		clientCertAuth: opts.ClientCertAuth,
-		streams:        newStreams(opts.Replica.HasLeader),
+		streams:        newStreams(opts.Replica.LeaderlessFor),
 		log:            opts.Logger,
 	}
 }

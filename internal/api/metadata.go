@@ -54,9 +54,10 @@ func requiresLeader(call *rpc.Stream) bool {
 	return call.Metadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
-// checkLeader refuses a call that asked for a leader while there is none.
+// checkLeader refuses a call that asked for a leader once there has been none for an
+// election timeout. The clients of a leader that has stopped arrive in the middle of the election.
 func (s *server) checkLeader(call *rpc.Stream) error {
-	if requiresLeader(call) && !s.replica.HasLeader() {
+	if requiresLeader(call) && s.replica.LeaderlessFor(1) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil

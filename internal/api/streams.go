@@ -16,25 +16,25 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// A stream that asked for a leader ends after leaderlessChecks in a row have found none, as in etcd.
 const (
+	// A stream that asked for a leader ends after so many election timeouts without one, as in etcd.
+	leaderlessTimeouts  = 3
 	leaderCheckInterval = time.Second
-	leaderlessChecks    = 3
 )
 
 var errSlowReader = status.Error(codes.Unavailable, "swapline: the stream was not read in time, and its view of the file has expired")
 
 // streams knows every long-lived stream.
 type streams struct {
-	hasLeader func() bool
+	leaderlessFor func(timeouts int) bool
 
 	mu     sync.Mutex
 	open   map[*rpc.Stream]struct{}
 	closed error // why no more may open
 }
 
-func newStreams(hasLeader func() bool) *streams {
-	return &streams{hasLeader: hasLeader, open: map[*rpc.Stream]struct{}{}}
+func newStreams(leaderlessFor func(timeouts int) bool) *streams {
+	return &streams{leaderlessFor: leaderlessFor, open: map[*rpc.Stream]struct{}{}}
 }
 
 // serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
@@ -92,11 +92,8 @@ func (s *streams) close(err error) {
 
 // endWhenLeaderless enforces require-leader on open streams until ctx ends.
 func (s *streams) endWhenLeaderless(ctx context.Context) {
-	for missed := 0; wait.Beat(ctx, leaderCheckInterval); {
-		if missed++; s.hasLeader() {
-			missed = 0
-		}
-		if missed < leaderlessChecks {
+	for wait.Beat(ctx, leaderCheckInterval) {
+		if !s.leaderlessFor(leaderlessTimeouts) {
 			continue
 		}
 		for _, call := range s.all() {

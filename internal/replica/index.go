@@ -27,7 +27,7 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 		index    uint64
 		patience time.Duration
 	)
-	if u.routes.LeaderlessFor() > u.config.ElectionTimeout {
+	if u.LeaderlessFor(1) {
 		patience = cutOffPatience
 	}
 	err := u.run(ctx, errand{
@@ -70,6 +70,11 @@ func (u upstream) Helper(turn uint64, hop int) (peer.Address, bool) {
 	return way.Upstream, way.Upstream.URL != ""
 }
 
-func (u upstream) Following() bool { return u.health.Fit() }
+func (u upstream) Following() bool {
+	if u.follower != nil {
+		return u.follower.Position().Current // which a feed that is late or silent is not
+	}
+	return u.health.Following()
+}
 
 func (u upstream) Distance() time.Duration { return u.routes.Distance() }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -72,6 +73,11 @@ func (r *Replica) Identity() (cluster, member, term uint64) {
 	id := r.store.Identity()
 	way, _ := r.routes.Get()
 	return id.Cluster, id.Member, way.Term
+}
+
+// LeaderlessFor reports whether this replica has known of no leader for so many election timeouts.
+func (r *Replica) LeaderlessFor(timeouts int) bool {
+	return r.routes.LeaderlessFor() > time.Duration(timeouts)*r.config.ElectionTimeout
 }
 
 // HasLeader reports whether this replica knows of a leader.

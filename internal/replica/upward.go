@@ -29,7 +29,8 @@ type errand struct {
 }
 
 // run tries an errand until it is done, fails or ctx ends. It returns
-// ErrGRPCNoLeader only if nothing has happened, or if the work is repeatable.
+// ErrGRPCNoLeader only if nothing has happened, or if the work is repeatable
+// and the leader has been gone for longer than an election takes.
 func (r *Replica) run(ctx context.Context, e errand) error {
 	for began := time.Now(); ; {
 		way, valid := r.routes.Get()
@@ -44,7 +45,7 @@ func (r *Replica) run(ctx context.Context, e errand) error {
 			return err
 		}
 		if e.patience > 0 && time.Since(began) > e.patience {
-			return rpctypes.ErrGRPCNoLeader
+			return r.giveUp(e)
 		}
 		select {
 		case <-valid.Done():
@@ -55,9 +56,18 @@ func (r *Replica) run(ctx context.Context, e errand) error {
 			return rpctypes.ErrGRPCStopped
 		}
 		if ctx.Err() != nil {
-			return rpctypes.ErrGRPCNoLeader
+			return r.giveUp(e)
 		}
 	}
+}
+
+// giveUp returns the error for an errand that no leader took. Clients take "no leader"
+// for an outage, and some rebuild their caches on it, so an election is only a time-out.
+func (r *Replica) giveUp(e errand) error {
+	if e.repeatable && !r.LeaderlessFor(1) {
+		return errUnknown
+	}
+	return rpctypes.ErrGRPCNoLeader
 }
 
 func (e errand) ask(ctx, valid context.Context, upstream peer.Address) error {
