@@ -93,8 +93,8 @@ func (j *Joiner) serveStanding(context.Context, peer.Identity, []byte) ([]byte, 
 	return json.Marshal(s)
 }
 
-// Ask returns the standing of the replica at a peer URL, whatever its cluster.
-func (j *Joiner) Ask(ctx context.Context, url string) (s Standing, err error) {
+// ask returns the standing of the replica at a peer URL, whatever its cluster.
+func (j *Joiner) ask(ctx context.Context, url string) (s Standing, err error) {
 	ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
 	defer cancel()
 	reply, err := j.network.Inquire(ctx, url, peer.CallStanding)
@@ -122,7 +122,7 @@ func (j *Joiner) survey(ctx context.Context, urls []string) []answer {
 	var asking sync.WaitGroup
 	for i, url := range urls {
 		answers[i].url = url
-		asking.Go(func() { answers[i].Standing, _ = j.Ask(ctx, url) })
+		asking.Go(func() { answers[i].Standing, _ = j.ask(ctx, url) })
 	}
 	asking.Wait()
 	return slices.DeleteFunc(answers, func(a answer) bool { return a.ID == 0 })

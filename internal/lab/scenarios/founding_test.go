@@ -141,6 +141,19 @@ func TestGrowthIsRefusedOnlyWhereFoundersWouldLoseTheMajority(t *testing.T) {
 	s.awaitRefusal(s.Node(1), "--initial-cluster-state existing")
 }
 
+func TestLoneFounderMayAddALearnerButNotPromoteIt(t *testing.T) {
+	s := start(t, 1)
+	members, learner := pb.NewClusterClient(s.Node(0).Conn()), s.nextNode()
+	added, err := members.MemberAdd(s.within(patience), &pb.MemberAddRequest{PeerURLs: []string{learner.PeerURL}, IsLearner: true})
+	s.must(err)
+	s.run(learner)
+	s.converged(s.Nodes()...)
+	_, err = members.MemberPromote(s.within(patience), &pb.MemberPromoteRequest{ID: added.Member.ID})
+	if err == nil || !strings.Contains(err.Error(), "--initial-cluster-state existing") {
+		t.Errorf("MemberPromote gave %v, want a refusal that names the fix", err)
+	}
+}
+
 // etcd needs the list of voters only for the restore.
 func TestRestoredVoterWithALoneFoundersSettingsIsRefused(t *testing.T) {
 	s := start(t, 3)
