@@ -38,7 +38,7 @@ type write struct {
 	done    func(state.Result)
 	// relayed is set for another replica's write, whose client will not read here.
 	relayed bool
-	// size is about how much it will write: its own bytes, and any that it copies.
+	// size is about the memory that applying it takes, up to maxBatchCost more than its own.
 	size int
 }
 
@@ -86,30 +86,20 @@ func (r *Replica) commit(ctx context.Context, command state.Command) state.Resul
 // those that find the queue full. Keep-alives and expiries never find it full:
 // their own batching bounds them.
 func (r *Replica) submit(pace batch.Pace, writes ...write) {
-	for i, w := range writes {
-		writes[i].size = len(w.command) + r.copiedBytes(w.command)
-	}
-	r.writes.Add(pace, slices.DeleteFunc(writes, func(w write) bool {
-		err := w.command.Check(r.store.Version())
+	queued := writes[:0]
+	for _, w := range writes {
+		var err error
+		w.size, err = weigh(w.command, r.store)
 		if r.writeBytes.Add(w.weight()) > r.writeBudget && !w.keepsLeases() && err == nil {
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		if err != nil {
 			r.finish(w, state.Result{Err: err})
+		} else {
+			queued = append(queued, w)
 		}
-		return err != nil
-	})...)
-}
-
-// copiedBytes goes by this replica's file, which is close enough for queueing. It
-// counts up to what fills a batch, so that the smallest budget has room for one.
-func (r *Replica) copiedBytes(command state.Command) int {
-	if !command.Copies() {
-		return 0
 	}
-	view := r.PinLocal()
-	defer view.Release()
-	return command.CopiedBytes(view, maxBatchCost)
+	r.writes.Add(pace, queued...)
 }
 
 func (w write) grows() bool { return w.command.Grows() }

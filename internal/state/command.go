@@ -23,9 +23,9 @@ type Command []byte
 const (
 	commandPrefix = 3
 
-	flagGrows  = 1 << 0
-	flagServer = 1 << 1
-	flagCopies = 1 << 2 // only a hint, which the first release neither sets nor reads
+	flagGrows   = 1 << 0
+	flagServer  = 1 << 1
+	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
 )
 
 var errMalformed = status.Error(codes.InvalidArgument, "swapline: malformed command")
@@ -34,7 +34,7 @@ var errMalformed = status.Error(codes.InvalidArgument, "swapline: malformed comm
 type envelope struct {
 	kind       kind
 	grows      bool
-	copies     bool
+	expands    bool
 	bounded    bool // a kindTxn that came as kindBoundedTxn
 	credential Credential
 	secret     []byte
@@ -49,8 +49,8 @@ func (e envelope) seal(bodySize int) Command {
 	if e.grows {
 		flags |= flagGrows
 	}
-	if e.copies {
-		flags |= flagCopies
+	if e.expands {
+		flags |= flagExpands
 	}
 	if c.server {
 		flags |= flagServer
@@ -124,7 +124,7 @@ func (e envelope) borrowedRequest() (proto.Message, error) {
 // The password of a new user or of a password change is replaced by its bcrypt
 // hash here, which takes tens of milliseconds. req itself is left as it is.
 func Request(c Credential, req proto.Message) (Command, error) {
-	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), copies: copies(req)}
+	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req)}
 	if e.kind == kindNone {
 		return nil, errUnknownRequest
 	}

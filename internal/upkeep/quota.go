@@ -49,7 +49,9 @@ type Quota struct {
 	keepAll bool
 
 	// low is the least that has been in use since history was last shed.
-	low       atomic.Int64
+	low atomic.Int64
+	// hadRoom is set whenever writes are let through to a file that is not full.
+	hadRoom   atomic.Bool
 	wake      wait.Signal
 	roomy     int // calls of Tend in a row that found room
 	shedLog   rate.Sometimes
@@ -100,6 +102,7 @@ func (q *Quota) Undecided() bool {
 		q.wake.Raise()
 		return true
 	}
+	q.hadRoom.Store(true)
 	if q.shareToShed(inUse) > 0 {
 		q.wake.Raise()
 	}
@@ -177,7 +180,9 @@ func (q *Quota) makeRoom(ctx context.Context) error {
 	case inUse <= q.bytes:
 		return q.shed(ctx, q.shareToShed(inUse))
 	}
-	if err := q.shrinkTo(ctx, q.bytes); err != nil || q.inUse() <= q.bytes {
+	// If writes got in meanwhile, what fills the file now may be their history.
+	q.hadRoom.Store(false)
+	if err := q.shrinkTo(ctx, q.bytes); err != nil || q.inUse() <= q.bytes || q.hadRoom.Load() {
 		return err
 	}
 	advice := "delete keys, or raise --quota-backend-bytes"

@@ -5,6 +5,7 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -102,4 +103,42 @@ func TestRepliesToWritesAreBounded(t *testing.T) {
 	if err := errors.Join(call(), n.Crashed()); err != nil || answered.Load() == before {
 		t.Errorf("one such write by itself is not answered: %v", err)
 	}
+}
+
+// A container of 256 MiB gives the heap half of it.
+func TestDeletionThatWouldNotFitInMemoryIsRefused(t *testing.T) {
+	const perPart, parts, limit = 100_000, 5, 256 << 20
+	s := newStage(t, cluster.Options{Size: 1, Env: []string{"GOMEMLIMIT=128MiB"}})
+	s.must(s.StartAll())
+	n := s.Node(0)
+	s.whole(n)
+	ctx, kv := s.within(3*patience), pb.NewKVClient(n.Conn())
+	var written atomic.Int64
+	s.must(allAtOnce(ctx, 16, func() error {
+		const perTxn = 125
+		for first := written.Add(perTxn) - perTxn; first < parts*perPart; first = written.Add(perTxn) - perTxn {
+			txn := new(pb.TxnRequest)
+			for i := first; i < first+perTxn; i++ {
+				put := &pb.PutRequest{Key: fmt.Appendf(nil, "%d/%06d", i/perPart, i), Value: []byte("value")}
+				txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+			}
+			if err := cluster.Poll(ctx, func() error { _, err := kv.Txn(ctx, txn); return err }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+
+	s.staysWithin(limit, func() error {
+		if _, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("9")}); status.Code(err) != codes.ResourceExhausted {
+			return fmt.Errorf("deleting all gave %w", err)
+		}
+		for part := range parts {
+			reply, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: fmt.Append(nil, part), RangeEnd: fmt.Append(nil, part+1)})
+			if reply.GetDeleted() != perPart {
+				return fmt.Errorf("deleting a part gave %v, %w", reply, err)
+			}
+		}
+		return nil
+	}, n)
 }

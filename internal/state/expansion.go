@@ -1,0 +1,127 @@
+package state
+
+// A command of a few bytes can write any amount: a put with ignore_value copies
+// the key's value, and the deletion of a range writes for each key in it. Such
+// commands are flagged, so that they can be weighed before they are proposed.
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// maxCopiedBytes bounds what a kindBoundedTxn copies. Every replica must agree
+// on it, so another limit would be another kind.
+const maxCopiedBytes = 32 << 20
+
+var errCopiesTooMuch = status.Errorf(codes.InvalidArgument,
+	"swapline: the values that one transaction keeps with ignore_value may have at most %d MiB", maxCopiedBytes>>20)
+
+// deletionBytes is about the memory that deleting a key takes until it is
+// flushed. The key itself is held deletionCopies times on top.
+const (
+	deletionBytes  = 1 << 10
+	deletionCopies = 4
+)
+
+// eachExpanding calls visit with each request in req that may write more than it
+// holds, in either branch, until it returns false. It reports whether it came to the end.
+func eachExpanding(req proto.Message, visit func(proto.Message) bool) bool {
+	switch req := req.(type) {
+	case *pb.PutRequest:
+		return !req.GetIgnoreValue() || visit(req)
+	case *pb.DeleteRangeRequest:
+		return len(req.GetRangeEnd()) == 0 || visit(req)
+	case *pb.TxnRequest:
+		return everyOp(req, func(op *pb.RequestOp) bool { return eachExpanding(requestOf(op), visit) })
+	}
+	return true
+}
+
+func expands(req proto.Message) bool {
+	return !eachExpanding(req, func(proto.Message) bool { return false })
+}
+
+// Expands reports whether the command may write more than it holds.
+func (c Command) Expands() bool { return len(c) >= commandPrefix && c[2]&flagExpands != 0 }
+
+// Expansion estimates the memory that applying the command to r would take,
+// beyond its own. It stops counting once that is over limit. A command that
+// would be refused takes none, and so tells its sender nothing.
+func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
+	credential, req, err := c.Decode()
+	if err != nil || validateShape(req) != nil || mayQuery(r, credential, req) != nil {
+		return 0
+	}
+	q := query{keyspace: keyspaceOf(r), ctx: context.Background()}
+	// Errors are dropped: an unreadable file stops the replica anyway.
+	eachExpanding(req, func(op proto.Message) bool {
+		switch op := op.(type) {
+		case *pb.PutRequest:
+			size, _ := q.valueSize(op.Key)
+			bytes += int64(size)
+		case *pb.DeleteRangeRequest:
+			_ = q.eachCurrent(op.Key, op.RangeEnd, func(v *version) (bool, error) {
+				bytes += deletionBytes + deletionCopies*int64(len(v.key))
+				return bytes <= limit, nil
+			})
+		}
+		return bytes <= limit
+	})
+	return bytes
+}
+
+// Bound turns a transaction that expands into the kind that is limited in what
+// it copies, if a cluster at that version has the kind. It changes c in place.
+func (c Command) Bound(cluster compat.Version) {
+	if c.Expands() && kind(c[1]) == kindTxn && cluster >= kindBoundedTxn.since() {
+		c[0], c[1] = byte(kindBoundedTxn.since()), byte(kindBoundedTxn)
+	}
+}
+
+func (k keyspace) valueSize(key []byte) (int, error) {
+	v, err := k.newest(key)
+	if err == nil && v.live() {
+		err = k.load(&v)
+	}
+	return len(v.value), err
+}
+
+// checkCopies refuses a branch that would copy more than room, and returns what it leaves of it.
+func (k keyspace) checkCopies(b branch, room int) (left int, err error) {
+	for _, op := range b.ops {
+		if put := op.GetRequestPut(); put.GetIgnoreValue() {
+			size, err := k.valueSize(put.Key)
+			if err != nil {
+				return 0, err
+			}
+			if room -= size; room < 0 {
+				return 0, errCopiesTooMuch
+			}
+		}
+	}
+	for _, nested := range b.nested {
+		if room, err = k.checkCopies(nested, room); err != nil {
+			return 0, err
+		}
+	}
+	return room, nil
+}
+
+// boundedTxn is txn, for a kindBoundedTxn.
+func (u *update) boundedTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	b, err := u.choose(t)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := u.checkCopies(b, maxCopiedBytes); err != nil {
+		return nil, err
+	}
+	return u.runBranch(b, u.txnOp)
+}
