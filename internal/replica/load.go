@@ -1,9 +1,15 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+)
 
 // readLoad implements [read.Load], with the throttle and the signs of congestion.
 type readLoad struct{ *Replica }
+
+func (r readLoad) Congested() bool { return r.congested(health.LateRounds) }
 
 func (r readLoad) NoteDelay(delay time.Duration) { r.throttle.note(afterIndex, delay, time.Now()) }
 

@@ -47,6 +47,7 @@ func testNetwork(t *testing.T) *peer.Network {
 type calm struct{}
 
 func (calm) NoteRound(time.Duration, bool)        {}
+func (calm) Congested() bool                      { return false }
 func (calm) NoteDelay(time.Duration)              {}
 func (calm) RefusalPause(time.Time) time.Duration { return 0 }
 func (calm) Refusal(why error) error              { return why }

@@ -30,16 +30,29 @@ const (
 	hopRoom   = 50 * time.Millisecond
 )
 
+// With longer ones they stretch, but not past ceiling for as long as a round can end by then.
+const (
+	ceiling     = 450 * time.Millisecond
+	ceilingRoom = 420 * time.Millisecond
+)
+
+// queueMemory is how long a queue on the links can pass for distance, which is the quickest round trip of that long.
+const queueMemory = 16 * time.Second
+
 // limits are indexLimit, hopLimit and answerLimit, with room for longer round trips.
 type limits struct{ index, hop, answer time.Duration }
 
 func limitsAt(distance time.Duration) limits {
 	hop := hopLimit + max(distance-hopRoom, 0)
-	return limits{
+	l := limits{
 		index:  indexLimit + max(distance-indexRoom, 0),
 		hop:    hop,
 		answer: max(answerLimit, distance+applyLimit+hop),
 	}
+	if distance <= ceilingRoom {
+		l.index, l.answer = min(l.index, ceiling-applyLimit), min(l.answer, ceiling)
+	}
+	return l
 }
 
 // applyPatience is how long a round that took this long waits for the applier.

@@ -19,12 +19,14 @@ func TestThePartsOfAReadFitItsLimit(t *testing.T) {
 	}
 	for distance := time.Duration(0); distance <= time.Second; distance += 10 * time.Millisecond {
 		l := limitsAt(distance)
-		if l.index <= distance+roundSpacing || l.hop <= distance+helperLimit || l.answer < distance+applyLimit+l.hop {
-			t.Errorf("%+v leave no time for a round and a helper that are %v away", l, distance)
+		if l.index <= distance+roundSpacing || l.hop <= distance+helperLimit {
+			t.Errorf("%+v leave no time for a round or a helper that is %v away", l, distance)
 		}
-		longest := localLimit + max(l.index+applyLimit, l.answer)
-		if room := 2*distance + slack; longest > promise && room <= promise {
-			t.Errorf("a read can take %v, though two round trips of %v and the slack fit", longest, distance)
+		if longest := localLimit + max(l.index+applyLimit, l.answer); longest > promise && distance <= ceilingRoom {
+			t.Errorf("a read can take %v, though a round trip of %v leaves room", longest, distance)
+		}
+		if forwarded := 2*distance + applyLimit; l.answer <= forwarded && (forwarded < ceiling || distance > ceilingRoom) {
+			t.Errorf("%+v refuse a read that a helper %v away could answer", l, distance)
 		}
 	}
 }

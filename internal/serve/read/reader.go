@@ -57,10 +57,12 @@ type Upstream interface {
 
 // Load is the replica's guard against overload, which reads both inform and obey.
 type Load interface {
-	// NoteRound takes how long a round needed to get its index, or to fail.
+	// NoteRound takes how long a round needed to get its index, or by how much one that failed was overdue.
 	NoteRound(took time.Duration, failed bool)
 	// NoteDelay takes how long a round's reads then waited for their answers.
 	NoteDelay(time.Duration)
+	// Congested reports whether most voters find their rounds late.
+	Congested() bool
 	// RefusalPause returns how long to keep back the refusal of reads that arrived then.
 	RefusalPause(arrived time.Time) time.Duration
 	// Refusal returns the error for a read that failed for want of other replicas.
@@ -99,6 +101,8 @@ type Reader struct {
 	local     *batch.Batcher[KeyRead]
 	budget    *state.Budget
 	coldReads coldReads
+	// congestedAt is when a round last found the network congested, if one has.
+	congestedAt atomic.Pointer[time.Time]
 	// turn spreads forwarded reads over the helpers.
 	turn atomic.Uint64
 	// forwarding counts the calls that are out with helpers.

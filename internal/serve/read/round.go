@@ -86,12 +86,22 @@ func (r *Reader) runRound(waiters []waiter, info batch.Info) {
 }
 
 func (r *Reader) findIndex(reads int, info batch.Info) Round {
-	round := Round{opened: info.Opened, limits: limitsAt(r.upstream.Distance())}
+	round, distance := Round{opened: info.Opened, limits: limitsAt(0)}, r.upstream.Distance()
+	if r.load.Congested() {
+		r.congestedAt.Store(new(round.opened))
+	}
+	if at := r.congestedAt.Load(); at == nil || time.Since(*at) > queueMemory {
+		round.limits = limitsAt(distance)
+	}
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
 	round.Index, round.Err = r.upstream.ReadIndex(ctx, reads, info.Pace)
 	r.roundCount.Inc()
-	r.load.NoteRound(time.Since(round.opened), round.Err != nil)
+	took := time.Since(round.opened)
+	if round.Err != nil {
+		took -= distance // or a network that has become slower for good would count as congested for good
+	}
+	r.load.NoteRound(took, round.Err != nil)
 	return round
 }
 
