@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
@@ -92,9 +91,6 @@ func (s Server) runOnce(ctx context.Context) error {
 		return cmp.Or(r.Run(stopped), err) // only Run closes a replica
 	}
 
-	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
-		s.Logger.Warn("cannot tell systemd that the replica has started", "error", err)
-	}
 	return s.serve(ctx, api.Options{
 		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry),
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
@@ -121,6 +117,10 @@ func (s Server) serve(ctx context.Context, options api.Options) error {
 	group.Go(func() error {
 		defer stopServing()
 		return r.Run(running)
+	})
+	group.Go(func() error {
+		s.tellSystemd(serving, r)
+		return nil
 	})
 	group.Go(func() error {
 		defer stopReplica()

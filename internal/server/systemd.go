@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// joinPoll is how often a start looks whether the replica has joined.
+	joinPoll = 100 * time.Millisecond
+	// leaderlessElections is for how many election timeouts a start waits for a leader.
+	leaderlessElections = 10
+	// systemd is asked for twice this much more time, this often, however long the file takes to arrive.
+	extendEvery = 10 * time.Second
+)
+
+// tellSystemd ends the unit's start once the replica is healthy, so that a roll by
+// systemctl restart takes one voter down at a time. A start also ends if there is
+// no leader, since the voters that could elect one may be started only after this one.
+func (s Server) tellSystemd(ctx context.Context, r *replica.Replica) {
+	if os.Getenv("NOTIFY_SOCKET") == "" {
+		return
+	}
+	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
+	for led, extended := time.Now(), time.Now(); r.Healthy(read.Linearizable) != nil; {
+		if r.HasLeader() {
+			led = time.Now()
+		} else if time.Since(led) > patience {
+			s.Logger.Warn("there is no leader: telling systemd that the replica has started, though it has not joined")
+			break
+		}
+		if time.Since(extended) > extendEvery {
+			extended = time.Now()
+			s.notify(fmt.Sprint("EXTEND_TIMEOUT_USEC=", (2 * extendEvery).Microseconds()))
+		}
+		if !wait.Sleep(ctx, joinPoll) {
+			return
+		}
+	}
+	s.notify(daemon.SdNotifyReady)
+}
+
+func (s Server) notify(message string) {
+	if _, err := daemon.SdNotify(false, message); err != nil {
+		s.Logger.Warn("cannot tell systemd how the start is going", "error", err)
+	}
+}
