@@ -12,6 +12,8 @@ type checker struct {
 	model *model
 	// seen is the highest revision that any client had been told of, over time.
 	seen highWater
+	// shown is the same for each replica's own clients.
+	shown map[int]highWater
 	// floorAsked and floorAcked bound the compaction floor over time.
 	floorAsked, floorAcked highWater
 	// leaseEnds maps a lease to the revision that deleted its keys.
@@ -23,10 +25,12 @@ func Check(h *History) *Report {
 	c := &checker{History: h, Report: NewReport(), leaseEnds: map[int64]int64{}}
 	c.model = c.readWitness()
 	c.traceTime()
+	c.tracePresent()
 	c.checkWrites()
 	c.checkReplies()
 	c.checkRealTime()
 	c.checkNeverBack()
+	c.checkRights()
 	c.checkPastReads()
 	c.checkBallast()
 	c.checkLatency()

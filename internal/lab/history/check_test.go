@@ -100,7 +100,7 @@ func rightStory() *story {
 	s.add("grant", 200, 210, Record{Revision: 5, Lease: &Lease{Verb: Grant, ID: 7, TTL: 2}})
 	s.add("attach", 220, 230, Record{Revision: 6, Txn: put(c6)})
 	s.add("compact", 300, 310, Record{Revision: 6, Compact: 4})
-	s.add("old watch", 320, 320, Record{Revision: 6, Watch: &Watch{ID: 3, Created: &Watched{Span: all, Start: 3}}})
+	s.add("old watch", 320, 320, Record{Revision: 2, Watch: &Watch{ID: 3, Created: &Watched{Span: all, Start: 3}}})
 	s.add("cancel", 321, 321, Record{Watch: &Watch{ID: 3, Compacted: 4}})
 	s.add("compacted read", 330, 340, Record{Txn: get(keyA, 3)})
 	s.refuse("compacted read", rpctypes.ErrCompacted)
@@ -116,6 +116,11 @@ func rightStory() *story {
 	s.add("ballast put", 4000, 4010, Record{Revision: 7, Ballast: &Ballast{Key: 1, Put: true, Sum: 11}})
 	s.add("ballast read", 4020, 4030, Record{Revision: 7, Ballast: &Ballast{Key: 1, Mod: 7, Sum: 11}})
 	s.add("past ballast read", 4020, 4030, Record{Revision: 7, Ballast: &Ballast{Key: 1, At: 6, Mod: 1, Sum: 10}})
+	s.add("allow", 120, 130, Record{Revision: 4, Rights: &Rights{Verb: Allow, Guest: 1}})
+	s.add("use", 140, 150, Record{Node: 3, Revision: 4, Rights: &Rights{Verb: Follow, Guest: 1}})
+	s.add("forbid", 160, 170, Record{Revision: 4, Rights: &Rights{Verb: Forbid, Guest: 1}})
+	s.add("stale use", 180, 190, Record{Node: 3, Revision: 4, Rights: &Rights{Verb: Read, Guest: 1}})
+	s.add("denial", 400, 410, Record{Node: 3, Outcome: Refused, Error: rpctypes.ErrPermissionDenied.Error(), Rights: &Rights{Verb: Read, Guest: 1}})
 	s.add("other hash", 4000, 4010, Record{Node: 1, Hash: &Hash{Revision: 7, Floor: 4, Sum: 99}})
 	return s
 }
@@ -180,7 +185,26 @@ var doctorings = []doctoring{
 	{"a read of ballast is stale", Linearizable, func(s *story) { s.named["past ballast read"].Revision = 6 }},
 
 	{"a replica goes back", NeverBack, func(s *story) { s.move("stale local read", 66, 67) }},
-	{"a comparison that may be stale is ahead of its replica", "", func(s *story) {
+	{"a replica goes back on a write", NeverBack, func(s *story) { s.named["swap"].Node = 1 }},
+	{"a replica goes back on an event", NeverBack, func(s *story) { s.named["next event"].Node = 1 }},
+	{"a replica that keeps no present goes back on a write", "", func(s *story) { s.named["swap"].Node, s.StaleReplicas = 1, true }},
+	{"a watch from now starts before a write", NeverBack, func(s *story) {
+		s.add("late watch", 41, 42, Record{Revision: 2, Watch: &Watch{ID: 4, Created: &Watched{Span: all}}})
+	}},
+	{"a local read calls a known revision future", NeverBack, func(s *story) {
+		s.named["stale local read"].Txn.Then[0].Revision = 3
+		s.refuse("stale local read", rpctypes.ErrFutureRev)
+	}},
+	{"a granted right is denied", TrueRights, func(s *story) { s.move("denial", 151, 155) }},
+	{"a replica honours a right that it revoked", TrueRights, func(s *story) { s.named["stale use"].Node = 0 }},
+	{"a replica honours a right that it denied", TrueRights, func(s *story) { s.move("stale use", 420, 430) }},
+	{"a replica honours a right after showing a later write", TrueRights, func(s *story) {
+		s.named["attach"].Node = 3
+		s.move("stale use", 240, 250)
+	}},
+	{"a maintenance call needs no credential", Guarded, func(s *story) { s.named["use"].Rights = &Rights{Verb: Maintain} }},
+	{"a comparison that may be stale is ahead of a replica that keeps no present", "", func(s *story) {
+		s.StaleReplicas = true
 		s.add("forwarded", 41, 45, Record{Node: 1, Revision: 3, Txn: local(&Txn{If: []Compare{{Key: "k/a", Mod: 3}}})})
 	}},
 	{"a comparison that may be stale goes back", NeverBack, func(s *story) {
@@ -206,6 +230,8 @@ var doctorings = []doctoring{
 		s.named["event"].Watch, s.named["next event"].Watch = s.named["next event"].Watch, s.named["event"].Watch
 	}},
 	{"progress overtakes an event", ExactWatches, func(s *story) { s.named["next event"].Watch.Events = nil }},
+	{"the header of events overtakes the next", ExactWatches, func(s *story) { s.named["event"].Revision = 3 }},
+	{"the header of a new watch overtakes its events", ExactWatches, func(s *story) { s.named["old watch"].Revision = 3 }},
 	{"progress goes back", ExactWatches, func(s *story) { s.named["progress"].Revision = 2 }},
 	{"an event lacks its earlier version", ExactWatches, func(s *story) { s.named["next event"].Watch.Events[0].Prev = KV{} }},
 	{"an event comes before the start", ExactWatches, func(s *story) { s.named["watch"].Watch.Created.Start = 3 }},

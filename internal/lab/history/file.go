@@ -23,6 +23,9 @@ type Header struct {
 	AllFaults bool
 	// OthersCompact says that compactions may be missing from the history.
 	OthersCompact bool
+	// StaleReplicas says that a replica may decide by an older state than it has shown,
+	// and that the header of a watch's events may run ahead of them.
+	StaleReplicas bool `json:",omitempty"`
 	// Floor is where the store had been compacted before the history began.
 	Floor int64 `json:",omitempty"`
 }

@@ -87,31 +87,6 @@ func (c *checker) checkRealTime() {
 	}
 }
 
-// checkNeverBack does the same for the serializable reads of each replica alone.
-func (c *checker) checkNeverBack() {
-	reads := map[int][]*Record{}
-	for _, r := range c.Records {
-		if r.Txn != nil && r.Outcome == OK && r.Txn.Serializable {
-			reads[r.Node] = append(reads[r.Node], r)
-		}
-	}
-	for _, reads := range reads {
-		var served highWater
-		for _, r := range reads {
-			// A comparison that is allowed to be stale may still be linearizable, and so come from a peer's state.
-			if !r.Txn.OnlyCompares() {
-				served.add(r.Return, r.Revision)
-			}
-		}
-		served.seal()
-		for _, r := range reads {
-			if before := served.before(r.Call); r.Revision < before {
-				c.fail(NeverBack, r, "it had already served revision %d", before)
-			}
-		}
-	}
-}
-
 // checkPastReads requires "compacted" and "future revision" to be said exactly when true.
 func (c *checker) checkPastReads() {
 	for _, r := range c.Records {

@@ -52,6 +52,7 @@ type Record struct {
 	Ballast  *Ballast `json:",omitzero"`
 	Watch    *Watch   `json:",omitzero"`
 	Lease    *Lease   `json:",omitzero"`
+	Rights   *Rights  `json:",omitzero"`
 	Hash     *Hash    `json:",omitzero"`
 	Fault    *Fault   `json:",omitzero"`
 	Compact  int64    `json:",omitzero"` // the revision asked for
@@ -138,7 +139,8 @@ type Event struct {
 }
 
 // Watch is one response to one watch. A watch that resumes gets a new ID. A
-// response that neither creates, cancels nor has events reports progress.
+// response that neither creates, cancels nor has events reports progress. The
+// Call of one that creates is when the watch was asked for.
 type Watch struct {
 	ID        int64
 	Created   *Watched `json:",omitzero"`

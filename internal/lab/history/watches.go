@@ -21,6 +21,8 @@ func (c *checker) checkWatches() {
 			watches[w.ID] = &cursor{Watched: w.Created, delivered: w.Created.Start - 1}
 			if w.Created.Start == 0 {
 				watches[w.ID].delivered = r.Revision
+			} else if r.Revision >= w.Created.Start && !c.StaleReplicas {
+				c.fail(ExactWatches, r, "its header claims revisions that the watch is yet to get")
 			}
 			continue
 		}
@@ -44,6 +46,9 @@ func (c *checker) advance(at *cursor, r *Record) bool {
 	var got []KV
 	for _, e := range w.Events {
 		got, last = append(got, e.KV), e.Mod
+	}
+	if !c.StaleReplicas {
+		last = max(last, r.Revision) // some clients resume from the header
 	}
 	if last > c.model.horizon {
 		return false // watches outlive the witness by a moment

@@ -78,7 +78,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	reader := m.addReader()
 	first, last := m.Node(0), m.Node(2)
 	id := m.whole(last)
-	m.underLoad(torture.Load{Seed: 1, Rate: 400}, func() {
+	m.underLoad(torture.Load{Seed: 1, Rate: 400, StaleReplicas: true}, func() {
 		m.roll(m.current, reader, first, m.Node(1))
 		m.lead(first)
 		m.awaitLog(first, "the cluster's version stays until")

@@ -76,10 +76,11 @@ func (r *replica) logIn() {
 	}
 }
 
-// ping makes a call that needs neither the replica's file nor its peers.
+// ping makes a call that needs neither the replica's file nor its peers: it asks
+// after the health of a service that there is not.
 func (r *replica) ping(ctx context.Context) error {
-	_, err := grpc_health_v1.NewHealthClient(r.bare).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	if status.Code(err) == codes.Unimplemented {
+	_, err := grpc_health_v1.NewHealthClient(r.bare).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: "ping"})
+	if code := status.Code(err); code == codes.NotFound || code == codes.Unimplemented {
 		return nil
 	}
 	return err

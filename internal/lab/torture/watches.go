@@ -29,6 +29,7 @@ type watchStream struct {
 	*Workload
 	replica *replica
 	stream  pb.Watch_WatchClient
+	opened  time.Duration
 	sending sync.Mutex
 	watches []*watch // a watch's ID on the wire is its place here, from 1
 }
@@ -45,7 +46,7 @@ func (w *Workload) openWatches(ctx context.Context, r *replica, specs ...history
 	if err != nil {
 		return nil, err
 	}
-	s := &watchStream{Workload: w, replica: r, stream: stream}
+	s := &watchStream{Workload: w, replica: r, stream: stream, opened: w.log.Now()}
 	for i, spec := range specs {
 		s.watches = append(s.watches, &watch{Watched: spec, id: w.serial.Add(1)})
 		err := s.send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
@@ -99,7 +100,12 @@ func (s *watchStream) note(w *watch, reply *pb.WatchResponse) {
 		response.Events = append(response.Events, history.Event{KV: pair(e.Kv), Prev: pair(e.PrevKv)})
 		w.reached = e.Kv.GetModRevision()
 	}
-	s.log.Note(&history.Record{Node: s.replica.index, Revision: reply.Header.GetRevision(), Watch: response})
+	now := s.log.Now()
+	record := &history.Record{Node: s.replica.index, Call: now, Return: now, Revision: reply.Header.GetRevision(), Watch: response}
+	if reply.Created {
+		record.Call = s.opened
+	}
+	s.log.Add(record)
 }
 
 // witness follows the whole prefix, and moves to the next replica when one falls silent.

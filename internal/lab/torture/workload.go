@@ -57,6 +57,8 @@ type Load struct {
 	OthersCompact bool
 	// StaleCompares is for a server that answers a transaction with no operations as a serializable read.
 	StaleCompares bool
+	// StaleReplicas is for a server that may decide by an older state than it has shown. No rights change then.
+	StaleReplicas bool
 
 	// hasPast is set for someone else's cluster, which may have been compacted
 	// already. One that a run starts itself gets no say in where its floor is.
@@ -115,7 +117,7 @@ func Begin(ctx context.Context, conns []*grpc.ClientConn, load Load, path string
 	}
 	w.newest.Store(revision)
 	w.witnessed.Store(revision)
-	header := history.Header{Seed: load.Seed, AllFaults: allFaults, OthersCompact: load.OthersCompact}
+	header := history.Header{Seed: load.Seed, AllFaults: allFaults, OthersCompact: load.OthersCompact, StaleReplicas: load.StaleReplicas}
 	if load.hasPast {
 		if header.Floor, err = w.findFloor(ctx, revision); err != nil {
 			return nil, fmt.Errorf("find the compaction floor: %w", err)
@@ -149,6 +151,7 @@ func (w *Workload) startCrews(ctx context.Context) {
 	w.employ(&w.clients, w.compact)
 	w.employ(&w.clients, w.churnBallast)
 	w.employ(&w.clients, w.readBallast)
+	w.employ(&w.clients, w.changeRights)
 	w.clients.Go(w.compareKeyHashes)
 }
 
