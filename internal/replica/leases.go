@@ -27,11 +27,16 @@ const leaderPatience = 220 * time.Millisecond
 
 // TimeToLive asks the leader, since only its timers count.
 func (r *Replica) TimeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
+	result := r.timeToLive(ctx, c, req)
+	r.reads.ShowIndex(result.Index)
+	return result.Reply, result.Err
+}
+
+func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (result state.Result) {
 	command, err := state.Request(c, req)
 	if err != nil {
-		return nil, err
+		return state.Result{Err: err}
 	}
-	var result state.Result
 	err = r.run(ctx, errand{
 		repeatable: true,
 		patience:   leaderPatience,
@@ -40,7 +45,8 @@ func (r *Replica) TimeToLive(ctx context.Context, c state.Credential, req *pb.Le
 			if !round.Here {
 				return raftnode.ErrNotLeader
 			}
-			result.Reply, result.Err = r.reads.ReadAfter(ctx, round, c, req)
+			reply, err := r.reads.ReadAfter(ctx, round, c, req)
+			result = state.Result{Index: r.store.Applier.Applied(), Reply: reply, Err: AsStatus(err)}
 			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {
 				if left, timed := r.timers.Remaining(req.ID); timed {
 					reply.TTL = min(reply.TTL, int64(left/time.Second))
@@ -54,7 +60,7 @@ func (r *Replica) TimeToLive(ctx context.Context, c state.Credential, req *pb.Le
 		},
 	})
 	if err != nil {
-		return nil, err
+		return state.Result{Err: AsStatus(err)}
 	}
-	return result.Reply, result.Err
+	return result
 }

@@ -66,7 +66,7 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 			return err
 		},
 	})
-	r.reads.ShowWrite(result.Index)
+	r.reads.ShowIndex(result.Index)
 	return result, err
 }
 

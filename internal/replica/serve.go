@@ -111,6 +111,5 @@ func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, err
 	if !ok {
 		return nil, errors.New("not a request for a lease's time to live")
 	}
-	reply, err := r.TimeToLive(ctx, c, ttl)
-	return state.Result{Reply: reply, Err: AsStatus(err)}.AppendBinary(nil)
+	return r.timeToLive(ctx, c, ttl).AppendBinary(nil)
 }

@@ -222,7 +222,7 @@ func (r *Replica) attempt(writes []write, send func([]state.Command) ([]state.Re
 			newest = max(newest, results[i].Index)
 		}
 	}
-	r.reads.ShowWrite(newest)
+	r.reads.ShowIndex(newest)
 
 	again := writes[:0]
 	for i, w := range writes {

@@ -54,15 +54,20 @@ func (g guarded) login(user string) *clientv3.Client {
 	return clustertest.Client(g.t, clientv3.Config{Endpoints: []string{g.Node(0).ClientURL}, Username: user, Password: password})
 }
 
+// withModules lets a command find npm's etcd3.
+func (s *swap) withModules(cmd *exec.Cmd) *exec.Cmd {
+	modules, err := filepath.Abs("../../../.tools/node_modules")
+	s.check(err)
+	cmd.Env = append(os.Environ(), "NODE_PATH="+modules+":"+os.Getenv("NODE_PATH"))
+	return cmd
+}
+
 // watchWith runs a script until it watches both keys, and then takes the permission for one away.
 func (g guarded) watchWith(interpreter ...string) *background {
 	address, err := url.Parse(g.Node(0).ClientURL)
 	g.check(err)
 	cmd := exec.CommandContext(g.ctx, interpreter[0], append(interpreter[1:], address.Hostname(), address.Port(), password)...)
-	modules, err := filepath.Abs("../../../.tools/node_modules")
-	g.check(err)
-	cmd.Env = append(os.Environ(), "NODE_PATH="+modules+":"+os.Getenv("NODE_PATH"))
-	script := g.start(cmd)
+	script := g.start(g.withModules(cmd))
 	script.await("watching")
 	g.must(g.root.RoleRevokePermission(g.ctx, "machine", "lost", ""))
 	return script

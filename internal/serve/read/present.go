@@ -38,9 +38,9 @@ func (r *Reader) ShowRevision(revision int64) {
 	}
 }
 
-// ShowWrite must be called before a client is told what the entry at index did.
+// ShowIndex must be called before a client is told of the state at index, as by the reply to a write.
 // It gives the applier a moment, so that the file seldom falls behind the present.
-func (r *Reader) ShowWrite(index uint64) {
+func (r *Reader) ShowIndex(index uint64) {
 	r.file.reach(r.life, index, applyLimit)
 	r.present.showIndex(index)
 }

@@ -31,12 +31,13 @@ func Provisional(err error) bool {
 
 // MayObserve authorises what any user may see, such as this replica's status.
 func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {
-	return r.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	_, err := r.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	return err
 }
 
 // MayAdminister authorises what needs the root role.
 func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
-	err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"})
+	_, err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"})
 	if errors.Is(err, rpctypes.ErrGRPCRoleNotFound) { // the caller was allowed to look
 		return nil
 	}
@@ -47,11 +48,13 @@ func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
 func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error) {
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
-	err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}})
+	reply, err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}})
+	if txn, ok := reply.(*pb.TxnResponse); ok {
+		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
+	}
 	return err == nil || Provisional(err), err
 }
 
-func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message) error {
-	_, err := r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: true}, Serializable)
-	return err
+func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	return r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: true}, Serializable)
 }
