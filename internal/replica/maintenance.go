@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// Defragment rewrites this replica's file, while it goes on serving. The round
+// Defragment makes this replica's file as small as it can be, while it goes on serving. The round
 // lets a follower apply a compaction that has just been acknowledged. One that is
 // behind or cut off goes ahead without it, since it may need the room.
 func (r *Replica) Defragment(ctx context.Context) error {

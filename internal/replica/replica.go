@@ -226,7 +226,6 @@ func (r *Replica) Run(ctx context.Context) error {
 	start(r.catchUp)
 	start(r.keepHouse)
 	start(r.quota.Run)
-	start(r.tidy)
 	if r.node != nil {
 		start(r.timers.Run)
 		start(r.forecaster.Run)
@@ -279,7 +278,7 @@ func (r *Replica) Reads() *read.Reader { return r.reads }
 
 // sound reports whether this replica's file may be used.
 func (r *Replica) sound() bool {
-	return r.store.Backend.Checked() && !r.outvoted.Load() && r.life.Err() == nil
+	return !r.outvoted.Load() && r.life.Err() == nil
 }
 
 // Renewer takes this replica's keep-alives.

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// Every page of a list carries the exact count of all the keys after it, so
-// counting them each time would make a list quadratic. The keys at a revision
-// never change, so the first count leaves milestones, and later pages count
+// The index counts the keys of the newest revision. But the later pages of a list
+// are read at a past one, and each carries the exact count of all the keys after it.
+// Visiting them each time would make a list quadratic. The keys at a revision never
+// change, so the first count leaves milestones, and later pages count
 // only as far as the next one.
 const (
 	milestoneSpacing = 512
@@ -63,10 +66,13 @@ func (m *listMemory) remember(l list) {
 	m.lists = slices.Insert(m.lists[:min(len(m.lists), rememberedLists-1)], 0, l)
 }
 
-// countRest counts the keys that follow a full page.
-func (q *query) countRest(rest span, revision int64) (int64, error) {
+// count counts the keys of a span that existed at a revision.
+func (q *query) count(rest span, revision int64) (int64, error) {
+	if counter, ok := q.r.(backend.Counter); ok && revision == q.revision && !rest.empty() {
+		return counter.Count(indexBucket, rest.from, rest.to)
+	}
 	if q.budget == nil {
-		return q.count(rest, revision, nil)
+		return q.countEach(rest, revision, nil)
 	}
 	cluster, err := ClusterID(q.r)
 	if err != nil {
@@ -81,14 +87,14 @@ func (q *query) countRest(rest span, revision int64) (int64, error) {
 	if i := sort.Search(len(known), func(i int) bool { return bytes.Compare(known[i].key, rest.from) >= 0 }); i < len(known) {
 		next = known[i]
 	}
-	before, err := q.count(span{rest.from, next.key}, revision, nil)
+	before, err := q.countEach(span{rest.from, next.key}, revision, nil)
 	return before + next.left, err
 }
 
 func (q *query) countAndRemember(id listID, rest span) (int64, error) {
 	var milestones []milestone
 	room := milestoneBytes - len(id.end)
-	total, err := q.count(rest, id.revision, func(key []byte, before int64) {
+	total, err := q.countEach(rest, id.revision, func(key []byte, before int64) {
 		if room -= len(key); room >= 0 {
 			milestones = append(milestones, milestone{bytes.Clone(key), -before})
 		}
@@ -102,9 +108,9 @@ func (q *query) countAndRemember(id listID, rest span) (int64, error) {
 	return total, err
 }
 
-// count counts live keys. At each milestone it calls passing, if there is one,
+// countEach visits the keys to count them. At each milestone it calls passing, if there is one,
 // with the number of keys before it.
-func (q *query) count(s span, revision int64, passing func(key []byte, before int64)) (count int64, err error) {
+func (q *query) countEach(s span, revision int64, passing func(key []byte, before int64)) (count int64, err error) {
 	err = q.eachLive(s, revision, func(v *version) (bool, error) {
 		if passing != nil && count > 0 && count%milestoneSpacing == 0 {
 			passing(v.key, count)

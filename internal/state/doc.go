@@ -16,7 +16,7 @@
 //     has nothing to rebuild. The caches, all for auth, are keyed by a
 //     digest of the state that they were derived from.
 //  4. No answer and no hash depends on how far the sweep has got.
-//  5. Replies and events never point into the file's mapping.
+//  5. Replies and events share bytes with the backend, and must not be changed.
 //
 // A refusal is a gRPC status. Any other error means that the file is damaged
 // or of an unknown version. docs/file-format.md describes what is stored.

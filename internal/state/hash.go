@@ -33,7 +33,7 @@ func Hash(ctx context.Context, r backend.Reader) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, b := range []backend.Bucket{metaBucket, leaseBucket, leaseKeysBucket, userBucket, roleBucket} {
+	for _, b := range plainBuckets {
 		if err := h.addBucket(b); err != nil {
 			return 0, err
 		}
@@ -77,7 +77,7 @@ func (h *hasher) addHistory(revision int64) error {
 		if v.at.revision > revision {
 			return false, nil
 		}
-		if !cursor.done() || cursor.lap.owed() {
+		if !cursor.done() {
 			if compacted, err := h.compacted(v); err != nil || compacted {
 				return true, cmp.Or(err, h.step())
 			}

@@ -27,14 +27,20 @@ type Importer struct {
 	pending int
 	mark    backend.Mark
 	last    locator
-	index   map[string][]byte
+	index   map[string]importedKey
+}
+
+// An importedKey is a key's index entry.
+type importedKey struct {
+	entry  []byte
+	weight uint32
 }
 
 // NewImporter starts an import that will end at the given log index and
 // compaction floor. The importer is h's applier until Finish.
 func NewImporter(h *backend.Handle, index uint64, floor int64) *Importer {
 	mark := backend.Mark{Index: index, Term: 1, Revision: max(floor, 1), Floor: floor}
-	return &Importer{handle: h, batch: h.Begin(), mark: mark, index: map[string][]byte{}}
+	return &Importer{handle: h, batch: h.Begin(), mark: mark, index: map[string]importedKey{}}
 }
 
 // wrote publishes the batch once it is large, and waits for the flusher.
@@ -62,14 +68,14 @@ func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32)
 		return fmt.Errorf("revision %d is out of order", v.at.revision)
 	}
 	var old version
-	if entry := im.index[string(v.key)]; entry != nil {
+	if entry := im.index[string(v.key)].entry; entry != nil {
 		if err := old.decodeIndexEntry(v.key, entry); err != nil {
 			return err
 		}
 	}
 	indexEntry, record := v.encode(old.appendSuccessorLinks(nil, v.at.revision, im.mark.Floor))
-	im.batch.PutWithTailroom(recordBucket, v.recordKey, record)
-	im.index[string(v.key)] = slices.Clone(indexEntry) // without the value's buffer
+	im.batch.Put(recordBucket, v.recordKey, record)
+	im.index[string(v.key)] = importedKey{slices.Clone(indexEntry), v.weight()} // without the value's buffer
 	im.last, im.mark.Revision = v.at, max(im.mark.Revision, v.at.revision)
 	return im.wrote(ctx, len(record))
 }
@@ -121,11 +127,11 @@ func (im *Importer) Auth(enabled bool, revision uint64, seed []byte) {
 func (im *Importer) Finish(ctx context.Context) error {
 	var v version
 	for _, key := range slices.Sorted(maps.Keys(im.index)) {
-		entry := im.index[key]
-		if err := v.decodeIndexEntry([]byte(key), entry); err != nil {
+		imported := im.index[key]
+		if err := v.decodeIndexEntry([]byte(key), imported.entry); err != nil {
 			return err
 		}
-		im.batch.Put(indexBucket, v.key, entry)
+		im.batch.PutWeighted(indexBucket, v.key, imported.entry, imported.weight, false)
 		if v.lease != 0 {
 			im.batch.Put(leaseKeysBucket, leaseKey(v.lease, v.key), []byte{})
 		}

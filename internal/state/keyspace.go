@@ -11,6 +11,8 @@ type keyspace struct {
 	r        backend.Reader
 	revision int64 // the newest; during a write it includes that write's changes
 	floor    int64 // the oldest that may be read
+	// room, if set, is memory for records. Each one that is read then ends the use of the last.
+	room []byte
 }
 
 func keyspaceOf(r backend.Reader) keyspace {
@@ -82,7 +84,7 @@ func (k keyspace) rewind(v *version, revision int64) error {
 }
 
 func (k keyspace) read(v *version, recordKey []byte) error {
-	record, err := k.r.Get(recordBucket, recordKey)
+	record, err := k.r.Record(recordKey, k.room)
 	if err != nil {
 		return err
 	}
@@ -112,11 +114,12 @@ func (k keyspace) walk(s span, revision int64, visit func(v *version) (more bool
 		if err := k.rewind(&v, revision); err != nil {
 			return false, err
 		}
+		v.key = key // and not the one in a record, which would keep all of that in memory
 		return visit(&v)
 	})
 }
 
-// records visits the stored changes from a locator on, oldest first.
+// records visits the stored changes from a locator on, oldest first. Each is valid only during its visit.
 func (k keyspace) records(from locator, visit func(v *version) (more bool, err error)) error {
 	var v version
 	return scan(k.r, recordBucket, span{from: from.key()}, func(key, record []byte) (bool, error) {
@@ -132,8 +135,8 @@ func (k keyspace) records(from locator, visit func(v *version) (more bool, err e
 func store(b *backend.Batch, old, next *version, floor int64) {
 	var links [maxLinkBytes]byte
 	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
-	b.PutWithTailroom(recordBucket, next.recordKey, record)
-	b.Put(indexBucket, next.key, indexEntry)
+	b.Put(recordBucket, next.recordKey, record)
+	b.PutWeighted(indexBucket, next.key, indexEntry, next.weight(), old.live())
 	if old.lease == next.lease {
 		return
 	}

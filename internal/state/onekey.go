@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -19,6 +17,9 @@ type KeyReply struct {
 	room   []byte
 }
 
+// keyReplyRoom holds all but the rare large value.
+const keyReplyRoom = 32 << 10
+
 // Query is [Query] for a range without an end. The answer is valid until the next call.
 func (a *KeyReply) Query(r backend.Reader, c Credential, req *pb.RangeRequest) (*pb.RangeResponse, error) {
 	if err := validateShape(req); err != nil {
@@ -27,8 +28,12 @@ func (a *KeyReply) Query(r backend.Reader, c Credential, req *pb.RangeRequest) (
 	if err := mayQuery(r, c, req); err != nil {
 		return nil, err
 	}
-	*a = KeyReply{room: a.room}
-	return a.fill(keyspaceOf(r), req)
+	if *a = (KeyReply{room: a.room}); a.room == nil {
+		a.room = make([]byte, keyReplyRoom)
+	}
+	k := keyspaceOf(r)
+	k.room = a.room
+	return a.fill(k, req)
 }
 
 func (k keyspace) rangeOne(req *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -56,8 +61,6 @@ func (a *KeyReply) fill(k keyspace, req *pb.RangeRequest) (*pb.RangeResponse, er
 	if err := k.project(req, &v); err != nil {
 		return nil, err
 	}
-	a.room = slices.Grow(a.room[:0], v.size())[:v.size()]
-	v.own(a.room)
 	v.describe(&a.kv)
 	a.kvs[0] = &a.kv
 	reply.Kvs = a.kvs[:]

@@ -19,7 +19,8 @@ const (
 	streamChunkBytes = 1 << 20
 	// sortSlack is how many losing candidates a sorted, limited range holds
 	// before it drops them, so that its memory follows the limit.
-	sortSlack = 4096
+	sortSlack      = 4096
+	sortSlackBytes = 4 << 20
 )
 
 // project leaves in v the fields that req is to get.
@@ -54,27 +55,30 @@ var sortTargets = map[pb.RangeRequest_SortTarget]func(a, b *version) int{
 	pb.RangeRequest_VALUE:   func(a, b *version) int { return bytes.Compare(a.value, b.value) },
 }
 
-// A selection gathers the versions that a range returns, still borrowed.
+// A selection gathers the versions that a range returns.
 type selection struct {
 	req      *pb.RangeRequest
 	versions []*version
 	block    []version // where the next versions go
 	count    int64
 	more     bool
+	// bytes are in the values that have been loaded, and settled of them were there after the last settle.
+	bytes, settled int
 }
 
 func (s *selection) keep(v *version) {
 	if len(s.block) == 0 {
 		s.block = make([]version, min(len(s.versions)+4, 256))
 	}
-	s.block[0] = *v
+	s.block[0], s.bytes = *v, s.bytes+len(v.value)
+	s.block[0].links = nil // which may be part of a record that is not wanted
 	s.versions, s.block = append(s.versions, &s.block[0]), s.block[1:]
 }
 
 // full reports whether no later key can change the result.
 func (s *selection) full() bool {
 	req := s.req
-	return req.CountOnly || req.Limit > 0 && int64(len(s.versions)) > req.Limit && inKeyOrder(req)
+	return req.Limit > 0 && int64(len(s.versions)) > req.Limit && inKeyOrder(req)
 }
 
 // settle sorts the selection and cuts it to the limit.
@@ -86,8 +90,12 @@ func (s *selection) settle() {
 		slices.SortFunc(s.versions, compare)
 	}
 	if s.req.Limit > 0 && int64(len(s.versions)) > s.req.Limit {
+		for _, loser := range s.versions[s.req.Limit:] {
+			s.bytes, *loser = s.bytes-len(loser.value), version{}
+		}
 		s.versions, s.more = s.versions[:s.req.Limit], true
 	}
+	s.settled = s.bytes
 }
 
 func (q *query) consider(s *selection, v *version) error {
@@ -99,12 +107,15 @@ func (q *query) consider(s *selection, v *version) error {
 		if err := q.load(v); err != nil {
 			return err
 		}
+	} else if s.req.KeysOnly {
+		v.value = nil
 	}
 	s.keep(v)
-	if s.req.Limit > 0 && int64(len(s.versions)-sortSlack)/2 > s.req.Limit {
+	crowded := int64(len(s.versions)-sortSlack)/2 > s.req.Limit || s.bytes > 2*s.settled+sortSlackBytes
+	if s.req.Limit > 0 && crowded && !inKeyOrder(s.req) {
 		s.settle()
 	}
-	return q.hold(len(s.versions) * keyValueOverhead)
+	return q.hold(len(s.versions)*keyValueOverhead + s.bytes)
 }
 
 func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -129,15 +140,19 @@ func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
 			return nil, err
 		}
 	}
-	return &pb.RangeResponse{Header: q.header(), Kvs: copyOut(s.versions), More: s.more, Count: s.count}, nil
+	return &pb.RangeResponse{Header: q.header(), Kvs: keyValues(s.versions), More: s.more, Count: s.count}, nil
 }
 
 // gather fills a selection and its count.
-func (q *query) gather(s *selection, revision int64) error {
+func (q *query) gather(s *selection, revision int64) (err error) {
 	whole := spanOf(s.req.Key, s.req.RangeEnd)
 	var rest []byte // the first key that a full page has no use for
-	err := q.eachLive(whole, revision, func(v *version) (bool, error) {
-		if !s.req.CountOnly && s.full() {
+	if s.req.CountOnly {
+		s.count, err = q.count(whole, revision)
+		return err
+	}
+	err = q.eachLive(whole, revision, func(v *version) (bool, error) {
+		if s.full() {
 			rest = v.key
 			return false, nil
 		}
@@ -146,12 +161,12 @@ func (q *query) gather(s *selection, revision int64) error {
 	if err != nil || rest == nil {
 		return err
 	}
-	more, err := q.countRest(span{rest, whole.to}, revision)
+	more, err := q.count(span{rest, whole.to}, revision)
 	s.count += more
 	return err
 }
 
-// prepare readies v for copyOut and charges it to the reply.
+// prepare readies v for keyValues and charges it to the reply.
 func (q *query) prepare(req *pb.RangeRequest, v *version) error {
 	if err := q.project(req, v); err != nil {
 		return err
@@ -159,16 +174,10 @@ func (q *query) prepare(req *pb.RangeRequest, v *version) error {
 	return q.spend(v.size())
 }
 
-// copyOut copies versions out of the file, in three allocations.
-func copyOut(versions []*version) []*mvccpb.KeyValue {
-	size := 0
-	for _, v := range versions {
-		size += v.size()
-	}
-	room := make([]byte, size)
+// keyValues describes versions, in two allocations.
+func keyValues(versions []*version) []*mvccpb.KeyValue {
 	block, kvs := make([]mvccpb.KeyValue, len(versions)), make([]*mvccpb.KeyValue, len(versions))
 	for i, v := range versions {
-		room = v.own(room)
 		v.describe(&block[i])
 		kvs[i] = &block[i]
 	}
@@ -231,9 +240,12 @@ func (s *stream) nextChunk(revision int64) (*pb.RangeResponse, error) {
 			s.rest.from, last = v.key, false
 			return false, nil
 		}
-		if s.count++; s.req.CountOnly || limited() {
-			return true, nil
+		if s.req.CountOnly || s.req.Limit > 0 && s.count == s.req.Limit {
+			more, err := s.query.count(span{v.key, s.rest.to}, revision)
+			s.count += more
+			return false, err
 		}
+		s.count++
 		err := s.prepare(s.req, v)
 		chunk.keep(v)
 		return true, err
@@ -241,7 +253,7 @@ func (s *stream) nextChunk(revision int64) (*pb.RangeResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply := &pb.RangeResponse{Kvs: copyOut(chunk.versions)}
+	reply := &pb.RangeResponse{Kvs: keyValues(chunk.versions)}
 	if last {
 		reply.Header, reply.Count, reply.More = s.header(), s.count, limited() && !s.req.CountOnly
 	}

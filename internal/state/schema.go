@@ -10,14 +10,17 @@ import (
 
 // The numbers are stored in the file.
 const (
-	metaBucket      backend.Bucket = 0 // the single entries below
-	indexBucket     backend.Bucket = 1 // key -> its newest version, without the value
-	recordBucket    backend.Bucket = 2 // locator -> one version of a key
-	leaseBucket     backend.Bucket = 3 // lease ID -> TTL and last renewal
-	leaseKeysBucket backend.Bucket = 4 // lease ID, key -> nothing
-	userBucket      backend.Bucket = 5 // name -> user
-	roleBucket      backend.Bucket = 6 // name -> role
+	metaBucket      backend.Bucket = 0               // the single entries below
+	indexBucket     backend.Bucket = 1               // key -> its newest version, without the value; see version.weight
+	recordBucket                   = backend.Records // locator -> one version of a key
+	leaseBucket     backend.Bucket = 3               // lease ID -> TTL and last renewal
+	leaseKeysBucket backend.Bucket = 4               // lease ID, key -> nothing
+	userBucket      backend.Bucket = 5               // name -> user
+	roleBucket      backend.Bucket = 6               // name -> role
 )
+
+// plainBuckets are all but the two that hold keys and their history.
+var plainBuckets = []backend.Bucket{metaBucket, leaseBucket, leaseKeysBucket, userBucket, roleBucket, sessionBucket}
 
 // Keys of metaBucket.
 var (
@@ -30,8 +33,8 @@ var (
 	sweepKey          = []byte("sweep")     // belongs to one file; not replicated
 )
 
-// MaxKeyBytes limits keys and the names of users and roles. bbolt cannot store
-// a key over 32,768 bytes, and some buckets put a prefix before ours.
+// MaxKeyBytes limits keys and the names of users and roles.
+// It leaves room under backend.MaxKeySize, as some buckets put a prefix before them.
 const MaxKeyBytes = 32_000
 
 func damaged(what string) error {

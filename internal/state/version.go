@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A locator names one change: its revision, and its place among the changes of
@@ -36,7 +34,7 @@ func decodeLocator(b []byte) locator {
 // version's links follow from those of the one before, so a write reads no history.
 //
 // A reader needs only that the first link is the previous version and that none
-// is newer than the one before it. Older files have other levels.
+// is newer than the one before it.
 const (
 	// maxLinks keeps reads logarithmic up to eight million versions.
 	maxLinks = 24
@@ -126,7 +124,7 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 
 // encode lays v out as locator, header, key, value in one new buffer, and
 // returns the two stored values, which overlap: the index entry is locator and
-// header, and the record is all but the locator, with backend.Tailroom after it.
+// header, and the record is all but the locator.
 // It points v's key, value and record key into the buffer.
 func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
@@ -139,9 +137,7 @@ func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	head = appendInt(head, int64(len(v.key)))
 
 	keyEnd := len(head) + len(v.key)
-	var tailroom [backend.Tailroom]byte
-	b := bytes.Join([][]byte{head, v.key, v.value, tailroom[:]}, nil) // which clears no memory first
-	b = b[:len(b)-len(tailroom)]
+	b := bytes.Join([][]byte{head, v.key, v.value}, nil) // which clears no memory first
 	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], slices.Clip(b[keyEnd:])
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
 }
@@ -190,21 +186,19 @@ func (v *version) describe(kv *mvccpb.KeyValue) {
 	kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease = v.created, v.at.revision, v.number, v.lease
 }
 
-// size is the room that own needs.
 func (v *version) size() int { return len(v.key) + len(v.value) }
 
-// own moves v's key and value to the start of room and returns what is left.
-func (v *version) own(room []byte) []byte {
-	keyEnd := copy(room, v.key)
-	end := keyEnd + copy(room[keyEnd:], v.value)
-	v.key, v.value = room[:keyEnd:keyEnd], room[keyEnd:end:end]
-	return room[end:]
+// weight is what the index counts for a version whose value is loaded: its bytes, or zero for a deletion.
+func (v *version) weight() uint32 {
+	if !v.live() {
+		return 0
+	}
+	return uint32(v.size())
 }
 
-// keyValue returns a copy of v that owns its bytes.
+// keyValue describes v, sharing its key and value.
 func (v *version) keyValue() *mvccpb.KeyValue {
 	kv := new(mvccpb.KeyValue)
-	v.own(make([]byte, v.size()))
 	v.describe(kv)
 	return kv
 }

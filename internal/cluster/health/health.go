@@ -45,8 +45,6 @@ const (
 type Work struct {
 	Flusher            wait.Progress
 	Applied, Committed uint64
-	// Checking is set until the storage file has passed its check after a start.
-	Checking bool
 }
 
 // Options configures a Judge.
@@ -133,7 +131,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 
 	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Vitals: Vitals{
 		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
-		Following: j.caughtUp(v.at, s, work.Applied) && !s.Fetching && !work.Checking,
+		Following: j.caughtUp(v.at, s, work.Applied) && !s.Fetching,
 		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), j.meters[Applier].pace()},
 	}}
 	voters := j.otherVoters(s.Voters)
@@ -153,7 +151,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	}
 	v.summary, v.awaitsDisks, v.canElect = j.summarize(s, v, voters), voters.awaitsDisks(), voters.canElect()
 	leader := j.Leader()
-	v.quorate = s.InTouch && !work.Checking && (leader == s.Self || j.find(leader).InTouch)
+	v.quorate = s.InTouch && (leader == s.Self || j.find(leader).InTouch)
 	j.verdict.Store(v)
 	return before, v
 }
@@ -161,8 +159,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 func (j *Judge) measure(work Work, elapsed time.Duration) {
 	j.meters[Log].look(j.syncs.Progress(), elapsed)
 	j.meters[Flusher].look(work.Flusher, elapsed)
-	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed && !work.Checking}, elapsed)
-	j.meters[Check].look(wait.Progress{Busy: work.Checking}, elapsed)
+	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed}, elapsed)
 }
 
 func (j *Judge) ownDelays(now time.Time) (late Delays) {

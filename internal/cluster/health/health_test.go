@@ -197,22 +197,6 @@ func TestLagIsMeasuredInTime(t *testing.T) {
 	})
 }
 
-func TestAnUncheckedFileIsUnfitAndStallsOnlyBesideACheckedOne(t *testing.T) {
-	play(t, 3, func(w *world) {
-		for _, m := range w.members {
-			m.work.Checking, m.step[Applier] = true, hung
-		}
-		w.run(time.Minute)
-		w.expectFit("while all check", "---")
-		if w.members[0].Quorate() || !w.members[0].InTouch() || !w.members[0].CanElect() {
-			t.Error("it ages leases, or passes for dead")
-		}
-		w.members[2].work.Checking, w.members[2].step[Applier] = false, 0
-		w.run(3 * tick)
-		w.expectFit("once one has passed", "ssF")
-	})
-}
-
 func TestMembersOfTheFirstReleaseSetThePaceByWhatTheyApply(t *testing.T) {
 	for step, want := range map[time.Duration]string{0: "sFF", 3 * time.Second: "FFF"} {
 		play(t, 3, func(w *world) {

@@ -11,13 +11,11 @@ const (
 	Log
 	Flusher
 	Applier
-	// Check is the check of the storage file after a start.
-	Check
 	parts
 )
 
 func (p Part) String() string {
-	return [parts]string{"none", "log", "flusher", "applier", "start-up check"}[p]
+	return [parts]string{"none", "log", "flusher", "applier"}[p]
 }
 
 // Pace is the longest recent step of each part that all replicas have in use.

@@ -94,7 +94,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 // applyLog applies what follows the storage file in the log, and returns the index that it reached.
 func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger *slog.Logger) (applied uint64, err error) {
 	file, err := backend.Open(backend.Options{
-		Dir: d.State(), Quota: acceptQuota, Sweep: state.Sweep, Fail: func(error) {}, // Close reports it
+		Dir: d.State(), Quota: acceptQuota, Sweep: state.Sweep, Convert: state.Convert, Fail: func(error) {}, // Close reports it
 		Logger: logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

@@ -4,9 +4,6 @@ package raftnode
 
 import (
 	"cmp"
-	"context"
-
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // Audit is the hash of a member's state at one index.
@@ -39,28 +36,4 @@ func (p *peers) originOf(id uint64) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return cmp.Or(p.reports[id].Origin, id)
-}
-
-// TakeTurn claims the right to heavy disk work, unless another member has it or
-// is swapping. It is a courtesy: members that cannot hear each other both get it.
-func (n *Node) TakeTurn(ctx context.Context) (release func(), ok bool) {
-	taken := func() bool {
-		for _, r := range n.peers.recent(reportLifetime) {
-			if r.HasTurn || r.NeedsLogAfter != 0 {
-				return true
-			}
-		}
-		return false
-	}
-	if taken() {
-		return nil, false
-	}
-	n.peers.hasTurn.Store(true)
-	release = func() { n.peers.hasTurn.Store(false) }
-	// Two that claim at once hear of each other meanwhile, and both stand back.
-	if wait.Sleep(ctx, 4*n.HeartbeatInterval) && !taken() {
-		return release, true
-	}
-	release()
-	return nil, false
 }

@@ -34,8 +34,8 @@ type report struct {
 	// NeedsLogAfter, if not zero, asks peers not to trim past it.
 	NeedsLogAfter uint64
 	Fit           bool
-	// HasTurn is set by a member that is defragmenting.
-	HasTurn bool
+	// The first release says here that it is defragmenting.
+	_ bool
 	// Audit is sent only by the first release. It would let any majority outvote
 	// it, whatever their builds, so it is told no hashes.
 	Audit Audit
@@ -67,7 +67,6 @@ type roster struct {
 type peers struct {
 	membership atomic.Pointer[roster]
 	ballot     atomic.Pointer[Ballot]
-	hasTurn    atomic.Bool
 
 	// sent is this node's last report. It is used inside drive.
 	sent   report
@@ -137,8 +136,8 @@ func (n *Node) report() report {
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
-		HasTurn: n.peers.hasTurn.Load(),
-		Ballot:  *n.peers.ballot.Load(), Origin: n.Store.Origin(),
+
+		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
 	}
 }
 

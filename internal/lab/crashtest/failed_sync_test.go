@@ -13,7 +13,9 @@ import (
 func TestFailedSyncThenRestartThenPowerCutLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, failure := range []fault.Rule{
-		{Step: "flush.commit", Skip: 2, Action: fault.IOError, After: true},
+		{Step: "flush.commit", Skip: 2, Action: fault.IOError},
+		{Step: "flush.rootsync", Skip: 2, Action: fault.IOError},
+		{Step: "flush.rootsync", Skip: 3, Action: fault.IOError},
 		{Step: "log.sync", Skip: 2, Action: fault.IOError},
 	} {
 		t.Run(failure.Step, func(t *testing.T) {
@@ -24,7 +26,7 @@ func TestFailedSyncThenRestartThenPowerCutLosesNothing(t *testing.T) {
 			r.set(fault.Plan{Rules: []fault.Rule{failure}})
 			r.awaitExit()
 
-			r.dieAfter("flush.commit", r.start)
+			r.dieAfter("flush.root", r.start)
 			r.set(fault.Plan{})
 			r.must(r.disk().PowerCut())
 			r.restarts = 1

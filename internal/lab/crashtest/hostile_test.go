@@ -115,7 +115,7 @@ func TestFullDiskFailsOnlyTheDefragmentation(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	defragment(1)(r)
-	for _, plan := range []fault.Plan{{Crowded: true}, always("defrag.write", fault.NoSpace)} {
+	for _, plan := range []fault.Plan{{Crowded: true}, always("clean.extent", fault.NoSpace)} {
 		r.set(plan)
 		if err := r.defragment(); err == nil || !strings.Contains(err.Error(), "no space") {
 			t.Fatalf("under %+v: %v", plan, err)

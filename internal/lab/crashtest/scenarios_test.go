@@ -3,10 +3,14 @@
 package crashtest
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/format2"
+	"github.com/swapline/swapline/internal/storage/format2/format2test"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
@@ -56,7 +60,8 @@ var (
 		"log.segment.discard", "log.segment.create", "log.segment.fill", "log.segment.header",
 		"log.segment.sync", "log.segment.rename", "log.segment.syncdir",
 	}
-	trimSteps = []string{"log.trim.mark", "log.trim.sync", "log.trim.remove"}
+	commitSteps = []string{"flush.extent", "flush.manifest", "flush.commit", "flush.root", "flush.rootsync"}
+	trimSteps   = []string{"log.trim.mark", "log.trim.sync", "log.trim.remove"}
 )
 
 func scenarios() []scenario {
@@ -70,14 +75,17 @@ func startScenarios() []scenario {
 	return []scenario{
 		{name: "first start", voters: 1, prepare: firstStart, points: slices.Concat(
 			at(mkdir("datadir.layout")...), at(writeFile("log.open.marks")...), at(segmentSteps...), at(batchSteps...),
-			passes(2, "open.create"), at("open.rename", "open.syncdir", "flush.commit"), passes(2, writeFile("identity.write")...),
+			at("open.create", "open.rename"), passes(2, "open.syncdir", "flush.commit"), passes(2, writeFile("identity.write")...),
 		)},
 		{name: "founding", voters: 3, prepare: firstStart, points: slices.Concat(
-			passes(3, "identity.write.rename", "identity.write.syncdir"), passes(2, "log.sync"), at("flush.commit"),
+			passes(3, "identity.write.rename", "identity.write.syncdir"), passes(2, "log.sync", "flush.commit"),
 		)},
 		{name: "recovery of an unsynced batch", voters: 1, prepare: afterDeath("log.write", false), points: at(
-			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.rewrite", "open.sync", "open.syncdir", "open.check",
+			"datadir.create.syncdir", "log.open.mkdir.syncdir", "open.mkdir.syncdir", "open.root", "open.sync", "open.syncdir",
 			"log.open.remove", "log.open.syncdir", "log.open.rewrite", "log.open.sync",
+		)},
+		{name: "conversion", voters: 1, prepare: goBackToFormat2, points: slices.Concat(
+			at("convert.create", "open.rename", "open.remove"), passes(2, "open.syncdir"), passes(3, commitSteps...),
 		)},
 		{name: "recovery of a torn batch", voters: 1, prepare: afterDeath("log.write", true), points: at("log.cut", "log.cut.sync")},
 		{name: "recovery of a trim", voters: 1, prepare: dieInTrim, points: at("log.trim.mark", "log.trim.sync", "log.open.remove")},
@@ -91,7 +99,7 @@ func servingScenarios() []scenario {
 	steady := func(r *rig) func() { r.serve(); return func() {} }
 	return []scenario{
 		{name: "sole voter", voters: 1, prepare: steady, points: slices.Concat(
-			at(batchSteps...), at(segmentSteps...), at(trimSteps...), at("flush.commit"),
+			at(batchSteps...), at(segmentSteps...), at(trimSteps...), passes(2, commitSteps...),
 		)},
 		{name: "leader", voters: 3, points: at("log.write", "log.sync", "flush.commit"), prepare: func(r *rig) func() {
 			r.serve()
@@ -119,9 +127,9 @@ func swapScenarios() []scenario {
 		)},
 		{name: "recovery of an install", voters: 3, prepare: dieInInstall, points: at("open.syncdir", "open.remove", "log.write", "log.sync")},
 		{name: "defragmentation", voters: 1, prepare: defragment(0), points: slices.Concat(
-			passes(2, "defrag.create"), at("defrag.write", "defrag.sync", "defrag.rename", "defrag.syncdir", "retire.remove"),
+			passes(2, "clean.extent"), at("clean.truncate", "clean.punch"), passes(4, "flush.root"),
 		)},
-		{name: "retiring a large file", voters: 1, prepare: retireLargeFile, points: at("retire.truncate")},
+		{name: "retiring a large file", voters: 3, prepare: retireLargeFile, points: at("retire.truncate")},
 	}
 }
 
@@ -149,6 +157,25 @@ func afterDeath(step string, torn bool) func(*rig) func() {
 // dieInTrim leaves segments that only an unsynced mark disowns.
 func dieInTrim(r *rig) func() {
 	r.dieAfter("log.trim.mark", r.start)
+	return r.start
+}
+
+// goBackToFormat2 leaves the storage file as the first release would have.
+func goBackToFormat2(r *rig) func() {
+	r.serve()
+	r.write(r.victim, trimEvery, valueBytes)
+	r.must(r.victim.Terminate(r.t.Context()))
+	path, err := backend.NewestFile(r.live().State())
+	r.must(err)
+	image, err := backend.OpenFile(path)
+	r.must(err)
+	mark, old := image.Mark(), filepath.Join(r.t.TempDir(), "old.db")
+	r.must(format2test.Write(old, format2.Header{Index: mark.Index, Term: mark.Term, Revision: mark.Revision, Floor: mark.Floor},
+		func(bucket int, visit func(key, value []byte) bool) error {
+			return image.Scan(backend.Bucket(bucket), nil, nil, visit)
+		}))
+	contents, err := os.ReadFile(old)
+	r.must(errors.Join(err, image.Close(), os.WriteFile(path, contents, 0o600), r.disk().Settle()))
 	return r.start
 }
 
@@ -214,7 +241,11 @@ func defragment(megabytes int) func(*rig) func() {
 // retireLargeFile reaches the freeing of a file in pieces. That is skipped for a
 // file with a second link, so the shadow's link goes while the removal waits.
 func retireLargeFile(r *rig) func() {
-	trigger := defragment(36)(r)
+	r.serve()
+	r.write(r.victim, 36, 1<<20)
+	r.must(r.defragment()) // which flushes
+	r.lag()
+	trigger := r.start
 	old, err := backend.NewestFile(r.live().State())
 	r.must(err)
 	r.set(fault.Plan{Rules: []fault.Rule{{Step: "retire.remove", Action: fault.Stall}}})

@@ -2,11 +2,9 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"unsafe"
 
@@ -21,9 +19,8 @@ import (
 // confinements are the surroundings that this test binary can set up for another
 // program, when it is run with the name of one and then that program's command.
 var confinements = map[string]func() error{
-	"with-200-GiB-of-addresses": func() error { return limitAddresses(200 << 30) },
-	"with-20-GiB-of-addresses":  func() error { return limitAddresses(20 << 30) },
-	"without-optional-calls":    filterOptionalCalls,
+	"with-20-GiB-of-addresses": func() error { return limitAddresses(20 << 30) },
+	"without-optional-calls":   filterOptionalCalls,
 }
 
 // init runs on the main thread, which is the one that a filter must be set on.
@@ -77,7 +74,7 @@ func confined(t *testing.T, how string, args ...string) []string {
 
 func TestWhereAReplicaStartsItCanSwapDefragmentAndRestore(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"with-200-GiB-of-addresses", "without-optional-calls"} {
+	for _, how := range []string{"with-20-GiB-of-addresses", "without-optional-calls"} {
 		t.Run(how, func(t *testing.T) {
 			s := layOut(t, cluster.Options{Size: 3, Flags: shortLog, Command: confined(t, how, "serve")})
 			s.must(s.StartAll())
@@ -105,20 +102,4 @@ func TestWhereAReplicaStartsItCanSwapDefragmentAndRestore(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAddressSpaceTooSmallForASwapIsRefusedAtTheStart(t *testing.T) {
-	s := layOut(t, cluster.Options{Size: 1, Command: confined(t, "with-20-GiB-of-addresses", "serve")})
-	n := s.Node(0)
-	s.run(n)
-	s.eventually("the start is refused", func() error {
-		if err := n.Crashed(); err == nil || !strings.Contains(err.Error(), "ulimit -v") {
-			return errors.Join(errors.New("it has not been"), err)
-		}
-		return nil
-	})
-	s.must(n.StartWith([]string{fmt.Sprint("--quota-backend-bytes=", 2<<30)}, nil))
-	s.put(n, "saved", "yes")
-	_, err := pb.NewMaintenanceClient(n.Conn()).Defragment(s.within(patience), &pb.DefragmentRequest{})
-	s.must(err)
 }

@@ -2,11 +2,14 @@ package scenarios
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
@@ -35,65 +38,71 @@ func TestStartDeletesNoFileThatItDidNotMake(t *testing.T) {
 	s.awaitLog(n, "safety.db")
 }
 
-// lostWrite is a page of a storage file, and the contents that it has if the last write to it is lost.
-type lostWrite struct {
-	path   string
-	offset int64
-	older  []byte
-}
-
-func (w lostWrite) happen() error {
-	file, err := os.OpenFile(w.path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(w.older, w.offset)
-	return errors.Join(err, file.Close())
-}
-
-// prepareLostWrite sets the key "saved" to "old value" and then to "new value". It returns the
-// loss of the write to n's index, after which every page is intact and says "old value".
-func (s *stage) prepareLostWrite(n *node) lostWrite {
+// loseWrite puts the key "saved" twice, and then undoes on n's disk the write that stored the
+// second value. The first is left in its place, intact, as an older version of a block would be.
+func (s *stage) loseWrite(n *node) {
 	s.t.Helper()
-	const pageSize = 16 << 10
-	s.fill(n, "key/", 300, 10) // so that the index has pages of its own
 	path, err := backend.NewestFile(liveDisk(n).State())
 	s.must(err)
-	// leafAfter puts a value, and returns the index's leaf that then holds the key.
-	leafAfter := func(value string, earlier []byte) (leaf, file []byte) {
+	blockWith := func(value string) (block []byte, offset int) {
 		s.put(n, "saved", value)
-		s.must(n.Terminate(s.within(patience))) // which flushes
-		file, err := os.ReadFile(path)
-		s.must(err)
-		s.run(n)
-		s.whole(n)
-		for at := 0; at+pageSize <= len(file); at += pageSize {
-			page := file[at:][:pageSize]
-			unchanged := at < len(earlier) && bytes.Equal(page, earlier[at:][:pageSize])
-			if !unchanged && bytes.Contains(page, []byte("saved")) && bytes.Contains(page, []byte("key/000299")) && !bytes.Contains(page, []byte(value)) {
-				return page, file
-			}
-		}
-		s.t.Fatal("found no leaf of the index")
-		return nil, nil
+		_, err := pb.NewMaintenanceClient(n.Conn()).Defragment(s.within(patience), &pb.DefragmentRequest{}) // which flushes, and leaves one copy
+		file, readErr := os.ReadFile(path)
+		s.must(errors.Join(err, readErr))
+		offset = bytes.Index(file, []byte(value)) &^ 4095
+		return file[offset:][:4096], offset
 	}
-	older, file := leafAfter("old value", nil)
-	newer, _ := leafAfter("new value", file)
-	copy(older, newer[:8]) // a page starts with its own number
-	return lostWrite{path, int64(binary.LittleEndian.Uint64(newer)) * pageSize, older}
+	older, _ := blockWith("old value")
+	_, offset := blockWith("new value")
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	s.must(err)
+	_, err = file.WriteAt(older, int64(offset))
+	s.must(errors.Join(err, file.Close()))
+}
+
+func (s *stage) awaitNewID(n *node, old uint64) {
+	s.t.Helper()
+	s.eventually(n.Name+" rejoins", func() error {
+		if s.whole(n) == old {
+			return errors.New("it has its old ID")
+		}
+		return nil
+	})
 }
 
 func TestScrubFindsALostWriteOnARunningReplica(t *testing.T) {
 	s := start(t, 3)
 	n := s.Node(0)
 	id := s.whole(n)
-	s.must(s.prepareLostWrite(n).happen())
-	s.awaitLog(n, "do not add up")
-	s.eventually("it rejoins", func() error {
-		if s.whole(n) == id {
-			return errors.New("it has its old ID")
-		}
-		return nil
-	})
+	s.loseWrite(n)
+	s.awaitNewID(n, id)
 	s.expect("saved", "new value", n)
+}
+
+// The leader is read from the moment that its disk has lost the write, with and without a restart.
+func TestLostWriteIsNeverBelieved(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restart), func(t *testing.T) {
+			s := start(t, 3)
+			n, _ := s.roles()
+			id := s.whole(n)
+			if s.loseWrite(n); restart {
+				n.Kill()
+				s.run(n)
+			}
+			kv := pb.NewKVClient(n.Conn())
+			s.throughout(time.Second, func() error {
+				for _, serializable := range []bool{false, true} {
+					reply, err := kv.Range(s.within(requestTimeout), &pb.RangeRequest{Key: []byte("saved"), Serializable: serializable})
+					if err == nil && (len(reply.Kvs) != 1 || string(reply.Kvs[0].Value) != "new value") {
+						return fmt.Errorf("it answered %v", reply)
+					}
+				}
+				return nil
+			})
+			s.awaitNewID(n, id)
+			s.expect("saved", "new value", s.Nodes()...)
+		})
+	}
 }

@@ -104,7 +104,7 @@ func TestHistoryGoesOldestFirstAndOnlyAsNeeded(t *testing.T) {
 		t.Fatalf("half of the quota is free, and revisions below %v are gone", floor)
 	}
 	write(perQuota / 8)
-	write(perQuota / 16)
+	write(perQuota / 8)
 	s.awaitMetric(n, compactedBelow, 1)
 	if floor := s.metric(n, compactedBelow); floor > perQuota/2 {
 		t.Errorf("revisions below %v of %d are gone", floor, s.status(n).Header.Revision)

@@ -30,7 +30,6 @@ const (
 	HungDisk     Condition = "every write hangs"
 	HungLog      Condition = "the log hangs"
 	HungFlush    Condition = "flushes hang"
-	HungCheck    Condition = "the start-up check hangs"
 	FailedLog    Condition = "a sync of the log fails"
 	FailedFlush  Condition = "a flush's last sync fails"
 	DeathInFlush Condition = "the process dies before a flush's last sync"
@@ -88,14 +87,9 @@ func (e *episode) setDisk(condition Condition) error {
 // hungDisk stops a part of the victim's disk work, and excuses it from nothing.
 // The disk then goes on, or loses power with all that was waiting.
 func (e *episode) hungDisk() error {
-	condition := pick(e.random, []Condition{HungDisk, HungLog, HungFlush, HungCheck})
+	condition := pick(e.random, []Condition{HungDisk, HungLog, HungFlush})
 	if err := e.setDisk(condition); err != nil {
 		return err
-	}
-	if condition == HungCheck {
-		if err := e.restart(e.alone(), e.stayDown); err != nil {
-			return err
-		}
 	}
 	e.lingerLong()
 	if e.random.IntN(3) == 0 {

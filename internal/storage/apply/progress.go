@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -24,19 +23,8 @@ type waiter struct {
 // Applied returns an index that every view pinned from now on has reached.
 func (p *progress) Applied() uint64 { return p.applied.Load() }
 
-// Reached reports whether a read may be answered here at index: it has been
-// applied, and the file has passed its check.
-func (a *Applier) Reached(index uint64) bool { return a.backend.Checked() && a.Applied() >= index }
-
-// Await returns once index is Reached, or with the cause of ctx's end.
-func (a *Applier) Await(ctx context.Context, index uint64) error {
-	if err := a.backend.AwaitChecked(ctx); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	return a.await(ctx, index)
-}
-
-func (p *progress) await(ctx context.Context, index uint64) error {
+// Await returns once index has been applied, or with the cause of ctx's end.
+func (p *progress) Await(ctx context.Context, index uint64) error {
 	if p.Applied() >= index {
 		return nil
 	}

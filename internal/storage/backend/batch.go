@@ -34,17 +34,21 @@ func (h *Handle) dropBatch() {
 	}
 }
 
-// Put sets a key. The batch keeps both slices, which must not be bytes that a
-// Reader returned.
+// Put sets a key. The batch keeps both slices, which must never change again.
 func (b *Batch) Put(bucket Bucket, key, value []byte) { b.write(bucket, put(key, value)) }
 
-// Tailroom is the capacity that PutWithTailroom needs after a value.
-const Tailroom = checksumSize
-
-// PutWithTailroom is Put for a value that also gives up the Tailroom bytes after it.
-// The flush then has no need to copy it.
-func (b *Batch) PutWithTailroom(bucket Bucket, key, value []byte) {
-	b.write(bucket, change{key, value[: len(value) : len(value)+Tailroom]})
+// PutWeighted is Put for an entry that Count counts, unless its weight is zero.
+// The file keeps the sums of weights too. The caller says whether the entry that
+// this replaces had a weight, and may change one that has in no other way.
+func (b *Batch) PutWeighted(bucket Bucket, key, value []byte, weight uint32, hadWeight bool) {
+	c := put(key, value)
+	if c.weight = weight; weight != 0 {
+		c.gained++
+	}
+	if hadWeight {
+		c.gained--
+	}
+	b.write(bucket, c)
 }
 
 // Delete removes a key, if it exists. The batch keeps the slice, as Put does.
@@ -72,8 +76,8 @@ func (b *Batch) Publish() {
 	defer h.dropBatch()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	// Since Begin, a flush or a defragmentation may have moved the same state
-	// to other layers or another file. The batch goes on top of today's.
+	// Since Begin, a flush may have moved the same state to other layers. The
+	// batch goes on top of today's.
 	now := h.view.Load()
 	next := now.layers
 	next.upper, next.mark = b.upper, b.mark
@@ -87,7 +91,8 @@ func (b *Batch) Publish() {
 	if now.upper == noChanges {
 		now.generation.dirty.Raise()
 	}
-	if next.upper.bytes >= min(staggered(now.generation, h.limits.flushBytes), now.generation.overlayLimit()) {
+	// A compaction may be making room under the quota, which counts only what is flushed.
+	if next.mark.Floor > now.mark.Floor || next.upper.bytes >= min(staggered(now.generation, h.limits.flushBytes), now.generation.overlayLimit()) {
 		now.generation.urgent.Raise()
 	}
 }

@@ -3,25 +3,29 @@ package backend
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
-// MaxPiece is the most bytes that Checkpoint.Pieces passes at once.
+// MaxPiece is the most bytes that Checkpoint.PiecesFrom passes at once.
 const MaxPiece = 256 << 10
 
 // A Checkpoint is the image of a whole state file at one Mark: what a snapshot
-// or a backup is made from. It stays the same through flushes and swaps.
+// or a backup is made from. It has no dead records and no free space.
+// It stays the same through flushes and swaps.
 //
 // Its pin is bounded even if whoever takes the image stops reading: past the
 // limits it lets go of the file, and fails with ErrPinExpired. The limit in time
 // counts from the last piece, so a copy that goes on may take as long as it needs.
 type Checkpoint struct {
 	handle *Handle
-	meta   meta
+	size   int64
 	mark   Mark
 
 	mu       sync.Mutex
@@ -39,7 +43,7 @@ func (h *Handle) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Checkpoint{handle: h, base: b, meta: b.meta, mark: b.header.Mark}
+	c := &Checkpoint{handle: h, base: b, size: b.snapshot.ImageSize(), mark: b.mark}
 	b.checkpoints.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -63,7 +67,7 @@ func (h *Handle) pinFile() (*base, error) {
 func (c *Checkpoint) Mark() Mark { return c.mark }
 
 // Size returns the image's length in bytes.
-func (c *Checkpoint) Size() int64 { return c.meta.size() }
+func (c *Checkpoint) Size() int64 { return c.size }
 
 // Release drops the pin. It may be called more than once.
 func (c *Checkpoint) Release() {
@@ -92,82 +96,40 @@ func (c *Checkpoint) use(read func(*base) error) error {
 	return read(b)
 }
 
-// Pieces passes the image to send in order, leaving out free pages, which count
-// as zeros. A piece is valid only during the call.
-//
-// The file is verified meanwhile. Unless Pieces returns nil, what was sent must
-// not be passed off as complete.
-func (c *Checkpoint) Pieces(ctx context.Context, send func(offset int64, piece []byte) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.Verify(ctx) })
-	group.Go(func() error { return c.PiecesFrom(ctx, 0, send) })
-	return group.Wait()
-}
-
-// Verify checks the image, at a pace that suits sending it meanwhile.
-func (c *Checkpoint) Verify(ctx context.Context) error {
-	return cmp.Or(c.use(func(b *base) error { return b.verify(ctx, alongside) }), c.handle.stopped())
-}
-
-// PiecesFrom is Pieces without Verify, and without the pieces that start before
-// an offset. An image always has the same pieces.
+// PiecesFrom passes the image to send in order, from an offset to its end. A piece is
+// valid only during the call. Every call gives the same bytes, and each has been
+// checked. Unless PiecesFrom returns nil, what was sent must not be passed off as complete.
 func (c *Checkpoint) PiecesFrom(ctx context.Context, from int64, send func(offset int64, piece []byte) error) error {
-	var free pageSet
-	if err := c.use(func(b *base) (err error) {
-		free, err = readFreelist(b.file.raw, c.meta)
-		b.file.report(&err)
-		return err
-	}); err != nil {
-		return err
-	}
-	// The file's own meta pages have moved on to later commits.
-	buffer := make([]byte, MaxPiece)
-	for id := range firstDataPage {
-		c.meta.encode(buffer[id*pageSize:][:pageSize], id)
-	}
-	if from == 0 {
-		if err := send(0, buffer[:firstDataPage*pageSize]); err != nil {
+	var image *btree.Image
+	for turn := (cores.Turn{Rank: cores.Upkeep}); ; turn.Stride() {
+		var extent []byte
+		err := c.use(func(b *base) (err error) {
+			if image == nil {
+				image = b.snapshot.Image(from)
+			}
+			if extent, err = image.Next(); !errors.Is(err, io.EOF) {
+				return b.file.report(err)
+			}
+			return nil
+		})
+		if err = cmp.Or(err, ctx.Err(), c.handle.stopped()); err != nil || extent == nil {
 			return err
 		}
-	}
-	for run := range free.gaps(c.meta.Pages, MaxPiece/pageSize) {
-		if run.Offset < from {
-			continue
-		}
-		if err := cmp.Or(ctx.Err(), c.handle.stopped()); err != nil {
-			return err
-		}
-		piece := buffer[:run.Size]
-		if err := c.use(func(b *base) error { return readAt(b.file.raw, piece, run.Offset) }); err != nil {
-			return err
-		}
-		if err := send(run.Offset, piece); err != nil {
-			return err
-		}
-	}
-	return c.handle.stopped()
-}
-
-// WriteTo writes the image, Size bytes. Free pages are written as zeros, so
-// nothing that was deleted is in it. After an error the output is useless.
-func (c *Checkpoint) WriteTo(w io.Writer) (written int64, err error) {
-	zeros := make([]byte, MaxPiece)
-	write := func(offset int64, piece []byte) error {
-		for written < offset {
-			n, err := w.Write(zeros[:min(offset-written, MaxPiece)])
-			if written += int64(n); err != nil {
+		for piece := range slices.Chunk(extent, MaxPiece) {
+			if err := send(from, piece); err != nil {
 				return err
 			}
+			from += int64(len(piece))
 		}
-		if len(piece) == 0 {
-			return nil
-		}
+	}
+}
+
+// WriteTo writes the image, Size bytes. After an error the output is useless.
+func (c *Checkpoint) WriteTo(w io.Writer) (written int64, err error) {
+	err = c.PiecesFrom(context.Background(), 0, func(_ int64, piece []byte) error {
 		n, err := w.Write(piece)
 		written += int64(n)
 		return err
-	}
-	if err = c.Pieces(context.Background(), write); err == nil {
-		err = write(c.Size(), nil)
-	}
+	})
 	return written, err
 }

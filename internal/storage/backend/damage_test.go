@@ -4,77 +4,39 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
-
-	"go.etcd.io/bbolt"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// A harm changes the bytes of a file whose newest commit is t.
-type harm func(file []byte, t *tree) []byte
+// Package btree tries every bit and every write. These tests are of who hears of the damage.
 
-// offsetOf returns where in the file a part of the map is.
-func (t *tree) offsetOf(part []byte) int { return cap(t.data) - cap(part) }
+// A harm changes the bytes of a file that holds revision 500.
+type harm func(file []byte) []byte
 
-// middleLeaf is a leaf of the history with others on both sides.
-func (t *tree) middleLeaf() node {
-	leaf, _ := t.leafFor(t.roots[historyBucket], revisionKey(500))
-	return leaf
+// blockOf returns the 4 KiB of a file where a revision's value starts.
+func blockOf(file []byte, revision uint64) []byte {
+	return file[bytes.Index(file, valueAt(revision))&^4095:][:4096]
 }
 
-// inPage returns the harm that edits one page.
-func inPage(find func(*tree) node, edit func(page node)) harm {
-	return func(file []byte, t *tree) []byte {
-		page := find(t)
-		edit(file[t.offsetOf(page):][:len(page)])
-		return file
-	}
+// recordHarms are those that a read of the history runs into.
+var recordHarms = map[string]harm{
+	"flipped value":   func(file []byte) []byte { blockOf(file, 500)[4000] ^= 1; return file },
+	"lost write":      func(file []byte) []byte { clear(blockOf(file, 500)); return file },
+	"misplaced write": func(file []byte) []byte { copy(blockOf(file, 500), blockOf(file, 700)); return file },
+	"cut short":       func(file []byte) []byte { return file[:bytes.Index(file, valueAt(500))] },
 }
 
-func historyRoot(t *tree) node { return t.roots[historyBucket] }
-
-// entryHarms are those that a read or a write of the history runs into.
-var entryHarms = map[string]harm{
-	"flipped value":             inPage((*tree).middleLeaf, func(n node) { n.value(3)[0] ^= 1 }),
-	"flipped key":               inPage((*tree).middleLeaf, func(n node) { n.key(3)[2] ^= 1 }),
-	"entry flagged as a bucket": inPage((*tree).middleLeaf, func(n node) { n[pageHeaderSize+3*elementSize] = 1 }),
-	"zeroed leaf":               inPage((*tree).middleLeaf, func(n node) { clear(n) }),
-	"lower count":               inPage((*tree).middleLeaf, func(n node) { n[10]-- }),
-	"huge overflow":             inPage((*tree).middleLeaf, func(n node) { n[15] = 0x7F }),
-	"huge value":                inPage((*tree).middleLeaf, func(n node) { n[pageHeaderSize+15] = 0x7F }),
-	"raised divider":            inPage(historyRoot, func(n node) { n.key(5)[7]++ }),
-	"lower divider":             inPage(historyRoot, func(n node) { n.key(5)[7]-- }),
-	"branch points to itself": inPage(historyRoot, func(n node) {
-		copy(n[pageHeaderSize+8:], n[:8])
-	}),
-	"branch points to a sibling": inPage(historyRoot, func(n node) {
-		order.PutUint64(n[pageHeaderSize+5*elementSize+8:], uint64(n.child(6)))
-	}),
-	"branch points past the end": inPage(historyRoot, func(n node) { n[pageHeaderSize+5*elementSize+14] = 1 }),
-	"cut short":                  func(file []byte, t *tree) []byte { return file[:t.offsetOf(t.middleLeaf())] },
-}
-
-// fileHarms only show when the file is checked as a whole.
+// fileHarms keep a file from being opened.
 var fileHarms = map[string]harm{
-	"zeroed freelist": inPage(func(t *tree) node { return t.page(t.meta.Freelist) }, func(n node) { clear(n) }),
-	"live page listed as free": func(file []byte, t *tree) []byte {
-		copy(file[int(t.meta.Freelist)*pageSize+pageHeaderSize:], t.middleLeaf()[:8])
-		return file
-	},
-	"lost write leaves an intact older entry": inPage((*tree).middleLeaf, func(n node) {
-		stored := n.value(3)
-		value := stored[:len(stored)-checksumSize]
-		value[0] ^= 1
-		order.PutUint32(stored[len(value):], checksum(historyBucket, n.key(3), value))
-	}),
-	"both meta pages zeroed": func(file []byte, _ *tree) []byte { clear(file[:2*pageSize]); return file },
-	"one byte short":         func(file []byte, t *tree) []byte { return file[:t.meta.size()-1] },
-	"empty":                  func(file []byte, _ *tree) []byte { return file[:1] },
+	"both roots zeroed": func(file []byte) []byte { clear(file[:8192]); return file },
+	"zeroed manifest":   func(file []byte) []byte { clear(file[len(file)-4096:]); return file },
+	"empty":             func(file []byte) []byte { return file[:1] },
 }
 
 func forEachHarm(t *testing.T, test func(*testing.T, harm), sets ...map[string]harm) {
@@ -92,25 +54,17 @@ func healthyReplica(t *testing.T, tune ...func(*limits)) *replica {
 	return r
 }
 
-// harmed returns the live file's path, and its contents with the harm done.
-func (r *replica) harmed(h harm) (string, []byte) {
-	b := r.view.Load().base
-	file, err := os.ReadFile(b.file.path)
-	check(r.t, err)
-	return b.file.path, h(file, &b.tree)
-}
-
-// overwrite changes a file in place, as a failing disk would.
-func overwrite(t testing.TB, path string, contents []byte) {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	check(t, err)
-	_, err = f.Write(contents)
-	check(t, errors.Join(err, f.Truncate(int64(len(contents))), f.Close()))
-}
-
+// harm changes the newest file in place, as a failing disk would.
 func (r *replica) harm(h harm) {
-	path, contents := r.harmed(h)
-	overwrite(r.t, path, contents)
+	path, err := NewestFile(r.dir)
+	check(r.t, err)
+	contents, err := os.ReadFile(path)
+	check(r.t, err)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	check(r.t, err)
+	contents = h(contents)
+	_, err = f.Write(contents)
+	check(r.t, errors.Join(err, f.Truncate(int64(len(contents))), f.Close()))
 }
 
 func (r *replica) expectDamageReported() {
@@ -140,34 +94,18 @@ func TestReadOfDamageIsAnErrorAndNeverAWrongAnswer(t *testing.T) {
 		}
 		expectError(t, "a scan", stateError(v), vfs.ErrDamaged)
 		r.expectDamageReported()
-	}, entryHarms)
+	}, recordHarms)
 }
 
 func TestFlushOntoDamageFailsWithoutACrash(t *testing.T) {
-	forEachHarm(t, func(t *testing.T, h harm) {
-		r := healthyReplica(t)
-		r.harm(h)
-		b := r.Begin()
-		for i := range uint64(1000) {
-			b.Put(historyBucket, revisionKey(i+1), nil)
-		}
-		b.Publish()
-		expectError(t, "the flush", r.Flush(patient(t)), vfs.ErrDamaged)
-		r.expectDamageReported()
-	}, entryHarms)
-}
-
-func TestBrokenMetaPageDoesNotUndoAFlush(t *testing.T) {
 	r := healthyReplica(t)
-	r.applyTo(1100)
-	r.flush()
-	r.harm(func(file []byte, t *tree) []byte {
-		file[t.meta.Commit%2*pageSize+pageHeaderSize+20] ^= 1
-		return file
-	})
-	r.applyTo(1101)
-	expectError(t, "the flush", r.Flush(patient(t)), vfs.ErrDamaged)
-	r.expect(1101)
+	r.harm(func(file []byte) []byte { blockOf(file, 950)[4000] ^= 1; return file }) // in a leaf, as an image has those first
+	var err error
+	for index := uint64(1100); err == nil && index <= 1300; index += keyCount { // the first may only go into a buffer
+		r.applyTo(index)
+		err = r.Flush(patient(t))
+	}
+	expectError(t, "the flush", err, vfs.ErrDamaged)
 	r.expectDamageReported()
 }
 
@@ -181,16 +119,15 @@ func TestDamagedFileIsNeverSent(t *testing.T) {
 		_, err = c.WriteTo(io.Discard)
 		expectError(t, "the send", err, vfs.ErrDamaged)
 		r.expectDamageReported()
-	}, entryHarms, map[string]harm{"lost write": fileHarms["lost write leaves an intact older entry"]})
+	}, recordHarms)
 }
 
 func TestDamagedSnapshotIsRefusedAndTheReplicaGoesOn(t *testing.T) {
-	donor, r := healthyReplica(t), newReplica(t)
+	r := newReplica(t)
 	forEachHarm(t, func(t *testing.T, h harm) {
-		_, image := donor.harmed(h)
-		_, err := r.tryStage(image)
+		_, err := r.tryStage(h(snapshotAt(t, 1000, 0)))
 		expectError(t, "staging", err, vfs.ErrDamaged)
-	}, entryHarms, fileHarms)
+	}, recordHarms, fileHarms)
 	r.awaitOneFile()
 	r.applyTo(10)
 	r.flush()
@@ -199,69 +136,70 @@ func TestDamagedSnapshotIsRefusedAndTheReplicaGoesOn(t *testing.T) {
 func TestDamageWhileStoppedIsFoundAtStart(t *testing.T) {
 	forEachHarm(t, func(t *testing.T, h harm) {
 		r := healthyReplica(t)
-		path, contents := r.harmed(h)
 		check(t, r.Close())
-		overwrite(t, path, contents)
-		r.checkInBackground = true
+		r.harm(h)
 		if err := r.open(); err != nil {
 			expectError(t, "Open", err, vfs.ErrDamaged)
 		} else {
 			r.expectDamageReported()
 		}
-	}, entryHarms, fileHarms)
+	}, recordHarms, fileHarms)
 }
 
+// Each pass takes several steps, and there are commits between them.
+func scrubUnderWrites(l *limits) { l.scrubEvery, l.scrubBytes = 100*time.Microsecond, 1 }
+
 func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
-	r := healthyReplica(t, func(l *limits) { l.scrubEvery = time.Millisecond })
-	r.harm(entryHarms["flipped value"])
+	r := healthyReplica(t, scrubUnderWrites)
+	r.harm(recordHarms["lost write"])
+	for ctx := patient(t); r.Flush(ctx) == nil; time.Sleep(time.Millisecond) {
+		r.applyTo(r.mark().Index + 1)
+	}
 	r.expectDamageReported()
 }
 
+func TestScrubFindsNothingInAFileThatKeepsChanging(t *testing.T) {
+	r := newReplica(t, scrubUnderWrites)
+	for range 150 {
+		r.churn()
+	}
+	r.expect(150 * 200)
+}
+
 func TestDefragmentationDoesNotLaunderDamage(t *testing.T) {
-	for _, h := range []harm{entryHarms["flipped value"], fileHarms["lost write leaves an intact older entry"]} {
-		r := healthyReplica(t)
-		r.harm(h)
-		expectError(t, "defragmentation", r.Defragment(patient(t)), vfs.ErrDamaged)
-		r.expectDamageReported()
-	}
-}
-
-// Most flipped bits hit padding or a value. These go for headers and elements.
-func TestRandomBitFlipsAreFoundOrHarmless(t *testing.T) {
-	image, path := snapshotAt(t, 200, 0), filepath.Join(t.TempDir(), "image")
-	rng, found := rand.New(rand.NewPCG(1, 2)), 0
-	for range 1500 {
-		at, bit := rng.IntN(len(image)/pageSize)*pageSize+rng.IntN(1+rng.IntN(700)), byte(1)<<rng.IntN(8)
-		image[at] ^= bit
-		check(t, os.WriteFile(path, image, 0o600))
-		image[at] ^= bit
-		opened, err := OpenFile(path)
-		if err == nil {
-			if err = stateError(opened); err == nil {
-				err = opened.Verify(t.Context())
-			}
-			check(t, opened.Close())
-		}
-		if errors.Is(err, vfs.ErrDamaged) {
-			found++
-		} else if err != nil {
-			t.Fatalf("bit %#x of byte %d: %v", bit, at, err)
-		}
-	}
-	if found == 0 {
-		t.Fatal("no flip was found")
-	}
-}
-
-func TestFileOfALaterFormatIsRefusedByVersion(t *testing.T) {
 	r := healthyReplica(t)
-	path := r.view.Load().base.file.path
-	check(t, r.Close())
-	db, err := bbolt.Open(path, 0o600, nil)
-	check(t, err)
-	check(t, db.Update(func(tx *bbolt.Tx) error { return storeHeader(tx, header{Version: formatVersion + 1}) }))
-	check(t, db.Close())
-	if err := r.open(); !errors.Is(err, vfs.ErrVersion) || errors.Is(err, vfs.ErrDamaged) {
-		t.Fatalf("Open: %v", err)
+	r.harm(recordHarms["flipped value"])
+	r.compact(10)
+	expectError(t, "defragmentation", r.Defragment(patient(t)), vfs.ErrDamaged)
+	r.expectDamageReported()
+}
+
+func TestFailedReadIsNotDamage(t *testing.T) {
+	r := healthyReplica(t)
+	r.beforeRead.Store(new(func() error { return syscall.EIO }))
+	v := r.Pin()
+	_, readErr := v.Get(historyBucket, revisionKey(500))
+	v.Release()
+	r.beforeRead.Store(nil)
+	for _, err := range []error{readErr, receive(t, "the report", r.failures)} {
+		if !errors.Is(err, syscall.EIO) || errors.Is(err, vfs.ErrDamaged) {
+			t.Errorf("got %v, want an I/O error that is not damage", err)
+		}
+	}
+	r.restart()
+	r.expect(1000)
+}
+
+func TestOpenDeletesOnlyItsOwnFiles(t *testing.T) {
+	r := healthyReplica(t)
+	r.awaitOneFile()
+	foreign := []string{"copy.db", "state-1.db", "state-000001.old.db", "staged-01.tmp", "notes.tmp"}
+	want := slices.Sorted(slices.Values(append(r.fileNames(), foreign...)))
+	for _, name := range append(foreign, "state-000001.db", "staged-7.tmp") {
+		check(t, os.WriteFile(filepath.Join(r.dir, name), nil, 0o600))
+	}
+	r.restart()
+	if got := r.fileNames(); !slices.Equal(got, want) {
+		t.Errorf("the directory holds %q, want %q", got, want)
 	}
 }

@@ -10,27 +10,23 @@ import (
 // ErrSuperseded ends a defragmentation that a snapshot overtook.
 var ErrSuperseded = errors.New("the file was replaced by a snapshot during defragmentation")
 
-// A defragmentation builds a compact copy of a generation's file. The flusher
-// copies a piece between two flushes, and repeats each flush on the part that
-// is copied already. So the copy is exactly the file when the last piece is in,
-// no commit stays pinned, and there is no lock for a swap to wait for.
+// A defragmentation has the cleaner remove all garbage from a generation's file,
+// and cut the file short. The flusher takes its steps between flushes, so there
+// is no second file, and no lock for a swap to wait for.
 type defragmentation struct {
-	// floor is the compaction floor when it was asked for. The copy waits for the
-	// sweep to get there, or compacted values would stay in its free pages.
-	floor int64
-	began time.Time
-	draft
-	// grown is what flushes have put ahead of the copy since its last piece. The
-	// next is larger by that much, so that no rate of writes can outrun it.
-	grown int
+	// floor is the compaction floor when it was asked for. It waits for the sweep
+	// to get there, or compacted values would stay.
+	floor  int64
+	began  time.Time
+	before int64 // the file's length then
 
 	done chan struct{}
 	err  error
 }
 
-// Defragment replaces the live file with a compact copy, while reads and writes
-// go on. Calls made during one defragmentation share the next. If it fails, the
-// live file is as it was. It goes on if ctx ends first.
+// Defragment makes the live file as small as it can be, while reads and writes
+// go on. Calls made during one defragmentation share the next. It goes on if ctx
+// ends first.
 func (h *Handle) Defragment(ctx context.Context) error {
 	h.mu.Lock()
 	v := h.view.Load()
@@ -53,36 +49,23 @@ func (h *Handle) Defragment(ctx context.Context) error {
 	}
 }
 
-// Fragmented reports whether defragmentation is worth its cost: more than half
-// of the file is free, beyond a reserve.
-//
-// The reserve is what a file needs to take writes during a snapshot send
-// without growing. Removing it would only have the next send put it back.
-// Pages that an old pin holds do not count: a copy would not free them.
-func (h *Handle) Fragmented() bool {
-	b := h.view.Load().base
-	return b.meta.size()-b.inUse-b.held > b.inUse+freeReserve
-}
-
-const freeReserve = 256 << 20
-
-// stepDefragmentation starts a queued defragmentation or copies one piece.
-func (g *generation) stepDefragmentation() {
-	var err error
-	if g.defrag == nil {
-		if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag == nil {
-			return
-		}
-		err = g.beginCopy()
+// tendDefragmentation ends a defragmentation that the cleaner has finished, and starts the next.
+func (g *generation) tendDefragmentation() {
+	h := g.handle
+	if d := g.defrag; d != nil && !g.file.engine.Purging() {
+		event := Event{Kind: Defragmented, Index: g.base.mark.Index, Bytes: g.base.usage.File, Build: time.Since(d.began)}
+		h.history.add(event)
+		h.metrics.defragSeconds.Observe(event.Build.Seconds())
+		h.opts.Logger.Info("defragmented the state file", "index", event.Index, "bytes", event.Bytes, "bytes_before", d.before, "duration", event.Build)
+		g.endDefragmentation(nil)
 	}
-	if err == nil {
-		err = g.defrag.extend(g.base, g.handle.limits.copyBytes+g.defrag.grown)
-		g.defrag.grown = 0
+	if g.defrag != nil {
+		return
 	}
-	if err != nil {
-		g.endDefragmentation(err)
-	} else if g.defrag.copied.atEnd() {
-		g.endDefragmentation(g.switchToCopy())
+	if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag != nil {
+		g.defrag.began, g.defrag.before = time.Now(), g.base.usage.File
+		g.file.engine.Purge()
+		g.cleaning.More, g.nextCleaning = true, time.Time{}
 	}
 }
 
@@ -97,120 +80,15 @@ func (g *generation) takeQueuedDefrag(swept int64) (d *defragmentation) {
 	return d
 }
 
-func (g *generation) beginCopy() error {
-	h := g.handle
-	g.defrag.began = time.Now()
-	if err := h.checkRoom(g.base.inUse); err != nil {
-		return err
-	}
-	path := h.temporaryPath()
-	f, blank, err := createFile(stepDefragCreate, path, h.mapSize())
-	if err != nil {
-		h.remove(path)
-		return err
-	}
-	h.track(f)
-	g.defrag.copy = blank
-	g.defrag.setSyncing(false)
-	return nil
-}
-
-// mirror repeats a flush on the copied part of a running defragmentation.
-func (g *generation) mirror(mark Mark, flushed *writes) {
-	d := g.defrag
-	if d == nil {
-		return
-	}
-	behind := new(writes)
-	for b, changes := range flushed {
-		for _, c := range changes {
-			if d.copied.passed(Bucket(b), c.key) {
-				behind[b] = append(behind[b], c)
-			} else if c.value != nil {
-				d.grown += len(c.key) + len(c.value) + entryOverhead
-			}
-		}
-	}
-	if !behind.empty() {
-		if err := d.advance(d.copy.file.commit(stepDefragWrite, d.copy, mark, behind)); err != nil {
-			g.endDefragmentation(err)
-		}
-	}
-}
-
-// switchToCopy commits and publishes the finished copy. A snapshot that commits
-// first stops it; one that commits later gets a higher number, and wins both
-// on disk and in memory.
-func (g *generation) switchToCopy() error {
-	h, d := g.handle, g.defrag
-	if d.copy.header != g.base.header {
-		err := errWrongDigest
-		g.file.report(&err)
-		return err
-	}
-	if err := d.finish(); err != nil {
-		return err
-	}
-	number, ok := g.numberForCopy()
-	if !ok {
-		return ErrSuperseded
-	}
-	if err := h.commitAs(d.copy.file, number, stepDefragRename, stepDefragSyncDir); err != nil {
-		return err
-	}
-	event := Event{Kind: Defragmented, Index: d.copy.header.Mark.Index, Bytes: d.copy.meta.size(), Build: time.Since(d.began)}
-	began := time.Now()
-	if !g.publishCopy() {
-		return ErrSuperseded
-	}
-	event.Publish = time.Since(began)
-	h.history.add(event)
-	h.metrics.defragSeconds.Observe(event.Build.Seconds())
-	h.opts.Logger.Info("defragmented the state file", "index", event.Index,
-		"bytes", event.Bytes, "bytes_before", g.base.meta.size(), "duration", event.Build)
-	return nil
-}
-
-func (g *generation) numberForCopy() (uint64, bool) {
-	h := g.handle
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if g.ended() || h.installs > 0 || h.err != nil {
-		return 0, false
-	}
-	h.lastNumber++
-	return h.lastNumber, true
-}
-
-func (g *generation) publishCopy() bool {
-	h := g.handle
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if g.ended() {
-		return false
-	}
-	v := h.view.Load()
-	next := h.startGeneration(g.defrag.copy, v.upper, v.mark)
-	next.progress, next.queuedDefrag = g.progress, g.queuedDefrag
-	g.defrag.copy, g.queuedDefrag = nil, nil
-	return true
-}
-
-// endDefragmentation answers the callers and drops a copy that is not live.
+// endDefragmentation answers the callers of the running defragmentation, if there is one.
 func (g *generation) endDefragmentation(err error) {
-	h, d := g.handle, g.defrag
-	g.defrag = nil
-	if err != nil {
-		h.opts.Logger.Warn("gave up a defragmentation", "error", err)
+	if d := g.defrag; d != nil {
+		if err != nil {
+			g.handle.opts.Logger.Warn("gave up a defragmentation", "error", err)
+		}
+		g.defrag, d.err = nil, err
+		close(d.done)
 	}
-	if d.copy != nil {
-		_ = d.awaitWriteBack() // only its descriptor matters now
-		d.copy.release()
-		h.workers.Go(func() { h.discard(d.copy.file) })
-	}
-	d.err = err
-	close(d.done)
-	g.urgent.Raise() // another may be queued
 }
 
 // abandonDefragmentations ends the running and the queued one, as the flusher stops.
@@ -219,10 +97,7 @@ func (g *generation) abandonDefragmentations() {
 	if err == nil {
 		err = ErrSuperseded
 	}
-	if g.defrag != nil {
-		g.endDefragmentation(err)
-	}
-	if g.defrag = g.takeQueuedDefrag(math.MaxInt64); g.defrag != nil {
-		g.endDefragmentation(err)
-	}
+	g.endDefragmentation(err)
+	g.defrag = g.takeQueuedDefrag(math.MaxInt64)
+	g.endDefragmentation(err)
 }

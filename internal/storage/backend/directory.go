@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/format2"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -58,63 +60,77 @@ func numberIn(name, format string) uint64 {
 	return 0
 }
 
-// findNewest returns the highest generation number on disk, after creating a
-// blank generation if there is none.
-func (h *Handle) findNewest() (uint64, error) {
+// Owns reports whether a file in the directory has one of the names that the backend makes.
+func Owns(name string) bool {
+	return numberIn(name, generationName) != 0 || numberIn(name, temporaryName) != 0
+}
+
+// openNewest opens the highest generation on disk, or makes the first. What it
+// returns is durable, name and all, and is the only generation left.
+func (h *Handle) openNewest() (first *base, err error) {
 	if err := vfs.Mkdir(stepOpenMkdir, h.opts.Dir); err != nil {
-		return 0, err
+		return nil, err
 	}
-	number, err := newestNumber(h.opts.Dir)
-	if err == nil && number == 0 {
-		number, err = 1, h.createBlank(h.generationPath(1))
+	if h.lastNumber, err = newestNumber(h.opts.Dir); err != nil {
+		return nil, err
 	}
-	return number, err
-}
-
-// secureRoot makes a file's newest commit durable, before anything relies on it.
-// The last process may have died before its sync. Or the sync failed: the kernel
-// then keeps the meta page in its cache, marked clean, and no later sync writes
-// it. So both are written again.
-func secureRoot(path string) (err error) {
-	f, err := vfs.Open(path)
+	path := h.generationPath(h.lastNumber)
+	if h.lastNumber == 0 {
+		first, err = h.succeed(func() (*base, error) { return h.createFile(stepOpenCreate) })
+	} else if first, err = h.openFile(path); errors.Is(err, btree.ErrOtherFormat) {
+		first, err = h.openOld(path)
+	} else if err == nil {
+		first.file.number = h.lastNumber
+		if err = first.file.engine.Settle(); err == nil {
+			err = h.settle()
+		}
+		if err != nil {
+			h.drop(first)
+		}
+	}
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	defer func() { err = errors.Join(err, f.Close()) }()
-	root := make([]byte, rootSize)
-	if err := readAt(f, root, 0); err != nil {
-		return err
-	}
-	if err := f.WriteAt(stepOpenRewrite, root, 0); err != nil {
-		return err
-	}
-	return f.Sync(stepOpenSync)
+	return first, nil
 }
 
-// settle makes the newest file's name durable, as the last process may have died
-// just after a rename. Only then may the other files go.
-func (h *Handle) settle(newest *file) error {
+// openOld replaces a file of format 2 by its conversion.
+func (h *Handle) openOld(path string) (*base, error) {
+	old, err := format2.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer old.Close()
+	return h.succeed(func() (*base, error) { return h.convert(h.life, old) })
+}
+
+// succeed makes a new file the next generation, in place of any that there is.
+func (h *Handle) succeed(build func() (*base, error)) (*base, error) {
+	if err := h.settle(); err != nil { // which makes room
+		return nil, err
+	}
+	next, err := build()
+	if err != nil {
+		return nil, err
+	}
+	h.lastNumber++
+	if _, err = h.commitAs(next.file, h.lastNumber, stepOpenRename, stepOpenSyncDir); err == nil {
+		err = h.removeAllBut(next.file.path)
+	}
+	if err != nil {
+		h.drop(next)
+		return nil, err
+	}
+	return next, nil
+}
+
+// settle makes the newest generation's name durable, as the last process may have
+// died just after a rename. Only then may the other files go.
+func (h *Handle) settle() error {
 	if err := vfs.SyncDir(stepOpenSyncDir, h.opts.Dir); err != nil {
 		return err
 	}
-	return h.removeAllBut(newest.path)
-}
-
-// createBlank builds the file under a temporary name, because bbolt's first
-// write to a file is not atomic.
-func (h *Handle) createBlank(path string) error {
-	if err := h.removeAllBut(""); err != nil {
-		return err
-	}
-	f, blank, err := createFile(stepOpenCreate, h.temporaryPath(), h.mapSize())
-	if err != nil {
-		return err
-	}
-	blank.release()
-	if err := h.closeFile(f); err != nil {
-		return err
-	}
-	return vfs.Rename(stepOpenRename, f.path, path)
+	return h.removeAllBut(h.generationPath(h.lastNumber))
 }
 
 // removeAllBut deletes generations and staged files, except keep. It leaves
@@ -123,8 +139,8 @@ func (h *Handle) removeAllBut(keep string) error {
 	entries, err := os.ReadDir(h.opts.Dir)
 	for _, entry := range entries {
 		switch path := filepath.Join(h.opts.Dir, entry.Name()); {
-		case numberIn(entry.Name(), generationName) == 0 && numberIn(entry.Name(), temporaryName) == 0:
-			h.opts.Logger.Warn("ignoring a file that Swapline did not make: move it out, or it goes with this disk if that is ever replaced", "path", path)
+		case !Owns(entry.Name()):
+			h.opts.Logger.Warn("ignoring a file that Swapline did not make", "path", path)
 		case path != keep:
 			err = errors.Join(err, vfs.Remove(stepOpenRemove, path))
 		}
@@ -145,21 +161,19 @@ func (h *Handle) checkRoom(size int64) error {
 // commitAs renames a complete, synced file to a generation's name and syncs
 // the directory. From then on a restart opens it, unless a later one exists.
 //
-// If the rename fails, nothing has changed. After that a restart might find
-// either generation, so neither may go on: an error then stops the handle.
-func (h *Handle) commitAs(f *file, number uint64, rename, sync vfs.Step) error {
+// If the rename fails, nothing has changed. After that, an error leaves it unsure
+// which generation a restart would find.
+func (h *Handle) commitAs(f *file, number uint64, rename, sync vfs.Step) (unsure bool, err error) {
 	path := h.generationPath(number)
-	err := vfs.Rename(rename, f.path, path)
-	if err != nil {
+	if err = vfs.Rename(rename, f.path, path); err != nil {
 		if _, statErr := os.Lstat(path); errors.Is(statErr, fs.ErrNotExist) {
-			return err
+			return false, err
 		}
 	} else {
 		err = vfs.SyncDir(sync, h.opts.Dir)
 	}
-	f.path, f.number = path, number
-	if err != nil {
-		h.fail(fmt.Errorf("commit %s: %w", path, err))
+	if f.path, f.number = path, number; err != nil {
+		return true, fmt.Errorf("commit %s: %w", path, err)
 	}
-	return err
+	return false, nil
 }

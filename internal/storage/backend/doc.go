@@ -1,7 +1,7 @@
 // Package backend is the handle in front of a replica's storage file, and the
 // place where that file is swapped for another.
 //
-// A generation is one bbolt file with its own name and its own flusher. A View
+// A generation is one file of package btree, with its own name and its own flusher. A View
 // is one state at one applied index: a commit of a generation's file, under
 // the changes not yet flushed to it. The Handle publishes one View at a time.
 //
@@ -19,13 +19,11 @@
 //  5. Generation numbers only grow. After a crash the highest is the state.
 //  6. Handle.mu is never held across I/O or a wait.
 //  7. A file is closed only after its last pin is released.
-//  8. Nothing is applied to a file, or answered from it, until it is Checked.
 //
-// The flusher's loop is generation.run. rest.go says when it flushes, pace.go
-// when compaction gets a step, and deferral.go and thin.go which pages it can
-// leave unwritten. A swap can be followed without them.
+// The flusher's loop is generation.run. rest.go says when it flushes, and clean.go
+// when it cleans. A swap can be followed without them.
 //
-// Every entry in a file has a checksum. Damage of any kind is reported as
-// vfs.ErrDamaged, to the reader that met it and once to Options.Fail. An I/O
-// error is reported in the same two ways, but never as damage.
+// Damage of any kind is reported as vfs.ErrDamaged, to the reader that met it and
+// once to Options.Fail. An I/O error is reported in the same two ways, but never
+// as damage.
 package backend

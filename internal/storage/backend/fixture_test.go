@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/goleak"
 
+	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/vfs"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
@@ -26,7 +27,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // adds revision i to a history, which compaction removes below the floor.
 const (
 	keysBucket    Bucket = 0
-	historyBucket Bucket = 1
+	historyBucket        = Records
 
 	keyCount = 100
 	// watchdog is how long a step may take before it counts as a deadlock.
@@ -34,7 +35,7 @@ const (
 )
 
 func keyAt(index uint64) []byte       { return fmt.Appendf(nil, "key-%03d", index%keyCount) }
-func revisionKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
+func revisionKey(index uint64) []byte { return appendRecordKey(nil, btree.ID{Major: index}) }
 
 func valueAt(index uint64) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "value-%09d;", index), 32)
@@ -57,26 +58,53 @@ func sweepHistory(s *Sweep) (more bool, err error) {
 func testLimits() limits {
 	l := defaultLimits
 	l.flushEvery, l.scrubEvery = time.Hour, time.Hour
-	l.sweepBytes, l.copyBytes = 1, 64<<10
+	l.sweepBytes = 1
 	return l
 }
 
 // A replica is a Handle with the toy state machine.
 type replica struct {
 	*Handle
-	t                 testing.TB
-	dir               string
-	limits            limits
-	registry          *prometheus.Registry
-	failures          chan error
-	checkInBackground bool
+	t        testing.TB
+	dir      string
+	limits   limits
+	registry *prometheus.Registry
+	failures chan error
 	// beforeSweep, if set, runs on the flusher before each step of compaction.
 	beforeSweep atomic.Pointer[func(*Sweep)]
+	// These run before each sync and read of a file that has been opened or installed, and can fail it.
+	beforeSync, beforeRead atomic.Pointer[func() error]
+}
+
+type hookedDevice struct {
+	btree.Device
+	replica *replica
+}
+
+func (d hookedDevice) Sync(step vfs.Step) error {
+	if hook := d.replica.beforeSync.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return err
+		}
+	}
+	return d.Device.Sync(step)
+}
+
+func (d hookedDevice) ReadAt(p []byte, offset int64) (int, error) {
+	if hook := d.replica.beforeRead.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return 0, err
+		}
+	}
+	return d.Device.ReadAt(p, offset)
 }
 
 func newReplica(t testing.TB, tune ...func(*limits)) *replica {
 	t.Helper()
 	r := &replica{t: t, dir: t.TempDir(), limits: testLimits()}
+	r.limits.openEngine = func(d btree.Device, c *btree.Cache) (*btree.File, *btree.Snapshot, error) {
+		return btree.Open(hookedDevice{d, r}, c)
+	}
 	for _, change := range tune {
 		change(&r.limits)
 	}
@@ -95,8 +123,7 @@ func (r *replica) open() error {
 	r.registry, r.failures = prometheus.NewRegistry(), failures
 	h, err := open(Options{
 		Dir: r.dir, Quota: 1 << 30, Logger: slog.New(slog.DiscardHandler), Metrics: r.registry,
-		CheckInBackground: r.checkInBackground,
-		Fail:              func(err error) { failures <- err },
+		Fail: func(err error) { failures <- err },
 		Sweep: func(s *Sweep) (bool, error) {
 			if hook := r.beforeSweep.Load(); hook != nil {
 				(*hook)(s)
@@ -124,6 +151,10 @@ func (r *replica) afterCrash() *replica {
 	copied.dir = r.t.TempDir()
 	for _, name := range r.fileNames() {
 		contents, err := os.ReadFile(r.dir + "/" + name)
+		for before := []byte(nil); err == nil && !bytes.Equal(before, contents); { // a copy is a crash only if the file stood still
+			before = contents
+			contents, err = os.ReadFile(r.dir + "/" + name)
+		}
 		if !errors.Is(err, os.ErrNotExist) {
 			check(r.t, errors.Join(err, os.WriteFile(copied.dir+"/"+name, contents, 0o600)))
 		}
@@ -195,6 +226,7 @@ func snapshotAt(t testing.TB, index uint64, floor int64) []byte {
 	donor := newReplica(t)
 	donor.applyTo(index)
 	donor.compact(floor)
+	defer func() { check(t, donor.Close()) }() // or its sweep would go on
 	return donor.image()
 }
 
@@ -327,13 +359,4 @@ func receive[T any](t testing.TB, what string, c <-chan T) T {
 		t.Fatalf("still waiting for %s after %v", what, watchdog)
 		panic("unreachable")
 	}
-}
-
-// awaitGoroutineIn waits until some goroutine is inside the named function.
-func awaitGoroutineIn(t testing.TB, function string) {
-	t.Helper()
-	stacks := make([]byte, 1<<20)
-	waittest.Until(t, "a goroutine is in "+function, func() bool {
-		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(function))
-	})
 }

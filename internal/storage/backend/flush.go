@@ -1,52 +1,56 @@
 package backend
 
-import "time"
+import (
+	"bytes"
+	"time"
 
-// flush commits some steps of compaction, and the waiting changes if asked to.
-func (g *generation) flush(withChanges bool) error {
-	changes, mark, live := noChanges, g.base.header.Mark, true
-	if withChanges {
-		changes, mark, live = g.freeze()
+	"github.com/swapline/swapline/internal/storage/btree"
+)
+
+// flush commits the waiting changes, some steps of compaction, and whatever the
+// cleaner has done. It returns the bytes of the changes.
+func (g *generation) flush() (int, error) {
+	g.flushDue = nil
+	g.drawNextFlush()
+	changes, mark, live := g.freeze()
+	if !live {
+		return 0, nil
 	}
-	if !live || (changes == noChanges && !g.sweeping && !g.spared) {
-		return nil
-	}
-	removals, err := g.pacedSweep(changes, mark)
+	removals, err := g.sweep(changes, mark)
 	if err != nil || g.ended() {
-		return err
+		return 0, err
 	}
-	parts, err := g.base.split(removals, g.handle.limits.sweepLeaves)
-	for i := 0; err == nil && i < len(parts) && !g.ended(); i++ {
-		err = g.commit(mark, changes, parts[i])
-		g.steps.End()
-		g.steps.Begin()
-		changes = noChanges
-		if err == nil {
-			g.rebase(i == len(parts)-1 && !g.sweeping && !g.spared)
+	if changes != noChanges || removals.bytes > 0 || g.cleaning.Commit {
+		began := time.Now()
+		if err := g.file.commit(&g.base, batchOf(mark, changes, removals)); err != nil {
+			return 0, err
 		}
+		g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+		g.file.limitPins(g.base, g.handle.limits)
+		g.cleaning.More, g.cleaning.Commit = true, false
 	}
-	return err
+	g.rebase()
+	return changes.bytes, nil
 }
 
-func (g *generation) commit(mark Mark, changes, removals *overlay) error {
-	if changes == noChanges && removals.bytes == 0 {
-		return nil
+// batchOf returns the changes of two overlays. Those of the newer hide the older's.
+func batchOf(mark Mark, older, newer *overlay) *btree.Batch {
+	batch := &btree.Batch{Label: mark.label()}
+	for b := range Bucket(buckets) {
+		rest := newer.list(b)
+		for _, c := range older.list(b) {
+			for ; len(rest) > 0 && bytes.Compare(rest[0].key, c.key) < 0; rest = rest[1:] {
+				addChange(batch, b, rest[0])
+			}
+			if len(rest) == 0 || !bytes.Equal(rest[0].key, c.key) {
+				addChange(batch, b, c)
+			}
+		}
+		for _, c := range rest {
+			addChange(batch, b, c)
+		}
 	}
-	began := time.Now()
-	w, err := g.base.arrange(changes, removals, g.handle.limits.minSaved)
-	if err != nil {
-		return err
-	}
-	next, err := g.file.commit(stepFlushCommit, g.base, mark, &w)
-	if err != nil {
-		return err
-	}
-	g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
-	g.mirror(mark, &w)
-	g.base.release()
-	g.base = next
-	g.file.limitPins(next, g.handle.limits)
-	return nil
+	return batch
 }
 
 // freeze moves the waiting changes to the view's lower layer, where they stay
@@ -58,15 +62,12 @@ func (g *generation) freeze() (changes *overlay, mark Mark, live bool) {
 	if g.ended() {
 		return nil, Mark{}, false
 	}
+	select {
+	case <-g.urgent: // this flush is what was asked for
+	default:
+	}
 	v := h.view.Load()
 	if v.upper != noChanges {
-		select {
-		case <-g.urgent: // this flush is what was asked for
-			if g.queuedDefrag != nil {
-				g.urgent.Raise()
-			}
-		default:
-		}
 		g.flushesBegun++
 		h.publish(g, layers{upper: noChanges, lower: v.upper, base: v.base, mark: v.mark})
 	}
@@ -76,7 +77,7 @@ func (g *generation) freeze() (changes *overlay, mark Mark, live bool) {
 // rebase puts the file's last commit in place of the lower layer and the commit
 // before. If a swap has come first, the result of this flush is of no interest:
 // the snapshot holds everything that was in it.
-func (g *generation) rebase(swept bool) {
+func (g *generation) rebase() {
 	h := g.handle
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -88,9 +89,10 @@ func (g *generation) rebase(swept bool) {
 		g.replaying.Store(false)
 	}
 	h.publish(g, layers{upper: v.upper, lower: noChanges, base: g.base, mark: v.mark})
-	g.flushesDone = g.flushesBegun
-	if swept {
-		g.swept = g.base.header.Mark.Floor
+	if g.flushesDone != g.flushesBegun || !g.sweeping && g.swept != g.base.mark.Floor {
+		h.wake()
 	}
-	h.wake()
+	if g.flushesDone = g.flushesBegun; !g.sweeping {
+		g.swept = g.base.mark.Floor
+	}
 }

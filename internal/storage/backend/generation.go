@@ -2,10 +2,11 @@ package backend
 
 import (
 	"context"
-	"math"
+	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -28,51 +29,42 @@ type generation struct {
 	steps wait.Steps // of the flusher
 
 	// Under Handle.mu.
-	progress
-	queuedDefrag *defragmentation
-
-	// The flusher's own.
-	sweepState
-	base       *base // the file's last commit
-	defrag     *defragmentation
-	scrubDue   <-chan time.Time
-	flushDue   <-chan time.Time // nil while no flush is planned
-	lastIndex  uint64           // the published index, at the last rest
-	lastChange time.Time        // when that was last found to have moved
-}
-
-// progress is what a defragmented file inherits from the one that it replaces.
-type progress struct {
-	lineage                   uint64 // counts installs
 	flushesBegun, flushesDone uint64
 	swept                     int64 // the floor that compaction has finished
+	queuedDefrag              *defragmentation
+
+	// The flusher's own.
+	base         *base // the file's last commit
+	sweeping     bool  // compaction has more to remove
+	cleaning     btree.Cleaning
+	nextCleaning time.Time
+	defrag       *defragmentation
+	flushDue     <-chan time.Time // nil while no flush is planned
+	lastIndex    uint64           // the published index, at the last pause
+	lastChange   time.Time        // when that was last found to have moved
 }
 
-// startGeneration makes first's file the live one, with the given changes on
-// top, and ends the generation before it. It takes over the caller's reference
-// to first. The caller holds h.mu.
-func (h *Handle) startGeneration(first *base, changes *overlay, mark Mark) *generation {
+// startGeneration makes first's file the live one, and ends the generation before
+// it. It takes over the caller's reference to first. The caller holds h.mu.
+func (h *Handle) startGeneration(first *base) *generation {
 	g := &generation{
-		handle: h, file: first.file, base: first,
-		sweepState: sweepState{sweeping: true, spared: true, writes: rate{count: mark.Revision}},
-		dirty:      wait.NewSignal(), urgent: wait.NewSignal(),
+		handle: h, file: first.file, base: first, cleaning: btree.Cleaning{More: true},
+		dirty: wait.NewSignal(), urgent: wait.NewSignal(),
 	}
 	g.drawNextFlush()
 	g.life, g.end = context.WithCancel(h.life)
 	g.file.onFailure = func(err error) {
 		if !g.ended() { // damage to a retired file harms only its readers
-			h.fail(err)
+			h.fail(fmt.Errorf("%s: %w", g.file.path, err))
 		}
 	}
 	if old := h.view.Load(); old != nil {
 		old.generation.end()
-		h.checked.Store(true)
-	} else {
-		g.unswept = math.MaxInt64 / 2 // unknown, so overdue: or restarts could put the sweep off for ever
 	}
-	h.publish(g, layers{upper: changes, lower: noChanges, base: first, mark: mark})
+	h.publish(g, layers{upper: noChanges, lower: noChanges, base: first, mark: first.mark})
 	h.wake()
 	h.workers.Go(g.run)
+	h.workers.Go(g.scrub)
 	return g
 }
 
@@ -83,35 +75,39 @@ func (g *generation) ended() bool { return g.life.Err() != nil }
 // run is the flusher. It ends by closing the file, or by retiring it.
 func (g *generation) run() {
 	h := g.handle
-	if !h.Checked() {
-		g.check()
-	}
-	g.scrubDue = time.After(h.limits.scrubEvery)
-	for withChanges := true; !g.ended() && h.stopped() == nil; {
+	for flush := true; !g.ended() && h.stopped() == nil; {
 		began := time.Now()
-		g.steps.Begin()
-		err := g.flush(withChanges)
-		g.steps.End()
-		if err != nil {
-			if g.file.report(&err); !g.ended() {
-				h.fail(err)
-			}
+		if g.file.report(g.work(flush)) != nil {
 			break
 		}
-		g.steps.Begin()
-		g.stepDefragmentation()
-		g.steps.End()
-		withChanges = g.rest(time.Since(began))
+		flush = g.rest(time.Since(began))
 	}
 	g.abandonDefragmentations()
 	<-g.life.Done()
-	index := g.base.header.Mark.Index
-	g.base.release()
+	last := g.base
+	last.release()
 	if h.view.Load().generation != g {
-		h.retire(g.file, index)
+		h.retire(g.file, last.mark.Index, last.usage.File)
 	} else if err := h.closeFile(g.file); err != nil {
 		h.opts.Logger.Warn("could not close the state file", "error", err)
 	}
+}
+
+// work is one round of the flusher: perhaps a flush, and then any cleaning that is due.
+func (g *generation) work(flush bool) (err error) {
+	g.steps.Begin()
+	defer g.steps.End()
+	flushed := 0
+	if flush {
+		if flushed, err = g.flush(); err != nil {
+			return err
+		}
+	}
+	if err := g.clean(flushed); err != nil || g.ended() {
+		return err
+	}
+	g.tendDefragmentation()
+	return nil
 }
 
 // FlusherProgress tells how far the live file's flusher is.

@@ -3,13 +3,15 @@ package backend
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
 // ErrClosed is returned by calls that Close overtook.
@@ -19,14 +21,14 @@ var ErrClosed = errors.New("the backend is closed")
 type Options struct {
 	// Dir holds the state files. It is created if missing.
 	Dir string
-	// Quota is the most bytes in use that the caller will allow. The backend
-	// reports it and sizes its map by it.
+	// Quota is the most bytes in use that the caller will allow. The backend only reports it.
 	Quota int64
 	// Sweep takes one small step of compaction on a file, and reports whether
 	// more remain. Each file's flusher calls it, so two calls may overlap.
-	Sweep func(*Sweep) (more bool, err error)
-	// CheckInBackground lets Open return before the file has passed its check; see Checked.
+	Sweep             func(*Sweep) (more bool, err error)
 	CheckInBackground bool
+	// Convert copies the state in a file of format 2 to a new file.
+	Convert func(*Conversion) error
 	// Fail is told, once, of damage or a failed commit or read. It may be called on
 	// any goroutine, and must neither block nor call the Handle.
 	Fail    func(error)
@@ -36,60 +38,49 @@ type Options struct {
 
 // limits are fixed, except in tests.
 type limits struct {
-	// flushEvery is how long a change may wait for a flush. A longer wait
-	// merges more writes to one page; a restart replays that much of the log.
+	// flushEvery is how long a change may wait for a flush, in a small file; see flushPeriod.
 	flushEvery time.Duration
 	// flushBytes of changes are flushed without waiting.
 	flushBytes int
 	// overlayBytes of waiting changes stop the applier. As many again may be in
 	// the flush that it waits for.
 	overlayBytes int
-	// minSaved is how many leaves of a bucket deferring must save a flush, or it defers nothing.
-	minSaved int
-	// sweepBytes bounds the work of compaction in one flush; see pacedSweep.
+	// sweepBytes bounds the removals of compaction in one flush.
 	sweepBytes int
-	// sweepLeaves is how many pages compaction may rewrite in one commit.
-	sweepLeaves int
-	// sweepPause is the most that a step may put off the next. One can pass any
-	// number of revisions, if a restore has skipped them.
-	sweepPause time.Duration
-	// busyRate is the revisions a second from which compaction spares garbage.
-	busyRate float64
-	// copyBytes is one step of a defragmentation, which delays a flush.
-	copyBytes int
 	// pinTime is how long a superseded commit stays readable: enough to send
 	// 8 GB at 5 MB/s.
 	pinTime time.Duration
 	// crowdedPinTime replaces it for views while over maxPinned commits are pinned.
 	crowdedPinTime time.Duration
-	// pinGrowth is how far a file may grow under a pin, or by its own size if
+	// pinnedBytes is how much of a file all old pins may hold, or its own length if
 	// that is more.
-	pinGrowth int64
+	pinnedBytes int64
 	// scrubBytes is one step of the scrub, and scrubEvery the pause between two.
-	scrubBytes int
+	scrubBytes int64
 	scrubEvery time.Duration
 	// closeWait is how long Close waits for the disk, and then for readers to
 	// release their views.
 	closeWait time.Duration
+	// openEngine lets a test stand between the engine and the disk.
+	openEngine startEngine
 }
 
 var defaultLimits = limits{
 	flushEvery:     time.Second,
-	flushBytes:     12 << 20,
-	overlayBytes:   32 << 20,
-	minSaved:       64,
-	sweepBytes:     512 << 10,
-	sweepLeaves:    1024,
-	sweepPause:     10 * time.Second,
-	busyRate:       500,
-	copyBytes:      4 << 20,
+	flushBytes:     20 << 20,
+	overlayBytes:   40 << 20,
+	sweepBytes:     16 << 20,
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,
-	pinGrowth:      2 << 30,
+	pinnedBytes:    2 << 30,
 	scrubBytes:     scrubStep,
 	scrubEvery:     4 * time.Second,
 	closeWait:      10 * time.Second,
+	openEngine:     btree.Open,
 }
+
+// cacheSize holds the extents' tables and the trees' branches of a file of 8 GB, and its busiest leaves.
+func cacheSize() int64 { return memory.Budget(64 << 20) }
 
 // A Handle is the one way to a replica's state.
 type Handle struct {
@@ -97,9 +88,9 @@ type Handle struct {
 	limits  limits
 	metrics *metrics
 	history history
+	cache   *btree.Cache
 
-	view    atomic.Pointer[View] // stored under mu
-	checked atomic.Bool          // the same
+	view atomic.Pointer[View] // stored under mu
 
 	// The applier's open batch and its writes.
 	batch  *Batch
@@ -109,12 +100,9 @@ type Handle struct {
 	room       chan struct{}
 	changed    chan struct{} // closed and replaced when a wait may be over
 	lastNumber uint64        // of the newest generation that has been given a name
-	installs   int           // committed and not yet installed
 	staged     map[*Staged]struct{}
 	files      map[*file]struct{} // all that are open
 	err        error              // why the handle stopped
-
-	sweepWaiters atomic.Int32 // calls of AwaitSwept
 
 	temporaries atomic.Uint64
 	closed      atomic.Bool
@@ -125,52 +113,39 @@ type Handle struct {
 }
 
 // Open opens the newest generation in the directory, or a new blank one, and
-// deletes the older ones and what was staged.
+// deletes the older ones and what was staged. It converts a file of format 2,
+// which takes as long as copying it.
 func Open(opts Options) (*Handle, error) { return open(opts, defaultLimits) }
 
 func open(opts Options, l limits) (*Handle, error) {
+	if opts.Convert == nil {
+		opts.Convert = DefaultConvert
+	}
 	h := &Handle{
-		opts: opts, limits: l, room: alwaysRoom, changed: make(chan struct{}),
+		opts: opts, limits: l, cache: btree.NewCache(cacheSize()), room: alwaysRoom, changed: make(chan struct{}),
 		staged: map[*Staged]struct{}{}, files: map[*file]struct{}{},
 	}
-	var err error
-	if h.lastNumber, err = h.findNewest(); err != nil {
+	h.life, h.end = context.WithCancel(context.Background())
+	first, err := h.openNewest()
+	if err != nil {
+		h.end()
 		return nil, err
 	}
-	if err := secureRoot(h.generationPath(h.lastNumber)); err != nil {
-		return nil, fmt.Errorf("open %s: %w", h.generationPath(h.lastNumber), err)
-	}
-	f, first, err := openFile(h.generationPath(h.lastNumber), h.mapSize(), false)
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", h.generationPath(h.lastNumber), err)
-	}
-	h.life, h.end = context.WithCancel(context.Background())
-	f.number = h.lastNumber
-	h.track(f)
-	if err := h.settle(f); err != nil {
-		first.release()
-		h.end()
-		return nil, errors.Join(err, h.closeFile(f))
-	}
+	first.file.device.warming.Store(true)
 	h.mu.Lock()
-	h.startGeneration(first, noChanges, first.header.Mark)
+	defer h.mu.Unlock()
+	h.startGeneration(first)
 	h.metrics = newMetrics(opts.Metrics, h)
-	h.mu.Unlock()
-	if !opts.CheckInBackground {
-		if err := h.AwaitChecked(context.Background()); err != nil {
-			return nil, errors.Join(err, h.Close())
-		}
-	}
 	return h, nil
 }
 
 // Flushed returns the state that a restart would find, or an older one.
-func (h *Handle) Flushed() Mark { return h.view.Load().base.header.Mark }
+func (h *Handle) Flushed() Mark { return h.view.Load().base.mark }
 
 // Size returns the bytes in the live file, and those of them in use.
 func (h *Handle) Size() (file, inUse int64) {
-	b := h.view.Load().base
-	return b.meta.size(), b.inUse
+	usage := h.view.Load().base.usage
+	return usage.File, usage.Live
 }
 
 // Flush returns once everything published before the call is in the file.
@@ -183,16 +158,12 @@ func (h *Handle) Flush(ctx context.Context) error {
 	}
 	h.mu.Unlock()
 	// An install in the meantime has put a later state on disk.
-	return h.await(ctx, func(g *generation) bool {
-		return g.lineage != v.generation.lineage || g.flushesDone >= wanted
-	})
+	return h.await(ctx, func(g *generation) bool { return g != v.generation || g.flushesDone >= wanted })
 }
 
-// AwaitSwept returns once the live file, whichever that is by then, holds
-// nothing that compaction to floor removes. The floor must have been published.
+// AwaitSwept returns once the live file, whichever that is by then, counts as dead
+// all that compaction to floor removes. The floor must have been published.
 func (h *Handle) AwaitSwept(ctx context.Context, floor int64) error {
-	h.sweepWaiters.Add(1)
-	defer h.sweepWaiters.Add(-1)
 	return h.await(ctx, func(g *generation) bool { return g.swept >= floor })
 }
 

@@ -9,7 +9,7 @@ import (
 // historyLength is enough for a status page.
 const historyLength = 32
 
-// An EventKind says why the live file was replaced.
+// An EventKind says what happened to the live file.
 type EventKind string
 
 // The kinds of Event.
@@ -18,17 +18,16 @@ const (
 	Defragmented EventKind = "defragment"
 )
 
-// An Event is one replacement of the live file.
+// An Event is one swap or defragmentation.
 type Event struct {
 	Kind  EventKind
-	Time  time.Time // when the new file was published
+	Time  time.Time // when it ended
 	Index uint64
 	Bytes int64
 
-	Build   time.Duration // receiving or copying the file
-	Verify  time.Duration // zero for a defragmentation, which checks as it copies
-	Commit  time.Duration // zero for a defragmentation, where Build includes it
-	Publish time.Duration
+	Build time.Duration // receiving the file, or all of a defragmentation
+	// The later steps of a swap.
+	Verify, Commit, Publish time.Duration
 }
 
 type history struct {

@@ -1,32 +1,43 @@
 package backend
 
-import "context"
+import (
+	"context"
+	"errors"
 
-// An Image is a state file or a backup, opened read-only. It cannot be opened
-// while a replica is using it.
+	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/format2"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// An Image is a state file or a backup, of either format, opened read-only. No
+// replica may be using the file. The bytes read from it are valid until Close.
 type Image struct {
 	Reader
-	base *base
+	// Format is the version of the file's format.
+	Format int
+	// Verify checks all that the file holds.
+	Verify func(context.Context) error
+	Close  func() error
 }
 
-// OpenFile opens an image. Bytes after its last page are ignored.
+// OpenFile opens an image. Bytes after its end are ignored.
 func OpenFile(path string) (*Image, error) {
-	_, b, err := openFile(path, 0, true)
+	raw, err := vfs.OpenReadOnly(path)
 	if err != nil {
 		return nil, err
 	}
-	return &Image{Reader: b.reader(), base: b}, nil
-}
-
-// Size returns the bytes in the image, and those of them in use.
-func (i *Image) Size() (file, inUse int64) { return i.base.meta.size(), i.base.inUse }
-
-// Verify checks every page and entry.
-func (i *Image) Verify(ctx context.Context) error { return i.base.verify(ctx, pressing()) }
-
-// Close ends the use of the image and of all bytes read from it.
-func (i *Image) Close() error {
-	i.base.release()
-	i.base.file.pinned.Wait()
-	return i.base.file.db.Close()
+	b, err := newFile(raw, btree.NewCache(cacheSize()), btree.Open)
+	if err == nil {
+		return &Image{b.reader(), btree.Format, b.snapshot.Verify, func() error {
+			b.release()
+			return b.file.close()
+		}}, nil
+	} else if !errors.Is(err, btree.ErrOtherFormat) {
+		return nil, err
+	}
+	old, err := format2.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Image{oldReader{old}, format2.Format, old.Verify, old.Close}, nil
 }

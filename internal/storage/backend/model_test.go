@@ -46,7 +46,7 @@ func (m *modelRun) randomKey() []byte {
 func (m *modelRun) randomValue() []byte {
 	size := []int{0, 10, 300, 300, 300, 2000}[m.rng.IntN(6)]
 	if m.rng.IntN(200) == 0 {
-		size = 5 * pageSize
+		size = 80 << 10
 	}
 	return bytes.Repeat([]byte{byte(m.rng.Uint32())}, size)
 }
@@ -61,16 +61,13 @@ func (m *modelRun) write(r *replica) {
 			r.flush()
 		case 1: // a range delete, from inside its scan
 			check(m.t, batch.Scan(modelBucket(b), key, m.randomKey(), func(key, _ []byte) bool {
-				batch.Delete(modelBucket(b), bytes.Clone(key))
-				delete(m.state[b], string(key))
+				m.set(batch, b, key, nil)
 				return true
 			}))
 		case 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20:
-			batch.Delete(modelBucket(b), key)
-			delete(m.state[b], string(key))
+			m.set(batch, b, key, nil)
 		default:
-			m.state[b][string(key)] = m.randomValue()
-			batch.Put(modelBucket(b), key, m.state[b][string(key)])
+			m.set(batch, b, key, m.randomValue())
 		}
 	}
 	batch.SetMark(Mark{Index: batch.Mark().Index + 1})
@@ -78,8 +75,17 @@ func (m *modelRun) write(r *replica) {
 	batch.Publish()
 }
 
-// compare tries some point reads, and a scan of each bucket.
-func (m *modelRun) compare(r Reader, want model) {
+// set puts a value, whose weight is its length, or deletes a key.
+func (m *modelRun) set(batch *Batch, b int, key, value []byte) {
+	batch.PutWeighted(modelBucket(b), key, value, uint32(len(value)), len(m.state[b][string(key)]) > 0)
+	if m.state[b][string(key)] = value; value == nil {
+		batch.Delete(modelBucket(b), key)
+		delete(m.state[b], string(key))
+	}
+}
+
+// compare tries some point reads, and a count and a scan of each bucket.
+func (m *modelRun) compare(r Counter, want model) {
 	m.t.Helper()
 	for b := range want {
 		for range 20 {
@@ -97,6 +103,11 @@ func (m *modelRun) compare(r Reader, want model) {
 		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(want[b])), func(key string) bool {
 			return key < string(from) || (to != nil && key >= string(to))
 		})
+		count, err := r.Count(modelBucket(b), from, to)
+		check(m.t, err)
+		if weighted := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return len(want[b][key]) == 0 }); count != int64(len(weighted)) {
+			m.t.Fatalf("the count is %d, want %d", count, len(weighted))
+		}
 		check(m.t, r.Scan(modelBucket(b), from, to, func(key, value []byte) bool {
 			if len(keys) == 0 || keys[0] != string(key) || !bytes.Equal(value, want[b][keys[0]]) {
 				m.t.Fatalf("the scan gave key %.4s, which is not the model's next entry", key)
@@ -164,7 +175,7 @@ func TestBackendMatchesAModel(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &modelRun{
-				replica: newReplica(t, func(l *limits) { l.flushBytes, l.copyBytes, l.minSaved = 200<<10, 256<<10, 1 }),
+				replica: newReplica(t, func(l *limits) { l.flushBytes = 200 << 10 }),
 				rng:     rand.New(rand.NewPCG(seed, 0)), state: model{}.clone(), pinned: map[*View]model{},
 			}
 			defer m.releaseViews()
@@ -184,7 +195,7 @@ func TestBackendMatchesAModel(t *testing.T) {
 // race detector this is the test of the package's locking.
 func TestConcurrentReadsEachSeeOneState(t *testing.T) {
 	r := newReplica(t, func(l *limits) {
-		l.flushEvery, l.scrubEvery, l.sweepBytes, l.sweepLeaves = time.Millisecond, time.Millisecond, 64<<10, 2
+		l.flushEvery, l.scrubEvery, l.sweepBytes = time.Millisecond, time.Millisecond, 64<<10
 	})
 	stop := make(chan struct{})
 	var others sync.WaitGroup

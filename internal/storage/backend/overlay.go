@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -14,9 +13,13 @@ import (
 // entryOverhead is about what an entry costs in memory beyond its own bytes.
 const entryOverhead = 96
 
-// A change sets a key, or deletes it if value is nil. Any capacity beyond the
-// value's length is the flusher's, for the checksum.
-type change struct{ key, value []byte }
+// A change sets a key, or deletes it if value is nil.
+type change struct {
+	key, value []byte
+	weight     uint32
+	// gained is how many more entries have a weight with this change than without the overlay: -1, 0 or 1.
+	gained int8
+}
 
 type changeTree = btree.BTreeG[change]
 
@@ -29,7 +32,7 @@ func newChangeTree() *changeTree {
 // An overlay holds changes that are not in the file. It is written by one
 // goroutine, and never again once it has been shared.
 type overlay struct {
-	trees   [callerBuckets]*changeTree
+	trees   [buckets]*changeTree
 	private uint16 // a bit for each tree that is no longer shared with the parent
 	bytes   int
 	filter  *filter // nil while there are no changes
@@ -54,7 +57,7 @@ var noChanges = &overlay{}
 func (o *overlay) fork() *overlay { return &overlay{trees: o.trees, bytes: o.bytes, filter: o.filter} }
 
 func (o *overlay) set(b Bucket, c change) {
-	if len(c.key) == 0 || len(c.key) > MaxKeySize {
+	if len(c.key) == 0 || len(c.key) > MaxKeySize || b == Records && len(c.key) != RecordKeySize {
 		panic(fmt.Sprintf("backend: a key of %d bytes", len(c.key)))
 	}
 	if o.private&(1<<b) == 0 {
@@ -72,6 +75,9 @@ func (o *overlay) set(b Bucket, c change) {
 	word.Or(mask)
 	if old, replaced := o.trees[b].Set(c); replaced {
 		o.bytes += len(c.value) - len(old.value)
+		if c.gained += old.gained; old.gained != 0 {
+			o.trees[b].Set(c)
+		}
 	} else {
 		o.bytes += len(c.key) + len(c.value) + entryOverhead
 	}
@@ -107,15 +113,19 @@ func put(key, value []byte) change {
 	if value == nil {
 		value = []byte{}
 	}
-	return change{key, slices.Clip(value)}
+	return change{key: key, value: slices.Clip(value)}
 }
 
-// len returns the number of changes.
-func (o *overlay) len() (n int) {
-	for _, t := range o.trees {
-		if t != nil {
-			n += t.Len()
-		}
+// gained returns how many more entries in [from, to) have a weight with the overlay than without.
+func (o *overlay) gained(b Bucket, from, to []byte) (n int64) {
+	if o.trees[b] != nil {
+		o.trees[b].Ascend(change{key: from}, func(c change) bool {
+			within := to == nil || bytes.Compare(c.key, to) < 0
+			if within {
+				n += int64(c.gained)
+			}
+			return within
+		})
 	}
 	return n
 }
@@ -126,19 +136,4 @@ func (o *overlay) list(b Bucket) []change {
 		return nil
 	}
 	return o.trees[b].Items()
-}
-
-// all yields every change, by bucket and then by key.
-func (o *overlay) all() iter.Seq2[Bucket, change] {
-	return func(yield func(Bucket, change) bool) {
-		more := true
-		for b, t := range o.trees {
-			if t != nil && more {
-				t.Scan(func(c change) bool {
-					more = yield(Bucket(b), c)
-					return more
-				})
-			}
-		}
-	}
 }

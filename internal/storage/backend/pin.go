@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/bbolt"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
 // ErrPinExpired ends a read or a checkpoint that has held an old state for too
@@ -17,15 +17,15 @@ var ErrPinExpired = errors.New("the read took too long: the state that it began 
 // each hold megabytes of overlay.
 const maxPinned = 16
 
-// A base is one commit of a file, kept readable by an open read transaction:
-// bbolt reuses none of its pages. All views of that commit share it.
+// A base is one commit of a file, whose extents are not reused while it is
+// pinned. All views of that commit share it.
 type base struct {
-	tree
-	file  *file
-	tx    *bbolt.Tx
-	inUse int64 // bytes in pages that are not free
-	held  int64 // bytes in free pages that older commits' readers may still need
-	refs  atomic.Int64
+	file     *file
+	snapshot *btree.Snapshot
+	mark     Mark
+	usage    btree.Usage
+	number   uint64 // counts the file's commits
+	refs     atomic.Int64
 
 	// A base that was superseded but stays pinned makes the file grow, or keeps
 	// a retired file on disk. Past a limit it expires.
@@ -41,14 +41,10 @@ type base struct {
 func (b *base) retain() { b.refs.Add(1) }
 
 func (b *base) release() {
-	if b.refs.Add(-1) == 0 {
-		// Rollback takes a lock that bbolt holds while writing a meta page.
-		go b.close()
+	if b.refs.Add(-1) != 0 {
+		return
 	}
-}
-
-func (b *base) close() {
-	_ = b.tx.Rollback() // fails only if called twice
+	b.snapshot.Release()
 	b.file.mu.Lock()
 	delete(b.file.bases, b)
 	if b.timeout != nil {
@@ -76,9 +72,13 @@ func (b *base) expireIfIdle(limit time.Duration) {
 
 // limitPins starts the clock on every base but the newest, which may be nil,
 // and expires those that cost too much disk or memory.
+//
+// One pin can hold no more than its file's length, and may. Beyond that the
+// oldest goes, and the others wait to see what that frees.
 func (f *file) limitPins(newest *base, l limits) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	oldest := newest
 	for b := range f.bases {
 		if b == newest {
 			continue
@@ -86,24 +86,16 @@ func (f *file) limitPins(newest *base, l limits) {
 		if b.timeout == nil {
 			b.timeout, b.superseded = time.AfterFunc(l.pinTime, func() { b.expireIfIdle(l.pinTime) }), time.Now()
 		}
-		grown := newest != nil && newest.meta.size()-b.meta.size() > max(l.pinGrowth, b.inUse)
-		crowded := len(f.bases) > maxPinned && time.Since(b.superseded) >= l.crowdedPinTime && b.checkpoints.Load() == 0
-		if grown || crowded {
+		if len(f.bases) > maxPinned && time.Since(b.superseded) >= l.crowdedPinTime && b.checkpoints.Load() == 0 {
 			b.expire()
 		}
-	}
-}
-
-// checkpointed reports whether a Checkpoint pins any commit of the file.
-func (f *file) checkpointed() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for b := range f.bases {
-		if b.checkpoints.Load() > 0 {
-			return true
+		if oldest != nil && b.number < oldest.number {
+			oldest = b
 		}
 	}
-	return false
+	if oldest != newest && newest.usage.Pinned > max(l.pinnedBytes, oldest.usage.File) {
+		oldest.expire()
+	}
 }
 
 // expirePins expires every base.
@@ -117,5 +109,5 @@ func (f *file) expirePins() {
 
 // reader reads the commit alone.
 func (b *base) reader() Reader {
-	return &layers{upper: noChanges, lower: noChanges, base: b, mark: b.header.Mark}
+	return &layers{upper: noChanges, lower: noChanges, base: b, mark: b.mark}
 }

@@ -2,25 +2,34 @@ package backend
 
 import (
 	"bytes"
-	"runtime/debug"
-	"slices"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
-// A Reader reads one state. The bytes that it returns must not be changed, and
-// are valid until the reader is released or published.
+// A Reader reads one state. The bytes that it returns must not be changed. They
+// outlive the reader, except where a method says otherwise.
 type Reader interface {
 	Mark() Mark
 	// Get returns a key's value, or nil if it is absent. An empty value is not nil.
 	Get(b Bucket, key []byte) ([]byte, error)
+	// Record is Get for the bucket Records. It may use room's memory, which saves an allocation.
+	Record(key, room []byte) ([]byte, error)
 	// Scan visits the keys in [from, to) in ascending order, until visit returns
 	// false. A nil to means no end. If visit writes to the reader, the scan may
-	// or may not see what it writes ahead of itself.
+	// or may not see what it writes ahead of itself. The keys and values of
+	// Records are valid only during their visit.
 	Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) error
 }
 
-// layers is the Reader behind views, batches and sweeps: two overlays on one
+// A Counter is a Reader that can count without reading what it counts.
+type Counter interface {
+	Reader
+	// Count returns how many entries in [from, to) have a weight; see Batch.PutWeighted.
+	Count(b Bucket, from, to []byte) (int64, error)
+}
+
+// layers is the Counter behind views, batches and sweeps: two overlays on one
 // commit of a file.
 type layers struct {
 	upper, lower *overlay
@@ -34,22 +43,36 @@ type layers struct {
 func (l *layers) Mark() Mark { return l.mark }
 
 // Get implements Reader.
-func (l *layers) Get(b Bucket, key []byte) (value []byte, err error) {
+func (l *layers) Get(b Bucket, key []byte) ([]byte, error) { return l.get(b, key, nil) }
+
+// Record implements Reader.
+func (l *layers) Record(key, room []byte) ([]byte, error) { return l.get(Records, key, room) }
+
+func (l *layers) get(b Bucket, key, room []byte) (value []byte, err error) {
 	if l.expired() {
 		return nil, ErrPinExpired
 	}
 	if c, ok := l.upper.get(b, key); ok {
-		return slices.Clip(c.value), nil
+		return c.value, nil
 	}
 	if c, ok := l.lower.get(b, key); ok {
-		return slices.Clip(c.value), nil
+		return c.value, nil
 	}
-	defer l.base.file.report(&err)
-	defer catchDamage(&err, debug.SetPanicOnFault(true))
-	if value, _ = l.base.get(b.deferred(), key); value == nil {
-		value, _ = l.base.get(b, key)
+	if b == Records {
+		value, err = l.base.snapshot.Record(recordID(key), room)
+	} else {
+		value, _, err = l.base.snapshot.Get(int(b), key)
 	}
-	return value, nil
+	return value, l.base.file.report(err)
+}
+
+// Count implements Counter.
+func (l *layers) Count(b Bucket, from, to []byte) (int64, error) {
+	if l.expired() {
+		return 0, ErrPinExpired
+	}
+	stored, err := l.base.snapshot.Totals(int(b), from, to)
+	return stored.Count + l.lower.gained(b, from, to) + l.upper.gained(b, from, to), l.base.file.report(err)
 }
 
 // Scan implements Reader.
@@ -57,42 +80,65 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 	if l.expired() {
 		return ErrPinExpired
 	}
-	defer l.base.file.report(&err)
-	defer catchDamage(&err, debug.SetPanicOnFault(true))
-	upper, lower := l.upper.seek(b, from, true), l.lower.seek(b, from, true)
-	stored := cursor{tree: &l.base.tree, bucket: b}
-	deferred := cursor{tree: &l.base.tree, bucket: b.deferred()}
-	stored.seek(from)
-	deferred.seek(from)
-	turn := cores.Turn{Rank: cores.Deferrable}
+	m := merger{
+		layers: l, bucket: b, to: to, visit: visit, turn: cores.Turn{Rank: cores.Deferrable},
+		nextUpper: l.upper.seek(b, from, true), nextLower: l.lower.seek(b, from, true),
+	}
 	if !l.mortal { // the applier's
-		turn.Rank = cores.Upkeep
+		m.turn.Rank = cores.Upkeep
 	}
-	for ; !l.expired(); turn.Step() {
-		c := earlier(earlier(upper, lower), earlier(change{deferred.key, deferred.value}, change{stored.key, stored.value}))
-		if c.key == nil || (to != nil && bytes.Compare(c.key, to) >= 0) {
-			return nil
-		}
-		if c.value != nil && !visit(c.key, slices.Clip(c.value)) {
-			return nil
-		}
-		if bytes.Equal(upper.key, c.key) {
-			upper = l.upper.seek(b, c.key, false)
-		}
-		if bytes.Equal(lower.key, c.key) {
-			lower = l.lower.seek(b, c.key, false)
-		}
-		if bytes.Equal(deferred.key, c.key) {
-			deferred.next()
-		}
-		if bytes.Equal(stored.key, c.key) {
-			stored.next()
-		}
+	if b == Records {
+		key := make([]byte, 0, RecordKeySize)
+		err = l.base.snapshot.ScanRecords(recordID(from), func(id btree.ID, value []byte) bool { return m.reach(appendRecordKey(key, id), value) })
+	} else {
+		err = l.base.snapshot.Scan(int(b), from, to, m.reach)
 	}
-	return ErrPinExpired
+	if err != nil {
+		return l.base.file.report(err)
+	}
+	if !m.done {
+		m.reach(nil, nil)
+	}
+	return m.err
 }
 
 func (l *layers) expired() bool { return l.mortal && l.base.expired.Load() }
+
+// A merger puts the overlays' changes between the stored entries of a scan.
+type merger struct {
+	*layers
+	bucket               Bucket
+	to                   []byte
+	visit                func(key, value []byte) bool
+	nextUpper, nextLower change
+	turn                 cores.Turn
+	done                 bool
+	err                  error
+}
+
+// reach visits the changes up to a stored entry, and then that unless it is hidden.
+// A nil key is after all changes. It reports whether the scan goes on.
+func (m *merger) reach(key, value []byte) bool {
+	for {
+		if m.turn.Step(); m.expired() {
+			m.err = ErrPinExpired
+		}
+		c := earlier(earlier(m.nextUpper, m.nextLower), change{key: key, value: value})
+		m.done = m.err != nil || c.key == nil || m.to != nil && bytes.Compare(c.key, m.to) >= 0 || c.value != nil && !m.visit(c.key, c.value)
+		if m.done {
+			return false
+		}
+		if bytes.Equal(m.nextUpper.key, c.key) {
+			m.nextUpper = m.upper.seek(m.bucket, c.key, false)
+		}
+		if bytes.Equal(m.nextLower.key, c.key) {
+			m.nextLower = m.lower.seek(m.bucket, c.key, false)
+		}
+		if bytes.Equal(key, c.key) {
+			return true
+		}
+	}
+}
 
 // earlier returns the change with the lower key, and on a tie the newer one.
 // A nil key comes last.

@@ -7,6 +7,24 @@ import (
 	"time"
 )
 
+func TestPointReadsAllocateNothing(t *testing.T) {
+	r := newReplica(t)
+	r.applyTo(5000)
+	r.flush()
+	r.applyTo(5050)
+	keys, room := [][]byte{revisionKey(10), revisionKey(5010), revisionKey(9999)}, make([]byte, 1024)
+	if n := testing.AllocsPerRun(1000, func() {
+		v := r.Pin()
+		defer v.Release()
+		for _, key := range keys {
+			_, err := v.Record(key, room)
+			check(t, err)
+		}
+	}); n != 0 {
+		t.Fatalf("%v allocations", n)
+	}
+}
+
 // Go's own preemption would come after 500 of these entries, and a slower machine only lowers the count.
 func TestALongScanLetsOtherWorkRun(t *testing.T) {
 	const entries, eachTakes, most = 1000, 20 * time.Microsecond, 250

@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// The flusher has two kinds of work: flushes, about once a second, and steps of
-// compaction or defragmentation in between. A step leaves the waiting changes
-// alone, as several small flushes write far more pages than one large one.
-
 // quietAfter is how long after the last write background work stops resting.
 const quietAfter = 50 * time.Millisecond
 
@@ -25,45 +21,42 @@ func staggered[T int | time.Duration](g *generation, limit T) T {
 	return T(float64(limit) * float64(g.flushPercent.Load()) / 100)
 }
 
-// rest waits until the flusher has work, and reports whether that is a flush.
-// It scrubs meanwhile. An idle flusher has no other timer running.
+// flushPeriod is longer for a larger file, where each commit rewrites more of the
+// index and a longer manifest. A restart replays that much of the log.
+func (g *generation) flushPeriod() time.Duration {
+	const smallFile, longest = 256 << 20, 4
+	return g.handle.limits.flushEvery * time.Duration(min(max(g.base.usage.Live/smallFile, 1), longest))
+}
+
+// rest waits until the flusher has work, and reports whether that is a flush or
+// only cleaning. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) (flush bool) {
-	var stepDue <-chan time.Time
-	if (g.sweeping && !g.postponed) || g.defrag != nil {
-		stepDue = time.After(max(g.pauseAfter(worked), time.Until(g.nextStep)))
-	} else if g.postponed || g.spared {
-		g.planFlush()
+	var commitDue, cleaningDue <-chan time.Time
+	if g.sweeping || g.cleaning.Commit {
+		commitDue = time.After(g.pauseAfter(worked))
+	}
+	if g.cleaning.More && !g.cleaning.Commit {
+		cleaningDue = time.After(time.Until(g.nextCleaning))
 	}
 	for {
 		select {
 		case <-g.dirty:
-			g.planFlush()
-			continue
-		case <-g.scrubDue:
-			if g.scrub() != nil { // it has been reported
-				return false
+			if g.flushDue == nil {
+				g.flushDue = time.After(staggered(g, g.flushPeriod()))
 			}
-			g.scrubDue = time.After(g.handle.limits.scrubEvery)
 			continue
-		case <-stepDue:
+		case <-cleaningDue:
 			return false
+		case <-commitDue:
 		case <-g.flushDue:
 		case <-g.urgent:
 		case <-g.life.Done():
 		}
-		g.flushDue = nil
-		g.drawNextFlush()
 		return true
 	}
 }
 
-func (g *generation) planFlush() {
-	if g.flushDue == nil {
-		g.flushDue = time.After(staggered(g, g.handle.limits.flushEvery))
-	}
-}
-
-// pauseAfter keeps steps to half of the flusher's time while writes arrive.
+// pauseAfter keeps work that has no deadline to half of the flusher's time while writes arrive.
 func (g *generation) pauseAfter(worked time.Duration) time.Duration {
 	if index := g.handle.view.Load().mark.Index; index != g.lastIndex {
 		g.lastIndex, g.lastChange = index, time.Now()
@@ -71,5 +64,5 @@ func (g *generation) pauseAfter(worked time.Duration) time.Duration {
 	if time.Since(g.lastChange) > quietAfter {
 		return 0
 	}
-	return min(worked, g.handle.limits.flushEvery)
+	return min(worked, longestCleaningPause)
 }

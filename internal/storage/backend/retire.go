@@ -3,7 +3,6 @@ package backend
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,17 +10,15 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// Unmapping a large file at once blocks the process's other mmap calls for half
-// a second, and freeing its blocks at once delays the log's syncs. Both are
-// done in steps.
+// Freeing a large file's blocks at once delays the log's syncs, so it is done in steps.
 const (
 	retireStep  = 32 << 20
 	retirePause = 5 * time.Millisecond
 )
 
 // retire deletes a replaced generation's file, once its readers have left.
-func (h *Handle) retire(f *file, index uint64) {
-	began, size := time.Now(), f.size()
+func (h *Handle) retire(f *file, index uint64, size int64) {
+	began := time.Now()
 	f.limitPins(nil, h.limits)
 	err := h.closeFile(f)
 	if err != nil {
@@ -31,13 +28,16 @@ func (h *Handle) retire(f *file, index uint64) {
 	h.logStep("retire", index, size, time.Since(began))
 }
 
-// discard closes a file that never became live. It is deleted, unless it has a
-// generation's name and might be the newest: the next Open decides about that.
-func (h *Handle) discard(f *file) {
+// drop releases the last commit of a file that never became live, and closes the
+// file. It is deleted, unless it has a generation's name and might be the newest:
+// the next Open decides about that.
+func (h *Handle) drop(last *base) {
+	last.release()
+	f := last.file
 	if err := h.closeFile(f); err != nil {
 		h.opts.Logger.Warn("could not close a discarded file", "error", err)
 	}
-	if filepath.Ext(f.path) == ".tmp" || h.stopped() == nil && h.view.Load().generation.file.number > f.number {
+	if live := h.view.Load(); f.number == 0 || live != nil && h.stopped() == nil && live.generation.file.number > f.number {
 		h.remove(f.path)
 	}
 }
@@ -49,31 +49,16 @@ func (h *Handle) track(f *file) {
 	h.files[f] = struct{}{}
 }
 
-// closeFile waits for a file's last pin, then unmaps and closes it.
+// closeFile waits for a file's last pin, and closes it.
 func (h *Handle) closeFile(f *file) error {
-	f.pinned.Wait()
-	for part := f.mapped[:f.size()]; len(part) > 0; {
-		step := min(len(part), retireStep)
-		_ = unix.Madvise(part[:step], unix.MADV_DONTNEED) // at worst, Close does it
-		part = part[step:]
-	}
-	err := f.db.Close()
+	err := f.close()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.files, f)
 	return err
 }
 
-// size returns the file's length, or zero if that is unknown.
-func (f *file) size() int64 {
-	info, err := f.raw.Stat()
-	if err != nil {
-		return 0
-	}
-	return info.Size()
-}
-
-// remove deletes a file that is not mapped. What an error leaves behind goes at
+// remove deletes a file that is closed. What an error leaves behind goes at
 // the next Open.
 func (h *Handle) remove(path string) {
 	if h.abandoned.Load() {

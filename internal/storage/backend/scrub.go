@@ -1,33 +1,40 @@
 package backend
 
-// The scrub reads the live file over and over, so that damage to entries that
-// nobody reads is found while other replicas still have them. It also adds up
-// their checksums, which finds a lost write within two passes.
-//
-// The flusher takes its steps, each on the newest commit, so it pins nothing.
+import (
+	"time"
 
-// scrubStep, with limits.scrubEvery, reads 8 GB in about an hour and costs a
-// fifth of a percent of a core.
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// scrubStep, with limits.scrubEvery, reads 8 GB in about an hour.
 const scrubStep = 8 << 20
 
-// A partialDigest is the sum of the checksums of the entries before a position.
-// Each commit corrects it for the entries that it changes there.
-type partialDigest struct {
-	before position
-	sum    uint64
-}
-
-// scrub takes one step.
-func (g *generation) scrub() (err error) {
-	defer g.file.report(&err)
-	done := &g.file.scrubbed
-	done.before, err = g.base.readFrom(done.before, g.handle.limits.scrubBytes, func(c *cursor) { done.sum += uint64(c.sum) })
-	if err != nil || !done.before.atEnd() {
-		return err
+// scrub reads the generation's file over and over, so that damage to what nobody
+// reads is found while other replicas still have it. Each step is on the newest
+// commit, so it pins nothing for long.
+//
+// The first pass over a file that was found on disk makes no pauses. That file
+// may have been damaged while the replica was down, and may not be in memory.
+func (g *generation) scrub() {
+	h, warming, began := g.handle, &g.file.device.warming, time.Now()
+	var at btree.Scrub
+	for turn := (cores.Turn{Rank: cores.Deferrable}); warming.Load() || wait.Sleep(g.life, h.limits.scrubEvery); turn.Stride() {
+		b, err := h.pinFile()
+		if err != nil {
+			return
+		}
+		ended := false
+		if b.file == g.file {
+			ended, err = b.snapshot.Scrub(&at, h.limits.scrubBytes)
+		}
+		b.release()
+		if g.file.report(err) != nil || g.ended() {
+			return
+		}
+		if ended && warming.Swap(false) {
+			h.opts.Logger.Info("checked the state file", "bytes", b.usage.File, "duration", time.Since(began))
+		}
 	}
-	if done.sum != g.base.header.Digest {
-		return errWrongDigest
-	}
-	*done = partialDigest{}
-	return nil
 }

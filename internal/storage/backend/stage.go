@@ -4,19 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/format2"
 	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// stagePiece bounds one write. Larger ones make the kernel cache the file in
-	// larger units, each of which a later flush of one page would dirty whole.
-	stagePiece = 64 << 10
-	// writeBackStep is how much is sent to the disk at once. At most two steps
-	// are ever ahead of a sync of a log.
-	writeBackStep = 2 << 20
-)
+// writeBackStep is how much is sent to the disk at once. At most two steps are
+// ever ahead of a sync of a log.
+const writeBackStep = 2 << 20
 
 // Staging is a snapshot file that is being received. It ends with Finish or
 // Discard, before the Handle is closed.
@@ -27,10 +26,11 @@ type Staging struct {
 	size   int64
 	began  time.Time
 
-	offset  int64  // of the next byte
-	unsent  int64  // bytes written since the last write-back began
-	sending extent // the write-back in progress
-	pacer   pacer
+	offset int64 // of the next byte
+	unsent int64 // bytes written since the last write-back began
+	behind writeBehind
+	pacer  pacer
+	check  *arrivalCheck
 }
 
 // Stage begins to receive a file of the given size. If the disk has no room for
@@ -40,7 +40,7 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 		return nil, err
 	}
 	if size <= 0 {
-		return nil, damaged("a snapshot of %d bytes", size).error
+		return nil, damaged("a snapshot of %d bytes", size)
 	}
 	if err := h.checkRoom(size); err != nil {
 		return nil, err
@@ -51,84 +51,75 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 		h.remove(s.path)
 		return nil, err
 	}
+	s.check = startArrivalCheck(s.file)
 	return s, nil
 }
 
 // Write appends to the file. It goes a little slower than the disk could.
 func (s *Staging) Write(p []byte) (written int, err error) {
 	if int64(len(p)) > s.size-s.offset {
-		return 0, damaged("the snapshot is longer than the %d bytes announced", s.size).error
+		return 0, damaged("the snapshot is longer than the %d bytes announced", s.size)
 	}
 	for written < len(p) {
-		piece := p[written:min(len(p), written+stagePiece)]
+		piece := p[written:min(len(p), written+writeBackStep)]
 		if err := s.file.WriteAt(stepStageWrite, piece, s.offset); err != nil {
 			return written, err
 		}
 		written += len(piece)
 		s.offset += int64(len(piece))
 		if s.unsent += int64(len(piece)); s.unsent >= writeBackStep {
-			began := time.Since(s.began)
-			if err := vfs.Do(stepStageWriteBack, s.writeBack); err != nil {
+			if err := s.writeBack(); err != nil {
 				return written, err
 			}
-			time.Sleep(s.pacer.pause(began, time.Since(s.began)))
 		}
 	}
 	return written, nil
 }
 
-// Skip leaves n bytes of zeros, for pages that are free.
+// Skip leaves n bytes of zeros, for the free pages of a file of format 2.
 func (s *Staging) Skip(n int64) error {
 	if n < 0 || n > s.size-s.offset {
-		return damaged("the snapshot is longer than the %d bytes announced", s.size).error
+		return damaged("the snapshot is longer than the %d bytes announced", s.size)
 	}
 	s.offset += n
 	return nil
 }
 
-// writeBack starts the new bytes on their way, and waits for the ones before.
+// writeBack has the new bytes checked, and starts them on their way to the disk.
 func (s *Staging) writeBack() error {
-	fd, before := s.file.Fd(), s.sending
-	start := before.Offset + before.Size
-	s.sending, s.unsent = extent{start, s.offset - start}, 0
-	err := vfs.StartWriteBack(fd, s.sending.Offset, s.sending.Size)
-	if err == nil && before.Size > 0 {
-		err = vfs.AwaitWriteBack(fd, before.Offset, before.Size)
+	if err := s.check.extend(s.offset); err != nil {
+		return err
 	}
+	began, start := time.Since(s.began), s.behind.offset+s.behind.size
+	s.unsent = 0
+	err := vfs.Do(stepStageWriteBack, func() error { return s.behind.send(s.file, start, s.offset-start) })
+	time.Sleep(s.pacer.pause(began, time.Since(s.began)))
 	return err
 }
 
-// Finish syncs the file, opens it and verifies every page and entry, which
-// also leaves it warm. On an error the file is discarded.
+// Finish syncs the file, opens it and checks what has not been checked yet. A file
+// of format 2 is converted. On an error the file is discarded.
 func (s *Staging) Finish(ctx context.Context) (*Staged, error) {
 	h := s.handle
+	defer s.Discard()
 	if err := s.sync(); err != nil {
-		s.Discard()
 		return nil, err
 	}
-	f, b, err := openFile(s.path, h.mapSize(), false)
-	if err != nil {
-		s.Discard()
-		return nil, fmt.Errorf("open the snapshot: %w", err)
-	}
-	_ = s.file.Close() // synced above
-	s.file = nil
-	h.track(f)
-
 	received := time.Now()
-	staged := &Staged{handle: h, base: b}
-	err = b.verify(ctx, pressing())
-	staged.event = Event{
-		Kind: Installed, Index: b.header.Mark.Index, Bytes: b.meta.size(),
-		Build: received.Sub(s.began), Verify: time.Since(received),
+	b, err := s.open(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("verify the snapshot: %w", err)
 	}
+	staged := &Staged{handle: h, base: b, event: Event{
+		Kind: Installed, Index: b.mark.Index, Bytes: b.usage.File, Build: received.Sub(s.began), Verify: time.Since(received),
+	}}
 	h.mu.Lock()
 	h.staged[staged] = struct{}{}
-	err = errors.Join(err, h.err)
+	err = h.err
 	h.mu.Unlock()
 	if err != nil {
 		staged.Discard()
-		return nil, fmt.Errorf("verify the snapshot: %w", err)
+		return nil, err
 	}
 	h.opts.Logger.Info("swap: stage", "index", staged.event.Index, "bytes", staged.event.Bytes,
 		"duration", time.Since(s.began), "verify", staged.event.Verify)
@@ -137,19 +128,92 @@ func (s *Staging) Finish(ctx context.Context) (*Staged, error) {
 
 func (s *Staging) sync() error {
 	if s.offset != s.size {
-		return damaged("the snapshot ends after %d of %d bytes", s.offset, s.size).error
+		return damaged("the snapshot ends after %d of %d bytes", s.offset, s.size)
 	}
 	if err := s.file.Truncate(stepStageExtend, s.size); err != nil { // it may end in skipped pages
+		return err
+	}
+	if err := s.check.extend(s.size); err != nil {
 		return err
 	}
 	return s.file.Sync(stepStageSync)
 }
 
+// open returns the checked file. It leaves to Discard whatever is no longer needed.
+func (s *Staging) open(ctx context.Context) (*base, error) {
+	h := s.handle
+	if err := s.check.stop(); err != nil {
+		return nil, err
+	}
+	b, err := h.openFile(s.path)
+	if errors.Is(err, btree.ErrOtherFormat) {
+		old, err := format2.Open(s.path)
+		if err != nil {
+			return nil, err
+		}
+		defer old.Close()
+		return h.convert(ctx, old)
+	} else if err != nil {
+		return nil, err
+	}
+	err = s.check.Finish(ctx, b.snapshot)
+	_ = s.file.Close() // it has been synced
+	if s.file = nil; err != nil {
+		h.drop(b)
+		return nil, err
+	}
+	return b, nil
+}
+
 // Discard deletes the file, in the background. After Finish it does nothing.
 func (s *Staging) Discard() {
 	if s.file != nil {
-		_ = s.file.Close() // its contents no longer matter
+		_ = s.check.stop() // its contents no longer matter
+		_ = s.file.Close()
 		s.file = nil
 		s.handle.workers.Go(func() { s.handle.remove(s.path) })
 	}
+}
+
+// An arrivalCheck reads back what has been written, on a goroutine of its own.
+type arrivalCheck struct {
+	*btree.Arrival
+	size     atomic.Int64
+	grown    wait.Signal
+	stopping atomic.Bool
+	done     chan struct{}
+	err      error // once done is closed
+}
+
+func startArrivalCheck(file *vfs.File) *arrivalCheck {
+	c := &arrivalCheck{Arrival: btree.NewArrival(file), grown: wait.NewSignal(), done: make(chan struct{})}
+	go func() {
+		defer close(c.done)
+		for last := false; !last && c.err == nil; {
+			<-c.grown
+			last = c.stopping.Load()
+			c.err = c.Check(c.size.Load())
+		}
+	}()
+	return c
+}
+
+// extend has the file checked up to a new size, and returns any damage that has been found so far.
+func (c *arrivalCheck) extend(size int64) error {
+	c.size.Store(size)
+	c.grown.Raise()
+	select {
+	case <-c.done:
+		return c.err
+	default:
+		return nil
+	}
+}
+
+// stop waits until the check has caught up.
+func (c *arrivalCheck) stop() error {
+	c.stopping.Store(true)
+	c.grown.Raise()
+	<-c.done
+	return c.err
 }

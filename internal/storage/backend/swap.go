@@ -30,10 +30,10 @@ type Staged struct {
 }
 
 // Mark returns the state that the file holds.
-func (s *Staged) Mark() Mark { return s.base.header.Mark }
+func (s *Staged) Mark() Mark { return s.base.mark }
 
 // Size returns the file's size in bytes.
-func (s *Staged) Size() int64 { return s.base.meta.size() }
+func (s *Staged) Size() int64 { return s.base.usage.File }
 
 // View reads the file, until Install or Discard.
 func (s *Staged) View() Reader { return s.base.reader() }
@@ -49,11 +49,13 @@ func (s *Staged) Commit() error {
 	if err != nil {
 		return err
 	}
-	if err := h.commitAs(s.base.file, number, stepInstallRename, stepInstallSyncDir); err != nil {
+	if unsure, err := h.commitAs(s.base.file, number, stepInstallRename, stepInstallSyncDir); err != nil {
+		if unsure { // a restart might find either generation, so neither may go on
+			h.fail(err)
+		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		s.committed = false
-		h.installs--
 		return err
 	}
 	s.event.Commit = time.Since(began)
@@ -61,8 +63,7 @@ func (s *Staged) Commit() error {
 	return nil
 }
 
-// takeNumber gives the file a generation number above all others, and keeps a
-// defragmented copy of the old file from taking a higher one.
+// takeNumber gives the file a generation number above all others.
 func (s *Staged) takeNumber() (uint64, error) {
 	h := s.handle
 	h.mu.Lock()
@@ -83,7 +84,6 @@ func (s *Staged) takeNumber() (uint64, error) {
 		return 0, fmt.Errorf("%w: index %d, against %d", ErrStale, s.Mark().Index, newest)
 	}
 	s.committed = true
-	h.installs++
 	h.lastNumber++
 	return h.lastNumber, nil
 }
@@ -107,10 +107,7 @@ func (h *Handle) Install(s *Staged) {
 			s.Mark().Index, old.mark.Index))
 	}
 	delete(h.staged, s)
-	h.installs--
-	g := h.startGeneration(s.base, noChanges, s.Mark())
-	g.lineage = old.generation.lineage + 1
-	g.replaying.Store(true)
+	h.startGeneration(s.base).replaying.Store(true)
 	h.mu.Unlock()
 
 	s.event.Publish = time.Since(began)
@@ -128,8 +125,7 @@ func (s *Staged) Discard() {
 	defer h.mu.Unlock()
 	if _, pending := h.staged[s]; pending {
 		delete(h.staged, s)
-		s.base.release()
-		h.workers.Go(func() { h.discard(s.base.file) })
+		h.workers.Go(func() { h.drop(s.base) })
 	}
 }
 

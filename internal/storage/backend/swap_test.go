@@ -71,7 +71,7 @@ func TestCompactionUnfinishedInTheSnapshotIsFinishedByTheReceiver(t *testing.T) 
 	donor := newReplica(t)
 	donor.applyTo(1000)
 	donor.flush()
-	awaitPause, _ := donor.pauseFlusher(func(s *Sweep) bool { return s.base.header.Mark.Floor == 900 })
+	awaitPause, _ := donor.pauseFlusher(func(s *Sweep) bool { return s.base.mark.Floor == 900 })
 	donor.compact(900)
 	donor.flush()
 	awaitPause()
@@ -80,13 +80,13 @@ func TestCompactionUnfinishedInTheSnapshotIsFinishedByTheReceiver(t *testing.T) 
 	r.expect(1000)
 }
 
-func TestDefragmentationCannotCommitAfterASnapshot(t *testing.T) {
+func TestDefragmentationAfterASnapshotsCommitPointLeavesItInForce(t *testing.T) {
 	r := newReplica(t)
 	r.applyTo(300)
 	staged := r.stage(snapshotAt(t, 1000, 0))
 	check(t, r.Defragment(patient(t))) // staging does not hold it up
 	check(t, staged.Commit())
-	expectError(t, "defragmenting the old file", r.Defragment(patient(t)), ErrSuperseded)
+	check(t, r.Defragment(patient(t))) // of the old file
 	r.afterCrash().expect(1000)
 
 	r.Install(staged)
@@ -94,34 +94,11 @@ func TestDefragmentationCannotCommitAfterASnapshot(t *testing.T) {
 	check(t, r.Defragment(patient(t)))
 	r.applyTo(1200)
 	r.awaitOneFile()
-	live, err := r.view.Load().base.file.raw.Stat()
-	check(t, err)
-	named, err := os.Stat(filepath.Join(r.dir, r.fileNames()[0]))
-	check(t, err)
-	if !os.SameFile(live, named) {
+	if named := filepath.Join(r.dir, r.fileNames()[0]); named != r.view.Load().base.file.path {
 		t.Fatal("the open file is not the one that a restart would find")
 	}
 	r.restart()
 	r.expect(1200)
-}
-
-func TestDefragmentationThatRenamesAfterASnapshotLosesToIt(t *testing.T) {
-	r := newBusyReplica(t)
-	// Take the flusher's last steps for it, with a whole swap between them.
-	number, ok := r.old.numberForCopy()
-	if !ok {
-		t.Fatal("the copy was refused a number before any snapshot")
-	}
-	r.install(r.stage(snapshotAt(t, 2000, 1150)))
-	check(t, r.commitAs(r.old.defrag.copy.file, number, stepDefragRename, stepDefragSyncDir))
-	if r.old.publishCopy() {
-		t.Fatal("a copy of the old file was published over the snapshot")
-	}
-	check(t, r.AwaitSwept(patient(t), 1150))
-	r.afterCrash().expect(2000)
-	r.awaitOldFlusher()
-	r.awaitOneFile()
-	r.expect(2000)
 }
 
 func TestSecondSnapshotLeavesTheFirstAlone(t *testing.T) {

@@ -26,8 +26,9 @@ type busyReplica struct {
 func newBusyReplica(t *testing.T) *busyReplica {
 	r := &busyReplica{replica: newReplica(t)}
 	r.applyTo(1000)
-	r.flush()
+	r.restart()
 	r.old = r.view.Load().generation
+	waittest.Until(t, "the file has been checked", func() bool { return !r.old.file.device.warming.Load() })
 
 	// Line up both jobs while the flusher is held, so that they start together.
 	awaitHold, release := r.pauseFlusher(func(*Sweep) bool { return true })
@@ -38,13 +39,13 @@ func newBusyReplica(t *testing.T) *busyReplica {
 	r.askForWork(0, 900)
 	r.compact(900) // second, or the defragmentation would wait for it
 	awaitPause, resume := r.pauseFlusher(func(s *Sweep) bool {
-		return r.old.defrag != nil && s.base.header.Mark.Floor == 900
+		return r.old.defrag != nil && s.base.mark.Floor == 900
 	})
 	release()
 	awaitPause()
 	r.resume = resume
-	if oldest := r.oldestRevision(); oldest <= 1 || oldest >= 900 || r.old.defrag.copied.atEnd() {
-		t.Fatalf("the jobs are not half done: oldest revision %d, copied to %v", oldest, r.old.defrag.copied)
+	if oldest := r.oldestRevision(); oldest <= 1 || oldest >= 900 || !r.old.file.engine.Purging() {
+		t.Fatalf("the jobs are not half done: the oldest revision is %d", oldest)
 	}
 
 	r.applyTo(1200)
@@ -86,12 +87,17 @@ func TestSwapLosesNoBatchToTheOldFile(t *testing.T) {
 	r.expect(1300)
 
 	// The old flusher goes on into its commit, where the disk is slow.
-	slowDisk, err := r.old.file.db.Begin(true)
-	check(t, err)
-	finishCommit := sync.OnceFunc(func() { check(t, slowDisk.Rollback()) })
+	syncing, synced := make(chan struct{}), make(chan struct{})
+	finishCommit := sync.OnceFunc(func() { close(synced) })
 	defer finishCommit()
+	r.beforeSync.Store(new(func() error {
+		r.beforeSync.Store(nil)
+		close(syncing)
+		<-synced
+		return nil
+	}))
 	r.resume()
-	awaitGoroutineIn(t, "bbolt.(*DB).beginRWTx")
+	receive(t, "the old file's sync", syncing)
 
 	r.Install(staged)
 	r.expect(2000)
@@ -184,7 +190,6 @@ func TestSwapUnderScansStallsNoReadAndCopiesNothing(t *testing.T) {
 			r.expect(2000)
 			r.resume()
 			expectError(t, "the defragmentation", receive(t, "the old flusher", r.defragmentations[0]), ErrSuperseded)
-			waittest.Until(t, "the defragmented copy is gone", func() bool { return len(r.fileNames()) <= 2 })
 		}
 		return true
 	}))

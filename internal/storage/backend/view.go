@@ -57,7 +57,7 @@ func (v *View) Expired() <-chan struct{} { return v.base.life.Done() }
 // publish replaces the published view. The caller holds h.mu.
 func (h *Handle) publish(g *generation, l layers) {
 	old := h.view.Swap(newView(g, l))
-	if full := l.upper.bytes >= g.overlayLimit() || !h.Checked(); full && h.room == alwaysRoom {
+	if full := l.upper.bytes >= g.overlayLimit(); full && h.room == alwaysRoom {
 		h.room = make(chan struct{})
 	} else if !full && h.room != alwaysRoom {
 		close(h.room)
@@ -82,7 +82,7 @@ func (g *generation) overlayLimit() int {
 // read. The caller holds h.mu.
 func (h *Handle) publishExpired() {
 	v := h.view.Load()
-	gone := &base{tree: tree{meta: v.base.meta, header: v.base.header}, life: h.life}
+	gone := &base{mark: v.base.mark, usage: v.base.usage, life: h.life}
 	gone.expired.Store(true)
 	h.publish(v.generation, layers{upper: noChanges, lower: noChanges, base: gone, mark: v.mark})
 }

@@ -2,7 +2,7 @@
 // a data directory.
 //
 // Both kinds of file have one outer form, which is what `etcdctl snapshot save`
-// expects: a bbolt image, whose length is a multiple of 512, and then its SHA-256.
+// expects: an image, whose length is a multiple of 512, and then its SHA-256.
 //
 // Invariants:
 //

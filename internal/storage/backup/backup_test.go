@@ -23,9 +23,9 @@ import (
 )
 
 // The files in testdata hold the same history, whose survey is survey.txt. The
-// external tests made them: etcd-* with those releases of etcd, and swapline-1
-// from the first version of our own format. Never replace one; add another.
-var samples = []string{"etcd-3.5.21", "etcd-3.6.4", "etcd-3.7.4", "swapline-1"}
+// external tests made them: etcd-* with those releases of etcd, and swapline-2
+// with our own format 2. Never replace one; add another.
+var samples = []string{"etcd-3.5.21", "etcd-3.6.4", "etcd-3.7.4", "swapline-2"}
 
 func sample(t *testing.T, name string) []byte {
 	packed, err := os.ReadFile(filepath.Join("testdata", name+".db.gz"))
@@ -173,7 +173,7 @@ func TestBadFilesLeaveNothingBehind(t *testing.T) {
 }
 
 func TestRestoreNeverOverwrites(t *testing.T) {
-	path, dataDir := saved(t, sample(t, "swapline-1")), t.TempDir()
+	path, dataDir := saved(t, sample(t, "swapline-2")), t.TempDir()
 	check(t, os.MkdirAll(filepath.Join(dataDir, unfinished, "state", "left by a kill"), 0o700))
 	_, err := Restore(t.Context(), path, dataDir, Options{})
 	check(t, err)

@@ -14,12 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // Long keys make an index of some 170 leaves from little data.
@@ -27,7 +25,7 @@ const busyKeys, busyKeyDigits = 8000, 300
 
 // TestMakingABusyStore adds this version's busy sample to testdata. After a change of format, run:
 //
-//	go test -tags crashpoints ./internal/storage/backup -run MakingABusyStore -record busy-3
+//	go test -tags crashpoints ./internal/storage/backup -run MakingABusyStore -record busy-4
 func TestMakingABusyStore(t *testing.T) {
 	if *record == "" {
 		t.Skip("only with -record")
@@ -41,10 +39,6 @@ func TestMakingABusyStore(t *testing.T) {
 	answers, backupPath := busySurvey(t, s), filepath.Join(t.TempDir(), "backup.db")
 	check(t, n.SaveBackup(t.Context(), backupPath))
 	n.Kill()
-	filePath, err := backend.NewestFile(filepath.Join(n.DataDir, "replica", "state"))
-	check(t, err)
-	wantDeferredAndSpared(t, filePath)
-	wantDeferredAndSpared(t, backupPath)
 
 	backup, err := os.ReadFile(backupPath)
 	check(t, err)
@@ -87,18 +81,4 @@ func (s *server) beBusyForASecond() {
 	var now pb.RangeResponse
 	check(s.t, s.ask(&pb.RangeRequest{Key: []byte("hot")}, &now))
 	s.tell(&pb.CompactionRequest{Revision: now.Header.Revision - 500})
-}
-
-// wantDeferredAndSpared follows docs/file-format.md. A sweep cursor without a lap has at most 3 + 3 + 1 bytes, and a checksum.
-func wantDeferredAndSpared(t *testing.T, path string) {
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
-	check(t, err)
-	defer db.Close()
-	check(t, db.View(func(tx *bbolt.Tx) error {
-		deferred, cursor := tx.Bucket([]byte("j")).Stats().KeyN, tx.Bucket([]byte("a")).Get([]byte("sweep"))
-		if t.Logf("%d deferred index entries, and the sweep cursor %x", deferred, cursor); deferred == 0 || len(cursor) <= 11 {
-			return errors.New("the file lacks deferred entries or a lap")
-		}
-		return nil
-	}))
 }

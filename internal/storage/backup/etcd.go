@@ -18,6 +18,7 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -33,6 +34,9 @@ type etcdFile struct{ tx *bbolt.Tx }
 
 // read calls the function for the layout that the image has.
 func (s *source) read(ours func() error, etcd func(etcdFile) error) error {
+	if btree.Recognizes(s.file) {
+		return ours()
+	}
 	isEtcd := false
 	err := s.view(func(tx *bbolt.Tx) error {
 		if isEtcd = tx.Bucket([]byte("key")) != nil; !isEtcd {

@@ -129,7 +129,7 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	h, err := backend.Open(backend.Options{
-		Dir: dir, Quota: s.size, Sweep: state.Sweep, Fail: fail,
+		Dir: dir, Quota: s.size, Sweep: state.Sweep, Convert: state.Convert, Fail: fail,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

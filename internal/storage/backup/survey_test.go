@@ -127,7 +127,7 @@ func restore(t *testing.T, path string, opts Options) restored {
 
 func openState(t *testing.T, d datadir.Disk) restored {
 	h, err := backend.Open(backend.Options{
-		Dir: d.State(), Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
+		Dir: d.State(), Sweep: state.Sweep, Convert: state.Convert, Fail: func(err error) { t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	check(t, err)

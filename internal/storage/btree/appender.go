@@ -3,11 +3,14 @@ package btree
 import (
 	"bytes"
 	"math/rand/v2"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // An appender turns a stream of records into new extents, and writes each as it fills.
 type appender struct {
 	file    *File
+	step    vfs.Step
 	written []*extent
 
 	// The extent that is being filled. Its records start at maxTableSize in the
@@ -45,7 +48,7 @@ func (a *appender) seal() error {
 	t := table(whole[:a.table.size()])
 	a.table.fill(t, a.salt)
 	a.table.reset()
-	offset, err := f.write(stepExtent, whole)
+	offset, err := f.write(a.step, whole)
 	if err != nil {
 		return err
 	}

@@ -10,9 +10,11 @@ type cleaner struct {
 	died [heapCount]int64 // bytes, since the last commit
 	// shrinking is set while extents are moved away from the end of the file.
 	shrinking bool
-	// stuck counts the commits since the last extent that could be moved.
-	stuck int
-	purge *purge
+	// stuck counts the commits since the last extent that could be moved, and no
+	// extent is moved that was written after lastMovable.
+	stuck       int
+	lastMovable uint64
+	purge       *purge
 }
 
 // garbageShares is how much garbage each heap may hold for each live byte. Less
@@ -49,19 +51,28 @@ type Cleaning struct {
 	// Freed is the garbage that was removed, out of an Excess that had to go. Both
 	// are zero for work that has no deadline.
 	Freed, Excess int64
+	// Written is the bytes of the new extents.
+	Written int64
 }
 
 // maxUncommitted is how much space may wait for a commit to free it.
 const maxUncommitted = 64 << 20
 
 // Clean takes one step towards a file with little garbage and few holes, which
-// writes some megabytes at most. The next commit makes it count.
+// writes some megabytes at most. The next commit makes it count. If the disk is
+// full, the step changes nothing and any purge is given up.
 func (f *File) Clean() (Cleaning, error) {
 	f.reclaim()
+	before := f.written
 	step, err := f.cleaner.step()
+	if err != nil {
+		f.cleaner.purge, f.cleaner.shrinking = nil, false
+		return Cleaning{}, err
+	}
+	step.Written = f.written - before
 	waiting := f.space.retiredBy(f.nextCommit(), f.nextCommit())
 	step.Commit = step.Commit || waiting >= maxUncommitted || waiting > 0 && !step.More
-	return step, err
+	return step, nil
 }
 
 func (c *cleaner) step() (Cleaning, error) {
@@ -164,29 +175,42 @@ func (c *cleaner) newestOldPin() (commit uint64) {
 
 // merge rewrites the live records of a heap's extents from first to before end.
 func (c *cleaner) merge(heap, first, end int) error {
-	f, b := c.file, extentBuffers.get()
-	defer extentBuffers.put(b)
-	h, a := &f.heaps[heap], appender{file: f}
+	f := c.file
+	h := &f.heaps[heap]
+	written, err := c.copyLive(h.extents[first:end])
+	if err != nil {
+		for _, e := range written {
+			f.retire(e)
+		}
+		return err
+	}
 	for _, e := range h.extents[first:end] {
-		whole, err := e.readWhole(f.device, b)
-		if err == nil {
-			err = e.eachLive(whole, func(_ slot, r record) error { return a.add(r) })
-		}
-		if err != nil {
-			return err
-		}
 		f.retire(e)
 	}
-	written, err := a.finish()
 	before := measure(h.extents[first:end])
 	for _, e := range written {
 		e.deaths = before.deaths * float64(e.live()) / float64(before.live+before.garbage)
 	}
 	h.replace(first, end, written)
-	return err
+	return nil
 }
 
-// The file shrinks once holes are a quarter of it, and this much.
+func (c *cleaner) copyLive(extents []*extent) (written []*extent, err error) {
+	a, b := appender{file: c.file, step: stepClean}, extentBuffers.get()
+	defer extentBuffers.put(b)
+	for _, e := range extents {
+		whole, err := e.readWhole(c.file.device, b)
+		if err == nil {
+			err = e.eachLive(whole, func(_ slot, r record) error { return a.add(r) })
+		}
+		if err != nil {
+			return a.written, err
+		}
+	}
+	return a.finish()
+}
+
+// The file shrinks once holes are an eighth of it, and this much.
 const leastHoles = 64 << 20
 
 // shrink moves the extent that is nearest to the end of the file into a hole, so that the end can be cut off.
@@ -194,13 +218,15 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	f := c.file
 	heap, place, last := c.lastExtent()
 	holes := f.space.freeBelow(last.Offset)
-	if !c.shrinking && (holes < max(f.length/4, leastHoles) || c.newestOldPin() != 0) {
-		cut := f.length-f.space.end >= truncateStep/2
-		return Cleaning{More: cut, Commit: cut}, nil
+	if !c.shrinking {
+		if holes < max(f.length/8, leastHoles) || c.newestOldPin() != 0 || f.root.Commit <= c.lastMovable {
+			cut := f.length-f.space.end >= truncateStep/2
+			return Cleaning{More: cut, Commit: cut}, nil
+		}
+		c.startShrinking()
 	}
-	c.shrinking = true
 	i := f.space.firstFit(int64(wholeBlocks(int(last.live()))))
-	if i >= 0 && f.space.holes[i].offset < last.Offset && holes >= f.length/256 {
+	if i >= 0 && f.space.holes[i].offset < last.Offset && holes >= f.length/256 && last.born <= c.lastMovable {
 		c.stuck = 0
 		return Cleaning{More: true}, c.merge(heap, place, place+1)
 	}
@@ -212,11 +238,18 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	return Cleaning{}, c.endPurge()
 }
 
-func (c *cleaner) lastExtent() (heap, place int, last descriptor) {
+// startShrinking allows for the commits that the cleaner's last merges take to free their
+// space. Later extents have had the choice of all holes, so the moving ends whatever is written.
+func (c *cleaner) startShrinking() {
+	c.shrinking, c.stuck, c.lastMovable = true, 0, c.file.nextCommit()+recentCommits
+}
+
+func (c *cleaner) lastExtent() (heap, place int, last *extent) {
+	last = new(extent)
 	for i, h := range c.file.heaps {
 		for j, e := range h.extents {
 			if e.Offset > last.Offset {
-				heap, place, last = i, j, e.descriptor
+				heap, place, last = i, j, e
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package btree
 import (
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -54,7 +55,7 @@ func TestPowerCutAtEveryWriteAndSync(t *testing.T) {
 				}
 			}
 		}
-		for _, step := range []vfs.Step{stepExtent, stepManifest, stepCommit, stepRoot, stepRootSync, stepTruncate, stepPunch} {
+		for _, step := range []vfs.Step{stepExtent, stepManifest, stepCommit, stepRoot, stepRootSync, stepClean, stepTruncate, stepPunch} {
 			if !steps[step] {
 				f.t.Errorf("the step %s was never taken", step)
 			}
@@ -105,6 +106,33 @@ func TestFailureThenRestartThenPowerCut(t *testing.T) {
 			f.last, err = f.file.Commit(batch)
 			f.must(err)
 		}
+	}
+}
+
+func TestFullDiskFailsOnlyTheCleaner(t *testing.T) {
+	f := newFixture(t, 1)
+	for range 6 {
+		f.add(make([]byte, smallestExtent))
+		f.churn(100, 300)
+		f.commit()
+	}
+	for room := range 4 {
+		f.device.before = func(step vfs.Step, _ diskChange) error {
+			if step == stepClean {
+				if room--; room < 0 {
+					return syscall.ENOSPC
+				}
+			}
+			return nil
+		}
+		var err error
+		for f.file.Purge(); f.file.Purging(); f.commit() {
+			_, err = f.file.Clean()
+		}
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+		f.check()
 	}
 }
 

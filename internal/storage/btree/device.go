@@ -30,6 +30,7 @@ const (
 	stepRoot     vfs.Step = "flush.root"
 	stepRootSync vfs.Step = "flush.rootsync"
 
+	stepClean    vfs.Step = "clean.extent"
 	stepTruncate vfs.Step = "clean.truncate"
 	stepPunch    vfs.Step = "clean.punch"
 

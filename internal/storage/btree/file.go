@@ -11,12 +11,13 @@ import (
 )
 
 // A File is the writer of a file. After an error it must not be used again, but
-// its snapshots stay readable.
+// its snapshots stay readable. A full disk in Clean is the one exception.
 type File struct {
 	contents // of the commit that is being prepared
 	device   Device
 	root     root // of the last commit
 	length   int64
+	written  int64
 	space    space
 	pins     pins
 	cleaner  cleaner
@@ -134,7 +135,7 @@ func (f *File) Commit(b *Batch) (*Snapshot, error) {
 }
 
 func (f *File) changeRecords(records []Record) error {
-	a := appender{file: f}
+	a := appender{file: f, step: stepExtent}
 	for _, r := range records {
 		var err error
 		switch {
@@ -207,8 +208,12 @@ func (f *File) retire(e *extent) {
 // write puts whole blocks into free space.
 func (f *File) write(step vfs.Step, blocks []byte) (offset int64, err error) {
 	r := f.space.allocate(len(blocks))
-	f.length = max(f.length, r.end())
-	return r.offset, f.device.WriteAt(step, blocks, r.offset)
+	if err := f.device.WriteAt(step, blocks, r.offset); err != nil {
+		f.space.free(r)
+		return 0, err
+	}
+	f.length, f.written = max(f.length, r.end()), f.written+r.size
+	return r.offset, nil
 }
 
 // writeRoot is the commit point: everything else is durable before a root names it.

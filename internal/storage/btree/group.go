@@ -12,7 +12,8 @@ import (
 // A buffer is written again whenever it changes. It is emptied once that has
 // cost as many bytes as rewriting the leaves that it concerns. For evenly spread
 // changes that is the best moment, whatever their rate. Changes that lie close
-// together go straight to their leaves.
+// together go straight to their leaves. A deletion counts as half a leaf, since
+// what it hides takes room, and time in every scan.
 func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool, err error) {
 	branch, err := u.branch(c.page)
 	if err != nil {
@@ -26,6 +27,11 @@ func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool,
 		return false, err
 	}
 	spent := c.spent + len(old.offsets) + len(old.body) + changes.pageSize()
+	for i := changes.first; i < changes.end; i++ {
+		if decodeCell(changes.value(i)).value == nil {
+			spent += pageSizeAt(0) / 2
+		}
+	}
 	if forced || spent >= leavesTouched(&branch, &old, *changes)*pageSizeAt(0) {
 		*changes = u.unbuffer(&old, *changes)
 		return false, nil

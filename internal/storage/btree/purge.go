@@ -51,7 +51,8 @@ func (c *cleaner) stepPurge() (Cleaning, error) {
 			return Cleaning{More: true}, c.merge(heap, first, end)
 		}
 	}
-	p.phase, c.shrinking, c.stuck = shrinkPhase, true, 0
+	p.phase = shrinkPhase
+	c.startShrinking()
 	return Cleaning{More: true, Commit: true}, nil
 }
 

@@ -77,6 +77,12 @@ func readRoot(device io.ReaderAt) (newest root, place int, err error) {
 	return newest, place, err
 }
 
+// Recognizes reports whether a file is of this engine's kind, intact or not.
+func Recognizes(file io.ReaderAt) bool {
+	_, _, err := readRoot(file)
+	return !errors.Is(err, ErrOtherFormat)
+}
+
 // writeRoots makes a root durable in both copies, one after the other, so that a
 // power cut can tear only one. The copy numbered last is written last.
 func writeRoots(device Device, r root, last int, write, sync vfs.Step) error {

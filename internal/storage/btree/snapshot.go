@@ -39,6 +39,15 @@ func (s *Snapshot) Record(id ID, room []byte) ([]byte, error) {
 	return r.data, err
 }
 
+// RecordSize returns a record's length without reading it, or -1 if there is none with that ID.
+func (s *Snapshot) RecordSize(id ID) (int, error) {
+	_, t, at, err := s.heaps[recordHeap].find(id)
+	if t == nil {
+		return -1, err
+	}
+	return at.size - checksumSize, nil
+}
+
 // ScanRecords visits the records from an ID on, in order, until visit returns
 // false. A record's bytes are valid only during its visit.
 func (s *Snapshot) ScanRecords(from ID, visit func(ID, []byte) bool) error {

@@ -40,7 +40,7 @@ type level struct {
 }
 
 func newUpdater(f *File) *updater {
-	return &updater{File: f, appenders: [...]appender{{file: f}, {file: f}}}
+	return &updater{File: f, appenders: [...]appender{{file: f, step: stepExtent}, {file: f, step: stepExtent}}}
 }
 
 func (u *updater) level(height int) *level {

@@ -86,10 +86,11 @@ func (a *Arrival) Finish(ctx context.Context, s *Snapshot) error {
 }
 
 // A Scrub is a place in a pass over all that a file holds, which goes on from one
-// snapshot to the next. It begins with the trees. The zero Scrub is the start.
+// snapshot to the next. The zero Scrub is the start. The pass takes the trees first
+// and then the newest records, so it also brings into memory first what is read most.
 type Scrub struct {
-	heap int
-	from ID
+	heap   int
+	before ID // the extents from here on are done; zero if none is
 }
 
 // Scrub reads and checks about limit bytes, and reports whether that ends the pass.
@@ -98,14 +99,18 @@ func (s *Snapshot) Scrub(at *Scrub, limit int64) (ended bool, err error) {
 	defer extentBuffers.put(b)
 	for ; at.heap < heapCount; *at = (Scrub{heap: at.heap + 1}) {
 		h := &s.heaps[at.heap]
-		for i, e := range h.extents[max(h.holder(at.from), 0):] {
-			if at.from = e.First; limit <= 0 && i > 0 {
+		left, _ := slices.BinarySearchFunc(h.firsts, at.before, ID.compare)
+		if at.before == (ID{}) {
+			left = len(h.extents)
+		}
+		for _, e := range slices.Backward(h.extents[:left]) {
+			if limit <= 0 {
 				return false, nil
 			}
 			if err := e.verify(h.device, b); err != nil {
 				return false, err
 			}
-			limit -= e.run().size
+			at.before, limit = e.First, limit-e.run().size
 		}
 	}
 	*at = Scrub{}

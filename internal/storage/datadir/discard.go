@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"github.com/swapline/swapline/internal/state"
@@ -121,7 +120,7 @@ func (d Disk) erase() error {
 	if err := d.EraseLog(); err != nil {
 		return err
 	}
-	if err := eraseFrom(d.State(), stateFileName.MatchString); err != nil {
+	if err := eraseFrom(d.State(), backend.Owns); err != nil {
 		return err
 	}
 	return eraseFrom(string(d), func(name string) bool { return name == identityName || name == identityName+".tmp" })
@@ -155,5 +154,3 @@ func isDir(path string) bool {
 	info, err := os.Lstat(path)
 	return err == nil && info.IsDir()
 }
-
-var stateFileName = regexp.MustCompile(`^(state-\d{6,}\.db|staged-\d+\.tmp)$`)

@@ -36,9 +36,10 @@ type Identity struct {
 	Keep bool `json:",omitempty"`
 	// Received is set from a swap until an audit has confirmed the file.
 	Received Received `json:",omitzero"`
-	// Version is the highest that the cluster is known to have reached. It is
-	// stored as the version of the file, so that an older build refuses the disk.
-	Version compat.Version `json:"-"`
+	// Version is the highest that the cluster is known to have reached.
+	Version compat.Version `json:",omitempty"`
+	// Outdated is set if the first release wrote the file, and so would open the disk.
+	Outdated bool `json:"-"`
 }
 
 // Received says that the file at Index was a copy of what the member Origin had applied.
@@ -80,7 +81,11 @@ func (c Contents) Compare(other Contents) int {
 // highest numbers, which raft keeps for itself.
 func NewID() uint64 { return 1 + rand.Uint64N(1<<64-3) }
 
-// envelope is the file's outer form.
+// oldestReader is the oldest build that can read the storage file. An older one
+// would take it for damaged, and set the disk aside.
+const oldestReader compat.Version = 2
+
+// envelope is the file's outer form. A build refuses the disk if it does not know the Version.
 type envelope struct {
 	Version  compat.Version
 	Checksum uint32
@@ -104,10 +109,7 @@ func (d Disk) Identity() (Identity, error) {
 	if file.Version > compat.Newest {
 		return Identity{}, fmt.Errorf("%s is from a cluster at version %d, and this build knows up to %d: %w", d.identityPath(), file.Version, compat.Newest, vfs.ErrVersion)
 	}
-	var id Identity
-	if file.Version > compat.First {
-		id.Version = file.Version
-	}
+	id := Identity{Outdated: file.Version < oldestReader}
 	return id, json.Unmarshal(file.Identity, &id)
 }
 
@@ -117,7 +119,7 @@ func (d Disk) SaveIdentity(id Identity) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(envelope{Version: id.Version.OrFirst(), Checksum: crc32.ChecksumIEEE(body), Identity: body})
+	data, err := json.Marshal(envelope{Version: max(id.Version, oldestReader), Checksum: crc32.ChecksumIEEE(body), Identity: body})
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,10 @@ func TestFetchedFileInstallsAtTheDonorsIndex(t *testing.T) {
 	expectEntries(t, v, 3000)
 }
 
-func TestFreePagesAreNotSent(t *testing.T) {
+func TestWhatWasDeletedIsNotSent(t *testing.T) {
 	donor := newDonor(t, 3000)
 	check(t, donor.Flush(t.Context()))
+	size, _ := donor.Size()
 	b := donor.Begin()
 	for i := 100; i < 3000; i++ {
 		b.Delete(0, keyAt(i))
@@ -45,8 +46,8 @@ func TestFreePagesAreNotSent(t *testing.T) {
 	check(t, err)
 	defer file.Discard()
 	expectEntries(t, file.View(), 100)
-	if int64(len(stream)) > file.Size()/8 {
-		t.Fatalf("%d bytes were sent for a nearly empty file of %d", len(stream), file.Size())
+	if int64(len(stream)) > size/8 {
+		t.Fatalf("%d bytes were sent for a nearly empty file of %d", len(stream), size)
 	}
 }
 

@@ -8,7 +8,8 @@ import (
 
 // File is an open file whose changes are steps. It is safe for concurrent use.
 type File struct {
-	f *os.File
+	f  *os.File
+	fd uintptr
 }
 
 // Create makes an empty file for reading and writing. The path must not exist.
@@ -21,16 +22,21 @@ func Create(step Step, path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{f}, nil
+	return &File{f, f.Fd()}, nil
 }
 
 // Open opens an existing file for reading and writing.
-func Open(path string) (*File, error) {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
+func Open(path string) (*File, error) { return open(path, os.O_RDWR) }
+
+// OpenReadOnly opens an existing file for reading.
+func OpenReadOnly(path string) (*File, error) { return open(path, os.O_RDONLY) }
+
+func open(path string, flag int) (*File, error) {
+	f, err := os.OpenFile(path, flag, 0)
 	if err != nil {
 		return nil, err
 	}
-	return &File{f}, nil
+	return &File{f, f.Fd()}, nil
 }
 
 // ReadAt implements [io.ReaderAt].
@@ -70,7 +76,7 @@ func (f *File) Size() (int64, error) {
 }
 
 // Fd returns the descriptor, which is valid until Close.
-func (f *File) Fd() uintptr { return f.f.Fd() }
+func (f *File) Fd() uintptr { return f.fd }
 
 // Name returns the path by which the file was opened.
 func (f *File) Name() string { return f.f.Name() }

@@ -3,7 +3,7 @@ package vfs
 import (
 	"errors"
 	"math"
-	"sync"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -46,27 +46,25 @@ func AwaitWriteBack(fd uintptr, offset, size int64) error {
 	return unix.Fdatasync(int(fd))
 }
 
-type scratch [64 << 10]byte
+// ReadCached fills p if all of that range is in memory, and never waits for the
+// disk. If the system cannot say, known is false.
+func (f *File) ReadCached(p []byte, offset int64) (filled, known bool) {
+	vector := unix.Iovec{Base: unsafe.SliceData(p)}
+	vector.SetLen(len(p))
+	// unix.Preadv2 would allocate, and tell the scheduler of a wait that cannot happen.
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	return errno == 0 && int(n) == len(p), errno == 0 || errno == unix.EAGAIN
+}
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+// AdviseRandom asks the kernel to read no more of the file than is asked for.
+func (f *File) AdviseRandom() { _ = unix.Fadvise(int(f.fd), 0, 0, unix.FADV_RANDOM) }
 
-// Uncached reports whether some of a range of a file is known not to be in memory.
-// It tries a read that may not wait, as mincore is fatal under systemd's usual filter.
-func Uncached(fd uintptr, offset int64, size int) bool {
-	buffer := scratches.Get().(*scratch)
-	defer scratches.Put(buffer)
-	for size > 0 {
-		piece := min(size, len(buffer))
-		vector := unix.Iovec{Base: &buffer[0]}
-		vector.SetLen(piece)
-		// unix.Preadv2 would allocate.
-		n, _, errno := unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-		if errno != 0 {
-			return errno == unix.EAGAIN
-		} else if int(n) < piece {
-			return true
+// Punch gives a range's blocks back to the file system, after which it reads as zeros.
+func (f *File) Punch(step Step, offset, size int64) error {
+	return change(step, func() error {
+		if err := unix.Fallocate(int(f.fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size); err != nil && !unsupported(err) {
+			return &os.PathError{Op: "fallocate", Path: f.Name(), Err: err}
 		}
-		offset, size = offset+int64(piece), size-piece
-	}
-	return false
+		return nil
+	})
 }

@@ -31,16 +31,6 @@ func syncFile(step Step, f *os.File, op func() error) error {
 	return fault.Self().DropIfFailed(f, change(step, func() error { return fault.Self().SyncFile(f, op) }))
 }
 
-// commit counts the root as synced only once the step is over. So a death after
-// its work, with a power cut, is a cut just before the root reached the disk.
-func commit(step Step, f *os.File, rootSize int, op func() error) error {
-	err := allocate(step, func() error { return fault.Self().OverwriteRoot(f, int64(rootSize), op) })
-	if err != nil {
-		return fault.Self().DropIfFailed(f, err)
-	}
-	return fault.Self().SyncFile(f, func() error { return nil })
-}
-
 func syncDir(step Step, dir string, op func() error) error {
 	return change(step, func() error { return fault.Self().SyncDir(dir, op) })
 }

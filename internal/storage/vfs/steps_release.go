@@ -9,7 +9,6 @@ import "os"
 func allocate(_ Step, op func() error) error                          { return op() }
 func change(_ Step, op func() error) error                            { return op() }
 func write(_ Step, _ *os.File, _ int64, _ int, op func() error) error { return op() }
-func commit(_ Step, _ *os.File, _ int, op func() error) error         { return op() }
 func truncate(_ Step, _ *os.File, _ int64, op func() error) error     { return op() }
 func syncFile(_ Step, _ *os.File, op func() error) error              { return op() }
 func syncDir(_ Step, _ string, op func() error) error                 { return op() }

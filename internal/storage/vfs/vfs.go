@@ -8,10 +8,7 @@
 // [File.Sync], and a created, renamed or removed name at [SyncDir].
 package vfs
 
-import (
-	"errors"
-	"os"
-)
+import "errors"
 
 // Step names a disk operation, as "activity.operation".
 type Step string
@@ -38,15 +35,4 @@ const (
 // Do runs op, which is I/O that a library does and syncs by itself, as a step.
 func Do(step Step, op func() error) error {
 	return allocate(step, op)
-}
-
-// Commit is Do for a library's commit to f, which takes effect by writing and
-// syncing the file's first rootSize bytes.
-func Commit(step Step, f *os.File, rootSize int, op func() error) error {
-	return commit(step, f, rootSize, op)
-}
-
-// Read runs op, which is a long read, as a step.
-func Read(step Step, op func() error) error {
-	return change(step, op)
 }

@@ -13,17 +13,17 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
-const flushStep = "flush.commit"
+// A commit waits for the disk: for its data, and for its root.
+const flushStep, rootStep = "flush.commit", "flush.rootsync"
 
 var rules = map[torture.Condition][]fault.Rule{
 	torture.Healthy:      nil,
 	torture.HungDisk:     {{Step: "*", Action: fault.Stall}},
 	torture.HungLog:      {{Step: "log.*", Action: fault.Stall}},
 	torture.HungFlush:    {{Step: flushStep, Action: fault.Stall}},
-	torture.HungCheck:    {{Step: "open.check", Action: fault.Stall}},
 	torture.FailedLog:    {{Step: "log.sync", Action: fault.IOError}},
-	torture.FailedFlush:  {{Step: flushStep, Action: fault.IOError, After: true}},
-	torture.DeathInFlush: {{Step: flushStep, Action: fault.Die, After: true}},
+	torture.FailedFlush:  {{Step: rootStep, Action: fault.IOError}},
+	torture.DeathInFlush: {{Step: rootStep, Action: fault.Die}},
 }
 
 // Disks implements [torture.Disks]. A power cut loses a random part of what was not synced.
@@ -64,7 +64,7 @@ func (d Disks) Set(node int, condition torture.Condition) error {
 // Slow implements [torture.Disks].
 func (d Disks) Slow(node int, delay time.Duration) error {
 	var plan fault.Plan
-	for _, step := range []string{"*.sync", "*.syncdir", flushStep} {
+	for _, step := range []string{"*.sync", "*.syncdir", flushStep, rootStep} {
 		plan.Rules = append(plan.Rules, fault.Rule{Step: step, Action: fault.Slow, Delay: delay})
 	}
 	return d[node].Set(plan)

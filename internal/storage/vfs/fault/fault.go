@@ -133,8 +133,7 @@ func (d *Disk) Settle() error { return d.shadow().settle() }
 // PowerCut discards every write, and every change to a directory, that has not
 // been synced. No process may be running. Files keep their identity.
 //
-// It also takes what a failed sync left unwritten. Of what a library writes by
-// itself it knows only the root; see vfs.Commit. The rest stays, as after a crash.
+// It also takes what a failed sync left unwritten.
 func (d *Disk) PowerCut() error { return d.shadow().revert(nil) }
 
 // TornPowerCut is a PowerCut in which a seeded half of the unsynced sectors, and

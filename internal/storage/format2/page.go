@@ -1,33 +1,30 @@
-package backend
+package format2
 
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"runtime/debug"
-	"syscall"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// This file reads the pages of bbolt's format 2. bbolt does all the writing,
-// but its reader trusts the file: a branch that points to itself overflows the
-// stack, which no Go program survives, and a flipped key hides its neighbours.
+// This file reads bbolt's pages. bbolt's own reader trusts the file: a branch that
+// points to itself overflows the stack, which no Go program survives.
 
 const (
+	pageSize       = 16 << 10
 	pageHeaderSize = 16 // id u64, kind u16, count u16, overflow u32
 	elementSize    = 16 // in branches and leaves alike
 
-	branchPage   = 0x01
-	leafPage     = 0x02
-	freelistPage = 0x10
+	branchPage = 0x01
+	leafPage   = 0x02
 
-	// maxDepth stops a cycle. A branch has two children or more, so no file
-	// that fits the map is this deep.
+	// maxDepth stops a cycle. A branch has two children or more, so no file is this deep.
 	maxDepth = 48
 )
 
-// order is the byte order of bbolt's structures and of this package's own.
 var order = binary.LittleEndian
 
 type pageID uint64
@@ -40,16 +37,6 @@ func damaged(format string, args ...any) damage {
 	return damage{fmt.Errorf("%w: %s", vfs.ErrDamaged, fmt.Sprintf(format, args...))}
 }
 
-var (
-	// errUnreadable is a fault in the map. It is not damage: an I/O error may
-	// pass, and may strike every replica at once.
-	errUnreadable  = fmt.Errorf("the disk could not read a page of the state file: %w", syscall.EIO)
-	errWrongDigest = damaged("the entries do not add up to the header's digest").error
-)
-
-// memoryFault is the runtime's panic for a page that cannot be read.
-type memoryFault interface{ Addr() uintptr }
-
 // catchDamage turns damage and memory faults into *err. Use it as
 //
 //	defer catchDamage(&err, debug.SetPanicOnFault(true))
@@ -59,23 +46,10 @@ func catchDamage(err *error, panicOnFault bool) {
 	case nil:
 	case damage:
 		*err = cause.error
-	case memoryFault:
-		*err = errUnreadable
+	case interface{ Addr() uintptr }:
+		*err = errors.New("the disk failed a read of the state file")
 	default:
 		panic(cause)
-	}
-}
-
-// catchBolt is catchDamage for a call into bbolt, which panics with anything
-// at a broken page.
-func catchBolt(err *error, panicOnFault bool) {
-	debug.SetPanicOnFault(panicOnFault)
-	switch cause := recover().(type) {
-	case nil:
-	case memoryFault:
-		*err = errUnreadable
-	default:
-		*err = damaged("commit: %v", cause).error
 	}
 }
 
@@ -154,32 +128,23 @@ func asNode(raw []byte) node {
 }
 
 // pages is the mapped part of a file that one commit covers.
-type pages struct {
-	data  []byte
-	cache *pageCache
-}
-
-func (p *pages) count() pageID { return pageID(len(p.data) / pageSize) }
+type pages []byte
 
 // page returns a page and its overflow pages.
-func (p *pages) page(id pageID) []byte {
-	if id < firstDataPage || id >= p.count() {
+func (p pages) page(id pageID) []byte {
+	if id < firstDataPage || id >= pageID(len(p)/pageSize) {
 		panic(damaged("page %d is outside the file", id))
 	}
-	raw := p.data[int(id)*pageSize:]
-	p.cache.need(raw[:pageSize])
+	raw := p[int(id)*pageSize:]
 	size := (1 + int(order.Uint32(raw[12:]))) * pageSize
 	if pageID(order.Uint64(raw)) != id || size > len(raw) {
 		panic(damaged("page %d has a broken header", id))
-	}
-	if size > pageSize {
-		p.cache.need(raw[pageSize:size])
 	}
 	return raw[:size]
 }
 
 // descend returns child i of a branch, whose first key the branch repeats.
-func (p *pages) descend(branch node, i, depth int) node {
+func (p pages) descend(branch node, i, depth int) node {
 	id := branch.child(i)
 	n := asNode(p.page(id))
 	if depth > maxDepth || n.count() == 0 || !bytes.Equal(n.key(0), branch.key(i)) {
@@ -190,7 +155,7 @@ func (p *pages) descend(branch node, i, depth int) node {
 
 // leafFor returns the leaf under root where key belongs, and the first key of
 // the following leaf, or nil at the last one.
-func (p *pages) leafFor(root node, key []byte) (leaf node, next []byte) {
+func (p pages) leafFor(root node, key []byte) (leaf node, next []byte) {
 	n := root
 	for depth := 0; !n.isLeaf(); depth++ {
 		i := max(n.after(key), 1)

@@ -1,0 +1,62 @@
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// Compaction leaves dead records in the file, and the engine's cleaner gets their
+// room back. Every replica compacts at the same entry, so cleaning at full speed
+// would be a burst on all their disks at once. It is spread out instead.
+const (
+	// cleaningTime is how long the garbage that is in excess should take to go, at the present pace.
+	cleaningTime = 8 * time.Second
+	// cleaningRate is the most bytes a second that it writes for that: a third of a small cloud volume.
+	cleaningRate = 40 << 20
+	// longestCleaningPause is the most that a step puts off the next.
+	longestCleaningPause = time.Second
+	// Once the excess is an eighth of the data and this much, writes wait for the cleaner.
+	alarmingExcess = 256 << 20
+)
+
+// clean takes the steps of the cleaner that are due after a flush of so many bytes.
+// That is one at most, unless it is so far behind that it must free as much as was flushed.
+func (g *generation) clean(flushed int) error {
+	due := !g.cleaning.Commit && !time.Now().Before(g.nextCleaning)
+	for owed := int64(flushed); g.cleaning.More && !g.ended(); owed, due = owed-g.cleaning.Freed, false {
+		if behind := owed > 0 && g.cleaning.Excess > g.base.usage.Live/8+alarmingExcess; !due && !behind {
+			break
+		}
+		if err := g.cleanOnce(); errors.Is(err, syscall.ENOSPC) {
+			g.cleaning.More = false // until the next commit
+			g.endDefragmentation(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *generation) cleanOnce() (err error) {
+	// The file's holes are room too, but the last of the disk is left to the log.
+	if u := g.base.usage; u.File-u.Live-u.Garbage-u.Pinned < 2*reservedBytes && vfs.Free(g.handle.opts.Dir) < reservedBytes {
+		return fmt.Errorf("clean the state file: %w", syscall.ENOSPC)
+	}
+	began := time.Now()
+	if g.cleaning, err = g.file.engine.Clean(); err != nil {
+		return err
+	}
+	c := g.cleaning
+	interval := time.Duration(c.Written) * time.Second / cleaningRate
+	if g.defrag != nil {
+		interval = time.Since(began) + g.pauseAfter(time.Since(began))
+	} else if c.Excess > 0 {
+		interval = max(interval, time.Duration(float64(cleaningTime)*float64(c.Freed)/float64(c.Excess)))
+	}
+	g.nextCleaning = began.Add(min(interval, longestCleaningPause))
+	return nil
+}

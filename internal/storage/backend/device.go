@@ -1,0 +1,94 @@
+package backend
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+const (
+	// maxDiskReads bounds the threads that wait for one file's disk.
+	maxDiskReads = 32
+	// A wait of slowRead makes the file disk-bound, until boundFor after it ends.
+	slowRead = 10 * time.Millisecond
+	boundFor = 250 * time.Millisecond
+	// bulkSize tells the reads and writes of whole extents from those that a client waits for.
+	bulkSize = 128 << 10
+)
+
+// A device is the file under the engine. It notices when reads wait for the
+// disk, and keeps its writes from piling up ahead of the log's syncs.
+type device struct {
+	*vfs.File
+	diskReads  chan struct{}
+	opened     time.Time
+	slowReads  atomic.Int32 // that have yet to end
+	boundUntil atomic.Int64 // a time since opened
+	// warming is set until the scrub has read the file once. If that has to go to the
+	// disk, clients need not find out for themselves that it is slow.
+	warming atomic.Bool
+
+	writeBehind
+}
+
+func newDevice(f *vfs.File) *device {
+	f.AdviseRandom()
+	return &device{File: f, diskReads: make(chan struct{}, maxDiskReads), opened: time.Now()}
+}
+
+// ReadAt implements [io.ReaderAt].
+func (d *device) ReadAt(p []byte, offset int64) (int, error) {
+	warming := len(p) >= bulkSize && d.warming.Load()
+	if len(p) >= bulkSize && !warming {
+		return d.File.ReadAt(p, offset)
+	}
+	filled, known := d.ReadCached(p, offset)
+	if filled {
+		return len(p), nil
+	} else if warming && known {
+		d.noteDiskBound()
+	}
+	// The file is disk-bound as soon as a read turns out slow, however long it then takes.
+	timer := time.AfterFunc(slowRead, func() { d.slowReads.Add(1) })
+	d.diskReads <- struct{}{}
+	n, err := d.File.ReadAt(p, offset)
+	<-d.diskReads
+	if !timer.Stop() {
+		if known { // or it may have been the processor that was slow
+			d.noteDiskBound()
+		}
+		d.slowReads.Add(-1)
+	}
+	return n, err
+}
+
+func (d *device) noteDiskBound() { d.boundUntil.Store(int64(time.Since(d.opened) + boundFor)) }
+
+// DiskBound reports whether reads of the live file are queueing for the disk,
+// as after a reboot. A read that another replica can answer is better sent there.
+func (h *Handle) DiskBound() bool {
+	d := h.view.Load().generation.file.device
+	return d.slowReads.Load() > 0 || int64(time.Since(d.opened)) < d.boundUntil.Load()
+}
+
+// WriteAt writes, and sends a large write on its way to the disk.
+func (d *device) WriteAt(step vfs.Step, p []byte, offset int64) error {
+	if err := d.File.WriteAt(step, p, offset); err != nil || len(p) < bulkSize {
+		return err
+	}
+	return d.send(d.File, offset, int64(len(p)))
+}
+
+// writeBehind has at most two ranges of a file on their way to the disk at once.
+type writeBehind struct{ offset, size int64 }
+
+// send starts a range on its way, and waits for the one before.
+func (w *writeBehind) send(f *vfs.File, offset, size int64) error {
+	before := *w
+	*w = writeBehind{offset, size}
+	if err := vfs.StartWriteBack(f.Fd(), offset, size); err != nil || before.size == 0 {
+		return err
+	}
+	return vfs.AwaitWriteBack(f.Fd(), before.offset, before.size)
+}
