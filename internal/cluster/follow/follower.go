@@ -254,7 +254,7 @@ func newComplaints() *rate.Sometimes { return &rate.Sometimes{Interval: time.Min
 
 func (f *Follower) complain(s *search) {
 	if s.mayBeReplaced() {
-		f.Logger.Warn("another cluster answers in place of this replica's, which it keeps to: to follow the other, correct --follow and empty the data directory",
+		f.Logger.Warn("another cluster answers in place of this replica's, which it keeps to: to follow the other, correct --follow and move the data directory away",
 			"failures", s.failures())
 		return
 	}

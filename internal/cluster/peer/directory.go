@@ -60,6 +60,12 @@ func (d *Directory) Address(member uint64) (Address, bool) {
 	return Address{URL: cmp.Or(w.worked, w.listed[0]), Member: member}, true
 }
 
+func (d *Directory) has(member uint64) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.members[member] != nil
+}
+
 func (d *Directory) update(member uint64, change func(*ways)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -9,14 +9,17 @@ import (
 	"github.com/swapline/swapline/internal/metric"
 )
 
-// maxLabels bounds the series that member IDs can create as replicas come and
-// go. Later members share the label "other".
+// maxLabels bounds the series that read replicas can create as they come and go,
+// with a new ID each time. Later ones share the label "other".
 const maxLabels = 128
 
 // metrics uses etcd's names and labels, so that its dashboard and alerts work.
 type metrics struct {
 	sent, received, sendFailures, receiveFailures *prometheus.CounterVec
 	roundTrip                                     *prometheus.HistogramVec
+
+	// members always get labels of their own.
+	members *Directory
 
 	mu     sync.Mutex
 	labels map[uint64]string
@@ -28,7 +31,7 @@ type traffic struct {
 	roundTrip                                     prometheus.Observer
 }
 
-func newMetrics(registry prometheus.Registerer) *metrics {
+func newMetrics(registry prometheus.Registerer, members *Directory) *metrics {
 	declare := metric.In(registry)
 	return &metrics{
 		sent:            declare.Counters("etcd_network_peer_sent_bytes_total", "Bytes sent to a peer.", "To"),
@@ -36,6 +39,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		sendFailures:    declare.Counters("etcd_network_peer_sent_failures_total", "Failed dials, failed writes and dropped frames.", "To"),
 		receiveFailures: declare.Counters("etcd_network_peer_received_failures_total", "Broken reads and bad frames.", "From"),
 		roundTrip:       declare.Histograms("etcd_network_peer_round_trip_time_seconds", "Round trips of handshakes and pings.", 0.0001, 16, "To"),
+		members:         members,
 		labels:          map[uint64]string{},
 	}
 }
@@ -60,7 +64,7 @@ func (m *metrics) label(member uint64) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, known := m.labels[member]; !known {
-		if len(m.labels) >= maxLabels {
+		if len(m.labels) >= maxLabels && !m.members.has(member) {
 			return "other"
 		}
 		m.labels[member] = strconv.FormatUint(member, 16)

@@ -82,12 +82,12 @@ func New(options Options) *Network {
 		roundTrips: roundTrips{byPeer: map[Address]samples{}},
 		callbacks:  callbacks{waiting: map[string]callback{}},
 		options:    options,
-		metrics:    newMetrics(options.Metrics),
 		complaints: rate.Sometimes{Interval: complaintGap},
 		methods:    map[Method]callHandler{},
 		links:      map[linkKey]*link{},
 	}
 	n.services = map[Service]func(context.Context, *Conn){Calls: n.serveCalls}
+	n.metrics = newMetrics(options.Metrics, &n.Directory)
 	n.resolver = resolver{lookup: options.Lookup, spawn: n.spawn, names: map[string]*name{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n

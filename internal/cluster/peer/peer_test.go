@@ -275,7 +275,7 @@ func TestRawBytesMayFollowFrames(t *testing.T) {
 }
 
 func TestMetricLabelsAreBounded(t *testing.T) {
-	m := newMetrics(prometheus.NewRegistry())
+	m := newMetrics(prometheus.NewRegistry(), new(Directory))
 	for member := range uint64(10 * maxLabels) {
 		m.with(member, Calls)
 	}

@@ -24,20 +24,24 @@ var (
 		"the member with this replica's peer URL is still running")
 )
 
-// admissions lets new disks into the cluster, on the leader.
+// admissions lets new disks into the cluster. The leader decides.
 type admissions struct{ node *Node }
 
 // serve lets a new disk in as a learner. A place that nobody has held is
 // claimed, and keeps the ID that the operator was given. Otherwise the ID is
 // replaced, so that what the old disk promised cannot be broken in its name.
-func (a admissions) serve(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
 	n := a.node
 	var applicant join.Application
 	if err := json.Unmarshal(body, &applicant); err != nil {
 		return nil, err
 	}
 	if way, _ := n.Routes.Get(); !way.Leading {
-		return nil, ErrNotLeader
+		if from.Cluster != 0 || way.Upstream.URL == "" {
+			return nil, ErrNotLeader
+		}
+		// The applicant knows only the leader's listed URLs, which may not lead there.
+		return n.Network.Call(ctx, way.Upstream, peer.CallAdmit, body)
 	}
 	index, err := n.ReadIndex(ctx)
 	if err == nil {

@@ -76,13 +76,17 @@ func TestMemberJoinsHoweverItsAddressIsSpelt(t *testing.T) {
 	}
 }
 
-func TestNewMemberThatCannotBeDialledJoins(t *testing.T) {
+func TestNewMemberThatCannotBeDialledJoinsAndAdmitsOthers(t *testing.T) {
 	s := start(t, 3)
 	n := s.addMember(respell("127.0.0.1"))
 	n.Move(s.spareURL(), n.PeerURL)
 	s.run(n)
 	s.lead(n)
 	s.allServe(s.Nodes()...)
+
+	wiped := s.Node(1) // which must now be admitted by a leader that it cannot dial
+	s.must(errors.Join(wiped.Wipe(), wiped.Start()))
+	s.whole(wiped)
 }
 
 // Only the holder of a member's address may take its place. A name that does not resolve yet fails in the same way.

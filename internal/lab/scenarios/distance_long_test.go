@@ -3,14 +3,17 @@
 package scenarios
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 func (s *stage) setRoundTrip(far, near []*node, roundTrip time.Duration) {
@@ -32,6 +35,20 @@ func (s *stage) steadilyServes(n *node) {
 	}
 }
 
+func (s *stage) keepWriting(n *node) (stop func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for wait.Sleep(ctx, 10*time.Millisecond) {
+			_, _ = s.tryPut(n, &pb.PutRequest{Key: []byte("busy")})
+		}
+	})
+	return func() {
+		cancel()
+		writer.Wait()
+	}
+}
+
 func TestDistantMemberFoundsServesAndHeals(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, TLS: true, Flags: []string{"--election-timeout=5000"}})
 	far := s.Node(2)
@@ -41,6 +58,7 @@ func TestDistantMemberFoundsServesAndHeals(t *testing.T) {
 	s.whole(far)
 	s.steadilyServes(far)
 
+	defer s.keepWriting(s.Node(0))() // so that what it reports is always a round trip old
 	s.must(errors.Join(far.Wipe(), far.Start()))
 	s.whole(far)
 	s.steadilyServes(far)
