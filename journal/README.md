@@ -40,6 +40,9 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [failover](failover.md) | Quick elections without a short timeout |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount |
+| [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip |
+| [changing-voters](changing-voters.md) | An empty entry before a change of voters, and another before it is reported |
+| [which-cluster-to-follow](which-cluster-to-follow.md) | The evidence on which a read replica changes cluster |
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
 | [full-network](full-network.md) | What a saturated network did to reads and leases, and how the cluster now rides it out |
 | [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |

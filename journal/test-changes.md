@@ -170,3 +170,10 @@ to lose a permission instead of one. That the stream's other watcher goes on is 
 | The crash scenario "founding from an older backup" accepts its disks after restoring them, and is "founding from an older disk" | Unequal restores now [found nothing](one-history.md#ranking-disks). The victim still has to set its disk aside, at the same steps |
 | "Accepting a doubted disk" attacks nine removals and two writes of the identity | Stricter: files are now removed one by one, and the identity is written twice |
 | `TestNoRevisionRepeatsInANewCluster` also restores with `--bump-revision` | Stricter |
+
+## A read replica changes cluster only on answers
+
+`TestOnlyMostVotersProveThatTheClusterWasFoundedAgain` (follow) tested the rule that strangers outnumber the voters who answer, which was the fault. It keeps its
+three cases under the new rule, and adds four in which the replica must stay. `TestASearchCutShortAtASilentVoterConcludesNothing` and
+`TestASearchThatAvoidsAVoterConcludesNothing` guarded two exceptions to the old rule. A search no longer concludes anything, so they are gone, and the cases with silent
+voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) now also has the crowd make calls.
