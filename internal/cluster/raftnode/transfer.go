@@ -169,8 +169,12 @@ func (n *Node) awaitHelper(pause func() bool) {
 }
 
 // pickDonor goes through the followers that are fit, and then the
-// leader, whose disk and link every write depends on.
+// leader, whose disk and link every write depends on. Before them all comes
+// one that has sent part of a file, unless the trouble was at its end.
 func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
+	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
+		return donor, true
+	}
 	followers := n.Health.Helpers()
 	if attempt%(len(followers)+1) < len(followers) {
 		return followers[(start+attempt)%len(followers)], true

@@ -9,10 +9,17 @@
 //	                      <-    piece, piece, ...   in file order, without free pages
 //	                      <-    end, once the donor's own check of the file has passed
 //
+// If both ends can resume, the offer has a ticket. The receiver then says wait
+// now and then while it reads, and end once it wants no more. If the connection
+// breaks first, both keep what they have for a while, and a request with the ticket
+// and an offset gets the rest. That relies only on an image's pieces coming in
+// order. Two donors' files differ in layout, so another donor starts afresh.
+//
 // Invariants:
 //
 //  1. Fetch returns only a complete file, verified entry by entry, whose stored
 //     index is the one offered and at least the one asked for.
-//  2. A failed Fetch leaves no file behind, and nothing live is ever touched.
+//  2. A failed Fetch leaves no file behind, but for a while one that can be
+//     resumed. Nothing live is ever touched.
 //  3. Neither side waits without a limit for the other.
 package snapshot

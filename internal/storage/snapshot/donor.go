@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,6 +41,7 @@ type Donor struct {
 	opts     DonorOptions
 	patience patience
 	slots    chan struct{}
+	loans    loans
 
 	sentBytes prometheus.Counter
 	sends     *prometheus.CounterVec
@@ -50,6 +50,7 @@ type Donor struct {
 // NewDonor returns a Donor.
 func NewDonor(opts DonorOptions) *Donor {
 	d := &Donor{opts: opts, patience: defaultPatience, slots: make(chan struct{}, maxSends)}
+	d.loans.byTicket = map[uint64]*loan{}
 	declare := metric.In(opts.Metrics)
 	d.sentBytes = declare.Counter("swapline_snapshot_sent_bytes_total", "Snapshot bytes put on the wire.")
 	d.sends = declare.Counters("swapline_snapshot_sends_total", "Requests for this replica's file that have ended.", "result")
@@ -69,18 +70,29 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 	if err != nil {
 		return fmt.Errorf("read a snapshot request: %w", err)
 	}
-	s := &sender{Donor: d, conn: conn}
+	s := &sender{Donor: d, conn: conn, finished: make(chan struct{})}
+	defer close(s.finished)
+	if s.asked, err = decodeRequest(first); err != nil {
+		return s.refuse(err)
+	}
+	if !d.loans.interrupt(s.asked.Resume.Ticket, d.patience.beat()) {
+		return s.refuse(errors.New("the donor is still waiting for its disk"))
+	}
 	select {
 	case d.slots <- struct{}{}:
 		defer func() { <-d.slots }()
 	default:
 		return errors.Join(ErrBusy, s.write(frame{kind: busyFrame}))
 	}
-	if err = s.answer(ctx, first); err != nil {
-		reason := []byte(err.Error())
-		_ = s.write(frame{kind: refusalFrame, body: reason[:min(len(reason), maxTextSize)]}) // if anyone listens
+	return s.answer(ctx)
+}
+
+func decodeRequest(f frame) (request, error) {
+	asked, err := decode[request](f, requestFrame)
+	if err == nil && asked.Version != protocolVersion {
+		err = fmt.Errorf("the receiver speaks snapshot protocol %d, and the donor %d", asked.Version, protocolVersion)
 	}
-	return err
+	return asked, err
 }
 
 // result is the label under which a transfer is counted.
@@ -95,93 +107,145 @@ func result(err error) string {
 	}
 }
 
-// A sender is one transfer, on the donor.
+// A sender is one connection of a transfer, on the donor.
 type sender struct {
 	*Donor
-	conn net.Conn
+	conn     net.Conn
+	asked    request
+	finished chan struct{}
 
 	mu     sync.Mutex
 	broken error
-	frames atomic.Int64
-	bytes  atomic.Int64
+	bytes  int64
 }
 
-func (s *sender) answer(ctx context.Context, first frame) error {
-	asked, err := decode[request](first, requestFrame)
+func (s *sender) answer(ctx context.Context) error {
+	l, from, err := s.borrow(ctx)
 	if err != nil {
-		return err
+		return s.refuse(err)
 	}
-	if asked.Version != protocolVersion {
-		return fmt.Errorf("the receiver speaks snapshot protocol %d, and the donor %d", asked.Version, protocolVersion)
+	dismissed := make(chan bool, 1)
+	if s.asked.Resume.Able {
+		go func() { dismissed <- s.listen() }()
+	} else {
+		dismissed <- true
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var reassuring sync.WaitGroup
-	defer reassuring.Wait()
-	defer cancel()
-	reassuring.Go(func() {
-		defer cancel()
-		s.reassure(ctx)
-	})
-	return s.sendFile(ctx, asked.MinIndex)
+	if err = s.send(ctx, l, from); err != nil {
+		err = s.refuse(err)
+	}
+	if <-dismissed {
+		s.loans.end(l)
+	} else {
+		s.loans.park(l, s.patience.keepAfter(time.Since(l.began)))
+	}
+	return err
 }
 
-func (s *sender) sendFile(ctx context.Context, minIndex uint64) error {
-	began := time.Now()
-	if err := s.opts.Ready(ctx, minIndex); err != nil {
-		return err
+// borrow returns the image to send, and the offset to start from.
+func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
+	least := s.asked.MinIndex
+	if l = s.loans.resume(s.asked.Resume.Ticket, s); l != nil {
+		if l.image.Mark().Index >= least {
+			return l, s.asked.Resume.Offset, nil
+		}
+		s.loans.end(l)
+	}
+	ctx, stop := s.reassure(ctx)
+	defer stop()
+	if err := s.opts.Ready(ctx, least); err != nil {
+		return nil, 0, err
 	}
 	image, err := s.opts.Backend.Checkpoint(ctx)
 	if err != nil {
+		return nil, 0, err
+	}
+	if index := image.Mark().Index; index < least {
+		image.Release()
+		return nil, 0, fmt.Errorf("the donor's file is at index %d, before %d", index, least)
+	}
+	return s.loans.open(image, s), 0, nil
+}
+
+func (s *sender) send(ctx context.Context, l *loan, from int64) error {
+	offered := offer{Mark: l.image.Mark(), DonorTerm: s.opts.Term(), Size: l.image.Size()}
+	if s.asked.Resume.Able {
+		offered.Resume = resumption{Able: true, Ticket: l.ticket, Offset: from}
+	}
+	if err := s.write(encode(offerFrame, offered)); err != nil {
 		return err
 	}
-	defer image.Release()
-	if image.Mark().Index < minIndex {
-		return fmt.Errorf("the donor's file is at index %d, before %d", image.Mark().Index, minIndex)
+	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
+	read := func(ctx context.Context, pass func(frame) error) error {
+		return l.image.PiecesFrom(ctx, from, func(offset int64, piece []byte) error {
+			return pass(frame{kind: rawFrame, offset: offset, body: piece})
+		})
 	}
-	if err := s.write(encode(offerFrame, offer{Mark: image.Mark(), DonorTerm: s.opts.Term(), Size: image.Size()})); err != nil {
+	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {
 		return err
 	}
-	if err := s.sendPieces(ctx, image); err != nil {
+	if err := s.awaitCheck(ctx, l); err != nil {
 		return err
 	}
 	if err := s.write(frame{kind: endFrame}); err != nil {
 		return err
 	}
-	s.opts.Logger.Info("swap: send", "index", image.Mark().Index, "bytes", image.Size(),
-		"duration", time.Since(began), "wire_bytes", s.bytes.Load())
+	s.opts.Logger.Info("swap: send", "index", offered.Mark.Index, "bytes", offered.Size,
+		"duration", time.Since(l.began), "wire_bytes", s.bytes)
 	return nil
 }
 
-func (s *sender) sendPieces(ctx context.Context, image *backend.Checkpoint) error {
-	read := func(ctx context.Context, pass func(frame) error) error {
-		return image.Pieces(ctx, func(offset int64, piece []byte) error {
-			return pass(frame{kind: rawFrame, offset: offset, body: piece})
-		})
+func (s *sender) awaitCheck(ctx context.Context, l *loan) error {
+	ctx, stop := s.reassure(ctx)
+	defer stop()
+	select {
+	case <-l.checked:
+		return l.verdict
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	return relay{source: read, convert: pack, sink: s.write}.run(ctx)
 }
 
-// reassure tells the receiver that the donor is alive whenever it has nothing
-// else to say. It returns when ctx ends or the receiver is gone.
-func (s *sender) reassure(ctx context.Context) {
-	for {
-		before := s.frames.Load()
-		if !wait.Sleep(ctx, s.patience.silence/5) {
-			return
+// reassure tells the receiver that the donor is alive, until stop is called. The
+// context that it returns also ends if the receiver is gone.
+func (s *sender) reassure(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var reassuring sync.WaitGroup
+	reassuring.Go(func() {
+		for wait.Sleep(ctx, s.patience.beat()) {
+			if err := s.write(frame{kind: waitFrame}); err != nil {
+				cancel(err)
+			}
 		}
-		if s.frames.Load() == before && s.write(frame{kind: waitFrame}) != nil {
-			return
+	})
+	return ctx, func() { cancel(nil); reassuring.Wait() }
+}
+
+// listen hears a receiver that can resume, until that is silent or gone, and closes
+// the connection. It reports whether the receiver said that it wants no more.
+func (s *sender) listen() (dismissed bool) {
+	defer s.conn.Close()
+	for s.conn.SetReadDeadline(time.Now().Add(s.patience.send)) == nil {
+		if f, err := readFrame(s.conn, nil); err != nil || f.kind != waitFrame {
+			return err == nil
 		}
+		_ = s.conn.SetWriteDeadline(time.Now().Add(s.patience.send)) // the write in progress is getting through
 	}
+	return false
+}
+
+// refuse gives the reason to the receiver, if it listens, and returns it.
+func (s *sender) refuse(reason error) error {
+	text := []byte(reason.Error())
+	_ = s.write(frame{kind: refusalFrame, body: text[:min(len(text), maxTextSize)]})
+	return reason
 }
 
 func (s *sender) write(f frame) error {
-	s.frames.Add(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.broken == nil { // else part of a frame may be on the wire
 		s.broken = writeFrame(s.conn, f, s.patience.send)
-		s.bytes.Add(int64(headerSize + len(f.body)))
+		s.bytes += int64(headerSize + len(f.body))
 		s.sentBytes.Add(float64(headerSize + len(f.body)))
 	}
 	return s.broken

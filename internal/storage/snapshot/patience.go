@@ -11,27 +11,58 @@ import (
 // ErrStalled ends a transfer that has stopped, or is too slow ever to finish.
 var ErrStalled = errors.New("the snapshot transfer stalled")
 
+// errTooSlow is the stall of a donor that is there, but does not keep up the least rate.
+var errTooSlow = fmt.Errorf("%w", ErrStalled)
+
+const (
+	// A broken transfer is kept for patience.keep, and one part in keepShare of the time
+	// that it has taken. Its donor is waited for during one part in waitShare of that time.
+	keepShare = 10
+	waitShare = 50
+	// silenceTrips round trips are added to the silence, for packets that are sent again.
+	silenceTrips = 4
+	// maxDoublings of the silence take it past the window, where the least rate decides.
+	maxDoublings = 3
+)
+
 // patience is how long each side waits for the other. It is fixed, except in tests.
 type patience struct {
-	// silence is the longest wait for a byte. A donor with nothing to send yet
-	// says so five times in that span.
+	// silence is the longest wait for a byte. A side with nothing else to send
+	// says wait three times in that span.
 	silence time.Duration
-	// waits is how often it may say so: two minutes' worth.
+	// waits is how often a donor may say so between two pieces: two minutes' worth.
 	waits int
 	// A donor must deliver windowBytes in each window that is spent waiting for it.
 	window      time.Duration
 	windowBytes int
-	// send is the longest wait for room to write a frame. It is long because a
-	// full socket only takes more after megabytes have drained.
+	// send is how long a donor waits for a sign that the receiver reads. It is long because
+	// the only sign from cluster version 1 is room in a socket that holds megabytes.
 	send time.Duration
+	// keep is the least time for which a broken transfer can be resumed.
+	keep time.Duration
 }
 
 var defaultPatience = patience{
-	silence:     3 * time.Second,
-	waits:       200,
+	silence:     1500 * time.Millisecond,
+	waits:       240,
 	window:      10 * time.Second,
 	windowBytes: 256 << 10,
 	send:        30 * time.Second,
+	keep:        10 * time.Second,
+}
+
+func (p patience) beat() time.Duration { return p.silence / 3 }
+
+func (p patience) keepAfter(spent time.Duration) time.Duration { return p.keep + spent/keepShare }
+
+// on returns the patience for a connection, after that many fetches in a row have
+// met silence. A donor whose disk is merely slow thus gets its turn in the end.
+func (p patience) on(conn net.Conn, silences int) patience {
+	p.silence <<= min(silences, maxDoublings)
+	if far, ok := conn.(interface{ RoundTrip() time.Duration }); ok {
+		p.silence += silenceTrips * far.RoundTrip()
+	}
+	return p
 }
 
 // A watchedConn fails reads from a peer that is silent or trickles. Time that
@@ -39,20 +70,29 @@ var defaultPatience = patience{
 type watchedConn struct {
 	conn     net.Conn
 	patience patience
+	// reassures is set if the peer expects to hear that it is being read.
+	reassures bool
+	reassured time.Time
 
 	waited   time.Duration
 	received int
+	failure  error // of the last read
 }
 
-func (w *watchedConn) Read(p []byte) (int, error) {
+func (w *watchedConn) Read(p []byte) (n int, err error) {
+	defer func() { w.failure = err }()
 	if w.waited > w.patience.window {
-		return 0, fmt.Errorf("%w: %d bytes in %v", ErrStalled, w.received, w.patience.window)
+		return 0, fmt.Errorf("%w: %d bytes in %v", errTooSlow, w.received, w.patience.window)
+	}
+	if w.reassures && time.Since(w.reassured) > w.patience.beat() {
+		w.reassured = time.Now()
+		_ = writeFrame(w.conn, frame{kind: waitFrame}, w.patience.silence) // there may be more to read all the same
 	}
 	began := time.Now()
 	if err := w.conn.SetReadDeadline(began.Add(w.patience.silence)); err != nil {
 		return 0, err
 	}
-	n, err := w.conn.Read(p)
+	n, err = w.conn.Read(p)
 	w.waited += time.Since(began)
 	if w.received += n; w.received >= w.patience.windowBytes {
 		w.newWindow()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -51,6 +52,10 @@ type Receiver struct {
 	opts     ReceiverOptions
 	patience patience
 	fetches  *prometheus.CounterVec
+	resumed  prometheus.Counter
+	shelf    shelf
+	// silences counts the fetches that have met silence since one last succeeded.
+	silences int
 
 	mu       sync.Mutex
 	progress Progress
@@ -61,6 +66,7 @@ func NewReceiver(opts ReceiverOptions) *Receiver {
 	r := &Receiver{opts: opts, patience: defaultPatience}
 	declare := metric.In(opts.Metrics)
 	r.fetches = declare.Counters("swapline_snapshot_fetches_total", "Attempts to fetch a snapshot that have ended.", "result")
+	r.resumed = declare.Counter("swapline_snapshot_resumed_total", "Broken transfers that went on from where they had got to.")
 	declare.GaugeFunc("swapline_snapshot_transfer_received_bytes", "How much of the snapshot being fetched has arrived.",
 		func() float64 { return float64(r.Progress().Received) })
 	declare.GaugeFunc("swapline_snapshot_transfer_size_bytes", "Size of the snapshot being fetched, or zero.",
@@ -83,7 +89,8 @@ func (r *Receiver) update(change func(*Progress)) {
 
 // Fetch gets a file at minIndex or later from the donor on conn, and closes
 // conn. Its errors never match vfs.ErrDamaged: a bad file is ErrCorrupt, and
-// the fault of the donor or the link.
+// the fault of the donor or the link. If an earlier Fetch from that donor broke
+// off, this one may get only the rest.
 func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (File, error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -91,10 +98,15 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 	defer r.update(func(p *Progress) { *p = Progress{} })
 
 	t := &transfer{
-		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience},
-		buffer: make([]byte, backend.MaxPiece),
+		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience.on(conn, r.silences)},
+		buffer: make([]byte, backend.MaxPiece), file: r.shelf.take(),
 	}
 	file, err := t.run(ctx, minIndex)
+	if err == nil {
+		r.silences = 0
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		r.silences++
+	}
 	r.fetches.WithLabelValues(result(err)).Inc()
 	switch {
 	case err == nil:
@@ -112,39 +124,46 @@ type transfer struct {
 	*Receiver
 	from   *watchedConn
 	buffer []byte
-	waits  int
+	file   *partial // nil until there is one
 }
 
 func (t *transfer) run(ctx context.Context, minIndex uint64) (File, error) {
 	offered, err := t.ask(minIndex)
 	if err != nil {
+		t.shelve()
 		return File{}, err
 	}
-	staging, err := t.opts.Backend.Stage(offered.Size)
+	t.from.reassures = offered.Resume.Able
+	broke, err := t.receive(ctx, offered)
+	if offered.Resume.Able {
+		if broke {
+			t.shelve()
+			return File{}, err
+		}
+		_ = writeFrame(t.from.conn, frame{kind: endFrame}, t.from.patience.silence) // or the donor finds out later
+	}
+	if t.file != nil {
+		defer t.file.staging.Discard()
+	}
 	if err != nil {
 		return File{}, err
 	}
-	defer staging.Discard()
-	t.opts.Logger.Info("swap: receive", "index", offered.Mark.Index, "bytes", offered.Size)
-	t.update(func(p *Progress) { p.Phase, p.Index, p.Total = PhaseReceiving, offered.Mark.Index, offered.Size })
-	if err := t.receive(ctx, staging, offered.Size); err != nil {
-		return File{}, err
+	return t.verify(ctx, offered)
+}
+
+// shelve keeps the file, if there is one, for the next Fetch.
+func (t *transfer) shelve() {
+	if p := t.file; p != nil {
+		t.shelf.put(p, t.patience.keepAfter(p.spent())-time.Since(p.advanced))
 	}
-	t.update(func(p *Progress) { p.Phase, p.Received = PhaseVerifying, p.Total })
-	staged, err := staging.Finish(ctx)
-	if err != nil {
-		return File{}, err
-	}
-	if stored := staged.Mark(); stored != offered.Mark {
-		staged.Discard()
-		return File{}, fmt.Errorf("%w: the file holds %+v, and was offered as %+v", ErrCorrupt, stored, offered.Mark)
-	}
-	return File{Staged: staged, DonorTerm: offered.DonorTerm}, nil
 }
 
 func (t *transfer) ask(minIndex uint64) (offer, error) {
-	asking := encode(requestFrame, request{Version: protocolVersion, MinIndex: minIndex})
-	if err := writeFrame(t.from.conn, asking, t.patience.silence); err != nil {
+	asking := request{Version: protocolVersion, MinIndex: minIndex, Resume: resumption{Able: true}}
+	if p := t.file; p != nil {
+		asking.Resume.Ticket, asking.Resume.Offset, p.promising = p.offer.Resume.Ticket, p.offset, false
+	}
+	if err := writeFrame(t.from.conn, encode(requestFrame, asking), t.from.patience.silence); err != nil {
 		return offer{}, err
 	}
 	answer, err := t.next()
@@ -158,24 +177,59 @@ func (t *transfer) ask(minIndex uint64) (offer, error) {
 	return offered, err
 }
 
-// receive writes pieces to the file until the donor says that it is complete.
-func (t *transfer) receive(ctx context.Context, staging *backend.Staging, size int64) error {
-	var offset int64
-	write := func(f frame) error {
-		if err := staging.Skip(f.offset - offset); err != nil {
-			return err
-		}
-		if _, err := staging.Write(f.body); err != nil {
-			return err
-		}
-		offset = f.offset + int64(len(f.body))
-		t.update(func(p *Progress) { p.Received = offset })
+// accept makes t.file the file that is offered.
+func (t *transfer) accept(offered offer) error {
+	if p := t.file; p != nil && offered.Resume.Ticket == p.offer.Resume.Ticket {
+		t.resumed.Inc()
+		t.opts.Logger.Info("swap: resume", "index", offered.Mark.Index, "bytes", offered.Size, "offset", p.offset)
 		return nil
+	} else if p != nil {
+		p.staging.Discard()
+		t.file = nil
 	}
-	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
+	staging, err := t.opts.Backend.Stage(offered.Size)
+	if err != nil {
 		return err
 	}
-	return staging.Skip(size - offset)
+	t.file = &partial{staging: staging, offer: offered, began: time.Now(), advanced: time.Now()}
+	t.opts.Logger.Info("swap: receive", "index", offered.Mark.Index, "bytes", offered.Size)
+	return nil
+}
+
+// receive writes pieces to the file until the donor says that it is complete.
+// broke says that nothing failed but the connection.
+func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err error) {
+	if err := t.accept(offered); err != nil {
+		return false, err
+	}
+	file, start := t.file, t.file.offset
+	t.update(func(p *Progress) {
+		p.Phase, p.Index, p.Received, p.Total = PhaseReceiving, offered.Mark.Index, start, offered.Size
+	})
+	var unwritten error
+	write := func(f frame) error {
+		unwritten = file.write(f)
+		t.update(func(p *Progress) { p.Received = file.offset })
+		return unwritten
+	}
+	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
+		file.promising = file.offset > start && !errors.Is(err, errTooSlow)
+		return t.from.failure != nil && unwritten == nil && !errors.Is(err, ErrCorrupt), err
+	}
+	return false, file.staging.Skip(offered.Size - file.offset)
+}
+
+func (t *transfer) verify(ctx context.Context, offered offer) (File, error) {
+	t.update(func(p *Progress) { p.Phase, p.Received = PhaseVerifying, p.Total })
+	staged, err := t.file.staging.Finish(ctx)
+	if err != nil {
+		return File{}, err
+	}
+	if stored := staged.Mark(); stored != offered.Mark {
+		staged.Discard()
+		return File{}, fmt.Errorf("%w: the file holds %+v, and was offered as %+v", ErrCorrupt, stored, offered.Mark)
+	}
+	return File{Staged: staged, DonorTerm: offered.DonorTerm}, nil
 }
 
 func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
@@ -192,7 +246,7 @@ func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
 
 // next returns the donor's next frame that is neither a wait nor a refusal.
 func (t *transfer) next() (frame, error) {
-	for {
+	for waits := 1; ; waits++ {
 		f, err := readFrame(t.from, t.buffer)
 		switch {
 		case err != nil:
@@ -204,7 +258,7 @@ func (t *transfer) next() (frame, error) {
 		case f.kind != waitFrame:
 			return f, nil
 		}
-		if t.waits++; t.waits > t.patience.waits {
+		if waits > t.patience.waits {
 			return f, fmt.Errorf("%w: the donor is alive but sends nothing", ErrStalled)
 		}
 		t.from.newWindow()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -32,8 +33,8 @@ const (
 	offerFrame                   // an offer
 	rawFrame                     // bytes of the file, at the frame's offset
 	packedFrame                  // the same, as one S2 block
-	endFrame                     // nothing: the file is complete and sound
-	waitFrame                    // nothing: the donor is flushing or checking
+	endFrame                     // nothing: the file is complete and sound, or its receiver wants no more
+	waitFrame                    // nothing: the donor is flushing or checking, or the receiver is reading
 	busyFrame                    // nothing: ErrBusy
 	refusalFrame                 // the reason, as text
 )
@@ -41,12 +42,21 @@ const (
 type request struct {
 	Version  uint32
 	MinIndex uint64
+	Resume   resumption
 }
 
 type offer struct {
 	Mark      backend.Mark
 	DonorTerm uint64
 	Size      int64
+	Resume    resumption
+}
+
+// A resumption ends a request and an offer. Cluster version 1 neither sends nor reads it.
+type resumption struct {
+	Able   bool
+	Ticket uint64 // in a request, that of an earlier offer, or zero
+	Offset int64  // where the pieces start
 }
 
 type frame struct {
@@ -71,7 +81,11 @@ func encode[T request | offer](k kind, message T) frame {
 }
 
 func decode[T request | offer](f frame, want kind) (message T, err error) {
-	if _, err := binary.Decode(f.body, order, &message); err != nil || f.kind != want {
+	body := f.body
+	if missing := binary.Size(message) - len(body); missing == binary.Size(resumption{}) {
+		body = slices.Concat(body, make([]byte, missing))
+	}
+	if _, err := binary.Decode(body, order, &message); err != nil || f.kind != want {
 		return message, fmt.Errorf("%w: expected a frame of kind %d, got %d bytes of kind %d", ErrCorrupt, want, len(f.body), f.kind)
 	}
 	return message, nil

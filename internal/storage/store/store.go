@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -50,6 +51,8 @@ type Store struct {
 
 	logger  *slog.Logger
 	trimmer trimmer
+	// lastDonor is the peer that Fetch last reached.
+	lastDonor peer.Address
 
 	identityMu sync.Mutex // orders updates
 	identity   atomic.Pointer[datadir.Identity]
@@ -219,6 +222,9 @@ func (s *Store) UpdateIdentity(change func(*datadir.Identity)) error {
 func (s *Store) Close() error {
 	s.trimmer.flushes.Wait()
 	var errs []error
+	if s.Receiver != nil {
+		s.Receiver.Close()
+	}
 	if s.Backend != nil {
 		errs = append(errs, s.Backend.Close())
 	}

@@ -16,22 +16,49 @@ import (
 )
 
 const (
-	donorDialTimeout = time.Second
+	// A donor whose connection has broken is dialled every redialPause for at least
+	// redialTime and redialTrips round trips, before another starts afresh. With the
+	// silence before it, that is long enough for its reports on its health to lapse too.
+	redialPause = 50 * time.Millisecond
+	redialTime  = 600 * time.Millisecond
+	redialTrips = 5
 	// fullDiskRetry is how often a log write that found no room is tried again.
 	fullDiskRetry = 100 * time.Millisecond
 )
 
 // Fetch is steps 1 and 2 of a swap: it has a peer send a file at minIndex or
 // later, and stages it. The caller must Swap the file in or discard it.
-func (s *Store) Fetch(ctx context.Context, network *peer.Network, donor peer.Address, minIndex uint64) (snapshot.File, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, donorDialTimeout)
-	conn, err := network.Dial(dialCtx, donor, peer.Snapshot)
-	cancel()
-	if err != nil {
-		return snapshot.File{}, err
+func (s *Store) Fetch(ctx context.Context, network *peer.Network, donor peer.Address, minIndex uint64) (file snapshot.File, err error) {
+	conn, err := network.Dial(ctx, donor, peer.Snapshot)
+	for conn != nil {
+		s.lastDonor = donor
+		file, err = s.Receiver.Fetch(ctx, conn, minIndex)
+		worth, resumable := s.Receiver.Resumable()
+		if !resumable {
+			break
+		}
+		conn = redial(ctx, network, donor, worth+redialTime+redialTrips*network.RoundTrip(donor))
 	}
-	defer conn.Close()
-	return s.Receiver.Fetch(ctx, conn, minIndex)
+	return file, err
+}
+
+// redial returns nil if the donor cannot be reached within limit.
+func redial(ctx context.Context, network *peer.Network, donor peer.Address, limit time.Duration) *peer.Conn {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for wait.Sleep(ctx, redialPause) {
+		if conn, err := network.Dial(ctx, donor, peer.Snapshot); err == nil {
+			return conn
+		}
+	}
+	return nil
+}
+
+// Unfinished returns the donor that can send the rest of a file, if there is
+// one. It must not be called during a Fetch.
+func (s *Store) Unfinished() (donor peer.Address, ok bool) {
+	_, ok = s.Receiver.Resumable()
+	return s.lastDonor, ok
 }
 
 // Swap is steps 3 and 4: it makes a staged file the truth and publishes it.
