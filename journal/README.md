@@ -39,6 +39,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [idle-cost](idle-cost.md) | What wakes an idle replica |
 | [failover](failover.md) | Quick elections without a short timeout |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
+| [audit-witnesses](audit-witnesses.md) | Why a copy and its donor are one vote, and mixed builds only report |
+| [bounded-entries](bounded-entries.md) | Committed entries that would kill every replica, and where each is stopped |
 | [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount |
 | [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip |
 | [changing-voters](changing-voters.md) | An empty entry before a change of voters, and another before it is reported |
@@ -73,6 +75,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | Entry | About |
 |---|---|
 | [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
+| [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |
+| [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth |
 | [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
 | [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port |

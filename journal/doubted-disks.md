@@ -72,5 +72,4 @@ hashes on two one-second chores. With audits a second apart, its test took 3 s, 
 replicas' chores happened to be phased. A replica now publishes as soon as it has hashed, and looks until a majority
 has the same index.
 
-The wrong replica raises etcd's CORRUPT alarm, which stops writes on the whole cluster, as it does on etcd. Replacing
-its ID clears the alarm, about a second later.
+Who is outvoted, and why no alarm is raised any more, is in [audit-witnesses](audit-witnesses.md).

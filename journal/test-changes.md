@@ -177,3 +177,12 @@ to lose a permission instead of one. That the stream's other watcher goes on is 
 three cases under the new rule, and adds four in which the replica must stay. `TestASearchCutShortAtASilentVoterConcludesNothing` and
 `TestASearchThatAvoidsAVoterConcludesNothing` guarded two exceptions to the old rule. A search no longer concludes anything, so they are gone, and the cases with silent
 voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) now also has the crowd make calls.
+
+## The quota, the retention and the audit
+
+| Test | Change |
+|---|---|
+| `TestTheSpaceAlarmComesAndGoesByItself` | It raised the alarm with history under the defaults, which is the fault. It now sets a retention of 0, and checks the same. `TestLiveDataRaisesTheSpaceAlarmAndDeletingItIsEnough` does so under the defaults |
+| `TestAutoCompactionKeepsWhatWasAskedFor` | It expected a retention by count to compact within seconds, which is the fault. It now uses a period, and also checks that nothing goes early. The exact count is checked on a simulated clock, by `TestRetentionKeepsWhatWasAskedForAndATenthMore`. **No real process is seen to compact by count,** as that takes five minutes |
+| `TestAReplicaThatDiffersFromTheMajorityIsReplaced` | Replaced by `TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped`, which has all its checks, twice over. It also allows no write to fail for the alarm, and requires the kept disk |
+| `TestOverloadSparesRaftAndKeepAlives` | Unchanged, but its retention by count no longer compacts within the run |
