@@ -108,6 +108,7 @@ func (f *Follower) Leaderless() bool {
 
 // look runs a search from the top of the tree.
 func (f *Follower) look(ctx context.Context, s *search) *feed {
+	s.lastResort = f.Below.others.draw()
 	found := s.run(ctx, f.entryPoints())
 	if s.mostLeaderless {
 		f.leaderless.Store(new(time.Now()))

@@ -88,6 +88,8 @@ type beat struct {
 	Voters health.Summary `json:",omitzero"`
 	// Distance is the sender's own: see route.Table. Earlier versions send none.
 	Distance time.Duration `json:",omitempty"`
+	// Others are the read replicas that the sender and its ancestors feed, if they have changed since the last beat.
+	Others []string `json:",omitempty"`
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
 	// Voter is set by a read replica that follows one directly.

@@ -34,12 +34,15 @@ type search struct {
 	// unhurried waits for each dial as long as the network does. That finds a
 	// distant replica, whose round trip is not known until it has been dialled.
 	unhurried bool
+	// lastResort are read replicas to ask if nobody at the top of the tree can be reached.
+	lastResort []string
 
 	asked []string
 	// levels holds what is known of the tree, from the top.
 	levels []level
 	// answered is set if any replica of this cluster did, and anyCurrent if one of those was current.
 	answered, anyCurrent bool
+	anyVoter             bool
 	// strangers is set if another cluster answered at the top of the tree.
 	strangers bool
 	failed    []string
@@ -98,6 +101,8 @@ func (s *search) run(ctx context.Context, top []string) *feed {
 			if s.stagger > 0 {
 				overdue = time.After(s.stagger)
 			}
+		} else if pending == 0 && s.fallBack() {
+			continue
 		} else if pending == 0 {
 			break
 		}
@@ -111,6 +116,15 @@ func (s *search) run(ctx context.Context, top []string) *feed {
 		}
 	}
 	return nil
+}
+
+// fallBack adds the last resort to a search that has run out, unless it has been shown the tree.
+func (s *search) fallBack() bool {
+	if len(s.lastResort) == 0 || s.anyVoter || s.anyCurrent {
+		return false
+	}
+	s.levels, s.lastResort = append(s.levels, level{urls: s.lastResort}), nil
+	return true
 }
 
 // next draws a replica to ask from the highest level that has not been sampled.
@@ -142,6 +156,7 @@ func (s *search) settles(o outcome) bool {
 	_ = o.feed.conn.Close()
 	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
 	if len(a.Beside) > 0 {
+		s.anyVoter = true
 		if a.Beat.Leader == 0 {
 			s.leaderless++
 		}

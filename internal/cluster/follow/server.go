@@ -43,6 +43,8 @@ type Server struct {
 	appointments appointments
 
 	framer framer
+	// others is what this replica has heard from its own upstream.
+	others acquaintances
 }
 
 // downstream is one replica being fed. Its fields are guarded by Server.mu.
@@ -103,6 +105,17 @@ func (s *Server) beat() beat {
 		b.Spared = len(members) > 1
 	}
 	return b
+}
+
+// introductions returns the read replicas that a downstream could turn to.
+func (s *Server) introductions() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	urls := make([]string, len(s.below))
+	for i, d := range s.below {
+		urls[i] = d.url
+	}
+	return s.others.with(urls)
 }
 
 func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
@@ -222,9 +235,14 @@ func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) 
 // send streams beats, and the applied entries after the index that resume gives.
 func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resume <-chan uint64) error {
 	var sent uint64
+	var introduced []string
 	for ctx.Err() == nil {
 		_, sameRoute := s.Routes.Get()
-		frame, err := s.beat().frame()
+		b := s.beat()
+		if others := s.introductions(); !slices.Equal(others, introduced) {
+			b.Others, introduced = others, others
+		}
+		frame, err := b.frame()
 		if err == nil {
 			err = conn.WriteFrames(frame)
 		}

@@ -166,6 +166,7 @@ func (s *session) hear(b beat) error {
 		default:
 		}
 	}
+	s.Below.others.learn(b.Others)
 	s.upstreamFit.Store(b.Current)
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
