@@ -3,7 +3,7 @@ package replica
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/metric"
 )
 
@@ -20,7 +20,7 @@ func newMetrics(r *Replica) metrics {
 
 	forwarded := declare.Counters("swapline_forwarded_requests_total", "Requests that this replica passed to another.", "kind")
 	declare.GaugeFunc("swapline_network_congested", "1 while most voters report that their read rounds are late.",
-		func() float64 { return metric.Flag(r.congested(raftnode.LateRounds)) })
+		func() float64 { return metric.Flag(r.congested(health.LateRounds)) })
 	declare.GaugeFunc("swapline_lease_slowdown", "How many times slower than real time leases age, since renewals are late.",
 		func() float64 { return float64(renewals{r}.slowdown()) })
 	return metrics{

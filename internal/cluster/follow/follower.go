@@ -116,9 +116,6 @@ func (f *Follower) look(ctx context.Context, s *search) *feed {
 	return found
 }
 
-// Helpers returns nobody: a read replica that is behind turns to its upstream.
-func (f *Follower) Helpers() []peer.Address { return nil }
-
 // Ballots returns the voters' verdict, as passed down the tree. It stands as the
 // one ballot of the voter at the top.
 func (f *Follower) Ballots(raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64) {

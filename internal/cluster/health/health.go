@@ -82,8 +82,8 @@ type Judge struct {
 	sickUntil time.Time
 	peers     []*record // in order of ID
 	donor     uint64
-	// newest is how far the cluster has applied, and floor how far a replica that is following has.
-	newest, floor uint64
+	// newest is how far the cluster has applied.
+	newest        uint64
 	trail         trail
 	upstream      Summary
 	upstreamHeard time.Time
@@ -127,11 +127,15 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	// A longer gap is a pause of the whole process, which is no part's fault.
 	elapsed := min(v.at.Sub(before.at), 3*j.Interval)
 	j.measure(work, elapsed)
+	// Time out of touch leaves no marks, so a replica that returns is held to the first news that it gets.
+	if s.InTouch {
+		j.trail.note(v.at, max(j.newest, work.Applied))
+	}
 	j.agePeers(v.at, elapsed)
 
 	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Vitals: Vitals{
 		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
-		Following: j.caughtUp(v.at, s, work.Applied) && !s.Fetching,
+		Following: s.InTouch && !s.Fetching && work.Applied >= j.floor(v.at, 0),
 		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), j.meters[Applier].pace()},
 	}}
 	voters := j.otherVoters(s.Voters)
@@ -170,16 +174,9 @@ func (j *Judge) ownDelays(now time.Time) (late Delays) {
 	return late
 }
 
-// caughtUp moves the floor on, and reports whether this replica has reached it. Time spent
-// out of touch leaves no marks, so one that returns is held to the first news that it gets.
-func (j *Judge) caughtUp(now time.Time, s Situation, applied uint64) bool {
-	if s.InTouch {
-		j.trail.note(now, max(j.newest, applied))
-	}
-	if floor, known := j.trail.since(now.Add(-j.maxLag())); known {
-		j.floor = floor
-	}
-	return s.InTouch && applied >= j.floor
+// floor returns how far a replica that is following has applied, as seen from a round trip away.
+func (j *Judge) floor(now time.Time, roundTrip time.Duration) uint64 {
+	return j.trail.since(now.Add(-j.maxLag() - roundTrip))
 }
 
 func (j *Judge) maxLag() time.Duration { return lagLimit + 2*j.Interval }

@@ -25,11 +25,12 @@ const (
 // member is a replica whose parts always have work, and take a set time for each step.
 type member struct {
 	*Judge
-	id       uint64
-	work     Work
-	step     [parts]time.Duration
-	spent    [parts]time.Duration
-	fetching bool
+	id        uint64
+	work      Work
+	step      [parts]time.Duration
+	spent     [parts]time.Duration
+	fetching  bool
+	roundTrip time.Duration
 	// released sends reports as the first release does.
 	released bool
 }
@@ -88,7 +89,7 @@ func (w *world) run(d time.Duration) {
 			}
 			for _, other := range w.members {
 				if other != m {
-					other.Hear(peer.Address{URL: "url", Member: m.id}, report)
+					other.Hear(peer.Address{URL: "url", Member: m.id}, m.roundTrip, report)
 				}
 			}
 		}
@@ -197,6 +198,18 @@ func TestLagIsMeasuredInTime(t *testing.T) {
 	})
 }
 
+func TestDistanceIsNoLag(t *testing.T) {
+	play(t, 3, func(w *world) {
+		leader, old := w.members[0], w.members[2].Report()
+		w.run(1500 * time.Millisecond)
+		for roundTrip, want := range map[time.Duration]bool{0: false, time.Second: true} {
+			if leader.Hear(peer.Address{Member: 3}, roundTrip, old); leader.Follows(3) != want {
+				t.Errorf("%v away and 1.5 s behind, it follows: %v", roundTrip, !want)
+			}
+		}
+	})
+}
+
 func TestMembersOfTheFirstReleaseSetThePaceByWhatTheyApply(t *testing.T) {
 	for step, want := range map[time.Duration]string{0: "sFF", 3 * time.Second: "FFF"} {
 		play(t, 3, func(w *world) {
@@ -245,7 +258,7 @@ func TestAFollowerIsQuorateOnlyIfItsLeaderIs(t *testing.T) {
 		leader, follower := w.members[0], w.members[1]
 		before := follower.Quorate()
 		leader.Review(Situation{Self: 1, Voters: w.voters})
-		follower.Hear(peer.Address{Member: 1}, leader.Report())
+		follower.Hear(peer.Address{Member: 1}, 0, leader.Report())
 		follower.Review(Situation{InTouch: true, Self: 2, Voters: w.voters})
 		if !before || follower.Quorate() {
 			t.Errorf("quorate before the leader lost its majority: %v, and after: %v", before, follower.Quorate())

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/wait"
@@ -51,15 +52,21 @@ type mark struct {
 	index uint64
 }
 
-func (t *trail) note(now time.Time, index uint64) { t.marks = append(t.marks, mark{now, index}) }
+// trailLength is more than any member that is following can seem to lag.
+const trailLength = 10 * time.Second
 
-// since returns the first index noted after a moment, and forgets the earlier ones.
-func (t *trail) since(moment time.Time) (index uint64, known bool) {
-	for len(t.marks) > 0 && t.marks[0].at.Before(moment) {
+func (t *trail) note(now time.Time, index uint64) {
+	for len(t.marks) > 0 && now.Sub(t.marks[0].at) > trailLength {
 		t.marks = t.marks[1:]
 	}
+	t.marks = append(t.marks, mark{now, index})
+}
+
+// since returns the first index noted after a moment, or else the last one.
+func (t *trail) since(moment time.Time) uint64 {
 	if len(t.marks) == 0 {
-		return 0, false
+		return 0
 	}
-	return t.marks[0].index, true
+	i, _ := slices.BinarySearchFunc(t.marks, moment, func(m mark, moment time.Time) int { return m.at.Compare(moment) })
+	return t.marks[min(i, len(t.marks)-1)].index
 }

@@ -15,15 +15,18 @@ const ReportLifetime = 2 * time.Second
 // record is what is known of one other member.
 type record struct {
 	Report
-	address peer.Address
-	heard   time.Time
+	address   peer.Address
+	heard     time.Time
+	roundTrip time.Duration
+	// floor is how far it must have applied to be following.
+	floor uint64
 	// applying stands in for the Pace of a member that sends no Vitals. It takes
 	// the member to be always busy, and so errs on the slow side.
 	applying meter
 }
 
 // Hear takes another member's report.
-func (j *Judge) Hear(from peer.Address, r Report) {
+func (j *Judge) Hear(from peer.Address, roundTrip time.Duration, r Report) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	i, known := slices.BinarySearchFunc(j.peers, from.Member, func(p *record, id uint64) int { return cmp.Compare(p.address.Member, id) })
@@ -34,7 +37,8 @@ func (j *Judge) Hear(from peer.Address, r Report) {
 	if !r.Measured {
 		r.Vitals = Vitals{InTouch: r.Fit, Following: r.Fit, Pace: Pace{Log: p.applying.pace()}}
 	}
-	p.Report, p.address, p.heard = r, from, time.Now()
+	p.Report, p.address, p.roundTrip, p.heard = r, from, roundTrip, time.Now()
+	p.floor = j.floor(p.heard, roundTrip)
 	j.newest = max(j.newest, r.Applied)
 }
 
@@ -59,10 +63,11 @@ func (j *Judge) Newest() uint64 {
 	return j.newest
 }
 
-// agePeers drops the reports that are too old to believe.
+// agePeers drops the reports that are too old to believe, and expects more of the rest.
 func (j *Judge) agePeers(now time.Time, elapsed time.Duration) {
 	j.peers = slices.DeleteFunc(j.peers, func(p *record) bool { return now.Sub(p.heard) > ReportLifetime })
 	for _, p := range j.peers {
+		p.floor = j.floor(now, p.roundTrip)
 		if !p.Measured {
 			p.applying.look(wait.Progress{Done: p.Applied, Busy: true}, elapsed)
 			p.Pace.Log = p.applying.pace()
@@ -70,40 +75,40 @@ func (j *Judge) agePeers(now time.Time, elapsed time.Duration) {
 	}
 }
 
-// find returns a member's report, which says nothing if there is none.
-func (j *Judge) find(id uint64) Report {
+// find returns a member's record, which says nothing if there is none.
+func (j *Judge) find(id uint64) *record {
 	for _, p := range j.peers {
 		if p.address.Member == id {
-			return p.Report
+			return p
 		}
 	}
-	return Report{}
+	return new(record)
 }
 
 // follows does not take a member's word alone: one whose link is full hears late how far the others are.
-func (j *Judge) follows(r Report) bool { return r.Following && r.Applied >= j.floor }
+func (p *record) follows() bool { return p.Following && p.Applied >= p.floor }
 
-func (j *Judge) fit(r Report) bool { return r.Fit && j.follows(r) }
+func (p *record) fit() bool { return p.Fit && p.follows() }
 
 // Follows reports whether another member has caught up, however slow its disk is.
 func (j *Judge) Follows(id uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.follows(j.find(id))
+	return j.find(id).follows()
 }
 
 // IsFit reports whether another member is fit.
 func (j *Judge) IsFit(id uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.fit(j.find(id))
+	return j.find(id).fit()
 }
 
 // HasBetterThan reports whether a member is unfit while another is fit.
 func (j *Judge) HasBetterThan(id uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return !j.fit(j.find(id)) && slices.ContainsFunc(j.peers, func(p *record) bool { return j.fit(p.Report) })
+	return !j.find(id).fit() && slices.ContainsFunc(j.peers, (*record).fit)
 }
 
 // Helpers returns the fit followers, to which this member can turn for a read, for
@@ -114,7 +119,7 @@ func (j *Judge) Helpers() []peer.Address {
 	defer j.mu.Unlock()
 	var helpers []peer.Address
 	for _, p := range j.peers {
-		if p.address.Member != leader && p.address.URL != "" && j.fit(p.Report) {
+		if p.address.Member != leader && p.address.URL != "" && p.fit() {
 			helpers = append(helpers, p.address)
 		}
 	}

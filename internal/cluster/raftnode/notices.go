@@ -4,6 +4,8 @@ package raftnode
 
 import (
 	"cmp"
+
+	"github.com/swapline/swapline/internal/cluster/health"
 )
 
 // Audit is the hash of a member's state at one index.
@@ -22,7 +24,7 @@ type Ballot struct {
 func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) {
 	n.peers.ballot.Store(&own)
 	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
-	for id, r := range n.peers.recent(reportLifetime) {
+	for id, r := range n.peers.recent(health.ReportLifetime) {
 		ballots[id] = cmp.Or(r.Ballot, Ballot{Audit: r.Audit, Origin: id})
 	}
 	if known := n.peers.membership.Load(); known != nil {

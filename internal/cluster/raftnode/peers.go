@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
 )
@@ -20,7 +19,6 @@ const (
 	// A report goes out when something in it has changed, within these bounds.
 	reportAtMostEvery  = 50 * time.Millisecond
 	reportAtLeastEvery = time.Second
-	reportLifetime     = health.ReportLifetime
 	// holdLifetime is how long the log is held for a peer that has gone silent.
 	// It outlasts a stall, since one lapse wastes a whole transfer.
 	holdLifetime = 15 * time.Second
@@ -136,7 +134,6 @@ func (n *Node) report() report {
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
-
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
 	}
 }
@@ -158,20 +155,8 @@ func (n *Node) hearReport(from uint64, r report) {
 	n.peers.record(from, r)
 	address, _ := n.links.address(from)
 	address.Member = from
-	n.Health.Hear(address, health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})
+	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})
 }
-
-// The kinds of delay.
-const (
-	LateRounds   = health.LateRounds
-	LateRenewals = health.LateRenewals
-)
-
-// Helpers returns the fit followers.
-func (n *Node) Helpers() []peer.Address { return n.Health.Helpers() }
-
-// Current reports whether this node is fit.
-func (n *Node) Current() bool { return n.Health.Fit() }
 
 // justHeard reports whether a peer has sent a raft message within the last few heartbeats.
 func (n *Node) justHeard(id uint64) bool {
