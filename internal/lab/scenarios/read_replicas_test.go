@@ -71,3 +71,19 @@ func TestReadReplicasStartedFromCopiesOfOneDiskAllServe(t *testing.T) {
 		t.Errorf("%d read replicas have %d IDs", len(readers), len(ids))
 	}
 }
+
+func TestReadReplicaFollowsARestoredCluster(t *testing.T) {
+	s := start(t, 3)
+	voters := s.Nodes()
+	s.put(voters[0], "saved", "in the backup")
+	backup := s.saveBackup(voters[0])
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.put(reader, "saved", "later")
+	s.awaitMetric(reader, installs, 1)
+	for _, n := range voters {
+		s.restore(n, backup, foundersFlag(voters...))
+	}
+	s.run(voters...)
+	s.expect("saved", "in the backup", s.Nodes()...)
+}
