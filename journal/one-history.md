@@ -58,7 +58,7 @@ Removing a directory took an operator's safety copy with it. Files are now remov
 
 `accept` used to drop a log that had any damage. Skipping only the bad segment was the first idea, but a small log has one segment. Each frame names the entry that it follows and has a checksum salted
 by its offset, so `raftlog.Salvage` can find the frames after a hole and chain them from the storage file's index. While writing it we found another fault: a crash between
-applying the log and replacing the identity left uncommitted entries applied under the old ID. `accept` now disowns the disk first.
+applying the log and replacing the identity left uncommitted entries applied under the old ID. `accept` now disowns the disk first. It also deleted the log before it had read the whole file, so a file that then proved damaged had lost its log as well. Our rewrite kept that order at first.
 
 ## A machine reverted with its memory
 

@@ -73,10 +73,17 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if errors.Is(err, vfs.ErrVersion) {
 		return err
 	}
-	applied, err := applyLog(ctx, live, old, logger)
-	if err != nil {
+	if err := applyLog(ctx, live, old, logger); err != nil {
 		return err
 	}
+	// The log stays until the file is known to be sound.
+	if err := live.Verify(ctx); err != nil {
+		return err
+	}
+	if seed.Contents, err = live.Contents(ctx); err != nil {
+		return err
+	}
+	applied := seed.Contents.Index
 	end, err := logEnd(live, logger)
 	if store.Doubted(err) || err == nil && end > applied {
 		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied, "damage", err)
@@ -87,18 +94,17 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if err != nil {
 		return err
 	}
-	_, err = live.MakeSeed(ctx, seed)
-	return err
+	return live.SaveIdentity(datadir.Identity{Seed: &seed})
 }
 
-// applyLog applies what follows the storage file in the log, and returns the index that it reached.
-func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger *slog.Logger) (applied uint64, err error) {
+// applyLog applies what follows the storage file in the log.
+func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger *slog.Logger) (err error) {
 	file, err := backend.Open(backend.Options{
 		Dir: d.State(), Quota: acceptQuota, Sweep: state.Sweep, Convert: state.Convert, Fail: func(error) {}, // Close reports it
 		Logger: logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	// The file may get entries that were never committed. Should this be cut
@@ -108,7 +114,7 @@ func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger 
 	}
 	mark := file.Flushed()
 	if err := disown(old.Version); err != nil || mark.Index == 0 {
-		return 0, err
+		return err
 	}
 	applier := apply.New(file, disown)
 	group, running := errgroup.WithContext(ctx)
@@ -121,8 +127,7 @@ func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger 
 		}
 		return file.Flush(running)
 	})
-	err = group.Wait()
-	return applier.Applied(), err
+	return group.Wait()
 }
 
 // logEnd returns the index of the log's last entry, if the log is whole.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -162,4 +163,19 @@ func TestAcceptTakesTheIntactEndOfADamagedLog(t *testing.T) {
 	}
 	s.run(n)
 	s.expect("saved", "only in the log", n)
+}
+
+func TestAcceptKeepsTheLogOfADamagedFile(t *testing.T) {
+	s := start(t, 1)
+	n := s.Node(0)
+	s.put(n, "saved", "the only copy")
+	s.must(n.Terminate(s.within(patience)))
+	path, err := backend.NewestFile(filepath.Join(n.DataDir, "replica", "state"))
+	s.must(err)
+	s.editInPlace(path, func(content []byte) { content[strings.Index(string(content), "the only copy")] ^= 1 })
+	s.operate(n, "accept")
+	log, err := os.ReadFile(filepath.Join(n.DataDir, "doubted", "log", "000000000001.log"))
+	if !strings.Contains(string(log), "the only copy") {
+		t.Errorf("the write is gone from the log: %v", err)
+	}
 }

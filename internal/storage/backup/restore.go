@@ -115,7 +115,13 @@ func (s *source) restoreInto(ctx context.Context, dir *datadir.Dir, opts Options
 		return mark, err
 	}
 	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision}
-	if mark, err = work.MakeSeed(ctx, seed); err != nil {
+	if seed.Contents, err = work.Contents(ctx); err != nil {
+		return mark, err
+	}
+	if _, mark, err = work.Origin(); err != nil {
+		return mark, err
+	}
+	if err := work.SaveIdentity(datadir.Identity{Seed: &seed}); err != nil {
 		return mark, err
 	}
 	if err := vfs.Rename(stepRename, string(work), string(dir.Live())); err != nil {

@@ -7,13 +7,10 @@ package datadir
 //  2. A disk is deleted only if its own cluster is known to have gone on from it.
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -88,24 +85,6 @@ func (d Disk) supersededBy(cluster, index uint64) bool {
 	fileCluster, mark, _ := d.Origin()
 	ours := func(named uint64) bool { return named == 0 || named == cluster }
 	return id.Cluster|fileCluster != 0 && ours(id.Cluster) && ours(fileCluster) && mark.Index <= index
-}
-
-// Origin returns the cluster that wrote the closed disk's storage file, and how
-// far that goes. Both are zero if the file is blank or missing.
-func (d Disk) Origin() (cluster uint64, mark backend.Mark, err error) {
-	path, err := backend.NewestFile(d.State())
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, mark, nil
-	} else if err != nil {
-		return 0, mark, err
-	}
-	image, err := backend.OpenFile(path)
-	if err != nil {
-		return 0, mark, err
-	}
-	cluster, err = state.ClusterID(image)
-	mark = image.Mark()
-	return cluster, mark, errors.Join(err, image.Close())
 }
 
 // EraseLog deletes the closed disk's log.

@@ -85,7 +85,8 @@ func TestADiskThatLacksAPartIsDoubted(t *testing.T) {
 		"file":     func(d datadir.Disk) error { return os.RemoveAll(d.State()) },
 		"identity": func(d datadir.Disk) error { return os.Remove(string(d) + "/identity.json") },
 		"restored file, before its first start": func(d datadir.Disk) error {
-			_, err := d.MakeSeed(context.Background(), datadir.Seed{})
+			contents, err := d.Contents(context.Background())
+			err = errors.Join(err, d.SaveIdentity(datadir.Identity{Seed: &datadir.Seed{Contents: contents}}))
 			return errors.Join(err, os.RemoveAll(d.Log()), os.RemoveAll(d.State()))
 		},
 	} {

@@ -1,0 +1,53 @@
+package datadir
+
+// What a closed disk's storage file holds.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// Origin returns the cluster that wrote the storage file, and how far that goes.
+// Both are zero if the file is blank or missing.
+func (d Disk) Origin() (cluster uint64, mark backend.Mark, err error) {
+	err = d.readFile(func(image *backend.Image) (err error) {
+		mark = image.Mark()
+		cluster, err = state.ClusterID(image)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return cluster, mark, err
+}
+
+// Contents identifies the storage file's state, for a Seed.
+func (d Disk) Contents(ctx context.Context) (contents Contents, err error) {
+	err = d.readFile(func(image *backend.Image) (err error) {
+		contents.Term, contents.Index = image.Mark().Term, image.Mark().Index
+		contents.Hash, err = state.Hash(ctx, image)
+		return err
+	})
+	return contents, err
+}
+
+// Verify checks all of the storage file.
+func (d Disk) Verify(ctx context.Context) error {
+	return d.readFile(func(image *backend.Image) error { return image.Verify(ctx) })
+}
+
+func (d Disk) readFile(read func(*backend.Image) error) error {
+	path, err := backend.NewestFile(d.State())
+	if err != nil {
+		return err
+	}
+	image, err := backend.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(image), image.Close())
+}
