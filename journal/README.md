@@ -25,6 +25,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory |
 | [believing-damage](believing-damage.md) | Lost writes, failed syncs and I/O errors: checking a file before it is used, and a scrub that adds up |
 | [lagging-watchers](lagging-watchers.md) | Borrowing events from a peer, against moving them or waiting |
+| [one-present](one-present.md) | Keeping a lagging replica from going back on what it has shown; health checks; one read path |
 
 ## Consensus
 

@@ -186,3 +186,13 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | `TestAutoCompactionKeepsWhatWasAskedFor` | It expected a retention by count to compact within seconds, which is the fault. It now uses a period, and also checks that nothing goes early. The exact count is checked on a simulated clock, by `TestRetentionKeepsWhatWasAskedForAndATenthMore`. **No real process is seen to compact by count,** as that takes five minutes |
 | `TestAReplicaThatDiffersFromTheMajorityIsReplaced` | Replaced by `TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped`, which has all its checks, twice over. It also allows no write to fail for the alarm, and requires the kept disk |
 | `TestOverloadSparesRaftAndKeepAlives` | Unchanged, but its retention by count no longer compacts within the run |
+
+## The present
+
+| Change | Why |
+|---|---|
+| `TestEtcdctl` no longer expects `endpoint health` to pass on all five in mid-swap | That was [the fault](one-present.md#health-checks). It now requires a failure on the replica that fetches, a pass on another throughout, and a pass on all afterwards |
+| The launcher's `Node.Status` reads the status page when the call is refused as unavailable | A replica that was restarted without a leader now refuses that call. Tests that ask it for its index or term keep their assertions |
+| The checker holds serializable reads to every reply and event of their replica, and watch headers to what was delivered | Stricter. `--stale-replicas` gives the former check, and only the test with the first release sets it. In the checker's own story, one watch's header was lowered, and one case needs that flag |
+| `torture` pings by asking after the health of an unknown service | The plain check may now wait for a read round. A slow ping excuses slow reads, so this keeps the check as strict |
+| `torture` has one more client, which changes rights | It is started last, so seeds keep their other requests |
