@@ -1,6 +1,8 @@
 # Never believing damage
 
-Four faults had one cause: the replica took what it read for what the disk held.
+Four faults had one cause: the replica took what it read for what the disk held. They were mended on the bbolt engine, in `a294996`.
+The extent engine (`aa7181d`) then put checksums in parents and dropped the map, which ended the wait for the check, the digest and the
+limit on address space. The rest still holds.
 
 ## A lost write
 
@@ -77,8 +79,11 @@ flag, cold pages are not noticed ahead of their faults.
 
 ## Torture's new faults
 
-`lost-write` needs only files. It puts back the blocks that start most like their new contents, to get past the cheap checks. Of
-86 such faults, 56 made the replica set its disk aside, and only 2 needed the digest for that. So the scenario tests build that case by hand.
-It strikes a stopped replica, since a running one is known to believe it.
+`lost-write` needs only files. On bbolt it struck only a stopped replica, since a running one was known to believe it. It put back
+the blocks that started most like their new contents, to get past the cheap checks. Of 86 such faults, 56 made the replica set its disk
+aside, and only 2 needed the digest for that. So the scenario tests build that case by hand.
+
+On the extent engine it takes any blocks, and strikes a running replica two times in three. In 8 runs with 115 lost writes and 40 `damage` faults,
+disks were set aside 126 times and no answer was wrong.
 
 `slow-disks`, `hung-disk` and `failed-sync` need the build with crash points, whose `swapline torture` now simulates every disk.

@@ -196,3 +196,11 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | The checker holds serializable reads to every reply and event of their replica, and watch headers to what was delivered | Stricter. `--stale-replicas` gives the former check, and only the test with the first release sets it. In the checker's own story, one watch's header was lowered, and one case needs that flag |
 | `torture` pings by asking after the health of an unknown service | The plain check may now wait for a read round. A slow ping excuses slow reads, so this keeps the check as strict |
 | `torture` has one more client, which changes rights | It is started last, so seeds keep their other requests |
+
+## Damaged disks
+
+| Change | Why |
+|---|---|
+| `torture` fails on a member ID that changes without a spoiled disk | Stricter. [Healing hid a destroyed file](believing-damage.md#a-failed-sync) |
+| After `damage`, the victim also gives a backup | A defragmentation no longer reads the whole file, and the fault counts on all damage having surfaced |
+| The simulated disk never saves what a failed sync dropped, unless it is written again | Stricter, and what Linux does |

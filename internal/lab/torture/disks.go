@@ -129,51 +129,46 @@ func readFiles(dir string) map[string][]byte {
 	return contents
 }
 
-// A block is a part of a file that has been overwritten.
+// A block is a page of a file, as it was before a write.
 type block struct {
-	path    string
 	offset  int
 	earlier []byte
-	// alike is how many of its first bytes are as they were.
-	alike int
 }
 
-// blockSize is that of one write to a storage file.
-const blockSize = 16 << 10
-
-// overwrittenBlocks compares the files with their earlier contents.
-func overwrittenBlocks(earlier map[string][]byte) (blocks []block) {
-	for _, path := range slices.Sorted(maps.Keys(earlier)) {
-		now, _ := os.ReadFile(path) // one that has gone has no blocks
-		for at := 0; at+blockSize <= min(len(now), len(earlier[path])); at += blockSize {
-			if b := (block{path: path, offset: at, earlier: earlier[path][at:][:blockSize]}); !bytes.Equal(b.earlier, now[at:][:blockSize]) {
-				for b.earlier[b.alike] == now[at+b.alike] {
-					b.alike++
-				}
-				blocks = append(blocks, b)
-			}
+// overwrittenBlocks compares a file with its earlier contents. What has been added was zeros.
+func overwrittenBlocks(path string, earlier []byte) (blocks []block) {
+	now, _ := os.ReadFile(path) // one that has gone has no blocks
+	earlier = append(earlier, make([]byte, max(len(now)-len(earlier), 0))...)
+	for at := 0; at+pageSize <= len(now); at += pageSize {
+		if old := earlier[at:][:pageSize]; !bytes.Equal(old, now[at:][:pageSize]) {
+			blocks = append(blocks, block{at, old})
 		}
 	}
 	return blocks
 }
 
-// loseWrites puts back up to four overwritten blocks, and says which. It chooses
-// among those that start most as they did, which are the hardest to tell from new.
+// loseWrites puts back a few overwritten blocks of one file, and says which.
 func loseWrites(earlier map[string][]byte, random *rand.Rand) (detail string, err error) {
-	blocks := overwrittenBlocks(earlier)
-	slices.SortStableFunc(blocks, func(a, b block) int { return b.alike - a.alike })
-	blocks = blocks[:(len(blocks)+1)/2]
-	for range min(len(blocks), 1+random.IntN(4)) {
-		b := pick(random, blocks)
-		file, err := os.OpenFile(b.path, os.O_WRONLY, 0)
-		if err != nil {
+	paths := slices.Sorted(maps.Keys(earlier))
+	random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	for _, path := range paths {
+		blocks := overwrittenBlocks(path, earlier[path])
+		if len(blocks) == 0 {
+			continue
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if errors.Is(err, fs.ErrNotExist) { // a removal was under way as the process paused
+			continue
+		} else if err != nil {
 			return "", err
 		}
-		_, err = file.WriteAt(b.earlier, int64(b.offset))
-		if err := errors.Join(err, file.Close()); err != nil {
-			return "", err
+		detail = filepath.Base(path) + " at"
+		for range 1 + random.IntN(1+len(blocks)/4) {
+			b := pick(random, blocks)
+			_, writeErr := file.WriteAt(b.earlier, int64(b.offset))
+			detail, err = fmt.Sprint(detail, " ", b.offset), errors.Join(err, writeErr)
 		}
-		detail += fmt.Sprintf("%s at %d. ", filepath.Base(b.path), b.offset)
+		return detail, errors.Join(err, file.Close())
 	}
-	return detail, nil
+	return "nothing had been written", nil
 }

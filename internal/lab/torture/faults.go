@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -245,8 +246,7 @@ func (e *episode) goBack(restore func(*Disk) error) error {
 	return e.spoilDisk(func() error { return restore(disk) })
 }
 
-// damage leaves the victim to find the damage under load. Then it makes the
-// victim read its whole file, so that none is left to surface beside a later bad disk.
+// damage leaves the victim to find the damage under load.
 func (e *episode) damage() error {
 	err := e.spoilDisk(func() (err error) {
 		e.detail, err = Damage(e.victim.DataDir, e.random)
@@ -256,28 +256,60 @@ func (e *episode) damage() error {
 		return err
 	}
 	e.linger()
+	return e.exposeDamage()
+}
+
+// lostWrite takes a few blocks of the victim's files back to what they held a moment
+// ago, usually while it runs. It must never believe them.
+func (e *episode) lostWrite() error {
+	earlier := readFiles(e.victim.DataDir)
+	sleep(e.ctx, between(e.random, time.Second, 3*time.Second)) // a few flushes
+	whenStopped := func() (err error) {
+		e.detail, err = loseWrites(earlier, e.random)
+		return err
+	}
+	if e.random.IntN(3) > 0 {
+		err := e.away(e.alone(), func() error {
+			e.victim.Pause()
+			defer e.victim.Resume()
+			return whenStopped()
+		})
+		if err != nil {
+			return err
+		}
+		e.linger()
+		whenStopped = e.stayDown // only a start reads all of the log
+	}
+	if err := e.spoilDisk(whenStopped); err != nil {
+		return err
+	}
+	return e.exposeDamage()
+}
+
+// exposeDamage makes the victim rewrite its file and then read all of it, so that
+// no damage is left to surface beside a later bad disk.
+func (e *episode) exposeDamage() error {
 	// A large file takes longer than one ordinary try, so a try may use all of the wait.
-	rewriting, cancel := context.WithTimeout(e.ctx, patience)
+	ctx, cancel := context.WithTimeout(e.ctx, patience)
 	defer cancel()
-	err = e.require(e.victim, "rewrite its file", func(context.Context) error {
-		_, err := e.replicas[e.victim.Index].Defragment(rewriting, &pb.DefragmentRequest{})
+	r := e.replicas[e.victim.Index]
+	err := e.require(e.victim, "rewrite and read its file", func(context.Context) error {
+		if _, err := r.Defragment(ctx, &pb.DefragmentRequest{}); err != nil {
+			return err
+		}
+		backup, err := r.Snapshot(ctx, &pb.SnapshotRequest{})
+		for err == nil {
+			_, err = backup.Recv()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	return e.awaitWhole(e.victim)
-}
-
-// lostWrite takes a few blocks of the stopped victim's files back to what they held
-// a moment ago. The victim must find that out before it serves, if it matters.
-func (e *episode) lostWrite() error {
-	earlier := readFiles(e.victim.DataDir)
-	sleep(e.ctx, between(e.random, time.Second, 3*time.Second)) // a few flushes
-	return e.spoilDisk(func() (err error) {
-		e.detail, err = loseWrites(earlier, e.random)
-		return err
-	})
 }
 
 // replaceMember removes the victim as an operator would, and adds it again with an empty disk.

@@ -137,23 +137,13 @@ func (p *Process) list(name, step string) {
 
 // Overwrite runs op, which changes f within [from, to), after saving those bytes.
 func (p *Process) Overwrite(f *os.File, from, to int64, op func() error) error {
-	return p.overwrite(f, from, to, true, op)
-}
-
-// OverwriteRoot runs op, which syncs all that it does to f, and last of all
-// changes the first size bytes. Only that change can be lost.
-func (p *Process) OverwriteRoot(f *os.File, size int64, op func() error) error {
-	return p.overwrite(f, 0, size, false, op)
-}
-
-func (p *Process) overwrite(f *os.File, from, to int64, withSize bool, op func() error) error {
 	if p == nil {
 		return op()
 	}
 	id, err := fileID(f)
 	check(err)
 	defer p.lock(id)()
-	check(p.shadow().saveBytes(id, f, from, to, withSize))
+	check(p.shadow().saveBytes(id, f, from, to))
 	return op()
 }
 

@@ -100,19 +100,16 @@ func linkAll(entries []fs.DirEntry, dir, names string) error {
 }
 
 // undoHeader precedes Length old bytes in an undo file. The change was to
-// [Offset, End). FileSize is the size before it, or keepSize.
+// [Offset, End). FileSize is the size before it.
 type undoHeader struct{ FileSize, Offset, End, Length int64 }
-
-// keepSize is for a change whose effect on the size is durable already.
-const keepSize = -1
 
 type undoRecord struct {
 	undoHeader
 	old []byte
 }
 
-// saveBytes appends f's bytes in [from, to) to its undo file, and its size if asked to.
-func (s shadow) saveBytes(id string, f *os.File, from, to int64, withSize bool) error {
+// saveBytes appends f's size, and its bytes in [from, to), to its undo file.
+func (s shadow) saveBytes(id string, f *os.File, from, to int64) error {
 	info, err := f.Stat()
 	if err != nil {
 		return err
@@ -121,11 +118,7 @@ func (s shadow) saveBytes(id string, f *os.File, from, to int64, withSize bool) 
 	if _, err := f.ReadAt(old, from); err != nil {
 		return err
 	}
-	header := undoHeader{keepSize, from, to, int64(len(old))}
-	if withSize {
-		header.FileSize = info.Size()
-	}
-	record, err := binary.Append(nil, binary.LittleEndian, header)
+	record, err := binary.Append(nil, binary.LittleEndian, undoHeader{info.Size(), from, to, int64(len(old))})
 	if err != nil {
 		return err
 	}
@@ -234,9 +227,7 @@ func (s shadow) undo(path string, tear *rand.Rand) error {
 // rewind applies undo records to a file's content, the last first.
 func rewind(data []byte, records []undoRecord) []byte {
 	for _, r := range slices.Backward(records) {
-		if r.FileSize != keepSize {
-			data = resize(data, int(r.FileSize))
-		}
+		data = resize(data, int(r.FileSize))
 		copy(data[min(r.Offset, int64(len(data))):], r.old)
 	}
 	return data
