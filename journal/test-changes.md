@@ -194,6 +194,7 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | `TestEtcdctl` no longer expects `endpoint health` to pass on all five in mid-swap | That was [the fault](one-present.md#health-checks). It now requires a failure on the replica that fetches, a pass on another throughout, and a pass on all afterwards |
 | The launcher's `Node.Status` reads the status page when the call is refused as unavailable | A replica that was restarted without a leader now refuses that call. Tests that ask it for its index or term keep their assertions |
 | The checker holds serializable reads to every reply and event of their replica, and watch headers to what was delivered | Stricter. `--stale-replicas` gives the former check, and only the test with the first release sets it. In the checker's own story, one watch's header was lowered, and one case needs that flag |
+| The differential test lowers the header of etcd's answer to a watch of the past, to the revision before its start | The difference is intended. The header is still compared exactly |
 | `torture` pings by asking after the health of an unknown service | The plain check may now wait for a read round. A slow ping excuses slow reads, so this keeps the check as strict |
 | `torture` has one more client, which changes rights | It is started last, so seeds keep their other requests |
 

@@ -23,10 +23,6 @@ func TestEtcdctl(t *testing.T) {
 	victim, healthy, anyone := through(s.victim.ClientURL), through(s.Others(s.victim)[0].ClientURL), through(s.Endpoints()...)
 	s.expect("receiving", exec.Command(clustertest.Binary(t), "status", "--endpoints", s.victim.ClientURL))
 
-	if output, err := victim("endpoint health --command-timeout 1s").CombinedOutput(); err == nil {
-		t.Errorf("a replica that is fetching a file passes for healthy: %s", output)
-	}
-
 	// These live through the swap, on the replica that swaps.
 	holder, leader := s.start(victim("lock --ttl 3 door")), s.start(victim("elect chief first"))
 	holder.await("door/")
@@ -51,6 +47,9 @@ func TestEtcdctl(t *testing.T) {
 		s.expect(s.victim.Name, victim("member list"))
 		s.expect("is healthy", healthy("endpoint health"))
 		s.expect("inside", anyone("lock brief echo inside"))
+		if round == 0 && victim("endpoint health --command-timeout 1s").Run() == nil {
+			t.Error("a replica that is fetching a file passes for healthy")
+		}
 		rounds++
 	})
 
