@@ -87,3 +87,15 @@ On the extent engine it takes any blocks, and strikes a running replica two time
 disks were set aside 126 times and no answer was wrong.
 
 `slow-disks`, `hung-disk` and `failed-sync` need the build with crash points, whose `swapline torture` now simulates every disk.
+
+## What the runs found
+
+One of the first 77 runs failed, and not for a disk. A read replica started while `slow-link` gave its upstream a
+round trip of 485 ms. With no earlier measurement it took that for distance, stretched its limits, and refused reads after 610 ms.
+
+| Option | Outcome |
+|---|---|
+| Excuse such reads in the checker | The first release kept the limit there |
+| Never pass the limit with the default election timeout | A distant read replica would never serve without a setting |
+| Pass it only once the distance has lasted 16 s, always | A distant cluster would refuse reads for 16 s after some changes of leader |
+| The same, but at once if the election timeout is 2 s or more | Chosen. A distant read replica with default settings serves 16 s later after a start |

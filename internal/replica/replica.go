@@ -133,7 +133,7 @@ func (r *Replica) wire() error {
 	r.wireUpkeep()
 	r.reads = read.New(r.life, read.Options{
 		Store: r.store, Sound: r.sound, Network: r.network, Upstream: upstream{r}, Load: readLoad{r},
-		ReadReplica: len(c.Follow) > 0, Thrift: r.thrift(), Forwarded: r.metrics.forwardedReads, Metrics: c.Metrics,
+		ReadReplica: len(c.Follow) > 0, ElectionTimeout: c.ElectionTimeout, Thrift: r.thrift(), Forwarded: r.metrics.forwardedReads, Metrics: c.Metrics,
 	})
 	r.watches = watch.NewHub(watch.Options{
 		Pin: r.PinLocal, Ready: r.reads.CaughtUp, Revision: r.reads.Revision, MayRead: r.reads.MayRead,

@@ -89,3 +89,22 @@ func TestDistantReadReplicaServes(t *testing.T) {
 	s.awaitMetric(reader, installs, 1)
 	s.steadilyServes(reader)
 }
+
+// An answer would take over 500 ms, and the link may be back to normal in a moment.
+func TestReplicaThatStartsOnASlowLinkKeepsTheReadLimit(t *testing.T) {
+	s := start(t, 3)
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.must(reader.WaitHealthy(s.within(patience)))
+	reader.Kill()
+	s.setRoundTrip([]*node{reader}, s.Voters(), 550*time.Millisecond)
+	s.run(reader)
+	s.throughout(8*time.Second, func() error {
+		if _, err := s.tryGet(reader, "saved", false); err == nil {
+			s.t.Fatal("a read waited for the link")
+		}
+		return nil
+	})
+	s.setRoundTrip([]*node{reader}, s.Voters(), 0)
+	s.expect("saved", "", reader)
+}

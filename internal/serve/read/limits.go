@@ -1,6 +1,9 @@
 package read
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A read of one key is answered or refused within 500 ms of its arrival. These are the parts.
 const (
@@ -38,6 +41,33 @@ const (
 
 // queueMemory is how long a queue on the links can pass for distance, which is the quickest round trip of that long.
 const queueMemory = 16 * time.Second
+
+// slowNetworkTimeout is the election timeout from which an operator has said that replicas are far apart.
+const slowNetworkTimeout = 2 * time.Second
+
+// remoteness decides when a distance may take reads past their 500 ms. A path that
+// has just been measured for the first time, as after a start, may only be slow for the moment.
+type remoteness struct {
+	expected bool
+	since    atomic.Pointer[time.Time] // nil while the distance is within ceilingRoom
+}
+
+// credit returns how much of a distance the limits should allow for. Zero is unknown.
+func (r *remoteness) credit(distance time.Duration, now time.Time) time.Duration {
+	since := r.since.Load()
+	switch {
+	case distance <= ceilingRoom:
+		if since != nil && distance > 0 {
+			r.since.Store(nil)
+		}
+		return distance
+	case r.expected || since != nil && now.Sub(*since) >= queueMemory:
+		return distance
+	case since == nil:
+		r.since.Store(new(now))
+	}
+	return ceilingRoom
+}
 
 // limits are indexLimit, hopLimit and answerLimit, with room for longer round trips.
 type limits struct{ index, hop, answer time.Duration }

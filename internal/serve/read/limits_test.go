@@ -30,3 +30,25 @@ func TestThePartsOfAReadFitItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALastingOrExpectedDistanceTakesReadsPastTheirLimit(t *testing.T) {
+	const far, near = 500 * time.Millisecond, time.Millisecond
+	began := time.Now()
+	var r remoteness
+	for _, step := range []struct{ at, distance, want time.Duration }{
+		{0, far, ceilingRoom},
+		{queueMemory - time.Second, far, ceilingRoom},
+		{queueMemory, far, far},
+		{queueMemory + time.Second, 0, 0}, // no leader for a moment
+		{queueMemory + 2*time.Second, far, far},
+		{queueMemory + 3*time.Second, near, near},
+		{queueMemory + 4*time.Second, far, ceilingRoom},
+	} {
+		if got := r.credit(step.distance, began.Add(step.at)); got != step.want {
+			t.Errorf("at %v, a distance of %v counts as %v, want %v", step.at, step.distance, got, step.want)
+		}
+	}
+	if got := (&remoteness{expected: true}).credit(far, began); got != far {
+		t.Errorf("an expected distance counts as %v", got)
+	}
+}

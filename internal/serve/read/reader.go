@@ -78,7 +78,8 @@ type Options struct {
 	Upstream Upstream
 	Load     Load
 	// ReadReplica is set if the replica's only helper is its upstream.
-	ReadReplica bool
+	ReadReplica     bool
+	ElectionTimeout time.Duration
 	// Thrift is how many times further apart relaxed rounds start than prompt ones.
 	Thrift time.Duration
 	// Forwarded counts the reads that are passed to a peer.
@@ -103,6 +104,7 @@ type Reader struct {
 	coldReads coldReads
 	// congestedAt is when a round last found the network congested, if one has.
 	congestedAt atomic.Pointer[time.Time]
+	remoteness  remoteness
 	// turn spreads forwarded reads over the helpers.
 	turn atomic.Uint64
 	// forwarding counts the calls that are out with helpers.
@@ -122,6 +124,7 @@ func New(life context.Context, o Options) *Reader {
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		forwarded:  o.Forwarded,
 	}
+	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
 	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Relaxed: o.Thrift * roundSpacing}, r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r

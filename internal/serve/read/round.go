@@ -90,8 +90,9 @@ func (r *Reader) findIndex(reads int, info batch.Info) Round {
 	if r.load.Congested() {
 		r.congestedAt.Store(new(round.opened))
 	}
+	credited := r.remoteness.credit(distance, round.opened)
 	if at := r.congestedAt.Load(); at == nil || time.Since(*at) > queueMemory {
-		round.limits = limitsAt(distance)
+		round.limits = limitsAt(credited)
 	}
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
