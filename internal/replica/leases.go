@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,11 +16,17 @@ import (
 
 // expire ends leases. It is never forwarded: only the leader's timers count.
 func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
-	results, err := r.node.Propose(ctx, []state.Command{state.Expire(stamps)})
+	view := r.PinLocal()
+	commands, err := state.Expiries(view, stamps, maxBatchCost)
+	view.Release()
 	if err != nil {
 		return err
 	}
-	return results[0].Err
+	results, err := r.node.Propose(ctx, commands)
+	for _, result := range results {
+		err = cmp.Or(err, result.Err)
+	}
+	return err
 }
 
 // leaderPatience is how long TimeToLive looks for a leader: about as long as a read does.

@@ -30,6 +30,8 @@ const (
 	deletionCopies = 4
 )
 
+func deletionCost(key []byte) int64 { return deletionBytes + deletionCopies*int64(len(key)) }
+
 // eachExpanding calls visit with each request in req that may write more than it
 // holds, in either branch, until it returns false. It reports whether it came to the end.
 func eachExpanding(req proto.Message, visit func(proto.Message) bool) bool {
@@ -68,13 +70,33 @@ func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
 			bytes += int64(size)
 		case *pb.DeleteRangeRequest:
 			_ = q.eachCurrent(op.Key, op.RangeEnd, func(v *version) (bool, error) {
-				bytes += deletionBytes + deletionCopies*int64(len(v.key))
+				bytes += deletionCost(v.key)
 				return bytes <= limit, nil
 			})
 		}
 		return bytes <= limit
 	})
 	return bytes
+}
+
+// Expiries is [Expire] in as many commands as it takes for each to need about
+// limit bytes, going by r. One lease's keys go in one revision, however many they are.
+func Expiries(r backend.Reader, stamps []LeaseStamp, limit int64) (commands []Command, err error) {
+	first, bytes := 0, int64(0)
+	for i, s := range stamps {
+		err := attachedKeys(r, s.ID, nil, func(key []byte) (bool, error) {
+			bytes += deletionCost(key)
+			return bytes < limit, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if bytes >= limit || i == len(stamps)-1 {
+			commands = append(commands, Expire(stamps[first:i+1]))
+			first, bytes = i+1, 0
+		}
+	}
+	return commands, nil
 }
 
 // Bound turns a transaction that expands into the kind that is limited in what

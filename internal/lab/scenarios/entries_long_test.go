@@ -105,22 +105,28 @@ func TestRepliesToWritesAreBounded(t *testing.T) {
 	}
 }
 
-// A container of 256 MiB gives the heap half of it.
-func TestDeletionThatWouldNotFitInMemoryIsRefused(t *testing.T) {
-	const perPart, parts, limit = 100_000, 5, 256 << 20
-	s := newStage(t, cluster.Options{Size: 1, Env: []string{"GOMEMLIMIT=128MiB"}})
+// startSmall runs one replica as in a container of smallMemory, whose heap gets half of it.
+func startSmall(t *testing.T) (*stage, *node) {
+	t.Helper()
+	s := newStage(t, cluster.Options{Size: 1, Env: []string{fmt.Sprint("GOMEMLIMIT=", smallMemory/2)}})
 	s.must(s.StartAll())
-	n := s.Node(0)
-	s.whole(n)
-	ctx, kv := s.within(3*patience), pb.NewKVClient(n.Conn())
+	s.whole(s.Node(0))
+	return s, s.Node(0)
+}
+
+const smallMemory = 256 << 20
+
+// putMany makes that many puts, which must be a multiple of 125, in transactions.
+func (s *stage) putMany(n *node, count int64, put func(i int64) *pb.PutRequest) {
+	s.t.Helper()
+	const perTxn = 125
 	var written atomic.Int64
+	ctx, kv := s.within(3*patience), pb.NewKVClient(n.Conn())
 	s.must(allAtOnce(ctx, 16, func() error {
-		const perTxn = 125
-		for first := written.Add(perTxn) - perTxn; first < parts*perPart; first = written.Add(perTxn) - perTxn {
+		for first := written.Add(perTxn) - perTxn; first < count; first = written.Add(perTxn) - perTxn {
 			txn := new(pb.TxnRequest)
 			for i := first; i < first+perTxn; i++ {
-				put := &pb.PutRequest{Key: fmt.Appendf(nil, "%d/%06d", i/perPart, i), Value: []byte("value")}
-				txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+				txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put(i)}})
 			}
 			if err := cluster.Poll(ctx, func() error { _, err := kv.Txn(ctx, txn); return err }); err != nil {
 				return err
@@ -128,8 +134,16 @@ func TestDeletionThatWouldNotFitInMemoryIsRefused(t *testing.T) {
 		}
 		return nil
 	}))
+}
 
-	s.staysWithin(limit, func() error {
+func TestDeletionThatWouldNotFitInMemoryIsRefused(t *testing.T) {
+	const perPart, parts = 100_000, 5
+	s, n := startSmall(t)
+	s.putMany(n, parts*perPart, func(i int64) *pb.PutRequest {
+		return &pb.PutRequest{Key: fmt.Appendf(nil, "%d/%06d", i/perPart, i), Value: []byte("value")}
+	})
+	ctx, kv := s.within(3*patience), pb.NewKVClient(n.Conn())
+	s.staysWithin(smallMemory, func() error {
 		if _, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("9")}); status.Code(err) != codes.ResourceExhausted {
 			return fmt.Errorf("deleting all gave %w", err)
 		}
@@ -141,4 +155,39 @@ func TestDeletionThatWouldNotFitInMemoryIsRefused(t *testing.T) {
 		}
 		return nil
 	}, n)
+}
+
+func TestLeasesThatExpireTogetherTakeBoundedMemory(t *testing.T) {
+	const leases, keys, ttl = 250, 500_000, 5
+	s, n := startSmall(t)
+	ctx := s.within(3 * patience)
+	for id := range int64(leases) {
+		_, err := pb.NewLeaseClient(n.Conn()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id + 1, TTL: ttl})
+		s.must(err)
+	}
+	renewals, err := pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(ctx)
+	s.must(err)
+	loading, loaded := context.WithCancel(ctx)
+	go func() {
+		for ; loading.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			for id := range int64(leases) {
+				_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: id + 1}) // a lease that is lost fails the puts
+			}
+			for range leases {
+				_, _ = renewals.Recv()
+			}
+		}
+	}()
+	s.putMany(n, keys, func(i int64) *pb.PutRequest {
+		return &pb.PutRequest{Key: fmt.Appendf(nil, "held/%06d", i), Lease: i%leases + 1}
+	})
+	loaded()
+	before := s.put(n, "mark", "")
+	s.staysWithin(smallMemory, func() error {
+		return n.WaitMetric(ctx, "etcd_debugging_mvcc_current_revision", float64(before+leases))
+	}, n)
+	left, err := pb.NewKVClient(n.Conn()).Range(ctx, &pb.RangeRequest{Key: []byte("held/"), RangeEnd: []byte("held0"), CountOnly: true})
+	if s.must(err); left.Count != 0 {
+		t.Errorf("%d keys are left", left.Count)
+	}
 }
