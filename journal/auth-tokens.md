@@ -52,6 +52,10 @@ Sessions expire by a clock in the file, which replicas push forward by their mon
   after a reboot. Believing it only in the first entry of a term fails in a rolling restart. So each voter's own comparison is a vote, and the clock goes to what a majority has reached.
   A sole voter is believed.
 
+Until its vote is in, a replica that has just started must hold tokens back. We first did that only if its file showed a long gap, and a test failed once on a loaded machine:
+the file had not been flushed since the login, so it showed nothing, and the call passed while the log was replayed. With a client that asks every millisecond, one run in four let an
+expired token in. Now tokens wait for the vote's result, which says whether the clock has reached it.
+
 ## The upgrade
 
 Bare signatures work for one TTL after the cluster's version is raised, and never in a cluster that was founded or restored at the new version. Turning them into

@@ -38,6 +38,18 @@ a stream that is open, so after an idle hour every new watch would fail. Its str
 
 One run each, on a busy shared machine, so the last two rows say little.
 
+Against one real replica, with 40,000 users who each have a role, a token and a watch (two runs of each build, sharing seven cores with the client):
+
+| | `16c61bb` | `0f46c50` |
+|---|---|---|
+| The longest wait for an event while 25 more are enrolled | 8.9 and 6.8 s | 6.6 and 2.8 ms |
+| 40,000 logins, all with one cheap hash | 0.9 and 0.9 s | 2.0 and 1.8 s, each now a write |
+| Memory with the watches open | 187 and 203 MiB | 283 and 291 MiB |
+| 200,000 reads with 200 in flight | 4.7 and 4.3 s | 6.9 and 5.9 s |
+
+The index of streams is 22 MB of that memory, before the collector's doubling. We did not find what slowed the reads. The later build has many other changes, and in its
+profile the check of rights has no larger share than before (6%, against 8%), though recording the first use of 40,000 tokens took another 6%.
+
 A command now names the users that it changed and the roles that it narrowed, and the hub finds streams by both. A new permission on a
 shared role rechecks nobody. A revocation from one, or a swap across a change, still checks everyone concerned.
 

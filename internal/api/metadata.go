@@ -35,7 +35,7 @@ func tokenOf(call *rpc.Stream) string {
 
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
-	if tokenOf(call) != "" && s.tokens.Unsure() {
+	if s.tokens.Unsure(tokenOf(call)) {
 		return read.ErrBehind
 	}
 	return s.checkLeader(call)

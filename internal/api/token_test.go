@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -97,17 +102,29 @@ func TestTokenExpiresWhileTheClusterIsStopped(t *testing.T) {
 			h := start(t, cluster.Options{Size: size, Flags: shortTokens})
 			h.enableAuth(h.client(h.Node(0)))
 			token := h.loginOnce(h.Node(0), "machine")
-			for end := time.Now().Add(tokenTTL / 2); time.Now().Before(end); time.Sleep(tokenTTL / 10) {
-				h.expect("read", h.readAs(token, h.Node(0)), nil)
-			}
+			h.expect("read", h.readAs(token, h.Node(0)), nil)
+			time.Sleep(tokenTTL / 5) // every voter has reported its wall clock, though perhaps only the log has that
 			for _, n := range h.Nodes() {
 				n.Kill()
 			}
 			time.Sleep(2 * tokenTTL)
-			h.expect("start again", h.StartAll(), nil)
+			var askers sync.WaitGroup
+			defer askers.Wait()
 			for _, n := range h.Nodes() {
-				h.expect("the first answer of "+n.Name, h.readAs(token, n), rpctypes.ErrInvalidAuthToken)
+				askers.Go(func() {
+					client := must(grpc.NewClient(strings.TrimPrefix(n.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()),
+						grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Second})))
+					defer client.Close()
+					err := rpctypes.ErrGRPCNoLeader
+					for ; status.Code(err) == codes.Unavailable; time.Sleep(time.Millisecond) {
+						_, err = pb.NewKVClient(client).Range(token, &pb.RangeRequest{Key: []byte("mine/a")})
+					}
+					if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+						t.Errorf("the first answer of %s was %v", n.Name, err)
+					}
+				})
 			}
+			h.expect("start again", h.StartAll(), nil)
 		})
 	}
 }

@@ -110,7 +110,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 	case kindRaiseVersion:
 		err = u.raiseVersion(e.body)
 	case kindOpenSession, kindExtendSessions:
-		err = u.keepSessions(e)
+		result.TTLs, err = u.keepSessions(e)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:

@@ -154,9 +154,19 @@ type sessionUpdate struct {
 	*update
 	cluster uint64
 	clock   tokenClock
+	vote    time.Duration // of the command's member
 }
 
-func (u *update) keepSessions(e envelope) error {
+// VoteLead returns, from the result of either command, how far its member's vote is ahead of the token clock.
+func VoteLead(r Result) time.Duration {
+	if len(r.TTLs) == 0 {
+		return 0
+	}
+	return time.Duration(r.TTLs[0])
+}
+
+// keepSessions returns what [VoteLead] reads.
+func (u *update) keepSessions(e envelope) ([]int64, error) {
 	d := decoder{rest: e.body}
 	reading := d.clockReading()
 	var life time.Duration
@@ -172,20 +182,21 @@ func (u *update) keepSessions(e envelope) error {
 		refs = append(refs, ref)
 	}
 	if d.bad || !e.credential.server || e.kind == kindOpenSession && len(refs) != 1 {
-		return errMalformed
+		return nil, errMalformed
 	}
 	s, err := u.tick(reading)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	lead := []int64{int64(max(s.vote-s.clock.now, 0))}
 	if e.kind == kindOpenSession {
 		session{refs[0].digest, s.cluster, life, s.clock.now + life}.store(u.batch, u.index)
-		return s.sweep(sweptByLogin)
+		return lead, s.sweep(sweptByLogin)
 	}
 	if err := s.extend(refs); err != nil {
-		return err
+		return nil, err
 	}
-	return s.sweep(sweptByTick)
+	return lead, s.sweep(sweptByTick)
 }
 
 func (u *sessionUpdate) extend(refs []sessionRef) error {

@@ -138,7 +138,7 @@ func (u *update) tick(reading ClockReading) (s sessionUpdate, err error) {
 			clocks[i].vote = max(clocks[i].vote, clocks[i].shows(reading.Wall))
 			s.clock.now = max(s.clock.now, majorityTime(clocks))
 		}
-		clocks[i].zero = reading.Wall.Add(-s.clock.now)
+		clocks[i].zero, s.vote = reading.Wall.Add(-s.clock.now), clocks[i].vote
 		storeWallClocks(u.batch, clocks)
 	}
 	grace, err := loadClaimGrace(u.r)

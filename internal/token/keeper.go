@@ -7,8 +7,8 @@ package token
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,8 +30,8 @@ const (
 	longestPause = 5 * time.Second
 	// startPause is the pause until the first report after a start.
 	startPause = 20 * time.Millisecond
-	// voteWait is how long after its own first report a voter expects the others'.
-	voteWait = time.Second
+	// voteWait is how long after its first report a voter waits for the others' wall clocks to bear its own out.
+	voteWait = 5 * time.Second
 
 	// tokensInCommand keeps the applier for a few milliseconds.
 	tokensInCommand = 1024
@@ -62,6 +62,8 @@ type Keeper struct {
 	uses   uses
 	// settled is set once the token clock has made up for any time that this replica was stopped.
 	settled atomic.Bool
+	// asked is set once a token has been held back for that.
+	asked atomic.Bool
 
 	mu       sync.Mutex
 	now      time.Duration // the token clock, carried forward
@@ -115,15 +117,24 @@ func (k *Keeper) Use(c state.Credential) {
 	}
 }
 
-// Unsure reports whether tokens may have expired while the cluster was stopped,
+// Unsure reports whether a token may have expired while the cluster was stopped,
 // though the token clock does not show it yet. That lasts for moments after a start.
-func (k *Keeper) Unsure() bool {
-	if k.settled.Load() {
+func (k *Keeper) Unsure(token string) bool {
+	if k.settled.Load() || !state.Present(token, "", k.opts.Wall()).HasSession() {
 		return false
 	}
+	k.asked.Store(true)
+	if !k.opts.CaughtUp() {
+		return true // the file may not even know of the token clock
+	}
 	_, t := k.read()
-	return max(t.ByWall, t.Vote)-t.Now > leadPeriods*k.period
+	return k.doubts(t)
 }
+
+// doubts reports whether this voter's wall clock is well ahead of the token clock.
+func (k *Keeper) doubts(t state.TokenTime) bool { return max(t.ByWall, t.Vote)-t.Now > k.lead() }
+
+func (k *Keeper) lead() time.Duration { return leadPeriods * k.period }
 
 // read carries the token clock forward from the file's. A file that cannot be
 // read stops the replica by other means, and meanwhile counts as having no sessions.
@@ -135,7 +146,7 @@ func (k *Keeper) read() (state.ClockReading, state.TokenTime) {
 	member, wall, now := k.opts.Member(), k.opts.Wall(), time.Now()
 	t, _ := state.ReadTokenTime(view, member, wall)
 	if t.Running && !k.readAt.IsZero() {
-		k.now = min(max(k.now+now.Sub(k.readAt), t.Now), t.Now+leadPeriods*k.period)
+		k.now = min(max(k.now+now.Sub(k.readAt), t.Now), t.Now+k.lead())
 	} else {
 		k.now = t.Now
 	}
@@ -147,7 +158,7 @@ func (k *Keeper) read() (state.ClockReading, state.TokenTime) {
 func (k *Keeper) Run(ctx context.Context) {
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
-	for wait.Beat(ctx, k.nextPause(pause)) {
+	for next := min(pause, startPause); wait.Beat(ctx, next); {
 		var used []string
 		if time.Since(usesTaken) >= pause/2 {
 			used, usesTaken = k.uses.take(), time.Now()
@@ -157,17 +168,10 @@ func (k *Keeper) Run(ctx context.Context) {
 			periodBegan = time.Now()
 		}
 		k.report(ctx, used)
+		if k.settled.Load() {
+			next = pause
+		}
 	}
-}
-
-func (k *Keeper) nextPause(usual time.Duration) time.Duration {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if !k.reported.IsZero() && time.Since(k.reported) >= voteWait {
-		k.settled.Store(true)
-		return usual
-	}
-	return min(usual, startPause)
 }
 
 func (k *Keeper) beginPeriod() {
@@ -180,24 +184,47 @@ func (k *Keeper) beginPeriod() {
 func (k *Keeper) report(ctx context.Context, used []string) {
 	caughtUp := k.opts.CaughtUp()
 	reading, t := k.read()
-	batches := slices.Collect(slices.Chunk(used, tokensInCommand))
-	if len(batches) == 0 && t.Voter && (reading.Restarted || caughtUp && k.tickDue(reading, t)) {
-		batches = [][]string{nil}
+	switch {
+	case !reading.Restarted:
+		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= voteWait { // only this goroutine changes reported
+			k.settled.Store(true)
+		}
+	case t.Voter || k.asked.Load():
+		k.uses.putBack(used)
+		k.reportStart(ctx, reading)
+		return
+	case caughtUp:
+		k.noteReported() // it has no vote, or there are no sessions
 	}
-	for i, batch := range batches {
+	if len(used) == 0 && t.Voter && caughtUp && k.tickDue(reading, t) {
+		k.opts.Commit(ctx, state.ExtendSessions(reading, nil))
+	}
+	for len(used) > 0 {
+		batch := used[:min(len(used), tokensInCommand)]
 		if k.opts.Commit(ctx, state.ExtendSessions(reading, batch)).Err != nil {
-			k.uses.forget()
-			for _, token := range used[i*tokensInCommand:] {
-				k.uses.note(token)
-			}
+			k.uses.putBack(used)
 			return
 		}
+		used = used[len(batch):]
 	}
-	if reading.Restarted && (len(batches) > 0 || caughtUp) {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.reported = time.Now()
+}
+
+// reportStart casts this replica's vote on how long it was stopped.
+func (k *Keeper) reportStart(ctx context.Context, reading state.ClockReading) {
+	result := k.opts.Commit(ctx, state.ExtendSessions(reading, nil))
+	if result.Err != nil && !errors.Is(result.Err, state.ErrNotUpgraded) {
+		return
 	}
+	k.noteReported()
+	if state.VoteLead(result) <= k.lead() {
+		k.settled.Store(true)
+	}
+}
+
+func (k *Keeper) noteReported() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.reported = time.Now()
 }
 
 // tickDue is true when no other replica has moved the clock for a period, or this one's wall clock has been set.

@@ -104,9 +104,7 @@ func TestOneWrongWallClockEndsNoToken(t *testing.T) {
 		stop()
 		wrong.Add(int64(step))
 		third, stop = c.run(3, &wrong)
-		for third.Unsure() {
-			time.Sleep(startPause)
-		}
+		time.Sleep(10 * startPause)
 		tokens = append(tokens, c.login(third))
 		for _, token := range tokens {
 			c.expectValid(fmt.Sprint("after steps of ", step), token, true)

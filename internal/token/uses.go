@@ -53,6 +53,16 @@ func (u *uses) take() (tokens []string) {
 	return tokens
 }
 
+// putBack returns tokens that were taken but not reported.
+func (u *uses) putBack(tokens []string) {
+	if len(tokens) > 0 {
+		u.forget()
+	}
+	for _, token := range tokens {
+		u.note(token)
+	}
+}
+
 // forget has each token's next use noted again.
 func (u *uses) forget() { u.each(func(s *shard) { s.seen = nil }) }
 
