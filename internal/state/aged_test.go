@@ -99,7 +99,6 @@ func (s *agedStore) benchSteady(b *testing.B) {
 	b.ReportMetric(writes/time.Since(began).Seconds(), "writes/s")
 	b.ReportMetric((cpu-cpuBefore)*1e6/writes, "cpu-us/write")
 	b.ReportMetric(float64(after.WChar-before.WChar)/writes, "disk-B/write")
-	b.ReportMetric(float64(after.SyscW-before.SyscW)/time.Since(began).Seconds(), "write-calls/s")
 	b.ReportMetric(float64(size)/float64(s.live), "file/values")
 	b.ReportMetric(float64(size)/1e6, "file-MB")
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6-float64(4*len(s.sizes))/1e6, "heap-MB")

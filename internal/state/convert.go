@@ -56,5 +56,3 @@ func convertBucket(c *backend.Conversion, b backend.Bucket) error {
 		return true, c.Put(b, key, value, 0)
 	})
 }
-
-func init() { backend.DefaultConvert = Convert }

@@ -84,8 +84,14 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		m.awaitLog(first, "the cluster's version stays until")
 		m.expectVersion(compat.First, first, m.Node(1), reader)
 
-		m.roll(m.released, m.Node(1)) // until the version is raised, there is a way back
+		// Until the version is raised there is a way back: an empty disk, and a file from a replica of the first release.
 		m.lead(last)
+		m.restartAs(m.released, m.Node(1))
+		<-m.Node(1).Exited()
+		m.awaitLog(m.Node(1), "has version 2, and this build reads 1")
+		m.must(m.Node(1).Wipe())
+		m.roll(m.released, m.Node(1))
+		m.whole(m.Node(1))
 		time.Sleep(2 * time.Second) // an old leader, and audits among both builds
 		m.roll(m.current, m.Node(1), last)
 		for _, n := range m.Nodes() {
@@ -102,6 +108,31 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if now := m.whole(last); now != id {
 		t.Errorf("%s changed its ID from %x to %x", last.Name, id, now)
 	}
+}
+
+func TestFilesPassBetweenBuildsOneWay(t *testing.T) {
+	m := startReleased(t, 3, append(shortLog, auditOften)...)
+	upgraded, others := m.Node(0), m.Nodes()[1:]
+	m.fill(upgraded, "key/", 300, 1000)
+	m.roll(m.current, upgraded)
+	m.lead(others[0])
+	m.put(upgraded, "saved", "1")
+	m.lag(upgraded)
+	m.Heal()
+	m.awaitMetric(upgraded, installs, 1)
+	m.awaitLog(upgraded, "swap: stage")
+	m.converged(m.Nodes()...)
+
+	m.roll(m.current, others[0])
+	old := others[1]
+	m.lead(upgraded)
+	m.lag(old)
+	m.Heal()
+	m.awaitLog(old, "upgrade the receiver")
+	m.roll(m.current, old)
+	m.awaitMetric(old, installs, 1)
+	m.expect("saved", "1", m.Nodes()...)
+	m.converged(m.Nodes()...)
 }
 
 func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/btree"
 )
 
-// MaxPiece is the most bytes that Checkpoint.PiecesFrom passes at once.
+// MaxPiece is the most bytes that Checkpoint.Pieces passes at once.
 const MaxPiece = 256 << 10
 
 // A Checkpoint is the image of a whole state file at one Mark: what a snapshot
@@ -96,10 +96,10 @@ func (c *Checkpoint) use(read func(*base) error) error {
 	return read(b)
 }
 
-// PiecesFrom passes the image to send in order, from an offset to its end. A piece is
+// Pieces passes the image to send in order, from an offset to its end. A piece is
 // valid only during the call. Every call gives the same bytes, and each has been
-// checked. Unless PiecesFrom returns nil, what was sent must not be passed off as complete.
-func (c *Checkpoint) PiecesFrom(ctx context.Context, from int64, send func(offset int64, piece []byte) error) error {
+// checked. Unless Pieces returns nil, what was sent must not be passed off as complete.
+func (c *Checkpoint) Pieces(ctx context.Context, from int64, send func(offset int64, piece []byte) error) error {
 	var image *btree.Image
 	for turn := (cores.Turn{Rank: cores.Upkeep}); ; turn.Stride() {
 		var extent []byte
@@ -126,7 +126,7 @@ func (c *Checkpoint) PiecesFrom(ctx context.Context, from int64, send func(offse
 
 // WriteTo writes the image, Size bytes. After an error the output is useless.
 func (c *Checkpoint) WriteTo(w io.Writer) (written int64, err error) {
-	err = c.PiecesFrom(context.Background(), 0, func(_ int64, piece []byte) error {
+	err = c.Pieces(context.Background(), 0, func(_ int64, piece []byte) error {
 		n, err := w.Write(piece)
 		written += int64(n)
 		return err

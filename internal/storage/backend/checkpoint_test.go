@@ -16,7 +16,7 @@ func TestCheckpointLastsWhileItIsReadAndGoesOnFromAnyPiece(t *testing.T) {
 	r.applyTo(200)
 	r.flush()
 	offsets := func(from int64) (all []int64, err error) {
-		err = c.PiecesFrom(t.Context(), from, func(offset int64, _ []byte) error { all = append(all, offset); return nil })
+		err = c.Pieces(t.Context(), from, func(offset int64, _ []byte) error { all = append(all, offset); return nil })
 		return all, err
 	}
 	whole, err := offsets(0)

@@ -26,7 +26,6 @@ type Options struct {
 	// Sweep takes one small step of compaction on a file, and reports whether
 	// more remain. Each file's flusher calls it, so two calls may overlap.
 	Sweep             func(*Sweep) (more bool, err error)
-	CheckInBackground bool
 	// Convert copies the state in a file of format 2 to a new file.
 	Convert func(*Conversion) error
 	// Fail is told, once, of damage or a failed commit or read. It may be called on
@@ -118,9 +117,6 @@ type Handle struct {
 func Open(opts Options) (*Handle, error) { return open(opts, defaultLimits) }
 
 func open(opts Options, l limits) (*Handle, error) {
-	if opts.Convert == nil {
-		opts.Convert = DefaultConvert
-	}
 	h := &Handle{
 		opts: opts, limits: l, cache: btree.NewCache(cacheSize()), room: alwaysRoom, changed: make(chan struct{}),
 		staged: map[*Staged]struct{}{}, files: map[*file]struct{}{},

@@ -30,6 +30,10 @@ const (
 	// recentCommits is how many commits a snapshot can outlive without being old.
 	recentCommits = 2
 
+	// pressingExcess is the garbage from which cleaning comes before shrinking. Under
+	// steady writes there is always some.
+	pressingExcess = 256 << 20
+
 	// maxWindow is the most extents in one merge.
 	maxWindow = 16
 	// extentCost is what one more extent is reckoned to cost, in bytes. It makes
@@ -79,14 +83,23 @@ func (c *cleaner) step() (Cleaning, error) {
 	if c.purge != nil && c.purge.phase < shrinkPhase {
 		return c.stepPurge()
 	}
-	if c.purge == nil {
-		for heap := range heapCount {
-			if w, excess := c.choose(heap); w.end > 0 {
-				return Cleaning{More: true, Freed: min(w.garbage, excess), Excess: excess}, c.merge(heap, w.first, w.end)
-			}
+	var needs [heapCount]need
+	var excess int64
+	for heap := range needs {
+		needs[heap] = c.needOf(heap)
+		excess += needs[heap].excess
+	}
+	if excess < pressingExcess || c.purge != nil {
+		if step, err := c.shrink(); err != nil || step.More {
+			return step, err
 		}
 	}
-	return c.shrink()
+	for heap, n := range needs {
+		if w := choose(c.file.heaps[heap].extents, n); w.end > 0 {
+			return Cleaning{More: true, Freed: min(w.garbage, excess), Excess: excess}, c.merge(heap, w.first, w.end)
+		}
+	}
+	return Cleaning{}, nil
 }
 
 // committed ages what the cleaner knows of deaths.
@@ -127,32 +140,42 @@ func (w *window) gain() int64 {
 	return w.garbage + extentCost*(int64(w.end-w.first)-(w.live+usualExtent-1)/usualExtent)
 }
 
-// choose returns the window of a heap to merge next, if any, and how much more
-// garbage the heap has than it may.
-func (c *cleaner) choose(heap int) (best window, excess int64) {
+// A need is how much more garbage a heap has than it may, among the extents that were written after a commit.
+type need struct {
+	excess int64
+	after  uint64
+}
+
+func (c *cleaner) needOf(heap int) need {
 	extents, pinned := c.file.heaps[heap].extents, c.newestOldPin()
-	all, unpinned := measure(extents), window{}
+	var all, unpinned window
 	for _, e := range extents {
-		if e.born > pinned {
+		if all.grow(e); e.born > pinned {
 			unpinned.grow(e)
 		}
 	}
 	over := func(w window, factor float64) int64 {
-		return w.garbage - int64(factor*(garbageShares[heap]*float64(w.live)+garbageSlack))
+		return max(w.garbage-int64(factor*(garbageShares[heap]*float64(w.live)+garbageSlack)), 0)
 	}
-	if excess = over(unpinned, 1); over(all, pinnedGarbageFactor) > max(excess, 0) {
-		excess, pinned = over(all, pinnedGarbageFactor), 0
+	if excess := over(all, pinnedGarbageFactor); excess > over(unpinned, 1) {
+		return need{excess: excess}
 	}
+	return need{over(unpinned, 1), pinned}
+}
+
+// choose returns the window to merge next, if any.
+func choose(extents []*extent, n need) (best window) {
+	all := measure(extents)
 	// An extent whose records are still dying fast gets cheaper to clean by waiting.
 	// So the best window is not the emptiest, but the one that would gain least from that.
 	usualDeaths := (all.deaths + 1) / float64(all.live+1)
 	bestScore := 0.0
 	for first := range extents {
 		w := window{first: first, end: first}
-		for w.end < min(first+maxWindow, len(extents)) && extents[w.end].born > pinned {
+		for w.end < min(first+maxWindow, len(extents)) && extents[w.end].born > n.after {
 			w.grow(extents[w.end])
 			gain, written := w.gain(), float64(w.live+extentCost)
-			if gain <= 0 || (excess <= 0 || w.garbage == 0) && gain < max(bargain*w.live, usualExtent/2) {
+			if gain <= 0 || (n.excess == 0 || w.garbage == 0) && gain < max(bargain*w.live, usualExtent/2) {
 				continue
 			}
 			if score := float64(gain) * float64(gain) / (written * (w.deaths + usualDeaths*written/4)); score > bestScore {
@@ -160,7 +183,7 @@ func (c *cleaner) choose(heap int) (best window, excess int64) {
 			}
 		}
 	}
-	return best, max(excess, 0)
+	return best
 }
 
 // newestOldPin returns the last commit that an old snapshot holds, or zero.

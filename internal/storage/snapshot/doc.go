@@ -6,10 +6,11 @@
 //	Receiver                    Donor
 //	request(least index)  ->
 //	                      <-    offer(index, term, size), or a refusal
-//	                      <-    piece, piece, ...   in file order, without free pages
-//	                      <-    end, once the donor's own check of the file has passed
+//	                      <-    piece, piece, ...   in file order, each checked by the donor
+//	                      <-    end
 //
-// If both ends can resume, the offer has a ticket. The receiver then says wait
+// A donor of the first release sends a file of format 2, which the receiver converts.
+// Any other gives a ticket with its offer. The receiver then says wait
 // now and then while it reads, and end once it wants no more. If the connection
 // breaks first, both keep what they have for a while, and a request with the ticket
 // and an offset gets the rest. That relies only on an image's pieces coming in

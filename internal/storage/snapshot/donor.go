@@ -91,6 +91,8 @@ func decodeRequest(f frame) (request, error) {
 	asked, err := decode[request](f, requestFrame)
 	if err == nil && asked.Version != protocolVersion {
 		err = fmt.Errorf("the receiver speaks snapshot protocol %d, and the donor %d", asked.Version, protocolVersion)
+	} else if err == nil && !asked.Resume.Able {
+		err = errors.New("the receiver runs the first release, which cannot read this donor's file: upgrade the receiver")
 	}
 	return asked, err
 }
@@ -125,11 +127,7 @@ func (s *sender) answer(ctx context.Context) error {
 		return s.refuse(err)
 	}
 	dismissed := make(chan bool, 1)
-	if s.asked.Resume.Able {
-		go func() { dismissed <- s.listen() }()
-	} else {
-		dismissed <- true
-	}
+	go func() { dismissed <- s.listen() }()
 	if err = s.send(ctx, l, from); err != nil {
 		err = s.refuse(err)
 	}
@@ -167,23 +165,20 @@ func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
 }
 
 func (s *sender) send(ctx context.Context, l *loan, from int64) error {
-	offered := offer{Mark: l.image.Mark(), DonorTerm: s.opts.Term(), Size: l.image.Size()}
-	if s.asked.Resume.Able {
-		offered.Resume = resumption{Able: true, Ticket: l.ticket, Offset: from}
+	offered := offer{
+		Mark: l.image.Mark(), DonorTerm: s.opts.Term(), Size: l.image.Size(),
+		Resume: resumption{Able: true, Ticket: l.ticket, Offset: from},
 	}
 	if err := s.write(encode(offerFrame, offered)); err != nil {
 		return err
 	}
 	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
 	read := func(ctx context.Context, pass func(frame) error) error {
-		return l.image.PiecesFrom(ctx, from, func(offset int64, piece []byte) error {
+		return l.image.Pieces(ctx, from, func(offset int64, piece []byte) error {
 			return pass(frame{kind: rawFrame, offset: offset, body: piece})
 		})
 	}
 	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {
-		return err
-	}
-	if err := s.awaitCheck(ctx, l); err != nil {
 		return err
 	}
 	if err := s.write(frame{kind: endFrame}); err != nil {
@@ -192,17 +187,6 @@ func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 	s.opts.Logger.Info("swap: send", "index", offered.Mark.Index, "bytes", offered.Size,
 		"duration", time.Since(l.began), "wire_bytes", s.bytes)
 	return nil
-}
-
-func (s *sender) awaitCheck(ctx context.Context, l *loan) error {
-	ctx, stop := s.reassure(ctx)
-	defer stop()
-	select {
-	case <-l.checked:
-		return l.verdict
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // reassure tells the receiver that the donor is alive, until stop is called. The
@@ -220,7 +204,7 @@ func (s *sender) reassure(ctx context.Context) (_ context.Context, stop func()) 
 	return ctx, func() { cancel(nil); reassuring.Wait() }
 }
 
-// listen hears a receiver that can resume, until that is silent or gone, and closes
+// listen hears the receiver, until that is silent or gone, and closes
 // the connection. It reports whether the receiver said that it wants no more.
 func (s *sender) listen() (dismissed bool) {
 	defer s.conn.Close()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -106,12 +105,23 @@ func (r *replica) fetchFrom(t testing.TB, donor *replica, minIndex uint64) (File
 	return r.receiver.Fetch(t.Context(), conn, minIndex)
 }
 
-// record returns all that a donor sends.
+var firstRequest = encode(requestFrame, request{Version: protocolVersion, Resume: resumption{Able: true}})
+
+// record returns all that a donor sends, as one that cannot resume would.
 func (r *replica) record(t testing.TB) []byte {
 	conn, done := r.serve(t)
-	check(t, writeFrame(conn, encode(requestFrame, request{Version: protocolVersion}), time.Minute))
-	stream, err := io.ReadAll(conn)
-	check(t, errors.Join(err, <-done))
+	check(t, writeFrame(conn, firstRequest, time.Minute))
+	var stream []byte
+	for last := (frame{}); last.kind != endFrame; stream = append(append(stream, last.header()...), last.body...) {
+		var err error
+		last, err = readFrame(conn, make([]byte, backend.MaxPiece))
+		check(t, err)
+		if offered, err := decode[offer](last, offerFrame); err == nil {
+			offered.Resume = resumption{}
+			last = encode(offerFrame, offered)
+		}
+	}
+	check(t, errors.Join(writeFrame(conn, frame{kind: endFrame}, time.Minute), <-done))
 	return stream
 }
 

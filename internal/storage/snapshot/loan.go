@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -9,16 +8,12 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// A loan is a pinned image and the donor's check of it. It outlives a broken
+// A loan is a pinned image. It outlives a broken
 // connection for a while, so that the receiver can come back for the rest.
 type loan struct {
 	image  *backend.Checkpoint
 	ticket uint64 // names the image; never zero
 	began  time.Time
-
-	stopCheck context.CancelFunc
-	checked   chan struct{} // closed once verdict is set
-	verdict   error
 
 	// One of these is set, under loans.mu.
 	sender *sender
@@ -33,12 +28,7 @@ type loans struct {
 
 // open lends an image to a sender, which must park or end the loan.
 func (all *loans) open(image *backend.Checkpoint, s *sender) *loan {
-	ctx, stop := context.WithCancel(context.Background())
-	l := &loan{image: image, ticket: rand.Uint64() | 1, began: time.Now(), stopCheck: stop, checked: make(chan struct{}), sender: s}
-	go func() {
-		defer close(l.checked)
-		l.verdict = image.Verify(ctx)
-	}()
+	l := &loan{image: image, ticket: rand.Uint64() | 1, began: time.Now(), sender: s}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.byTicket[l.ticket] = l
@@ -92,6 +82,5 @@ func (all *loans) end(l *loan) {
 	all.mu.Lock()
 	delete(all.byTicket, l.ticket)
 	all.mu.Unlock()
-	l.stopCheck()
 	l.image.Release()
 }

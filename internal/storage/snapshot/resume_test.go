@@ -134,14 +134,10 @@ func TestBrokenTransferLapsesAtBothEnds(t *testing.T) {
 func TestSlowDonorOfClusterVersion1IsWaitedFor(t *testing.T) {
 	donor, r := newDonor(t, 3000), newReplica(t)
 	short := func(f frame) frame { f.body = f.body[:len(f.body)-binary.Size(resumption{})]; return f }
-	conn, _ := donor.serve(t)
-	check(t, writeFrame(conn, short(encode(requestFrame, request{Version: protocolVersion})), time.Minute))
-	stream, err := io.ReadAll(conn)
-	check(t, err)
-	frames := splitFrames(t, stream)
+	frames := splitFrames(t, donor.record(t))
 	frames[0] = short(frames[0])
 	r.receiver.patience.waits = 2
-	stream = nil
+	var stream []byte
 	for _, f := range frames {
 		stream = slices.Concat(stream, joinFrames(frame{kind: waitFrame}, frame{kind: waitFrame}, f))
 	}

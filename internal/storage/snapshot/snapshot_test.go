@@ -173,7 +173,7 @@ func TestDonorThatIsSlowToStartIsWaitedFor(t *testing.T) {
 // begin asks for a file, reads its offer, and then reads no more.
 func (r *replica) begin(t *testing.T) (net.Conn, <-chan error) {
 	conn, done := r.serve(t)
-	check(t, writeFrame(conn, encode(requestFrame, request{Version: protocolVersion}), time.Minute))
+	check(t, writeFrame(conn, firstRequest, time.Minute))
 	_, err := readFrame(conn, make([]byte, maxTextSize))
 	check(t, err)
 	return conn, done
@@ -205,11 +205,13 @@ func TestDonorRefusesWhatItCannotGive(t *testing.T) {
 	_, err := r.fetchFrom(t, donor, 101)
 	expectError(t, err, ErrRefused)
 
-	conn, _ := donor.serve(t)
-	check(t, writeFrame(conn, encode(requestFrame, request{Version: protocolVersion + 1}), time.Minute))
-	answer, err := readFrame(conn, make([]byte, maxTextSize))
-	if err != nil || answer.kind != refusalFrame || !bytes.Contains(answer.body, []byte("protocol 2")) {
-		t.Fatalf("to a later version: %q, %v", answer.body, err)
+	for version, reason := range map[uint32]string{protocolVersion + 1: "protocol 2", protocolVersion: "upgrade the receiver"} {
+		conn, _ := donor.serve(t)
+		check(t, writeFrame(conn, encode(requestFrame, request{Version: version}), time.Minute))
+		answer, err := readFrame(conn, make([]byte, maxTextSize))
+		if err != nil || answer.kind != refusalFrame || !bytes.Contains(answer.body, []byte(reason)) {
+			t.Fatalf("to version %d: %q, %v", version, answer.body, err)
+		}
 	}
 
 	unready := newDonor(t, 100)

@@ -34,7 +34,7 @@ const (
 	rawFrame                     // bytes of the file, at the frame's offset
 	packedFrame                  // the same, as one S2 block
 	endFrame                     // nothing: the file is complete and sound, or its receiver wants no more
-	waitFrame                    // nothing: the donor is flushing or checking, or the receiver is reading
+	waitFrame                    // nothing: the donor is flushing, or the receiver is reading
 	busyFrame                    // nothing: ErrBusy
 	refusalFrame                 // the reason, as text
 )

@@ -65,9 +65,6 @@ var blankNote = []byte("{}")
 // Open opens the live disk, or creates it. If the disk cannot be trusted, the
 // error is one for which Doubted is true.
 func Open(o Options) (_ *Store, err error) {
-	if err := backend.CheckAddressSpace(o.Quota); err != nil {
-		return nil, err
-	}
 	live := o.Dir.Live()
 	id, err := live.Identity()
 	hasIdentity := !errors.Is(err, fs.ErrNotExist)
@@ -100,7 +97,7 @@ func Open(o Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.Backend, err = backend.Open(backend.Options{
-		Dir: live.State(), Quota: o.Quota, Sweep: state.Sweep, CheckInBackground: true,
+		Dir: live.State(), Quota: o.Quota, Sweep: state.Sweep, Convert: state.Convert,
 		Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
 	})
 	if err != nil {
@@ -113,6 +110,11 @@ func Open(o Options) (_ *Store, err error) {
 		id.Member = datadir.NewID() // copies of this disk may be running too
 	}
 	s.identity.Store(&id)
+	if id.Outdated { // the file has been converted, which closes the disk to the first release
+		if err := s.UpdateIdentity(func(id *datadir.Identity) { id.Outdated = false }); err != nil {
+			return nil, err
+		}
+	}
 
 	switch {
 	case id.Seed != nil && id.Seed.Contents.Index != s.Applier.Applied():
