@@ -205,3 +205,21 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | `torture` fails on a member ID that changes without a spoiled disk | Stricter. [Healing hid a destroyed file](believing-damage.md#a-failed-sync) |
 | After `damage`, the victim also gives a backup | A defragmentation no longer reads the whole file, and the fault counts on all damage having surfaced |
 | The simulated disk never saves what a failed sync dropped, unless it is written again | Stricter, and what Linux does |
+
+## Format 3
+
+| Change | Why |
+|---|---|
+| The tests of twins, sparing, the sweep's pace, splitting, bbolt's shapes and the blank file's pages are gone | So is what they tested. Package `btree` flips a bit in every byte, and loses and misplaces every write |
+| `backend`'s harms are a flipped value, a lost write, a misplaced write, a cut, and zeroed roots or manifest | The others named parts of bbolt's pages. Each test still requires the error, the report, and no wrong answer |
+| The two tests of an unchecked file, torture's hung check and `health`'s test of it are gone. `TestLostWriteIsNeverBelieved` is new | There is no wait for a check. The new test reads from the moment of the loss, on a running replica too, which the old ones could not |
+| The two tests of a defragmented copy that races a snapshot became one | There is no copy. It requires that a defragmentation after the commit point leaves the snapshot in force |
+| In the three failures, the flusher is held in a sync, not on bbolt's lock. The replica is restarted first, and a donor is closed once it has given its image | The hook needs a file that was opened. The donor's sweep allocated while the reads' allocations were counted, and failed that limit twice; the limit is the same |
+| `TestBackupThatStopsReading…` became two | One pin can now hold at most one file, and may. Several may not |
+| `TestFreePagesAreNotSent` compares with the donor's file before the deletion | An image has no free pages to compare with. The limit is the same eighth. It first failed for a real fault: deletions waited in buffers for ever |
+| `TestHistoryGoesOldestFirst…` writes 75% of the quota, not 69% | It passed 70% only by bbolt's padding. It also needed a flush within a second, which small files keep |
+| `TestAddressSpaceTooSmall…` is gone, and the swap runs under the smaller limit | Nothing is mapped, so that limit no longer needs a refusal |
+| `TestRollingUpgradeUnderLoad` takes a replica back on an empty disk | The first release cannot read a converted file. The test also requires that it exits and says so |
+| The crash points follow the new steps, and add the conversion. A large file is retired after an install | A defragmentation no longer replaces the file |
+| The snapshot tests' scripted receiver can resume | A donor refuses one that cannot, as it runs the first release. That refusal is tested |
+| The samples of format 1 are gone, and a backup of format 2 takes the place of one | Format 1 was never released |

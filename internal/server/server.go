@@ -79,8 +79,9 @@ func (s Server) runOnce(ctx context.Context) error {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	opened := s.extendStart()
 	r, err := replica.Open(s.replicaConfig(registry))
-	if err != nil {
+	if opened(); err != nil {
 		return err
 	}
 	listeners, err := s.listen()

@@ -18,7 +18,7 @@ const (
 	joinPoll = 100 * time.Millisecond
 	// leaderlessElections is for how many election timeouts a start waits for a leader.
 	leaderlessElections = 10
-	// systemd is asked for twice this much more time, this often, however long the file takes to arrive.
+	// systemd is asked for twice this much more time, this often, however long the file takes to be converted or to arrive.
 	extendEvery = 10 * time.Second
 )
 
@@ -30,22 +30,30 @@ func (s Server) tellSystemd(ctx context.Context, r *replica.Replica) {
 		return
 	}
 	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
-	for led, extended := time.Now(), time.Now(); r.Healthy(read.Linearizable) != nil; {
+	defer s.extendStart()()
+	for led := time.Now(); r.Healthy(read.Linearizable) != nil; {
 		if r.HasLeader() {
 			led = time.Now()
 		} else if time.Since(led) > patience {
 			s.Logger.Warn("there is no leader: telling systemd that the replica has started, though it has not joined")
 			break
 		}
-		if time.Since(extended) > extendEvery {
-			extended = time.Now()
-			s.notify(fmt.Sprint("EXTEND_TIMEOUT_USEC=", (2 * extendEvery).Microseconds()))
-		}
 		if !wait.Sleep(ctx, joinPoll) {
 			return
 		}
 	}
 	s.notify(daemon.SdNotifyReady)
+}
+
+// extendStart keeps systemd from giving up on the start, until stop is called.
+func (s Server) extendStart() (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for wait.Sleep(ctx, extendEvery) {
+			s.notify(fmt.Sprint("EXTEND_TIMEOUT_USEC=", (2 * extendEvery).Microseconds()))
+		}
+	}()
+	return stop
 }
 
 func (s Server) notify(message string) {

@@ -26,7 +26,7 @@ func (n *node) transferBytes() (total int) {
 	n.check(err)
 	defer image.Release()
 	var packed []byte
-	n.check(image.Pieces(context.Background(), func(_ int64, piece []byte) error {
+	n.check(image.Pieces(context.Background(), 0, func(_ int64, piece []byte) error {
 		packed = s2.Encode(packed[:cap(packed)], piece)
 		total += len(packed)
 		return nil

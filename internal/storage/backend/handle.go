@@ -25,7 +25,7 @@ type Options struct {
 	Quota int64
 	// Sweep takes one small step of compaction on a file, and reports whether
 	// more remain. Each file's flusher calls it, so two calls may overlap.
-	Sweep             func(*Sweep) (more bool, err error)
+	Sweep func(*Sweep) (more bool, err error)
 	// Convert copies the state in a file of format 2 to a new file.
 	Convert func(*Conversion) error
 	// Fail is told, once, of damage or a failed commit or read. It may be called on
