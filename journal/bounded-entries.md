@@ -2,6 +2,7 @@
 
 A committed entry must be applied by every replica, and again at each start until it is in the file. So one that kills a replica kills
 the cluster for good. These are the cases found, with the peak of anonymous memory in one run of each test in `lab/scenarios/entries_*test.go`.
+The last row was run on extents, and the others on bbolt. On extents those gave 264 MiB (262 to replay), 506 MiB, and 145 and 176 MiB.
 
 | Case | First release | Now | By |
 |---|---|---|---|
@@ -10,6 +11,7 @@ the cluster for good. These are the cases found, with the peak of anonymous memo
 | 256 writes that each ask for 16 MiB back, under `GOMEMLIMIT=512MiB` | 2,774 MiB | 504 and 524 MiB | One allowance for the replies of a run of entries |
 | One transaction that copies any amount | Not run | Refused past 32 MiB | A new kind of command |
 | Deleting 500,000 keys under `GOMEMLIMIT=128MiB` | Timed out | Refused. Five parts peak at 185 MiB | Counting before proposing |
+| 250 leases of 2,000 keys expire together, under the same limit | Not run; 490 MiB on this code with one entry | 119 MiB | An entry for every 8,000 keys or so |
 
 ## Ending the batch was not enough
 

@@ -15,14 +15,14 @@ notion of a version, and cannot be changed: whatever it is to be told must come 
 A member that does not answer holds the version back, since it may have any build. A place that no disk has claimed does not.
 Founders start at the newest version that they all report, so a new cluster never runs at version 1, even for a moment.
 
-A member can still be taken back to the old build between the survey and the entry. It then exits at that entry, saying
+An old build can still join between the survey and the entry. It then exits at that entry, saying
 `command of version 2 and kind 35`, until it is upgraded again. That is why a command's first byte is the version that brought its kind.
 
 ## Telling the old build
 
 | It is | What it already prints | How it is made to |
 |---|---|---|
-| Started on a disk of the upgraded cluster | `identity.json has version 2, and this build reads 1`, and exits | The identity file's version is the cluster's. It is written before the storage file gets the entry |
+| Started on a disk that a newer build has used | `identity.json has version 2, and this build reads 1`, and exits | The identity file's version is the oldest that can read the disk |
 | Started empty at a member's address | `refused a peer connection … it has version 2 and this replica has 1` | The members dial it, and the handshake's version is the cluster's |
 | A read replica | `left an upstream … it has version 2 and this replica has 1` | It is accepted and sent for a file, whose handshake fails |
 
@@ -32,6 +32,10 @@ So the feed's handshake lets it through. A feed that is already open ends just b
 The first plan for the handshake was a negotiation: refuse a low version, and have a new build dial again with a higher one. A blank
 replica does not know its cluster's version, so each of its dials would have been refused once. No negotiation is needed. Each end states
 its cluster's version and hangs up on one that it does not know, which is what the first release already does.
+
+At first the identity file carried the cluster's version alone, so that a member could be taken back on its own disk until the version was raised.
+Then files came to be converted at the first start. The rolling upgrade's test caught the old build taking a converted file for damage, and setting
+it aside. The way back is now an empty disk.
 
 ## Backups
 

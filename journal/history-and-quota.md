@@ -25,19 +25,20 @@ The alarm follows only if that made no room.
 ## Measured
 
 Three replicas on 7 shared cores, 1 GB of values, a quota of 2,600 MiB, 6,000 writes a second, and no retention. The quota is six times
-smaller than the default for the same rate. One run of `swapline bench run --endpoints … --machines 2000 --reads 2000 --compact-every 0 --fault none --steady 300s`:
+smaller than the default for the same rate. One run on each storage engine, of
+`swapline bench run --endpoints … --machines 2000 --reads 2000 --keep-alives 200 --scans 0 --compact-every 0 --fault none --steady 300s`:
 
-| After | In use | Revisions kept |
-|---|---|---|
-| 10 s | 47% | all |
-| 70 s | 71% | 323,000 |
-| 150 s | 77% | 281,000 |
-| 250 s | 78% | 249,000 |
-| 300 s | 82% | 287,000 |
-| 310 s | 86% | 156,000 |
+| After | bbolt: in use | Revisions kept | Extents: in use | Revisions kept |
+|---|---|---|---|---|
+| 10 s | 47% | all | 38% | all |
+| 70 s | 71% | 323,000 | 58% | all |
+| 150 s | 77% | 281,000 | 69% | 556,000 |
+| 250 s | 78% | 249,000 | 70% | 571,000 |
+| 310 s | 86% | 156,000 | 70% | 563,000 |
 
-None of 1.8 million writes failed, and no watch was cancelled. Write p99 was 49 ms and p99.9 467 ms; other work shared the disk.
-The share in use was still creeping up at the end, probably as [spared garbage](sparing-sparse-leaves.md) aged the file. A longer run was not made.
+In neither did any of 1.8 million writes fail, or a watch get cancelled. Write p99 and p99.9 were 49 and 467 ms on bbolt, and 20 and 45 ms on extents;
+other work shared the disk. On bbolt the share in use was still creeping up at the end, probably as spared garbage aged the file. On extents it stayed
+between 67% and 71%, and the file grew by 9 MB/s until then, which is the figure in the manual's rule.
 
 ## What was wrong at first
 
@@ -49,7 +50,8 @@ The share in use was still creeping up at the end, probably as [spared garbage](
 
 It compacted whenever the count had been passed by a tenth, which with 1,000 revisions was every second. No paged list outlived that.
 etcd compacts by count every five minutes, so a list there gets anything from no time to five minutes. Swapline now keeps five minutes
-and the count before them, which is never less than etcd keeps, and is the same code as a retention by time.
+and the count before them, which is never less than etcd keeps, and is the same code as a retention by time. One real replica
+with a count of 10 and 31 revisions had its floor at 21 after 340 s.
 
 ## Alerts
 
