@@ -26,8 +26,43 @@ after three missed heartbeats, so that wait ends no lease.
 ## A leader with a dead disk
 
 Heartbeats do not touch the disk, so such a leader stays in office. Here it even goes on committing, on the followers'
-syncs, until its overlay fills. It hands over after two election timeouts, and only to a follower that has got further.
-Without that second condition, five replicas on one stalled disk would pass the lead round in circles.
+syncs, until its overlay fills. It hands over when [the judge](one-judge.md) finds it stalled beside a voter that is not.
+Without that comparison, five replicas on one stalled disk would pass the lead round in circles.
+
+## Slow disks
+
+A vote costs two syncs in a row: the candidate's, and then the voter's. With syncs of 1.2 s, puts worked, but a dead leader was never replaced. etcd's election
+clock stops during its own sync, by accident of its loop. Ours ran, so each candidate gave up before its votes came.
+
+- **A timeout that grows with the measured sync** was the first idea. After a disk had hung for 30 s, a failed vote would then wait a minute for the next. Not built.
+- **The clock stands while a vote is being synced,** here or, by their reports, at so many voters that no majority is at rest. It needs no estimate, and ends with the sync. Chosen.
+  My first version also held the first campaign behind any sync, which would have slowed every failover under load. A unit test caught it.
+- **A refusal no longer restarts the campaign at once.** In a split vote it arrives a whole sync before the grants, and standing again threw those away.
+- **Pre-votes are answered without a sync.** The first two changes elected everywhere, but lost the first term in most runs. Answers that waited behind an unrelated sync all came
+  at once, so voters that had taken turns stood together.
+
+Every `fsync` and `fdatasync` was delayed with `strace -e inject`, on idle clusters at the default timeout. The table has the seconds from killing the leader until there was another,
+in three runs, or one for 16c61bb. "None" is none in 60 s.
+
+| Syncs of the survivors, s | etcd 3.7.4 | 16c61bb | The clock stands | And pre-votes at once |
+|---|---|---|---|---|
+| 1.2, 1.2 | 3.1-10.6 | None | 2.4-6.2 | 2.5-2.8 |
+| 1.2, 1.2, 1.2, 1.2 | 3.2-12.8 | None | 2.5-5.3 | 2.5-2.7 |
+| 2.3, 2.3 | None | None | 4.6-11.6 | 6.8-6.9 |
+| 0, 1.2 | 2.6-2.7 | None | 4.4-5.2 | 1.8-1.9 |
+| 0, 2.3 | 6.3-6.4 | None | 8.6-8.8 | 3.9-4.0 |
+| 0.6, 1.5 | 3.3-5.3 | None | 6.1-6.7 | 2.4-2.9 |
+| 1.2, 2.3 | None | None | 10.4-11.0 | 4.6-5.1 |
+| 0, 0, 1.2, 1.2 | 2.6-9.2 | 19.9 | 5.5-6.2 | 1.4-1.9 |
+| 0, 0, 1.2, 2.3 | 4.0-8.3 | 57.2 | 4.3-5.0 | 1.8-2.6 |
+
+The first put after that took two syncs. In three of the last column's 27 runs, all on uneven disks, a second term was needed and the put took 4.8 to 6.9 s.
+
+## "No leader" in the middle of an election
+
+The quick election has a cost that etcd's slow one does not. Followers forget the leader within a millisecond of its death, just as its clients reconnect to them, so watches
+that require a leader were ended. Keeping the dead leader's ID for a while would have sent requests to it. Instead the error waits until there has been no leader for an election
+timeout, and a read that runs out of time before that is told that it timed out. Clients retry either error, but only one makes them rebuild their caches.
 
 ## A replica that is only busy
 

@@ -223,3 +223,8 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | The crash points follow the new steps, and add the conversion. A large file is retired after an install | A defragmentation no longer replaces the file |
 | The snapshot tests' scripted receiver can resume | A donor refuses one that cannot, as it runs the first release. That refusal is tested |
 | The samples of format 1 are gone, and a backup of format 2 takes the place of one | Format 1 was never released |
+
+## Reports of health
+
+`TestReportOfAnEarlierVersionSaysNothingIsLate` (raftnode) cut two bytes off a report, which no longer gives an earlier one. `TestReportsKeepTheFirstReleasesLayout`
+replaces it, and spells out the first release's bytes in both directions. It still tries the report that ends before its delays.

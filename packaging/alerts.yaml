@@ -85,6 +85,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} takes over 100 ms for one log sync in a hundred."}
+      - alert: SwaplineStalled
+        expr: avg_over_time(swapline_stalled[2m]) > 0.2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a disk or an applier that has stopped while its peers' have not."}
       - alert: SwaplineFewDescriptors
         expr: process_open_fds{job=~".*swapline.*"} / process_max_fds > 0.8
         for: 5m

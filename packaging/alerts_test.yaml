@@ -22,6 +22,7 @@ tests:
       - {series: 'etcd_server_leader_changes_seen_total{job="swapline"}', values: 0+1x60}
       - {series: swapline_refused_reads_total, values: 0+600x60}
       - {series: swapline_lease_slowdown, values: 2+0x60}
+      - {series: swapline_stalled, values: 1+0x60}
       - {series: swapline_snapshot_transfer_size_bytes, values: 9+0x60}
       - {series: swapline_snapshot_installs_total, values: 0+1x60}
       - {series: swapline_backend_open_generations, values: 2+0x60}
@@ -38,7 +39,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]
   # 6,000 writes a second take 3.7% of the default quota a minute.
   - name: a store that keeps all history is warned of ten minutes ahead, and one that compacts is not
     interval: 15s

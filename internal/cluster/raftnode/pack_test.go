@@ -46,6 +46,9 @@ func TestReportsKeepTheFirstReleasesLayout(t *testing.T) {
 	_, got, err := decodeFrame(frame)
 	must(t, err)
 	storetest.Equal(t, "its report", got, released)
+	_, got, err = decodeFrame(frame[:len(frame)-len(released.Late)])
+	must(t, err)
+	storetest.Equal(t, "delays in one that ends before them", got.Late, health.Delays{})
 
 	sent := released
 	sent.Vitals = health.Vitals{Measured: true, Stalled: health.Log, Pace: health.Pace{Applier: 6}}
