@@ -11,8 +11,10 @@ import (
 // ErrDonorUnfit ends a fetch that would do better elsewhere.
 var ErrDonorUnfit = errors.New("the donor is unfit, and has stopped sending")
 
-// WatchDonor returns the context for a fetch. It ends with ErrDonorUnfit if nothing
-// has arrived for a while and unfit says so. A file that keeps coming is never given up.
+// WatchDonor returns the context for a fetch. It ends with ErrDonorUnfit if the donor
+// has kept the receiver waiting for a while and unfit says so. A file that is coming
+// is left to the receiver's own limits: on a slow link one piece takes seconds, and
+// the file holds up the donor's reports, so that it seems unfit.
 func WatchDonor(ctx context.Context, progress func() snapshot.Progress, unfit func() bool) (_ context.Context, stop func()) {
 	const checks = 8
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -20,7 +22,7 @@ func WatchDonor(ctx context.Context, progress func() snapshot.Progress, unfit fu
 		var last snapshot.Progress
 		for stood := 0; wait.Sleep(ctx, stallLimit/checks); {
 			now := progress()
-			if stood++; now.Received != last.Received || now.Phase == snapshot.PhaseVerifying {
+			if stood++; now.Received != last.Received || now.Active && now.Phase != snapshot.PhaseWaiting {
 				last, stood = now, 0
 			}
 			if stood >= checks && unfit() {

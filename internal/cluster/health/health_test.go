@@ -305,11 +305,14 @@ func TestOnlyAnUnfitDonorThatSendsNothingIsGivenUp(t *testing.T) {
 		{snapshot.PhaseWaiting, 0, true, true},
 		{snapshot.PhaseWaiting, 0, false, false},
 		{snapshot.PhaseReceiving, 1, true, false},
+		{snapshot.PhaseReceiving, 0, true, false},
 		{snapshot.PhaseVerifying, 0, true, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var received atomic.Int64
-			progress := func() snapshot.Progress { return snapshot.Progress{Phase: c.phase, Received: received.Add(c.rate)} }
+			progress := func() snapshot.Progress {
+				return snapshot.Progress{Active: true, Phase: c.phase, Received: received.Add(c.rate)}
+			}
 			ctx, stop := WatchDonor(t.Context(), progress, func() bool { return c.unfit })
 			defer stop()
 			time.Sleep(2 * stallLimit)

@@ -45,6 +45,18 @@ func TestTransferResumesAfterItsLinksBreak(t *testing.T) {
 	}
 }
 
+// The proxy passes bytes in bursts that are two seconds apart, and the donor's reports wait behind them.
+func TestTransferJustAboveTheLeastRateFinishes(t *testing.T) {
+	s := start(t, 3, shortLog...)
+	leader, followers := s.roles()
+	behind := followers[0]
+	s.fill(leader, "k/", 10, 1<<16)
+	s.lag(behind)
+	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 34 << 10})
+	s.SetLinks([]*node{behind}, s.Others(behind), cluster.Link{})
+	s.awaitMetric(behind, installs, 1)
+}
+
 func TestLostDonorIsSoonReplaced(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*node){"killed": (*node).Kill, "vanished": (*node).Vanish, "paused": (*node).Pause} {
