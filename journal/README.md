@@ -17,6 +17,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [swap-backend](swap-backend.md) | One view and one writer a file, so that the three classic failures cannot arise |
 | [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
 | [transfer](transfer.md) | Compression, skipping free pages, and pacing |
+| [resuming-transfers](resuming-transfers.md) | Limits that ended slow transfers, and going on after a broken link |
 | [large-file-swap](large-file-swap.md) | Why the swap failed with a large file: compaction, not the transfer |
 | [deferring-scattered-changes](deferring-scattered-changes.md) | Writing a third of the index's pages, and the flush period |
 | [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file |
@@ -67,6 +68,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
+| [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |
 | [peers-and-clients](peers-and-clients.md) | Keeping a client's certificate, and other local users, off the peer port |
 | [auth-tokens](auth-tokens.md) | Tokens as replicated sessions, their clock, and permissions that need nothing rebuilt after a swap |
