@@ -1,4 +1,5 @@
-// Package memory fits the large queues to the memory that the process is given.
+// Package memory fits what a replica holds to the memory that the process is given.
+// All that it holds for clients is charged to one [Pool].
 package memory
 
 import (

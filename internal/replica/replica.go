@@ -67,6 +67,7 @@ type Replica struct {
 	quota      *upkeep.Quota
 	chores     []chore
 	metrics    metrics
+	memory     *memory.Pool
 
 	// life ends when the replica stops, and its cause says why.
 	life context.Context
@@ -93,7 +94,7 @@ type Replica struct {
 // Open opens the data directory and the peer port. It does not wait for peers.
 // The caller must then call Run.
 func Open(config Config) (_ *Replica, err error) {
-	r := &Replica{config: config, routes: route.NewTable()}
+	r := &Replica{config: config, routes: route.NewTable(), memory: memory.NewPool(memory.Budget(memory.ClientBytes))}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	r.peerPort, r.closePeerPort = context.WithCancel(r.life)
 	dir, err := datadir.Open(config.DataDir)
@@ -275,6 +276,9 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 
 // Reads decides the calls that change nothing.
 func (r *Replica) Reads() *read.Reader { return r.reads }
+
+// Memory is charged with all that the replica holds for its clients.
+func (r *Replica) Memory() *memory.Pool { return r.memory }
 
 // sound reports whether this replica's file may be used.
 func (r *Replica) sound() bool {

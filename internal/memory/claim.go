@@ -1,0 +1,92 @@
+package memory
+
+import (
+	"context"
+	"time"
+)
+
+// A Claim is what one call holds of an account, for a reply that it is building.
+// One goroutine may use it at a time.
+//
+// A reply that must be built whole can outgrow its share. One such at a time is
+// oversize: it is counted apart, so that it takes nothing from other clients.
+type Claim struct {
+	account  *Account
+	bytes    int64
+	oversize bool
+}
+
+// Claim returns an empty claim.
+func (a *Account) Claim() Claim { return Claim{account: a} }
+
+// Bytes returns the size of the claim.
+func (c *Claim) Bytes() int64 { return c.bytes }
+
+// Oversize reports whether the claim is counted apart from its account.
+func (c *Claim) Oversize() bool { return c.oversize }
+
+// LargestClaim is the most that a claim can grow to.
+func LargestClaim() int64 { return max(Limit(), least) / 2 }
+
+// Grow raises the claim to that many bytes. It gives ErrShort if that takes longer than patience, or than ctx lasts.
+func (c *Claim) Grow(ctx context.Context, bytes int64, patience time.Duration) error {
+	p, more := c.account.pool, bytes-c.bytes
+	if more <= 0 {
+		return nil
+	}
+	ordinary := bytes <= p.size/4
+	if c.oversize || ordinary && c.bytes > 0 && c.account.tryWithin(more, p.bulkSize()) {
+		c.bytes = bytes
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if ordinary && c.bytes == 0 {
+		err := c.account.Wait(ctx, bytes)
+		if err == nil {
+			c.bytes = bytes
+		}
+		return err
+	}
+	// Claims that waited for the pool while holding part of it could all wait for ever.
+	p.oversizeWanted.Add(1)
+	defer p.oversizeWanted.Add(-1)
+	select {
+	case p.oversize <- struct{}{}:
+		c.account.Add(-c.bytes)
+		c.bytes, c.oversize = bytes, true
+		return nil
+	case <-ctx.Done():
+		return ErrShort
+	}
+}
+
+// Release empties the claim, which may then grow again.
+func (c *Claim) Release() {
+	if c.oversize {
+		<-c.account.pool.oversize
+	} else if c.bytes > 0 {
+		c.account.Add(-c.bytes)
+	}
+	c.bytes, c.oversize = 0, false
+}
+
+// Move empties the claim, and returns what it was.
+func (c *Claim) Move() Claim {
+	moved := *c
+	c.bytes, c.oversize = 0, false
+	return moved
+}
+
+type claimKey struct{}
+
+// WithClaim returns a context for a call whose reply is charged to c.
+func WithClaim(ctx context.Context, c *Claim) context.Context {
+	return context.WithValue(ctx, claimKey{}, c)
+}
+
+// ClaimOf returns the claim of a call, or nil if the call is the replica's own.
+func ClaimOf(ctx context.Context) *Claim {
+	c, _ := ctx.Value(claimKey{}).(*Claim)
+	return c
+}
