@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 var benchEntries = flag.Int("entries", 800_000, "entries of 1 KB in the file that BenchmarkTransfer sends")
@@ -34,18 +37,22 @@ func jsonValue(rng *rand.ChaCha8) (value []byte) {
 	return value
 }
 
-// newLargeDonor returns a donor whose file is a fifth free, as under load.
+func recordKey(i int) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, uint64(i+1)), 0, 0, 0, 0)
+}
+
+// newLargeDonor returns a donor whose file is a seventh garbage, as under load.
 func newLargeDonor(b *testing.B, value func(*rand.ChaCha8) []byte) *replica {
-	r, rng, total := newReplica(b), rand.NewChaCha8([32]byte{}), *benchEntries*5/4
+	r, rng, total := newReplica(b), rand.NewChaCha8([32]byte{}), *benchEntries*7/6
 	for _, deleting := range []bool{false, true} {
 		for i := 0; i < total; i += 100 {
 			<-r.Room()
 			batch := r.Begin()
 			for j := i; j < i+100; j++ {
 				if !deleting {
-					batch.Put(0, keyAt(j), value(rng))
-				} else if i%500 == 0 {
-					batch.Delete(0, keyAt(j))
+					batch.Put(backend.Records, recordKey(j), value(rng))
+				} else if j%7 == 0 {
+					batch.Delete(backend.Records, recordKey(j))
 				}
 			}
 			batch.Publish()
