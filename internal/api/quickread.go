@@ -16,15 +16,17 @@ type keyRead struct {
 	request pb.RangeRequest
 }
 
-// quickRead takes a Range of one key's current value, without a goroutine.
+// quickRead takes a Range of one key, without a goroutine.
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 	k := &keyRead{server: s, call: call}
 	request := &k.request
 	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil ||
-		len(request.RangeEnd) > 0 || request.Revision > 0 || isHealthCheck(request) {
+		len(request.RangeEnd) > 0 || isHealthCheck(request) {
 		return false
 	}
-	s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
+	if !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k) {
+		s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
+	}
 	return true
 }
 

@@ -55,6 +55,13 @@ type InlineHandler func(call *Stream, request []byte) bool
 // maxInlineRequest keeps the decoding of large requests off the poller.
 const maxInlineRequest = 4 << 10
 
+// mostUnhurried is how many inline calls in each share of a pass may be answered on
+// the spot. When there are more, the poller has enough to do, and other processors can help.
+const mostUnhurried = 64
+
+// Unhurried reports whether the InlineHandler that asks has some microseconds to answer the call itself.
+func (s *Stream) Unhurried() bool { return s.unhurried }
+
 // Inline gives handler the first offer of each small call to a registered
 // unary method.
 func (s *Server) Inline(fullMethod string, handler InlineHandler) {
@@ -112,6 +119,8 @@ func (s *Stream) startUnary(request []byte) {
 	s.countReceived(request)
 	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
 	if m.inline != nil && small {
+		c.parser.offered++
+		s.unhurried = c.parser.offered <= mostUnhurried
 		c.mu.Unlock()
 		taken := m.inline(s, request[prefixSize:])
 		c.mu.Lock()

@@ -18,6 +18,7 @@ type pass struct {
 	now      time.Time // when it began
 	refusing refusal
 	sawEager bool // it has found a client that cannot afford pacing
+	offered  int  // calls that inline handlers have been offered
 }
 
 // parser is the working memory for input. The poller lends one to each

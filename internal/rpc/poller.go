@@ -15,10 +15,9 @@ import (
 
 // Waking a thread costs more than serving a small call. So while requests
 // arrive from many clients, the poller stops listening and collects them once
-// per pacePeriod instead. A client that sends call after call would lose
+// per [cores.Linger] instead. A client that sends call after call would lose
 // throughput to that delay, so it turns pacing off.
 const (
-	pacePeriod = 2 * time.Millisecond
 	// paceRest is how long pacing stays off after an eager client's request.
 	paceRest = 10 * time.Millisecond
 	// A client is eager after eagerStreak requests, each within eagerGap of other traffic.
@@ -81,9 +80,9 @@ func newPoller(pool *workers.Pool) (*poller, error) {
 // run serves until the gate is interrupted.
 func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 	var (
-		n                        int
-		terms                    pass
-		lastPass, due, lastEager time.Time
+		n              int
+		terms          pass
+		due, lastEager time.Time
 	)
 	ready := func(uintptr) bool {
 		if p.muted && time.Now().Before(due) {
@@ -120,9 +119,9 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 			onLap(took)
 		}
 
-		busy := now.Sub(lastPass) < 2*pacePeriod
-		lastPass, due = now, now.Add(pacePeriod)
-		if busy && !more && now.Sub(lastEager) > paceRest {
+		cores.NoteRequests(n, now)
+		due = now.Add(cores.Linger())
+		if !more && now.Sub(lastEager) > paceRest && time.Until(due) > 0 {
 			p.muteFor(time.Until(due))
 		} else {
 			p.unmute()

@@ -134,7 +134,8 @@ func (f *polledFD) await(events uint32) error {
 // would stop waiting for replies to carry them, and spend a packet on the next
 // request's too. An even value asks for this one alone.
 func (f *polledFD) acknowledge() {
-	_ = unix.SetsockoptInt(f.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 2)
+	once := int32(2) // the call is raw for the same reason as transfer's
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(f.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&once)), unsafe.Sizeof(once), 0)
 }
 
 // closeWrite can only fail on a dead socket, which the next read reports.

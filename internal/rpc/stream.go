@@ -31,6 +31,7 @@ type Stream struct {
 	contextOnce sync.Once
 	ctx         context.Context
 	eager       atomic.Bool
+	unhurried   bool
 
 	// Guarded by conn.mu.
 	changed         sync.Cond // input arrived, output left, or the call ended
@@ -107,7 +108,7 @@ func (s *Stream) Deliver() {
 	c := s.conn
 	c.mu.Lock()
 	defer c.unlock()
-	if c.flushDue {
+	if c.flushDue && !c.inTurn {
 		c.flush()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // keysInShare is how many of a round's reads share a goroutine, and a call to a
@@ -36,6 +37,30 @@ func (r *Reader) ReadKey(pace batch.Pace, consistency Consistency, read KeyRead)
 	} else {
 		r.local.Add(pace, read)
 	}
+}
+
+// quickValue is the largest value that AnswerNow copies.
+const quickValue = 64 << 10
+
+// AnswerNow answers a serializable read on the caller's goroutine, if that takes
+// only microseconds: the file is current, and the value is in memory and not large.
+// Otherwise it reports false, and the read needs ReadKey.
+func (r *Reader) AnswerNow(read KeyRead) bool {
+	view, holds := r.pinPresent()
+	defer view.Release()
+	if !holds {
+		return false
+	}
+	scratch := keyReplies.Get().(*state.KeyReply)
+	defer keyReplies.Put(scratch)
+	c, request := read.Request()
+	reply, err := scratch.Query(view.InMemory(), c, request)
+	if err != nil || len(reply.Kvs) > 0 && len(reply.Kvs[0].Value) > quickValue {
+		return false
+	}
+	read.Answer(reply, nil)
+	read.Deliver()
+	return true
 }
 
 // runLocal answers serializable reads, or passes them on to a round.
@@ -104,36 +129,65 @@ func (k *keyReads) refuse(why error) {
 	k.deliver(len(k.reads))
 }
 
-// lookUp does not wait past the deadline for a slow disk.
+// lookUp answers what is in memory first. For the rest it does not wait past the deadline for a slow disk.
 func (k *keyReads) lookUp(_ context.Context, deadline time.Time) {
-	if !k.reader.file.cold() {
+	file := &k.reader.file
+	onDisk := file.cold() || k.answerFromMemory()
+	switch {
+	case len(k.reads) == 0:
+	case onDisk:
+		apart := *k
+		k.reads = k.reader.coldReads.await(k.reads, deadline, func(reads []KeyRead) {
+			apart.reads = reads
+			apart.answerFromFile(deadline)
+		})
+	default:
 		k.answerFromFile(deadline)
-		return
 	}
-	apart := *k
-	k.reads = k.reader.coldReads.await(k.reads, deadline, func(reads []KeyRead) {
-		apart.reads = reads
-		apart.answerFromFile(deadline)
+}
+
+// answerFromMemory reports whether any read is left because its data is on the disk.
+func (k *keyReads) answerFromMemory() (onDisk bool) {
+	k.answerEach(func(view *backend.View, scratch *state.KeyReply, read KeyRead) bool {
+		c, request := read.Request()
+		reply, err := scratch.Query(view.InMemory(), c, request)
+		if err != nil {
+			onDisk = onDisk || errors.Is(err, backend.ErrOnDisk)
+			return false
+		}
+		read.Answer(reply, nil)
+		return true
+	})
+	return onDisk
+}
+
+// answerFromFile stops at the deadline if the disk has become slow.
+func (k *keyReads) answerFromFile(deadline time.Time) {
+	k.answerEach(func(view *backend.View, scratch *state.KeyReply, read KeyRead) bool {
+		if time.Until(deadline) <= 0 && k.reader.file.cold() {
+			return false
+		}
+		c, request := read.Request()
+		reply, err := scratch.Query(view, c, request)
+		if k.serializable && Provisional(err) {
+			return false
+		}
+		read.Answer(reply, err)
+		return true
 	})
 }
 
 var keyReplies = sync.Pool{New: func() any { return new(state.KeyReply) }}
 
-// answerFromFile stops at the deadline if the disk has become slow.
-func (k *keyReads) answerFromFile(deadline time.Time) {
-	file := &k.reader.file
-	view, scratch := file.pin(), keyReplies.Get().(*state.KeyReply)
+// answerEach tries each read on one view, and delivers those for which try reports an answer.
+func (k *keyReads) answerEach(try func(*backend.View, *state.KeyReply, KeyRead) bool) {
+	view, scratch := k.reader.file.pin(), keyReplies.Get().(*state.KeyReply)
 	answered := 0
-	for i := 0; i < len(k.reads) && (time.Until(deadline) > 0 || !file.cold()); i++ {
-		read := k.reads[i]
-		c, request := read.Request()
-		reply, err := scratch.Query(view, c, request)
-		if k.serializable && Provisional(err) {
-			continue
+	for i, read := range k.reads {
+		if try(view, scratch, read) {
+			k.reads[answered], k.reads[i] = read, k.reads[answered]
+			answered++
 		}
-		read.Answer(reply, err)
-		k.reads[answered], k.reads[i] = read, k.reads[answered]
-		answered++
 	}
 	view.Release()
 	keyReplies.Put(scratch)

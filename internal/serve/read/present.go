@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // present is the newest state that the replica has shown any client. The file
@@ -58,10 +59,17 @@ func (r *Reader) CaughtUp() bool { return r.present.found.Load() && r.file.sound
 
 // holdsPresent reports whether every view pinned from now on may decide a call that has already arrived.
 func (r *Reader) holdsPresent() bool {
+	view, holds := r.pinPresent()
+	view.Release()
+	return holds
+}
+
+// pinPresent pins a view, and reports whether it may decide a call that has already arrived.
+func (r *Reader) pinPresent() (view *backend.View, holds bool) {
 	// The present is read first, since replies from newer views keep raising it.
-	index, revision := r.present.index.Load(), r.present.revision.Load()
-	mark := r.file.mark()
-	return mark.Index >= index && mark.Revision >= revision && r.CaughtUp()
+	index, revision, found := r.present.index.Load(), r.present.revision.Load(), r.CaughtUp()
+	view = r.file.pin()
+	return view, found && view.Mark().Index >= index && view.Mark().Revision >= revision && r.file.sound()
 }
 
 // Current returns nil if this replica's own file could answer a read now. It

@@ -22,6 +22,7 @@ const maxPinned = 16
 type base struct {
 	file     *file
 	snapshot *btree.Snapshot
+	inMemory *btree.Snapshot // the same, but never waits for the disk
 	mark     Mark
 	usage    btree.Usage
 	number   uint64 // counts the file's commits

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/btree"
@@ -48,7 +49,16 @@ func (l *layers) Get(b Bucket, key []byte) ([]byte, error) { return l.get(b, key
 // Record implements Reader.
 func (l *layers) Record(key, room []byte) ([]byte, error) { return l.get(Records, key, room) }
 
-func (l *layers) get(b Bucket, key, room []byte) (value []byte, err error) {
+func (l *layers) get(b Bucket, key, room []byte) ([]byte, error) {
+	value, err := l.find(l.base.snapshot, b, key, room)
+	if err != nil && !errors.Is(err, ErrPinExpired) {
+		err = l.base.file.report(err)
+	}
+	return value, err
+}
+
+// find looks in the overlays, and then in stored, which is a way to read the base.
+func (l *layers) find(stored *btree.Snapshot, b Bucket, key, room []byte) (value []byte, err error) {
 	if l.expired() {
 		return nil, ErrPinExpired
 	}
@@ -59,11 +69,11 @@ func (l *layers) get(b Bucket, key, room []byte) (value []byte, err error) {
 		return c.value, nil
 	}
 	if b == Records {
-		value, err = l.base.snapshot.Record(recordID(key), room)
+		value, err = stored.Record(recordID(key), room)
 	} else {
-		value, _, err = l.base.snapshot.Get(int(b), key)
+		value, _, err = stored.Get(int(b), key)
 	}
-	return value, l.base.file.report(err)
+	return value, err
 }
 
 // Count implements Counter.

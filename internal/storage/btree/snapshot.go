@@ -2,6 +2,7 @@ package btree
 
 import (
 	"bytes"
+	"io"
 	"slices"
 )
 
@@ -31,6 +32,17 @@ func (s *Snapshot) Usage() Usage { return s.usage }
 
 // Release ends the use of the snapshot. It never waits for I/O.
 func (s *Snapshot) Release() { s.file.pins.remove(s.root.Commit) }
+
+// Through returns the same commit, read through another reader of the same file.
+// It is valid until s is released, and needs no release of its own.
+func (s *Snapshot) Through(device io.ReaderAt) *Snapshot {
+	other, source := *s, *s.source()
+	source.device = device
+	for i := range other.heaps {
+		other.heaps[i].source = &source
+	}
+	return &other
+}
 
 // Record returns a record, or nil if there is none with that ID. It uses room's
 // memory if that is enough for the record and four bytes more.

@@ -10,7 +10,11 @@ import (
 type File struct {
 	f  *os.File
 	fd uintptr
+	// diskless is set if the file system keeps its files in memory.
+	diskless bool
 }
+
+func newFile(f *os.File) *File { return &File{f, f.Fd(), diskless(f.Fd())} }
 
 // Create makes an empty file for reading and writing. The path must not exist.
 func Create(step Step, path string) (*File, error) {
@@ -22,7 +26,7 @@ func Create(step Step, path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{f, f.Fd()}, nil
+	return newFile(f), nil
 }
 
 // Open opens an existing file for reading and writing.
@@ -36,7 +40,7 @@ func open(path string, flag int) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{f, f.Fd()}, nil
+	return newFile(f), nil
 }
 
 // ReadAt implements [io.ReaderAt].

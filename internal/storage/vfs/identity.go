@@ -34,7 +34,7 @@ func RequireLastingIdentity(dir string) error {
 		return err
 	}
 	defer f.Close()
-	id, err := (&File{f, f.Fd()}).Identity()
+	id, err := newFile(f).Identity()
 	var stat unix.Statfs_t
 	if err != nil || id.Birth != 0 || unix.Fstatfs(int(f.Fd()), &stat) != nil { // the kind is optional
 		return err

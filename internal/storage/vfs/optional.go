@@ -46,13 +46,22 @@ func AwaitWriteBack(fd uintptr, offset, size int64) error {
 	return unix.Fdatasync(int(fd))
 }
 
+func diskless(fd uintptr) bool {
+	var stat unix.Statfs_t
+	return unix.Fstatfs(int(fd), &stat) == nil && stat.Type == unix.TMPFS_MAGIC
+}
+
 // ReadCached fills p if all of that range is in memory, and never waits for the
 // disk. If the system cannot say, known is false.
 func (f *File) ReadCached(p []byte, offset int64) (filled, known bool) {
 	vector := unix.Iovec{Base: unsafe.SliceData(p)}
 	vector.SetLen(len(p))
+	flags := uintptr(unix.RWF_NOWAIT)
+	if f.diskless {
+		flags = 0 // which tmpfs would refuse
+	}
 	// unix.Preadv2 would allocate, and tell the scheduler of a wait that cannot happen.
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, flags)
 	return errno == 0 && int(n) == len(p), errno == 0 || errno == unix.EAGAIN
 }
 

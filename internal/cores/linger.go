@@ -1,0 +1,59 @@
+package cores
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Waking a thread costs more than serving a small request, so a stage that waits
+// for company saves CPU, and costs latency. That is worth it only when requests
+// are frequent. Their rate is the signal, and not the CPU in use, which lingering
+// itself lowers.
+const (
+	// MostLinger is the longest that any stage waits for company.
+	MostLinger = time.Millisecond
+	// Lingering starts at lightRate requests a second for each processor, and is longest from heavyRate.
+	lightRate = 1000
+	heavyRate = 3000
+	// Processors past ampleProcessors do not count: they are probably shared with other replicas.
+	ampleProcessors = 4
+	// ratePeriod is how often the rate is measured.
+	ratePeriod = 50 * time.Millisecond
+)
+
+var requests rateMeter
+
+// Linger returns how long a stage may wait to gather work: nothing at a light load, and at most MostLinger.
+func Linger() time.Duration { return requests.linger(time.Now()) }
+
+// NoteRequests counts requests that have just arrived.
+func NoteRequests(n int, now time.Time) { requests.note(n, now, Most) }
+
+type rateMeter struct {
+	mu    sync.Mutex
+	began time.Time // of this period
+	count int
+
+	wait    atomic.Int64 // the last period's verdict
+	expires atomic.Int64 // when that stops holding, since epoch
+}
+
+func (m *rateMeter) linger(now time.Time) time.Duration {
+	if int64(now.Sub(epoch)) > m.expires.Load() {
+		return 0
+	}
+	return time.Duration(m.wait.Load())
+}
+
+func (m *rateMeter) note(n int, now time.Time, processors func() int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.count += n
+	if period := now.Sub(m.began); period >= ratePeriod {
+		rate := float64(m.count) / period.Seconds() / float64(min(processors(), ampleProcessors))
+		m.wait.Store(int64(min(max(rate-lightRate, 0)/(heavyRate-lightRate), 1) * float64(MostLinger)))
+		m.expires.Store(int64(now.Sub(epoch) + 4*ratePeriod))
+		m.began, m.count = now, 0
+	}
+}

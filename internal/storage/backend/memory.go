@@ -1,0 +1,52 @@
+package backend
+
+import (
+	"errors"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+var (
+	// ErrOnDisk means that a read would have had to wait for the disk.
+	ErrOnDisk = errors.New("backend: the data is not in memory")
+	// errMayWait means that a read is too large to be quick, or that the system cannot tell where its data is.
+	errMayWait = errors.New("backend: the read might take long")
+)
+
+// InMemory returns a Reader of the view that never waits, and fails instead. It
+// does not scan. After any error, the view itself must be asked. It is valid
+// while the view is pinned.
+func (v *View) InMemory() Reader { return (*memoryReader)(&v.layers) }
+
+type memoryReader layers
+
+func (m *memoryReader) Mark() Mark { return m.mark }
+
+func (m *memoryReader) Get(b Bucket, key []byte) ([]byte, error) {
+	return (*layers)(m).find(m.base.inMemory, b, key, nil)
+}
+
+func (m *memoryReader) Record(key, room []byte) ([]byte, error) {
+	return (*layers)(m).find(m.base.inMemory, Records, key, room)
+}
+
+func (*memoryReader) Scan(Bucket, []byte, []byte, func(key, value []byte) bool) error {
+	return errMayWait
+}
+
+// pageCache reads the parts of a file that the kernel holds in memory.
+type pageCache struct{ file *vfs.File }
+
+// ReadAt implements [io.ReaderAt].
+func (c pageCache) ReadAt(p []byte, offset int64) (int, error) {
+	if len(p) >= bulkSize {
+		return 0, errMayWait
+	}
+	switch filled, known := c.file.ReadCached(p, offset); {
+	case filled:
+		return len(p), nil
+	case known:
+		return 0, ErrOnDisk
+	}
+	return 0, errMayWait
+}
