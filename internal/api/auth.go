@@ -12,7 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/serve/read"
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // DefaultTokenTTL is how long a token may be idle.
@@ -48,7 +48,7 @@ func (s authService) checkPassword(ctx context.Context, request *pb.Authenticate
 		return nil, status.FromContextError(err).Err()
 	}
 	defer s.hashing.Release(1)
-	return query[*pb.AuthenticateResponse](ctx, s.server, state.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
+	return query[*pb.AuthenticateResponse](ctx, s.server, auth.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
 }
 
 // postponeLogin returns the error for a login that may work later. etcd's Go client

@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 const (
@@ -111,7 +112,7 @@ func (k *keepAliveStream) logAuthorises() bool { return k.replica.Version() >= s
 func (k *keepAliveStream) firstImpression(id int64) standing {
 	view := k.replica.PinLocal()
 	defer view.Release()
-	enabled, err := state.AuthEnabled(view)
+	enabled, err := auth.Enabled(view)
 	if err != nil || view.Mark().Index == 0 {
 		return doubted
 	} else if !enabled {

@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // credential returns what the client presented with the call that ctx belongs to.
@@ -24,7 +25,7 @@ func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 	if s.clientCertAuth {
 		name = commonName(call)
 	}
-	c := state.Present(tokenOf(call), name, time.Now())
+	c := auth.Present(tokenOf(call), name, time.Now())
 	s.tokens.Use(c)
 	return c
 }

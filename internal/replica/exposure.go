@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // Nobody is asked for a password on the peer port, so authentication is only
@@ -19,7 +19,7 @@ import (
 func (r *Replica) guardAuth() error {
 	view := r.PinLocal()
 	defer view.Release()
-	enabled, err := state.AuthEnabled(view)
+	enabled, err := auth.Enabled(view)
 	if r.config.Authorities.Hold(enabled); !enabled {
 		return err
 	}

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/token"
 )
 
@@ -11,7 +11,7 @@ import (
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	return token.NewKeeper(token.Options{
 		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.commit, Wall: time.Now,
-		Upgraded: func() error { return AsStatus(r.store.NoteVersion(state.SessionsSince)) },
+		Upgraded: func() error { return AsStatus(r.store.NoteVersion(auth.SessionsSince)) },
 		Member:   func() uint64 { return r.store.Identity().Member },
 	})
 }

@@ -6,33 +6,34 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // Alarms returns the raised alarms, oldest first.
 func Alarms(r backend.Reader) ([]*pb.AlarmMember, error) {
-	stored, err := r.Get(metaBucket, alarmsKey)
+	stored, err := r.Get(schema.MetaBucket, schema.AlarmsKey)
 	var alarms []*pb.AlarmMember
-	d := decoder{rest: stored}
-	for len(d.rest) > 0 {
-		alarms = append(alarms, &pb.AlarmMember{MemberID: d.uint(), Alarm: pb.AlarmType(d.int())})
+	d := schema.Decoder{Rest: stored}
+	for len(d.Rest) > 0 {
+		alarms = append(alarms, &pb.AlarmMember{MemberID: d.Uint(), Alarm: pb.AlarmType(d.Int())})
 	}
-	if d.bad {
-		return nil, damaged("malformed alarms")
+	if d.Bad {
+		return nil, schema.Damaged("malformed alarms")
 	}
 	return alarms, err
 }
 
 func storeAlarms(b *backend.Batch, alarms []*pb.AlarmMember) {
 	if len(alarms) == 0 {
-		b.Delete(metaBucket, alarmsKey)
+		b.Delete(schema.MetaBucket, schema.AlarmsKey)
 		return
 	}
 	var stored []byte
 	for _, a := range alarms {
-		stored = appendInt(appendInt(stored, int64(a.MemberID)), int64(a.Alarm))
+		stored = schema.AppendInt(schema.AppendInt(stored, int64(a.MemberID)), int64(a.Alarm))
 	}
-	b.Put(metaBucket, alarmsKey, stored)
+	b.Put(schema.MetaBucket, schema.AlarmsKey, stored)
 }
 
 // checkAlarms refuses what a raised alarm forbids. CORRUPT stops every change of
@@ -57,7 +58,7 @@ func checkAlarms(r backend.Reader, k kind, grows bool) error {
 
 func (q *query) listAlarms(req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if req.Action != pb.AlarmRequest_GET {
-		return nil, errUnknownRequest
+		return nil, schema.ErrUnknownRequest
 	}
 	alarms, err := Alarms(q.r)
 	alarms = slices.DeleteFunc(alarms, func(a *pb.AlarmMember) bool {

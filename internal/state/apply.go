@@ -11,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -22,7 +23,7 @@ type Effects struct {
 	MembersChanged bool
 	AuthChanged    bool
 	// Recheck names the users who have changed, and the roles that may let their holders read less.
-	Recheck []Subject
+	Recheck []auth.Subject
 	// Version, unless it is zero, is one that the cluster has reached.
 	Version compat.Version
 	// ReplyBytes is about the memory that the commands' replies hold. It is taken
@@ -46,7 +47,7 @@ type update struct {
 	query
 	batch   *backend.Batch
 	effects *Effects
-	caller  *principal
+	caller  *auth.Principal
 	index   uint64
 	base    int64  // the revision before the one being written
 	changes uint32 // how many keys that revision has changed so far
@@ -93,7 +94,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 	if err != nil {
 		return err
 	}
-	if u.caller, err = identify(u.r, e.credential); err != nil {
+	if u.caller, err = auth.Identify(u.r, e.credential); err != nil {
 		return err
 	}
 	if err := checkAlarms(u.r, e.kind, cmd.Grows()); err != nil {
@@ -127,7 +128,7 @@ func (u *update) request(e envelope) (proto.Message, error) {
 	if err := validateShape(req); err != nil {
 		return nil, err
 	}
-	if err := u.caller.authorize(u.r, req); err != nil {
+	if err := authorize(u.r, u.caller, req); err != nil {
 		return nil, err
 	}
 	switch reply, err := u.perform(req, e); {

@@ -12,9 +12,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -52,15 +56,15 @@ func (n *node) enableAuth() {
 }
 
 func (n *node) tryLogin(name, password string) (Credential, error) {
-	reply, err := n.query(Credential{}, Login(&pb.AuthenticateRequest{Name: name, Password: password}, loginTime.Add(time.Hour)))
+	reply, err := n.query(Credential{}, auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}, loginTime.Add(time.Hour)))
 	if err != nil {
 		return Credential{}, err
 	}
 	token := reply.(*pb.AuthenticateResponse).Token
-	if NeedsSession(token) {
+	if auth.NeedsSession(token) {
 		token = n.openSession(token)
 	}
-	return Present(token, "", loginTime), nil
+	return auth.Present(token, "", loginTime), nil
 }
 
 func (n *node) login(name string) Credential {
@@ -186,7 +190,7 @@ func TestExpiredAndAlteredTokens(t *testing.T) {
 	n.addUser("alice", readWrite("a", ""))
 	token := n.login("alice").Token
 	at := func(token string, later time.Duration) error {
-		return n.send(Present(token, "", loginTime.Add(later)), keys("a", ""))
+		return n.send(auth.Present(token, "", loginTime.Add(later)), keys("a", ""))
 	}
 	wantError(t, at("Bearer "+token, time.Hour-time.Second), nil)
 	wantError(t, at(token, time.Hour), rpctypes.ErrGRPCInvalidAuthToken)
@@ -199,7 +203,7 @@ func TestExpiredAndAlteredTokens(t *testing.T) {
 
 // alterations returns near misses of one of alice's tokens.
 func alterations(token string) []string {
-	altered := []string{strings.Replace(token, tokenEncoding.EncodeToString([]byte("alice")), tokenEncoding.EncodeToString([]byte("root")), 1)}
+	altered := []string{strings.Replace(token, encodeField([]byte("alice")), encodeField([]byte("root")), 1)}
 	for i := range len(token) {
 		flipped := []byte(token)
 		flipped[i] ^= 1
@@ -227,7 +231,8 @@ func TestPasswordsStayOutOfTheLog(t *testing.T) {
 		}
 	}
 	n.login("alice")
-	for name, want := range map[string]error{"alice": rpctypes.ErrGRPCAuthFailed, "nobody": rpctypes.ErrGRPCAuthFailed, "robot": errNoPasswordUser} {
+	for name, want := range map[string]error{"alice": rpctypes.ErrGRPCAuthFailed, "nobody": rpctypes.ErrGRPCAuthFailed,
+		"robot": status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")} {
 		_, err := n.tryLogin(name, "first "+password)
 		wantError(t, err, want)
 	}
@@ -244,7 +249,7 @@ func TestManagingUsersAndRoles(t *testing.T) {
 	}{
 		{&pb.AuthEnableRequest{}, rpctypes.ErrGRPCRootUserNotExist},
 		{&pb.AuthUserAddRequest{HashedPassword: cheapHash}, rpctypes.ErrGRPCUserEmpty},
-		{&pb.AuthUserAddRequest{Name: long, HashedPassword: cheapHash}, errKeyTooLong},
+		{&pb.AuthUserAddRequest{Name: long, HashedPassword: cheapHash}, schema.ErrKeyTooLong},
 		{&pb.AuthUserAddRequest{Name: "root", HashedPassword: cheapHash}, nil},
 		{&pb.AuthUserAddRequest{Name: "root", HashedPassword: cheapHash}, rpctypes.ErrGRPCUserAlreadyExist},
 		{&pb.AuthEnableRequest{}, rpctypes.ErrGRPCRootRoleNotExist},
@@ -256,7 +261,7 @@ func TestManagingUsersAndRoles(t *testing.T) {
 		{&pb.AuthRoleDeleteRequest{Role: "root"}, rpctypes.ErrGRPCInvalidAuthMgmt},
 		{&pb.AuthUserRevokeRoleRequest{Name: "root", Role: "root"}, rpctypes.ErrGRPCInvalidAuthMgmt},
 		{&pb.AuthRoleAddRequest{}, rpctypes.ErrGRPCRoleEmpty},
-		{&pb.AuthRoleAddRequest{Name: long}, errKeyTooLong},
+		{&pb.AuthRoleAddRequest{Name: long}, schema.ErrKeyTooLong},
 		{&pb.AuthRoleAddRequest{Name: "r"}, nil},
 		{&pb.AuthRoleAddRequest{Name: "r"}, rpctypes.ErrGRPCRoleAlreadyExist},
 		{&pb.AuthUserRevokeRoleRequest{Name: "root", Role: "r"}, rpctypes.ErrGRPCRoleNotGranted},
@@ -293,27 +298,27 @@ func TestSpanSet(t *testing.T) {
 		all[p] = (&version{key: []byte(p)}).keyValue()
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		var merged spanSet
-		union := make(spanUnion, 3)
+		var merged schema.SpanSet
+		union := make(schema.SpanUnion, 3)
 		held := map[string]bool{}
 		for range rapid.IntRange(0, 6).Draw(t, "spans") {
 			key, end := someKey.Draw(t, "key"), someEnd.Draw(t, "end")
-			merged.add(spanOf(key, end))
-			union[rapid.IntRange(0, len(union)-1).Draw(t, "set")].add(spanOf(key, end))
+			merged.Add(schema.SpanOf(key, end))
+			union[rapid.IntRange(0, len(union)-1).Draw(t, "set")].Add(schema.SpanOf(key, end))
 			for _, kv := range all.within(key, end) {
 				held[string(kv.Key)] = true
 			}
 		}
 		key, end := someKey.Draw(t, "key"), someEnd.Draw(t, "end")
-		if spanOf(key, end).empty() {
-			s, found := merged.find(key)
-			same(t, "covers a backward range", union.covers(key, end), found && bytes.Compare(s.from, end) < 0)
+		if schema.SpanOf(key, end).Empty() {
+			s, found := merged.Find(key)
+			same(t, "covers a backward range", union.Covers(key, end), found && bytes.Compare(s.From, end) < 0)
 			return
 		}
 		want := true
 		for _, kv := range all.within(key, end) {
 			want = want && held[string(kv.Key)]
 		}
-		same(t, "covers", union.covers(key, end), want)
+		same(t, "covers", union.Covers(key, end), want)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -20,7 +21,7 @@ type Backlog struct {
 	anyGrant uint64           // a grant whose ID is yet to be picked
 	changed  map[int64]uint64 // by lease: its grant or its end
 	attached map[int64][]attachment
-	ticks    pendingTicks
+	ticks    auth.PendingTicks
 }
 
 // An attachment is a key that may join a lease, whose holder may then need the right to write it.
@@ -41,7 +42,7 @@ func (b *Backlog) Add(index uint64, cmd Command) {
 		b.anything = index
 	case e.kind == kindRenew, e.kind == kindKeepAlives, e.kind == kindAudit, e.kind == kindMembers:
 	case e.kind == kindOpenSession, e.kind == kindExtendSessions:
-		b.ticks.add(index, e.body)
+		b.ticks.Add(index, e.body)
 	case e.kind == kindExpire:
 		pairs, _ := decodeInts(e.body) // a malformed one does nothing
 		for pair := range slices.Chunk(pairs, 2) {
@@ -97,12 +98,12 @@ func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 		if err != nil {
 			return nil, err
 		}
-		if ends, err := b.ticks.mayEnd(r, k.Credential); err != nil {
+		if ends, err := b.ticks.MayEnd(r, k.Credential); err != nil {
 			return nil, err
 		} else if ends {
 			ttl = Unsettled
 		}
-		forbidden := func(a attachment) bool { return a.index > applied && caller.modify(a.key, nil, false) != nil }
+		forbidden := func(a attachment) bool { return a.index > applied && caller.MayWrite(a.key, nil) != nil }
 		if ttl == Unsettled || b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {
 			ttl = Unsettled
 		}

@@ -210,13 +210,11 @@ func BenchmarkMayRead(b *testing.B) {
 	credentials, own := make([]Credential, hotKeys), make([][]byte, hotKeys)
 	for i := range hotKeys {
 		n.addUser(numbered(i), readWrite(string(fleetKey(i)), string(fleetKey(i+1))))
-		credentials[i], own[i] = Credential{Token: n.openSession(n.forge(numbered(i), noExpiry))}, fleetKey(i)
+		credentials[i], own[i] = Credential{Token: n.openSession(n.forge(numbered(i), forSession))}, fleetKey(i)
 	}
 	n.flush()
 	v := n.Pin()
 	defer v.Release()
-	a, err := loadAuth(v)
-	n.check(err)
 	for i := range hotKeys {
 		n.check(MayRead(v, credentials[i], own[i], nil))
 	}
@@ -229,11 +227,14 @@ func BenchmarkMayRead(b *testing.B) {
 		}
 	})
 	b.Run("first", func(b *testing.B) {
-		for i := 0; b.Loop(); i = (i + 7919) % hotKeys {
-			a.epoch[0]++ // as after any change to users or roles
-			if _, err := a.bearer(credentials[i].Token); err != nil {
-				b.Fatal(err)
+		var changed *backend.View
+		for i, checks := 0, 0; b.Loop(); i, checks = (i+7919)%hotKeys, checks+1 {
+			if checks%hotKeys == 0 {
+				n.do(&pb.AuthRoleGrantPermissionRequest{Name: "root", Perm: readWrite("any", "")})
+				changed = n.Pin()
+				defer changed.Release()
 			}
+			n.check(MayRead(changed, credentials[i], own[i], nil))
 		}
 	})
 }

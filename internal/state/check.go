@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // ErrNotUpgraded refuses a command whose kind is newer than the cluster's version.
@@ -15,18 +16,18 @@ var ErrNotUpgraded = status.Error(codes.Unavailable, "swapline: this request nee
 // command, every replica refuses it alike when it is applied.
 func (c Command) Check(cluster compat.Version) error {
 	if len(c) < commandPrefix {
-		return errMalformed
+		return schema.ErrMalformed
 	}
 	switch k := kind(c[1]); {
 	case !c.known(), k == kindMembers: // a change of members must come in an entry of its own type
-		return errMalformed
+		return schema.ErrMalformed
 	case k == kindRaiseVersion:
 		e, err := c.open()
 		if err != nil {
 			return err
 		}
 		if to, err := decodeVersion(e.body); err != nil || to > compat.Newest {
-			return errMalformed
+			return schema.ErrMalformed
 		}
 	case k.since() > cluster:
 		return ErrNotUpgraded

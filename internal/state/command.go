@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -27,8 +29,6 @@ const (
 	flagServer  = 1 << 1
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
 )
-
-var errMalformed = status.Error(codes.InvalidArgument, "swapline: malformed command")
 
 // An envelope is a Command taken apart. Its slices point into the command.
 type envelope struct {
@@ -52,12 +52,12 @@ func (e envelope) seal(bodySize int) Command {
 	if e.expands {
 		flags |= flagExpands
 	}
-	if c.server {
+	if c.IsServer() {
 		flags |= flagServer
 	}
 	b := make([]byte, 0, commandPrefix+lengths+len(c.Token)+len(c.CommonName)+len(e.secret)+bodySize)
 	b = append(b, byte(e.kind.since()), byte(e.kind), flags)
-	return appendBytes(appendBytes(appendBytes(b, c.Token), c.CommonName), e.secret)
+	return schema.AppendBytes(schema.AppendBytes(schema.AppendBytes(b, c.Token), c.CommonName), e.secret)
 }
 
 // known reports whether this build can apply c, which must have its prefix.
@@ -65,22 +65,25 @@ func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c
 
 func (c Command) open() (envelope, error) {
 	if len(c) < commandPrefix {
-		return envelope{}, errMalformed
+		return envelope{}, schema.ErrMalformed
 	}
 	if !c.known() {
 		// Refusing it would let this replica drift from those that understand it.
 		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", vfs.ErrVersion, c[0], c[1])
 	}
-	d := decoder{rest: c[commandPrefix:]}
+	d := schema.Decoder{Rest: c[commandPrefix:]}
 	e := envelope{kind: kind(c[1]), grows: c.Grows()}
 	if e.kind == kindBoundedTxn {
 		e.kind, e.bounded = kindTxn, true
 	}
-	e.credential = Credential{Token: string(d.bytes()), CommonName: string(d.bytes()), server: c[2]&flagServer != 0}
-	e.secret = d.bytes()
-	e.body = d.rest
-	if d.bad {
-		return envelope{}, errMalformed
+	e.credential = Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())}
+	if c[2]&flagServer != 0 {
+		e.credential = Server
+	}
+	e.secret = d.Bytes()
+	e.body = d.Rest
+	if d.Bad {
+		return envelope{}, schema.ErrMalformed
 	}
 	return e, nil
 }
@@ -88,7 +91,7 @@ func (c Command) open() (envelope, error) {
 func (e envelope) request() (proto.Message, error) {
 	req := e.kind.newRequest()
 	if req == nil || proto.Unmarshal(e.body, req) != nil {
-		return nil, errMalformed
+		return nil, schema.ErrMalformed
 	}
 	return req, nil
 }
@@ -107,12 +110,12 @@ func (e envelope) borrowedRequest() (proto.Message, error) {
 		number, form, size := protowire.ConsumeField(rest)
 		switch {
 		case size < 0:
-			return nil, errMalformed
+			return nil, schema.ErrMalformed
 		case number == putValueField && form == protowire.BytesType:
 			_, _, tag := protowire.ConsumeTag(rest)
 			put.Value, _ = protowire.ConsumeBytes(rest[tag:])
 		case proto.UnmarshalOptions{Merge: true}.Unmarshal(rest[:size], put) != nil:
-			return nil, errMalformed
+			return nil, schema.ErrMalformed
 		}
 		rest = rest[size:]
 	}
@@ -126,12 +129,12 @@ func (e envelope) borrowedRequest() (proto.Message, error) {
 func Request(c Credential, req proto.Message) (Command, error) {
 	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req)}
 	if e.kind == kindNone {
-		return nil, errUnknownRequest
+		return nil, schema.ErrUnknownRequest
 	}
 	if e.kind == kindAuthEnable {
 		e.secret = []byte(rand.Text())
 	}
-	req, err := hashPassword(req)
+	req, err := auth.HashPassword(req)
 	if err != nil {
 		return nil, err
 	}
@@ -176,11 +179,11 @@ var ErrAuthIsOn = rpctypes.ErrGRPCInvalidAuthToken
 func Renew(w Warrant, ids []int64) Command {
 	e := envelope{kind: kindRenew, credential: Server}
 	if w == AuthOff {
-		e.credential = Credential{Token: rejectedToken} // passes only while authentication is off
+		e.credential = auth.Invalid
 	}
 	cmd := e.seal(9 * len(ids))
 	for _, id := range ids {
-		cmd = appendInt(cmd, id)
+		cmd = schema.AppendInt(cmd, id)
 	}
 	return cmd
 }
@@ -190,7 +193,7 @@ func Renew(w Warrant, ids []int64) Command {
 func Expire(stamps []LeaseStamp) Command {
 	cmd := envelope{kind: kindExpire, credential: Server}.seal(14 * len(stamps))
 	for _, s := range stamps {
-		cmd = appendInt(appendInt(cmd, s.ID), int64(s.Renewed))
+		cmd = schema.AppendInt(schema.AppendInt(cmd, s.ID), int64(s.Renewed))
 	}
 	return cmd
 }
@@ -237,7 +240,7 @@ func (c Command) KeepsLeases() bool {
 func (c Command) MemberChange() (change MemberChange, err error) {
 	e, err := c.open()
 	if err != nil || e.kind != kindMembers || json.Unmarshal(e.body, &change) != nil {
-		return change, errMalformed
+		return change, schema.ErrMalformed
 	}
 	return change, nil
 }

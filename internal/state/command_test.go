@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -24,7 +25,7 @@ func TestCommandsRoundTrip(t *testing.T) {
 		}
 	}
 	_, err := Request(Server, &pb.AuthenticateRequest{Password: password})
-	wantError(t, err, errUnknownRequest)
+	wantError(t, err, schema.ErrUnknownRequest)
 }
 
 // The log outlives the build that wrote it.

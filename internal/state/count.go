@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -67,9 +68,9 @@ func (m *listMemory) remember(l list) {
 }
 
 // count counts the keys of a span that existed at a revision.
-func (q *query) count(rest span, revision int64) (int64, error) {
-	if counter, ok := q.r.(backend.Counter); ok && revision == q.revision && !rest.empty() {
-		return counter.Count(indexBucket, rest.from, rest.to)
+func (q *query) count(rest schema.Span, revision int64) (int64, error) {
+	if counter, ok := q.r.(backend.Counter); ok && revision == q.revision && !rest.Empty() {
+		return counter.Count(schema.IndexBucket, rest.From, rest.To)
 	}
 	if q.budget == nil {
 		return q.countEach(rest, revision, nil)
@@ -78,20 +79,20 @@ func (q *query) count(rest span, revision int64) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	id := listID{cluster, revision, string(rest.to)}
+	id := listID{cluster, revision, string(rest.To)}
 	known := q.budget.lists.recall(id)
 	if known == nil {
 		return q.countAndRemember(id, rest)
 	}
-	next := milestone{key: rest.to}
-	if i := sort.Search(len(known), func(i int) bool { return bytes.Compare(known[i].key, rest.from) >= 0 }); i < len(known) {
+	next := milestone{key: rest.To}
+	if i := sort.Search(len(known), func(i int) bool { return bytes.Compare(known[i].key, rest.From) >= 0 }); i < len(known) {
 		next = known[i]
 	}
-	before, err := q.countEach(span{rest.from, next.key}, revision, nil)
+	before, err := q.countEach(schema.Span{From: rest.From, To: next.key}, revision, nil)
 	return before + next.left, err
 }
 
-func (q *query) countAndRemember(id listID, rest span) (int64, error) {
+func (q *query) countAndRemember(id listID, rest schema.Span) (int64, error) {
 	var milestones []milestone
 	room := milestoneBytes - len(id.end)
 	total, err := q.countEach(rest, id.revision, func(key []byte, before int64) {
@@ -110,7 +111,7 @@ func (q *query) countAndRemember(id listID, rest span) (int64, error) {
 
 // countEach visits the keys to count them. At each milestone it calls passing, if there is one,
 // with the number of keys before it.
-func (q *query) countEach(s span, revision int64, passing func(key []byte, before int64)) (count int64, err error) {
+func (q *query) countEach(s schema.Span, revision int64, passing func(key []byte, before int64)) (count int64, err error) {
 	err = q.eachLive(s, revision, func(v *version) (bool, error) {
 		if passing != nil && count > 0 && count%milestoneSpacing == 0 {
 			passing(v.key, count)

@@ -1,5 +1,5 @@
 // Package state is the replicated state machine: keys and their history,
-// leases, alarms, members, users and roles, with etcd's behaviour and errors.
+// leases, alarms, members, and (in package auth) users and roles, with etcd's behaviour and errors.
 //
 // [Apply] turns one log entry into writes on a backend batch. [Query] answers a
 // read from one view. [Sweep] removes compacted history from a file.

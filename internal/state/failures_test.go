@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -148,11 +149,11 @@ func TestDeletionAtTheFloorIsStillReplayed(t *testing.T) {
 		same(t, "events", n.history(at), []*mvccpb.Event{{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte("k"), ModRevision: at}}})
 	})
 	n.awaitSweep()
-	same(t, "records, once the value is swept", n.entries(recordBucket), 1)
+	same(t, "records, once the value is swept", n.entries(schema.RecordBucket), 1)
 
 	n.do(put("other", ""), compact(at+1))
 	n.awaitSweep()
-	same(t, "index entries, once the deletion is swept", n.entries(indexBucket), 1)
+	same(t, "index entries, once the deletion is swept", n.entries(schema.IndexBucket), 1)
 }
 
 // etcd#18667: replicas with no waiting client skipped a transaction's ranges, and

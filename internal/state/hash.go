@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -26,14 +27,14 @@ func Hash(ctx context.Context, r backend.Reader) (uint64, error) {
 	if err := h.addHistory(h.revision); err != nil {
 		return 0, err
 	}
-	err := h.eachLive(span{}, h.revision, func(v *version) (bool, error) {
+	err := h.eachLive(schema.Span{}, h.revision, func(v *version) (bool, error) {
 		h.addVersion(v, nil)
 		return true, nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	for _, b := range plainBuckets {
+	for _, b := range schema.PlainBuckets {
 		if err := h.addBucket(b); err != nil {
 			return 0, err
 		}
@@ -55,9 +56,9 @@ func (q *query) hashKV(req *pb.HashKVRequest) (*pb.HashKVResponse, error) {
 }
 
 func (h *hasher) add(key, value []byte, numbers ...int64) {
-	h.scratch = appendInt(appendBytes(h.scratch[:0], key), int64(len(value)))
+	h.scratch = schema.AppendInt(schema.AppendBytes(h.scratch[:0], key), int64(len(value)))
 	for _, n := range numbers {
-		h.scratch = appendInt(h.scratch, n)
+		h.scratch = schema.AppendInt(h.scratch, n)
 	}
 	_, _ = h.digest.Write(h.scratch) // a digest never fails
 	_, _ = h.digest.Write(value)
@@ -88,8 +89,8 @@ func (h *hasher) addHistory(revision int64) error {
 }
 
 func (h *hasher) addBucket(b backend.Bucket) error {
-	return scan(h.r, b, span{}, func(key, value []byte) (bool, error) {
-		if b != metaBucket || !bytes.Equal(key, sweepKey) {
+	return schema.Scan(h.r, b, schema.Span{}, func(key, value []byte) (bool, error) {
+		if b != schema.MetaBucket || !bytes.Equal(key, schema.SweepKey) {
 			h.add(key, value, int64(b))
 		}
 		return true, h.step()

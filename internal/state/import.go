@@ -2,7 +2,6 @@ package state
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -61,8 +62,8 @@ func (im *Importer) wrote(ctx context.Context, size int) error {
 // kv.Version of 0 is a deletion.
 func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32) error {
 	v := version{key: kv.Key, at: locator{kv.ModRevision, sub}, number: kv.Version, created: kv.CreateRevision, lease: kv.Lease, value: kv.Value}
-	if len(v.key) == 0 || len(v.key) > MaxKeyBytes {
-		return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows 1 to %d", v.at.revision, len(v.key), MaxKeyBytes)
+	if len(v.key) == 0 || len(v.key) > schema.MaxKeyBytes {
+		return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows 1 to %d", v.at.revision, len(v.key), schema.MaxKeyBytes)
 	}
 	if v.at.revision < max(im.last.revision, 1) || v.at.revision == im.last.revision && sub <= im.last.sub {
 		return fmt.Errorf("revision %d is out of order", v.at.revision)
@@ -74,7 +75,7 @@ func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32)
 		}
 	}
 	indexEntry, record := v.encode(old.appendSuccessorLinks(nil, v.at.revision, im.mark.Floor))
-	im.batch.Put(recordBucket, v.recordKey, record)
+	im.batch.Put(schema.RecordBucket, v.recordKey, record)
 	im.index[string(v.key)] = importedKey{slices.Clone(indexEntry), v.weight()} // without the value's buffer
 	im.last, im.mark.Revision = v.at, max(im.mark.Revision, v.at.revision)
 	return im.wrote(ctx, len(record))
@@ -88,39 +89,23 @@ func (im *Importer) Lease(ctx context.Context, id, ttl int64) error {
 
 // User adds a user, and keeps u.
 func (im *Importer) User(ctx context.Context, u *authpb.User) error {
-	if err := checkImportedName(u.Name); err != nil {
+	if err := auth.ImportUser(im.batch, u); err != nil {
 		return err
 	}
-	slices.Sort(u.Roles)
-	(&user{User: u}).store(im.batch)
 	return im.wrote(ctx, len(u.Name))
 }
 
 // Role adds a role, and keeps role.
 func (im *Importer) Role(ctx context.Context, role *authpb.Role) error {
-	if err := checkImportedName(role.Name); err != nil {
+	if err := auth.ImportRole(im.batch, role); err != nil {
 		return err
 	}
-	storeRole(im.batch, role)
 	return im.wrote(ctx, len(role.Name))
 }
 
-func checkImportedName(name []byte) error {
-	if len(name) == 0 || len(name) > MaxKeyBytes {
-		return fmt.Errorf("a user or role has a name of %d bytes, and Swapline allows 1 to %d", len(name), MaxKeyBytes)
-	}
-	return nil
-}
-
-// Auth sets whether authentication is enabled. The secret that signs tokens is
-// derived from seed, which must depend on all users and roles, and be as hard
-// to guess as their salted password hashes.
+// Auth sets whether authentication is enabled: see [auth.ImportSettings].
 func (im *Importer) Auth(enabled bool, revision uint64, seed []byte) {
-	a := auth{revision: max(revision, 1), epoch: sha256.Sum256(append([]byte("epoch"), seed...))}
-	if secret := sha256.Sum256(append([]byte("secret"), seed...)); enabled {
-		a.secret = secret[:]
-	}
-	a.store(im.batch)
+	auth.ImportSettings(im.batch, enabled, revision, seed)
 }
 
 // Finish writes the index and publishes the imported state.
@@ -131,9 +116,9 @@ func (im *Importer) Finish(ctx context.Context) error {
 		if err := v.decodeIndexEntry([]byte(key), imported.entry); err != nil {
 			return err
 		}
-		im.batch.PutWeighted(indexBucket, v.key, imported.entry, imported.weight, false)
+		im.batch.PutWeighted(schema.IndexBucket, v.key, imported.entry, imported.weight, false)
 		if v.lease != 0 {
-			im.batch.Put(leaseKeysBucket, leaseKey(v.lease, v.key), []byte{})
+			im.batch.Put(schema.LeaseKeysBucket, leaseKey(v.lease, v.key), []byte{})
 		}
 		if err := im.wrote(ctx, len(key)); err != nil {
 			return err

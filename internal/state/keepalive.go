@@ -1,6 +1,10 @@
 package state
 
-import "github.com/swapline/swapline/internal/storage/backend"
+import (
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
 
 // KeepAlivesSince is the cluster version from which [KeepAlives] may be proposed.
 var KeepAlivesSince = kindKeepAlives.since()
@@ -37,8 +41,8 @@ func KeepAlives(all []KeepAlive) Command {
 			number = len(numbers)
 			numbers[k.Credential] = number
 		}
-		if cmd = appendInt(appendInt(cmd, k.ID), int64(number)); !known {
-			cmd = appendBytes(appendBytes(cmd, k.Credential.Token), k.Credential.CommonName)
+		if cmd = schema.AppendInt(schema.AppendInt(cmd, k.ID), int64(number)); !known {
+			cmd = schema.AppendBytes(schema.AppendBytes(cmd, k.Credential.Token), k.Credential.CommonName)
 		}
 	}
 	return cmd
@@ -48,20 +52,20 @@ func KeepAlives(all []KeepAlive) Command {
 func (c Command) KeepAlives() ([]KeepAlive, error) {
 	e, err := c.open()
 	if err != nil || e.kind != kindKeepAlives {
-		return nil, errMalformed
+		return nil, schema.ErrMalformed
 	}
 	return decodeKeepAlives(e.body)
 }
 
 func decodeKeepAlives(body []byte) (all []KeepAlive, err error) {
 	var credentials []Credential
-	for d := (decoder{rest: body}); len(d.rest) > 0; {
-		id, number := d.int(), d.uint()
+	for d := (schema.Decoder{Rest: body}); len(d.Rest) > 0; {
+		id, number := d.Int(), d.Uint()
 		if number == uint64(len(credentials)) {
-			credentials = append(credentials, Credential{Token: string(d.bytes()), CommonName: string(d.bytes())})
+			credentials = append(credentials, Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())})
 		}
-		if d.bad || number >= uint64(len(credentials)) {
-			return nil, errMalformed
+		if d.Bad || number >= uint64(len(credentials)) {
+			return nil, schema.ErrMalformed
 		}
 		all = append(all, KeepAlive{id, credentials[number]})
 	}
@@ -69,9 +73,9 @@ func decodeKeepAlives(body []byte) (all []KeepAlive, err error) {
 }
 
 // judge returns the TTL that answers k in r, and who sent it.
-func (k KeepAlive) judge(r backend.Reader) (ttl int64, caller *principal, err error) {
-	if caller, err = identify(r, k.Credential); err == nil {
-		err = caller.accessLease(r, caller.write, k.ID)
+func (k KeepAlive) judge(r backend.Reader) (ttl int64, caller *auth.Principal, err error) {
+	if caller, err = auth.Identify(r, k.Credential); err == nil {
+		err = accessLease(r, caller, caller.Writable, k.ID)
 	}
 	if isRefusal(err) {
 		return Unsettled, nil, nil

@@ -3,6 +3,7 @@ package state
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -38,7 +39,7 @@ func (k keyspace) lastCompaction() (int64, error) {
 	if k.floor > 0 {
 		return k.floor, nil
 	}
-	if flag, err := k.r.Get(metaBucket, compactedKey); flag == nil {
+	if flag, err := k.r.Get(schema.MetaBucket, schema.CompactedKey); flag == nil {
 		return -1, err
 	}
 	return 0, nil
@@ -47,7 +48,7 @@ func (k keyspace) lastCompaction() (int64, error) {
 // newest returns the last change of key, which may be a deletion, or the zero
 // version.
 func (k keyspace) newest(key []byte) (v version, err error) {
-	entry, err := k.r.Get(indexBucket, key)
+	entry, err := k.r.Get(schema.IndexBucket, key)
 	if entry != nil {
 		err = v.decodeIndexEntry(key, entry)
 	}
@@ -102,12 +103,12 @@ func (k keyspace) load(v *version) error {
 // walk visits, in key order, every indexed key of s as it was at a revision.
 // Those that were not live then are visited too, so that the caller can give up
 // in a long run of them. The visitor must copy *v to keep it.
-func (k keyspace) walk(s span, revision int64, visit func(v *version) (more bool, err error)) error {
-	if s.empty() {
+func (k keyspace) walk(s schema.Span, revision int64, visit func(v *version) (more bool, err error)) error {
+	if s.Empty() {
 		return nil
 	}
 	var v version
-	return scan(k.r, indexBucket, s, func(key, entry []byte) (bool, error) {
+	return schema.Scan(k.r, schema.IndexBucket, s, func(key, entry []byte) (bool, error) {
 		if err := v.decodeIndexEntry(key, entry); err != nil {
 			return false, err
 		}
@@ -122,7 +123,7 @@ func (k keyspace) walk(s span, revision int64, visit func(v *version) (more bool
 // records visits the stored changes from a locator on, oldest first. Each is valid only during its visit.
 func (k keyspace) records(from locator, visit func(v *version) (more bool, err error)) error {
 	var v version
-	return scan(k.r, recordBucket, span{from: from.key()}, func(key, record []byte) (bool, error) {
+	return schema.Scan(k.r, schema.RecordBucket, schema.Span{From: from.key()}, func(key, record []byte) (bool, error) {
 		if err := v.decodeRecord(key, record); err != nil {
 			return false, err
 		}
@@ -135,15 +136,15 @@ func (k keyspace) records(from locator, visit func(v *version) (more bool, err e
 func store(b *backend.Batch, old, next *version, floor int64) {
 	var links [maxLinkBytes]byte
 	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
-	b.Put(recordBucket, next.recordKey, record)
-	b.PutWeighted(indexBucket, next.key, indexEntry, next.weight(), old.live())
+	b.Put(schema.RecordBucket, next.recordKey, record)
+	b.PutWeighted(schema.IndexBucket, next.key, indexEntry, next.weight(), old.live())
 	if old.lease == next.lease {
 		return
 	}
 	if old.lease != 0 {
-		b.Delete(leaseKeysBucket, leaseKey(old.lease, next.key))
+		b.Delete(schema.LeaseKeysBucket, leaseKey(old.lease, next.key))
 	}
 	if next.lease != 0 {
-		b.Put(leaseKeysBucket, leaseKey(next.lease, next.key), []byte{})
+		b.Put(schema.LeaseKeysBucket, leaseKey(next.lease, next.key), []byte{})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -37,24 +38,24 @@ func leaseKey(id int64, key []byte) []byte {
 }
 
 func decodeLease(key, value []byte) (LeaseChange, error) {
-	d := decoder{rest: value}
-	ttl, renewed := d.int(), d.uint()
-	if d.bad || len(key) != leaseIDBytes {
-		return LeaseChange{}, damaged("malformed lease")
+	d := schema.Decoder{Rest: value}
+	ttl, renewed := d.Int(), d.Uint()
+	if d.Bad || len(key) != leaseIDBytes {
+		return LeaseChange{}, schema.Damaged("malformed lease")
 	}
 	return LeaseChange{LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, ttl}, nil
 }
 
 func storeLease(b *backend.Batch, l LeaseChange) {
 	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(l.ID))
-	entry = appendInt(appendInt(entry, l.TTL), int64(l.Renewed))
-	b.Put(leaseBucket, entry[:leaseIDBytes:leaseIDBytes], entry[leaseIDBytes:])
+	entry = schema.AppendInt(schema.AppendInt(entry, l.TTL), int64(l.Renewed))
+	b.Put(schema.LeaseBucket, entry[:leaseIDBytes:leaseIDBytes], entry[leaseIDBytes:])
 }
 
 // findLease returns a TTL of 0 for an unknown lease.
 func findLease(r backend.Reader, id int64) (LeaseChange, error) {
 	key := leaseKey(id, nil)
-	value, err := r.Get(leaseBucket, key)
+	value, err := r.Get(schema.LeaseBucket, key)
 	if value == nil {
 		return LeaseChange{}, err
 	}
@@ -71,7 +72,7 @@ func requireLease(r backend.Reader, id int64) (LeaseChange, error) {
 
 // Leases visits every lease.
 func Leases(r backend.Reader, visit func(LeaseChange)) error {
-	return scan(r, leaseBucket, span{}, func(key, value []byte) (bool, error) {
+	return schema.Scan(r, schema.LeaseBucket, schema.Span{}, func(key, value []byte) (bool, error) {
 		l, err := decodeLease(key, value)
 		if err == nil {
 			visit(l)
@@ -83,7 +84,7 @@ func Leases(r backend.Reader, visit func(LeaseChange)) error {
 // attachedKeys visits a lease's keys from a key on, in order. They are borrowed.
 func attachedKeys(r backend.Reader, id int64, from []byte, visit func(key []byte) (more bool, err error)) error {
 	start := leaseKey(id, from)
-	return scan(r, leaseKeysBucket, span{from: start}, func(key, _ []byte) (bool, error) {
+	return schema.Scan(r, schema.LeaseKeysBucket, schema.Span{From: start}, func(key, _ []byte) (bool, error) {
 		if !bytes.HasPrefix(key, start[:leaseIDBytes]) {
 			return false, nil
 		}
@@ -137,12 +138,12 @@ func (u *update) stamp(id, ttl int64) {
 
 func decodeInts(body []byte) ([]int64, error) {
 	ints := make([]int64, 0, len(body)/8)
-	d := decoder{rest: body}
-	for len(d.rest) > 0 {
-		ints = append(ints, d.int())
+	d := schema.Decoder{Rest: body}
+	for len(d.Rest) > 0 {
+		ints = append(ints, d.Int())
 	}
-	if d.bad {
-		return nil, errMalformed
+	if d.Bad {
+		return nil, schema.ErrMalformed
 	}
 	return ints, nil
 }
@@ -168,7 +169,7 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 func (u *update) expire(body []byte) error {
 	pairs, err := decodeInts(body)
 	if err != nil || len(pairs)%2 != 0 {
-		return errMalformed
+		return schema.ErrMalformed
 	}
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		l, err := findLease(u.r, pairs[0])
@@ -201,7 +202,7 @@ func (u *update) endLease(id int64) error {
 			return false, err
 		}
 		if v.lease != id {
-			return false, damaged("a lease lists a key that is not attached to it")
+			return false, schema.Damaged("a lease lists a key that is not attached to it")
 		}
 		u.delete(&v)
 		return true, nil
@@ -209,7 +210,7 @@ func (u *update) endLease(id int64) error {
 	if err != nil {
 		return err
 	}
-	u.batch.Delete(leaseBucket, leaseKey(id, nil))
+	u.batch.Delete(schema.LeaseBucket, leaseKey(id, nil))
 	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})
 	return nil
 }

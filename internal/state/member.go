@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -58,13 +59,13 @@ const (
 
 // Members returns the members in order of ID. A blank file has none.
 func Members(r backend.Reader) ([]Member, error) {
-	stored, err := r.Get(metaBucket, membersKey)
+	stored, err := r.Get(schema.MetaBucket, schema.MembersKey)
 	if stored == nil {
 		return nil, err
 	}
 	var members []Member
 	if json.Unmarshal(stored, &members) != nil {
-		return nil, damaged("malformed members")
+		return nil, schema.Damaged("malformed members")
 	}
 	return members, nil
 }
@@ -88,19 +89,7 @@ func (m Member) Proto() *pb.Member {
 
 func storeMembers(b *backend.Batch, members []Member) {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
-	b.Put(metaBucket, membersKey, encodeJSON(members))
-}
-
-// ClusterID returns the ID given to [Found], or 0 for a blank file.
-func ClusterID(r backend.Reader) (uint64, error) {
-	stored, err := r.Get(metaBucket, clusterKey)
-	if stored == nil {
-		return 0, err
-	}
-	if len(stored) != 8 {
-		return 0, damaged("malformed cluster ID")
-	}
-	return binary.BigEndian.Uint64(stored), nil
+	b.Put(schema.MetaBucket, schema.MembersKey, encodeJSON(members))
 }
 
 // Found makes a blank or restored file the first state of a new cluster. It
@@ -111,7 +100,7 @@ func Found(b *backend.Batch, clusterID uint64, members []Member) error {
 			return err
 		}
 	}
-	b.Put(metaBucket, clusterKey, binary.BigEndian.AppendUint64(nil, clusterID))
+	b.Put(schema.MetaBucket, schema.ClusterKey, binary.BigEndian.AppendUint64(nil, clusterID))
 	storeMembers(b, slices.Clone(members))
 	storeAlarms(b, nil)
 	mark := b.Mark()
@@ -130,9 +119,9 @@ func SkipTo(b *backend.Batch, revision int64) {
 func (u *update) changeMembers(body []byte) ([]Member, error) {
 	var change MemberChange
 	if json.Unmarshal(body, &change) != nil {
-		return nil, errMalformed
+		return nil, schema.ErrMalformed
 	}
-	if err := u.caller.administer(); err != nil {
+	if err := u.caller.MayAdminister(); err != nil {
 		return nil, err
 	}
 	members, err := Members(u.r)
@@ -165,7 +154,7 @@ func (r roster) lastVoter(id uint64) bool {
 
 func (r roster) admit(m Member) error {
 	if m.ID == 0 {
-		return errMalformed
+		return schema.ErrMalformed
 	}
 	if r.index(m.ID) >= 0 {
 		return rpctypes.ErrGRPCMemberExist
@@ -226,7 +215,7 @@ func (r roster) edit(m *Member, kind MemberChangeKind, given Member) error {
 		m.ID, m.Claim = given.ID, given.ID
 		m.Learner, m.WantsVote = true, m.WantsVote || !m.Learner
 	default:
-		return errMalformed
+		return schema.ErrMalformed
 	}
 	return nil
 }

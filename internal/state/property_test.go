@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -297,6 +298,6 @@ func (w *world) checkSweptFile(t *rapid.T) {
 	}
 	w.prompt.awaitSweep()
 	w.prompt.flush()
-	same(t, "records", w.prompt.entries(recordBucket), records)
-	same(t, "index entries", w.prompt.entries(indexBucket), len(indexed))
+	same(t, "records", w.prompt.entries(schema.RecordBucket), records)
+	same(t, "index entries", w.prompt.entries(schema.IndexBucket), len(indexed))
 }

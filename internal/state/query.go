@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -24,7 +26,6 @@ const (
 var (
 	errReplyTooLarge = status.Error(codes.ResourceExhausted,
 		"swapline: the reply would exceed 1 GiB; set a limit or use RangeStream")
-	errUnknownRequest = status.Error(codes.InvalidArgument, "swapline: unknown kind of request")
 )
 
 // A query is one request's reading of one view or batch.
@@ -54,7 +55,7 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 	}
 	k := keyspaceOf(r)
 	if login, ok := req.(*pb.InternalAuthenticateRequest); ok {
-		return orNil(k.authenticate(login))
+		return orNil(auth.Authenticate(r, login, k.header()))
 	}
 	if err := mayQuery(r, c, req); err != nil {
 		return nil, err
@@ -72,11 +73,11 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 
 // mayQuery returns why the caller may not make a query, if it may not.
 func mayQuery(r backend.Reader, c Credential, req proto.Message) error {
-	caller, err := identify(r, c)
+	caller, err := auth.Identify(r, c)
 	if err != nil {
 		return err
 	}
-	return caller.authorize(r, req)
+	return authorize(r, caller, req)
 }
 
 // orNil keeps a failed request's nil pointer out of a non-nil interface.
@@ -109,7 +110,7 @@ func (q *query) answer(req proto.Message) (proto.Message, error) {
 		sum, err := Hash(q.ctx, q.r)
 		return &pb.HashResponse{Header: q.header(), Hash: uint32(sum)}, err
 	}
-	return q.answerAuth(req)
+	return auth.Answer(q.r, req, q.header(), q.spend)
 }
 
 func (k keyspace) header() *pb.ResponseHeader { return &pb.ResponseHeader{Revision: k.revision} }
@@ -132,7 +133,7 @@ func (q *query) spend(size int) error {
 }
 
 // eachLive visits the keys of s that existed at a revision, in order.
-func (q *query) eachLive(s span, revision int64, visit func(v *version) (more bool, err error)) error {
+func (q *query) eachLive(s schema.Span, revision int64, visit func(v *version) (more bool, err error)) error {
 	return q.walk(s, revision, func(v *version) (bool, error) {
 		if err := q.step(); err != nil || !v.live() {
 			return true, err

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -145,7 +146,7 @@ func (q *query) rangeKeys(req *pb.RangeRequest) (*pb.RangeResponse, error) {
 
 // gather fills a selection and its count.
 func (q *query) gather(s *selection, revision int64) (err error) {
-	whole := spanOf(s.req.Key, s.req.RangeEnd)
+	whole := schema.SpanOf(s.req.Key, s.req.RangeEnd)
 	var rest []byte // the first key that a full page has no use for
 	if s.req.CountOnly {
 		s.count, err = q.count(whole, revision)
@@ -161,7 +162,7 @@ func (q *query) gather(s *selection, revision int64) (err error) {
 	if err != nil || rest == nil {
 		return err
 	}
-	more, err := q.count(span{rest, whole.to}, revision)
+	more, err := q.count(schema.Span{From: rest, To: whole.To}, revision)
 	s.count += more
 	return err
 }
@@ -193,7 +194,7 @@ func RangeStream(ctx context.Context, r backend.Reader, c Credential, req *pb.Ra
 	if err := MayRead(r, c, req.Key, req.RangeEnd); err != nil {
 		return err
 	}
-	s := stream{query: query{ctx: ctx, keyspace: keyspaceOf(r)}, req: req, rest: spanOf(req.Key, req.RangeEnd)}
+	s := stream{query: query{ctx: ctx, keyspace: keyspaceOf(r)}, req: req, rest: schema.SpanOf(req.Key, req.RangeEnd)}
 	revision, err := s.resolve(req.Revision)
 	if err != nil {
 		return err
@@ -226,7 +227,7 @@ func validateStream(req *pb.RangeRequest) error {
 type stream struct {
 	query
 	req   *pb.RangeRequest
-	rest  span
+	rest  schema.Span
 	count int64
 }
 
@@ -237,11 +238,11 @@ func (s *stream) nextChunk(revision int64) (*pb.RangeResponse, error) {
 	s.replyBytes = 0
 	err := s.eachLive(s.rest, revision, func(v *version) (bool, error) {
 		if s.replyBytes >= streamChunkBytes {
-			s.rest.from, last = v.key, false
+			s.rest.From, last = v.key, false
 			return false, nil
 		}
 		if s.req.CountOnly || s.req.Limit > 0 && s.count == s.req.Limit {
-			more, err := s.query.count(span{v.key, s.rest.to}, revision)
+			more, err := s.query.count(schema.Span{From: v.key, To: s.rest.To}, revision)
 			s.count += more
 			return false, err
 		}
@@ -258,4 +259,10 @@ func (s *stream) nextChunk(revision int64) (*pb.RangeResponse, error) {
 		reply.Header, reply.Count, reply.More = s.header(), s.count, limited() && !s.req.CountOnly
 	}
 	return reply, nil
+}
+
+// Bounds returns a range in etcd's notation as [from, to). A nil to means no end.
+func Bounds(key, end []byte) (from, to []byte) {
+	s := schema.SpanOf(key, end)
+	return s.From, s.To
 }

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // A Result is the outcome of one command, or of a forwarded query.
@@ -25,12 +27,12 @@ var errMalformedResult = errors.New("state: malformed result, or one of an unkno
 
 // AppendBinary encodes r for another replica.
 func (r Result) AppendBinary(b []byte) ([]byte, error) {
-	b = appendInt(appendInt(append(b, resultVersion), int64(r.Index)), r.Revision)
+	b = schema.AppendInt(schema.AppendInt(append(b, resultVersion), int64(r.Index)), r.Revision)
 	refusal := status.Convert(r.Err)
-	b = appendBytes(appendInt(b, int64(refusal.Code())), refusal.Message())
-	b = appendInt(b, int64(len(r.TTLs)))
+	b = schema.AppendBytes(schema.AppendInt(b, int64(refusal.Code())), refusal.Message())
+	b = schema.AppendInt(b, int64(len(r.TTLs)))
 	for _, ttl := range r.TTLs {
-		b = appendInt(b, ttl)
+		b = schema.AppendInt(b, ttl)
 	}
 	var members []byte
 	if r.Members != nil {
@@ -38,32 +40,32 @@ func (r Result) AppendBinary(b []byte) ([]byte, error) {
 	}
 	k := replyKind(r.Reply)
 	if k == kindNone && r.Reply != nil {
-		return nil, errUnknownRequest
+		return nil, schema.ErrUnknownRequest
 	}
-	return proto.MarshalOptions{}.MarshalAppend(append(appendBytes(b, members), byte(k)), r.Reply)
+	return proto.MarshalOptions{}.MarshalAppend(append(schema.AppendBytes(b, members), byte(k)), r.Reply)
 }
 
 // UnmarshalBinary is the inverse of AppendBinary. It keeps none of data.
 func (r *Result) UnmarshalBinary(data []byte) error {
-	d := decoder{rest: data}
-	if d.uint() != resultVersion {
+	d := schema.Decoder{Rest: data}
+	if d.Uint() != resultVersion {
 		return errMalformedResult
 	}
-	*r = Result{Index: d.uint(), Revision: d.int()}
-	if code, message := codes.Code(d.uint()), d.bytes(); code != codes.OK {
+	*r = Result{Index: d.Uint(), Revision: d.Int()}
+	if code, message := codes.Code(d.Uint()), d.Bytes(); code != codes.OK {
 		r.Err = status.Error(code, string(message))
 	}
-	for n := d.uint(); n > 0 && !d.bad; n-- {
-		r.TTLs = append(r.TTLs, d.int())
+	for n := d.Uint(); n > 0 && !d.Bad; n-- {
+		r.TTLs = append(r.TTLs, d.Int())
 	}
-	if members := d.bytes(); len(members) > 0 && json.Unmarshal(members, &r.Members) != nil {
+	if members := d.Bytes(); len(members) > 0 && json.Unmarshal(members, &r.Members) != nil {
 		return errMalformedResult
 	}
-	k := kind(d.uint())
+	k := kind(d.Uint())
 	if k.known() {
 		r.Reply = k.newReply()
 	}
-	if d.bad || k != kindNone && (r.Reply == nil || proto.Unmarshal(d.rest, r.Reply) != nil) {
+	if d.Bad || k != kindNone && (r.Reply == nil || proto.Unmarshal(d.Rest, r.Reply) != nil) {
 		return errMalformedResult
 	}
 	return nil

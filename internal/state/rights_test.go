@@ -22,7 +22,7 @@ func heapPerToken(t testing.TB) int64 {
 	}
 	var issued []string
 	for i := range tokens {
-		issued = append(issued, n.openSession(n.forge(numbered(i%users), noExpiry)))
+		issued = append(issued, n.openSession(n.forge(numbered(i%users), forSession)))
 	}
 	n.flush()
 	v := n.Pin()

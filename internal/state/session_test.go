@@ -1,19 +1,32 @@
 package state
 
 import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-var invalid = rpctypes.ErrGRPCInvalidAuthToken
+const forSession = "0" // the expiry of a claim that needs one
+
+var (
+	invalid     = rpctypes.ErrGRPCInvalidAuthToken
+	encodeField = base64.RawURLEncoding.EncodeToString
+)
 
 func newUpgradedNode(t tester) *node {
 	n := newNode(t)
@@ -37,23 +50,31 @@ func (n *node) refound(cluster uint64, voters int) {
 
 // forge signs a claim with what the file holds, as the reader of a backup could.
 func (n *node) forge(name, expiry string) string {
-	return read(n, func(r backend.Reader) (string, error) {
-		a, err := loadAuth(r)
-		n.check(err)
-		u, err := requireUser(r, name)
-		return signClaim(a.secret, u, expiry), err
-	})
+	stored := func(b backend.Bucket, key string) schema.Decoder {
+		return schema.Decoder{Rest: read(n, func(r backend.Reader) ([]byte, error) {
+			value, err := r.Get(b, []byte(key))
+			return bytes.Clone(value), err
+		})}
+	}
+	settings, record := stored(schema.MetaBucket, "auth"), stored(schema.UserBucket, name)
+	_, _, secret := settings.Uint(), settings.Take(sha256.Size), settings.Bytes()
+	passwordSet, user := record.Int(), &authpb.User{}
+	n.check(proto.Unmarshal(record.Rest, user))
+	fields := "1." + expiry + "." + encodeField([]byte(name)) + "."
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(schema.AppendInt(schema.AppendBytes(schema.AppendBytes(nil, fields), user.Password), passwordSet))
+	return fields + encodeField(mac.Sum(nil))
 }
 
 // openSession returns a token that lasts an hour.
 func (n *node) openSession(claim string) string {
-	command, token := OpenSession(ClockReading{TTL: time.Hour}, claim, time.Hour)
+	command, token := OpenSession(auth.ClockReading{TTL: time.Hour}, claim, time.Hour)
 	result := n.applyCommand(command, true)
 	n.check(result.Err)
 	return token(result.Index)
 }
 
-func (n *node) report(reading ClockReading, used ...string) {
+func (n *node) report(reading auth.ClockReading, used ...string) {
 	reading.TTL = time.Hour
 	n.check(n.applyCommand(ExtendSessions(reading, used), true).Err)
 }
@@ -62,7 +83,7 @@ func (n *node) report(reading ClockReading, used ...string) {
 func (n *node) expectToken(token string, want error) {
 	n.t.Helper()
 	for _, req := range []proto.Message{keys("a", ""), put("a", "")} {
-		wantError(n.t, n.send(Present(token, "", loginTime), req), want)
+		wantError(n.t, n.send(auth.Present(token, "", loginTime), req), want)
 	}
 }
 
@@ -75,28 +96,28 @@ func withAlice(n *node) *node {
 func TestUseExtendsASessionButRevivesNone(t *testing.T) {
 	n := withAlice(newUpgradedNode(t))
 	busy, idle := n.login("alice").Token, n.login("alice").Token
-	n.report(ClockReading{Now: 59 * time.Minute}, append(alterations(idle), busy)...)
+	n.report(auth.ClockReading{Now: 59 * time.Minute}, append(alterations(idle), busy)...)
 	n.expectToken(idle, nil)
-	n.report(ClockReading{Now: time.Hour}, idle)
+	n.report(auth.ClockReading{Now: time.Hour}, idle)
 	n.expectToken(busy, nil)
 	n.expectToken(idle, invalid)
-	same(t, "sessions left", n.entries(sessionBucket), 1)
+	same(t, "sessions left", n.entries(schema.SessionBucket), 1)
 
-	n.report(ClockReading{Now: time.Minute}, idle)
+	n.report(auth.ClockReading{Now: time.Minute}, idle)
 	n.restart()
 	n.expectToken(idle, invalid)
-	n.report(ClockReading{Now: 2 * time.Hour})
+	n.report(auth.ClockReading{Now: 2 * time.Hour})
 	n.expectToken(busy, invalid)
 }
 
 func TestLoginsAloneClearOldSessions(t *testing.T) {
 	n := withAlice(newUpgradedNode(t))
-	claim := n.forge("alice", noExpiry)
+	claim := n.forge("alice", forSession)
 	for i := range 1000 {
-		command, _ := OpenSession(ClockReading{Now: time.Duration(i) * time.Second}, claim, 100*time.Second)
+		command, _ := OpenSession(auth.ClockReading{Now: time.Duration(i) * time.Second}, claim, 100*time.Second)
 		n.check(n.applyCommand(command, false).Err)
 	}
-	if left := n.entries(sessionBucket); left < 100 || left > 150 {
+	if left := n.entries(schema.SessionBucket); left < 100 || left > 150 {
 		t.Errorf("%d sessions are stored, of which 100 are live", left)
 	}
 }
@@ -105,11 +126,12 @@ func TestNoTokenCanBeMadeFromAFile(t *testing.T) {
 	n := withAlice(newUpgradedNode(t))
 	token := n.login("alice").Token
 	n.expectToken("Bearer "+token, nil)
-	ref, _ := splitSessionToken(token)
-	head := token[:len(token)-len(n.forge("alice", noExpiry))]
+	fields := strings.SplitN(token, ".", 3)
+	digest := sha256.Sum256([]byte(fields[2]))
+	head := token[:len(token)-len(n.forge("alice", forSession))]
 	for _, forged := range append(alterations(token),
-		n.forge("root", "1900000000"), n.forge("root", noExpiry), head+n.forge("root", noExpiry),
-		sessionPrefix+strconv.FormatUint(ref.index, 10)+"."+string(ref.digest[:])+"."+n.forge("alice", noExpiry),
+		n.forge("root", "1900000000"), n.forge("root", forSession), head+n.forge("root", forSession),
+		fields[0]+"."+fields[1]+"."+string(digest[:16])+"."+n.forge("alice", forSession),
 	) {
 		n.expectToken(forged, invalid)
 	}
@@ -120,7 +142,7 @@ func TestNoTokenCanBeMadeFromAFile(t *testing.T) {
 
 func TestTokensFromBeforeAnUpgradeRunOut(t *testing.T) {
 	for name, end := range map[string]func(*node){
-		"after one TTL":         func(n *node) { n.report(ClockReading{Now: time.Hour}) },
+		"after one TTL":         func(n *node) { n.report(auth.ClockReading{Now: time.Hour}) },
 		"in a restored cluster": func(n *node) { n.refound(8, 1) },
 		"with a new secret":     func(n *node) { n.do(&pb.AuthDisableRequest{}, &pb.AuthEnableRequest{}) },
 	} {
@@ -128,8 +150,9 @@ func TestTokensFromBeforeAnUpgradeRunOut(t *testing.T) {
 			n := withAlice(newNode(t))
 			old := n.login("alice").Token
 			n.upgrade()
-			n.report(ClockReading{Now: 59 * time.Minute})
+			n.report(auth.ClockReading{Now: 59 * time.Minute})
 			n.expectToken(old, nil)
+			n.expectToken(n.forge("root", "1900000000"), nil) // so forge does sign rightly
 			end(n)
 			n.upgrade()
 			n.expectToken(old, invalid)
@@ -144,7 +167,7 @@ func TestOnlyAMajorityOfWallClocksCountsTimeSpentStopped(t *testing.T) {
 	token := n.login("alice").Token
 	skews := map[uint64]time.Duration{1: 0, 2: 5 * time.Hour, 3: -5 * time.Hour, 99: 0} // the last is no voter
 	restart := func(member uint64, later time.Duration) {
-		n.report(ClockReading{Member: member, Wall: loginTime.Add(skews[member] + later), Restarted: true})
+		n.report(auth.ClockReading{Member: member, Wall: loginTime.Add(skews[member] + later), Restarted: true})
 	}
 	for range 2 {
 		for member := range skews {
@@ -179,12 +202,12 @@ func TestKeepAliveIsForeseenPastTicksThatSpareItsToken(t *testing.T) {
 	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 9})
 	renewals := []KeepAlive{{ID: 1, Credential: n.login("alice")}, {ID: 1, Credential: Credential{CommonName: "alice"}}}
 	for _, step := range []struct {
-		reading ClockReading
+		reading auth.ClockReading
 		want    []int64
 	}{
-		{ClockReading{Now: 59 * time.Minute}, []int64{9, 9}},
-		{ClockReading{Now: time.Hour}, []int64{Unsettled, 9}},
-		{ClockReading{Restarted: true}, []int64{Unsettled, 9}},
+		{auth.ClockReading{Now: 59 * time.Minute}, []int64{9, 9}},
+		{auth.ClockReading{Now: time.Hour}, []int64{Unsettled, 9}},
+		{auth.ClockReading{Restarted: true}, []int64{Unsettled, 9}},
 	} {
 		var backlog Backlog
 		backlog.Add(n.mark().Index+1, ExtendSessions(step.reading, nil))

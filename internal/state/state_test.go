@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -66,9 +67,9 @@ func TestValidate(t *testing.T) {
 
 func TestLongestKeyIsStoredAndLongerOnesAreRefused(t *testing.T) {
 	n := newNode(t)
-	longest, tooLong := strings.Repeat("k", MaxKeyBytes), strings.Repeat("k", 1<<20)
+	longest, tooLong := strings.Repeat("k", schema.MaxKeyBytes), strings.Repeat("k", 1<<20)
 	n.do(&pb.LeaseGrantRequest{ID: 1}, putLeased(longest, 1))
-	wantError(t, n.try(Server, txn(put("a", ""), put(longest+"k", ""))).Err, errKeyTooLong)
+	wantError(t, n.try(Server, txn(put("a", ""), put(longest+"k", ""))).Err, schema.ErrKeyTooLong)
 	n.do(del(tooLong, ""), del(tooLong, tooLong+"k"))
 	n.restart()
 	same(t, "long key", n.get(keys(tooLong, "")).Count, 0)
@@ -95,7 +96,7 @@ func TestLargeDeletionsTakeOneRevisionAndAreSweptWhole(t *testing.T) {
 		}
 		n.do(put("other", ""), compact(count+3))
 		n.awaitSweep()
-		same(t, "entries left", []int{n.entries(recordBucket), n.entries(indexBucket), n.entries(leaseKeysBucket)}, []int{1, 1, 0})
+		same(t, "entries left", []int{n.entries(schema.RecordBucket), n.entries(schema.IndexBucket), n.entries(schema.LeaseKeysBucket)}, []int{1, 1, 0})
 	}
 }
 
@@ -195,7 +196,7 @@ func TestPickedLeaseIDsArePositiveAndAvoidChosenOnes(t *testing.T) {
 	grant := func() int64 { return n.do(&pb.LeaseGrantRequest{}).Reply.(*pb.LeaseGrantResponse).ID }
 	first := grant()
 	n.do(&pb.LeaseGrantRequest{ID: first + 2})
-	if second := grant(); first <= 0 || second <= 0 || n.entries(leaseBucket) != 3 {
+	if second := grant(); first <= 0 || second <= 0 || n.entries(schema.LeaseBucket) != 3 {
 		t.Errorf("picked %d and %d", first, second)
 	}
 	wantError(t, n.try(Server, &pb.LeaseGrantRequest{TTL: maxTTL + 1}).Err, rpctypes.ErrGRPCLeaseTTLTooLarge)

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -24,16 +25,16 @@ func (c sweepCursor) done() bool { return c.next.revision > c.floor }
 // loadSweepCursor returns where the sweep towards k's floor goes on.
 func loadSweepCursor(k keyspace) (sweepCursor, error) {
 	c := sweepCursor{next: locator{revision: 1}}
-	stored, err := k.r.Get(metaBucket, sweepKey)
+	stored, err := k.r.Get(schema.MetaBucket, schema.SweepKey)
 	if err != nil {
 		return c, err
 	}
 	if stored != nil {
-		d := decoder{rest: stored}
-		if c.floor, c.next = d.int(), (locator{d.int(), uint32(d.uint())}); d.bad {
-			return c, damaged("malformed sweep cursor")
+		d := schema.Decoder{Rest: stored}
+		if c.floor, c.next = d.Int(), (locator{d.Int(), uint32(d.Uint())}); d.Bad {
+			return c, schema.Damaged("malformed sweep cursor")
 		}
-		if len(d.rest) > 0 { // a file of format 2 that has put off removing some garbage
+		if len(d.Rest) > 0 { // a file of format 2 that has put off removing some garbage
 			c.next = locator{}
 		}
 	}
@@ -45,7 +46,7 @@ func loadSweepCursor(k keyspace) (sweepCursor, error) {
 }
 
 func (c sweepCursor) encode() []byte {
-	return appendInt(appendInt(appendInt(nil, c.floor), c.next.revision), int64(c.next.sub))
+	return schema.AppendInt(schema.AppendInt(schema.AppendInt(nil, c.floor), c.next.revision), int64(c.next.sub))
 }
 
 // Sweep removes a bounded amount of compacted history from one file, and
@@ -80,13 +81,13 @@ func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 		return false, err
 	}
 	for _, key := range g.keys {
-		s.Delete(indexBucket, key)
+		s.Delete(schema.IndexBucket, key)
 	}
 	var key [locatorBytes]byte
 	for _, record := range g.records {
-		s.Delete(recordBucket, record.append(key[:0]))
+		s.Delete(schema.RecordBucket, record.append(key[:0]))
 	}
-	s.Put(metaBucket, sweepKey, cursor.encode())
+	s.Put(schema.MetaBucket, schema.SweepKey, cursor.encode())
 	return !cursor.done(), nil
 }
 

@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // A branch is the side of a transaction that its comparisons chose. All
@@ -102,7 +104,7 @@ func (q *query) runBranch(b branch, do func(*pb.RequestOp) (*pb.ResponseOp, erro
 
 func (q *query) readOnlyTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if !ReadOnly(t) {
-		return nil, errUnknownRequest
+		return nil, schema.ErrUnknownRequest
 	}
 	return q.txn(t, func(op *pb.RequestOp) (*pb.ResponseOp, error) {
 		reply, err := q.rangeKeys(op.GetRequestRange())
@@ -136,7 +138,7 @@ func (q *query) holds(c *pb.Compare) (bool, error) {
 // eachCurrent visits the live keys of a range in etcd's notation.
 func (q *query) eachCurrent(key, end []byte, visit func(v *version) (more bool, err error)) error {
 	if len(end) > 0 {
-		return q.eachLive(spanOf(key, end), q.revision, visit)
+		return q.eachLive(schema.SpanOf(key, end), q.revision, visit)
 	}
 	v, err := q.newest(key)
 	if err == nil && v.live() {

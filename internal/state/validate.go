@@ -5,16 +5,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // maxTxnOps is etcd's default limit on the comparisons and on each branch of a
 // transaction. Nested transactions get what their parents leave.
 const maxTxnOps = 128
-
-var errKeyTooLong = status.Errorf(codes.InvalidArgument, "swapline: a key or name may have at most %d bytes", MaxKeyBytes)
 
 // Validate makes the checks that need no state, so that a bad request is
 // refused before it is proposed.
@@ -75,8 +73,8 @@ func validatePut(req *pb.PutRequest) error {
 		return rpctypes.ErrGRPCValueProvided
 	case req.IgnoreLease && req.Lease != 0:
 		return rpctypes.ErrGRPCLeaseProvided
-	case len(req.Key) > MaxKeyBytes:
-		return errKeyTooLong
+	case len(req.Key) > schema.MaxKeyBytes:
+		return schema.ErrKeyTooLong
 	}
 	return nil
 }
@@ -121,7 +119,7 @@ func requestOf(op *pb.RequestOp) proto.Message {
 // A footprint is what a list of operations may write.
 type footprint struct {
 	puts    map[string]struct{}
-	deletes spanSet
+	deletes schema.SpanSet
 }
 
 // footprintOf refuses a key that is put twice, or put and deleted. It lets
@@ -130,8 +128,8 @@ type footprint struct {
 func footprintOf(ops []*pb.RequestOp) (footprint, error) {
 	f := footprint{puts: map[string]struct{}{}}
 	for _, op := range ops {
-		if del := op.GetRequestDeleteRange(); del != nil && !isOpenEnd(del.RangeEnd) {
-			f.deletes.add(spanOf(del.Key, del.RangeEnd))
+		if del := op.GetRequestDeleteRange(); del != nil && !schema.IsOpenEnd(del.RangeEnd) {
+			f.deletes.Add(schema.SpanOf(del.Key, del.RangeEnd))
 		}
 	}
 	for _, op := range ops {
@@ -152,7 +150,7 @@ func footprintOf(ops []*pb.RequestOp) (footprint, error) {
 }
 
 func (f *footprint) addPut(key []byte) error {
-	if _, twice := f.puts[string(key)]; twice || f.deletes.holds(key) {
+	if _, twice := f.puts[string(key)]; twice || f.deletes.Holds(key) {
 		return rpctypes.ErrGRPCDuplicateKey
 	}
 	f.puts[string(key)] = struct{}{}
@@ -176,7 +174,7 @@ func (f *footprint) addTxn(t *pb.TxnRequest) error {
 		}
 	}
 	for _, s := range append(success.deletes, failure.deletes...) {
-		f.deletes.add(s)
+		f.deletes.Add(s)
 	}
 	return nil
 }

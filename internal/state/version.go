@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // A locator names one change: its revision, and its place among the changes of
@@ -61,20 +63,20 @@ type version struct {
 func (v *version) live() bool { return v.number != 0 }
 
 // nextLink takes one link from d, which reads v.links.
-func (v *version) nextLink(d *decoder) locator {
-	return locator{v.at.revision - d.int(), uint32(d.uint())}
+func (v *version) nextLink(d *schema.Decoder) locator {
+	return locator{v.at.revision - d.Int(), uint32(d.Uint())}
 }
 
 func (v *version) previous() locator {
 	if len(v.links) == 0 {
 		return locator{}
 	}
-	return v.nextLink(&decoder{rest: v.links})
+	return v.nextLink(&schema.Decoder{Rest: v.links})
 }
 
 // furthestAfter returns v's oldest link that is still newer than revision.
 func (v *version) furthestAfter(revision int64) (link locator, ok bool) {
-	for d := (decoder{rest: v.links}); len(d.rest) > 0; {
+	for d := (schema.Decoder{Rest: v.links}); len(d.Rest) > 0; {
 		next := v.nextLink(&d)
 		if next.revision <= revision {
 			break
@@ -89,7 +91,7 @@ func (v *version) furthestAfter(revision int64) (link locator, ok bool) {
 // is how far adding one carries.
 func (v *version) level() (level int) {
 	var below locator
-	for d := (decoder{rest: v.links}); len(d.rest) > 0; level++ {
+	for d := (schema.Decoder{Rest: v.links}); len(d.Rest) > 0; level++ {
 		link := v.nextLink(&d)
 		if link == below {
 			return level - 1
@@ -105,10 +107,10 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 	if v.at.revision == 0 {
 		return b
 	}
-	d := decoder{rest: v.links}
-	for level, top := 0, v.level(); level <= top || len(d.rest) > 0; level++ {
+	d := schema.Decoder{Rest: v.links}
+	for level, top := 0, v.level(); level <= top || len(d.Rest) > 0; level++ {
 		var link locator
-		if len(d.rest) > 0 {
+		if len(d.Rest) > 0 {
 			link = v.nextLink(&d)
 		}
 		if level <= top {
@@ -117,7 +119,7 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 		if level > 0 && link.revision <= floor {
 			break
 		}
-		b = appendInt(appendInt(b, revision-link.revision), int64(link.sub))
+		b = schema.AppendInt(schema.AppendInt(b, revision-link.revision), int64(link.sub))
 	}
 	return b
 }
@@ -128,13 +130,13 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 // It points v's key, value and record key into the buffer.
 func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
-	head := appendInt(v.at.append(scratch[:0]), v.number)
+	head := schema.AppendInt(v.at.append(scratch[:0]), v.number)
 	if v.live() {
-		head = appendInt(appendInt(head, v.at.revision-v.created), v.lease)
+		head = schema.AppendInt(schema.AppendInt(head, v.at.revision-v.created), v.lease)
 	}
-	head = appendBytes(head, links)
+	head = schema.AppendBytes(head, links)
 	indexEnd := len(head)
-	head = appendInt(head, int64(len(v.key)))
+	head = schema.AppendInt(head, int64(len(v.key)))
 
 	keyEnd := len(head) + len(v.key)
 	b := bytes.Join([][]byte{head, v.key, v.value}, nil) // which clears no memory first
@@ -142,37 +144,37 @@ func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
 }
 
-func (v *version) decodeHeader(d *decoder) {
-	if v.number = d.int(); v.live() {
-		v.created = v.at.revision - d.int()
-		v.lease = d.int()
+func (v *version) decodeHeader(d *schema.Decoder) {
+	if v.number = d.Int(); v.live() {
+		v.created = v.at.revision - d.Int()
+		v.lease = d.Int()
 	}
-	v.links = d.bytes()
+	v.links = d.Bytes()
 }
 
 func (v *version) decodeIndexEntry(key, entry []byte) error {
 	if len(entry) < locatorBytes {
-		return damaged("short index entry")
+		return schema.Damaged("short index entry")
 	}
 	*v = version{key: key, at: decodeLocator(entry), recordKey: entry[:locatorBytes]}
-	d := decoder{rest: entry[locatorBytes:]}
-	if v.decodeHeader(&d); d.bad {
-		return damaged("malformed index entry")
+	d := schema.Decoder{Rest: entry[locatorBytes:]}
+	if v.decodeHeader(&d); d.Bad {
+		return schema.Damaged("malformed index entry")
 	}
 	return nil
 }
 
 func (v *version) decodeRecord(recordKey, record []byte) error {
 	if len(recordKey) != locatorBytes {
-		return damaged("malformed record key")
+		return schema.Damaged("malformed record key")
 	}
 	*v = version{at: decodeLocator(recordKey), recordKey: recordKey, loaded: true}
-	d := decoder{rest: record}
+	d := schema.Decoder{Rest: record}
 	v.decodeHeader(&d)
-	v.key = d.bytes()
-	v.value = d.rest
-	if d.bad {
-		return damaged("missing or malformed record")
+	v.key = d.Bytes()
+	v.value = d.Rest
+	if d.Bad {
+		return schema.Damaged("missing or malformed record")
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package state
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // change makes next the version after old, in the command's revision.
@@ -122,7 +124,7 @@ func (u *update) compact(req *pb.CompactionRequest) (*pb.CompactionResponse, err
 	case req.Revision > u.revision:
 		return nil, rpctypes.ErrGRPCFutureRev
 	case req.Revision == 0:
-		u.batch.Put(metaBucket, compactedKey, []byte{})
+		u.batch.Put(schema.MetaBucket, schema.CompactedKey, []byte{})
 	}
 	u.floor = req.Revision
 	return &pb.CompactionResponse{Header: u.header()}, nil

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -84,7 +85,7 @@ func NewKeeper(opts Options) *Keeper {
 
 // Issue returns a token for the claim of a user whose password has been checked.
 func (k *Keeper) Issue(ctx context.Context, claim string) (string, error) {
-	if !state.NeedsSession(claim) {
+	if !auth.NeedsSession(claim) {
 		return claim, nil
 	}
 	k.mu.Lock()
@@ -120,7 +121,7 @@ func (k *Keeper) Use(c state.Credential) {
 // Unsure reports whether a token may have expired while the cluster was stopped,
 // though the token clock does not show it yet. That lasts for moments after a start.
 func (k *Keeper) Unsure(token string) bool {
-	if k.settled.Load() || !state.Present(token, "", k.opts.Wall()).HasSession() {
+	if k.settled.Load() || !auth.Present(token, "", k.opts.Wall()).HasSession() {
 		return false
 	}
 	k.asked.Store(true)
@@ -132,13 +133,13 @@ func (k *Keeper) Unsure(token string) bool {
 }
 
 // doubts reports whether this voter's wall clock is well ahead of the token clock.
-func (k *Keeper) doubts(t state.TokenTime) bool { return max(t.ByWall, t.Vote)-t.Now > k.lead() }
+func (k *Keeper) doubts(t auth.TokenTime) bool { return max(t.ByWall, t.Vote)-t.Now > k.lead() }
 
 func (k *Keeper) lead() time.Duration { return leadPeriods * k.period }
 
 // read carries the token clock forward from the file's. A file that cannot be
 // read stops the replica by other means, and meanwhile counts as having no sessions.
-func (k *Keeper) read() (state.ClockReading, state.TokenTime) {
+func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	view := k.opts.Pin()
@@ -151,7 +152,7 @@ func (k *Keeper) read() (state.ClockReading, state.TokenTime) {
 		k.now = t.Now
 	}
 	k.readAt = now
-	return state.ClockReading{Member: member, Now: k.now, Wall: wall, Restarted: k.reported.IsZero(), TTL: k.opts.TTL}, t
+	return auth.ClockReading{Member: member, Now: k.now, Wall: wall, Restarted: k.reported.IsZero(), TTL: k.opts.TTL}, t
 }
 
 // Run reports until ctx ends. What fails to be committed goes into the next report.
@@ -210,7 +211,7 @@ func (k *Keeper) report(ctx context.Context, used []string) {
 }
 
 // reportStart casts this replica's vote on how long it was stopped.
-func (k *Keeper) reportStart(ctx context.Context, reading state.ClockReading) {
+func (k *Keeper) reportStart(ctx context.Context, reading auth.ClockReading) {
 	result := k.opts.Commit(ctx, state.ExtendSessions(reading, nil))
 	if result.Err != nil && !errors.Is(result.Err, state.ErrNotUpgraded) {
 		return
@@ -228,6 +229,6 @@ func (k *Keeper) noteReported() {
 }
 
 // tickDue is true when no other replica has moved the clock for a period, or this one's wall clock has been set.
-func (k *Keeper) tickDue(reading state.ClockReading, t state.TokenTime) bool {
+func (k *Keeper) tickDue(reading auth.ClockReading, t auth.TokenTime) bool {
 	return reading.Now-t.Now >= k.period || (t.ByWall-reading.Now).Abs() >= k.period
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/statetest"
 )
 
@@ -44,7 +45,7 @@ func newTrio(t *testing.T, ttl time.Duration) *trio {
 		&pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}, &pb.AuthEnableRequest{})
 	view := c.Pin()
 	defer view.Release()
-	reply, err := state.Query(t.Context(), view, state.Credential{}, state.Login(&pb.AuthenticateRequest{Name: "root", Password: "secret"}, time.Now()))
+	reply, err := state.Query(t.Context(), view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "root", Password: "secret"}, time.Now()))
 	if err := errors.Join(foundErr, hashErr, err); err != nil {
 		t.Fatal(err)
 	}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -80,7 +81,7 @@ func (f *fixture) revision() int64 {
 func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte) (bool, error) {
 	view := f.Pin()
 	defer view.Release()
-	rights, err := state.RightsOf(view, c)
+	rights, err := auth.RightsOf(view, c)
 	if err != nil {
 		return true, err
 	}

@@ -32,6 +32,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -241,7 +242,7 @@ func (h *Hub) dismiss(s *Stream) {
 		h.remove(w)
 	}
 	delete(h.streams, s)
-	h.dependents.set(s, state.Rights{})
+	h.dependents.set(s, auth.Rights{})
 	h.listening.Store(len(h.streams) > 0)
 	h.metrics.streams.Set(float64(len(h.streams)))
 }

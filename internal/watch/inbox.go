@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -22,7 +23,7 @@ type batch struct {
 	view        *backend.View // retained
 	events      []state.Event
 	authChanged bool
-	recheck     []state.Subject
+	recheck     []auth.Subject
 }
 
 // work is what the hub has been given since it last looked, in the order to do it.

@@ -10,16 +10,17 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
 // dependents finds the streams whose rights come from a user or a role, so that
 // a change to one costs nothing for the rest.
-type dependents map[state.Subject]map[*Stream]struct{}
+type dependents map[auth.Subject]map[*Stream]struct{}
 
 // set gives a stream its rights.
-func (d dependents) set(s *Stream, rights state.Rights) {
+func (d dependents) set(s *Stream, rights auth.Rights) {
 	if s.rights == rights {
 		return
 	}
@@ -62,7 +63,7 @@ func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte) ve
 func (h *Hub) fileAllows(c state.Credential, key, end []byte) error {
 	view := h.opts.Pin()
 	defer view.Release()
-	rights, err := state.RightsOf(view, c)
+	rights, err := auth.RightsOf(view, c)
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (h *Hub) fileAllows(c state.Credential, key, end []byte) error {
 func (s *Stream) authorize(credential state.Credential, w *watcher) error {
 	view := s.hub.opts.Pin()
 	defer view.Release()
-	rights, err := state.RightsOf(view, credential)
+	rights, err := auth.RightsOf(view, credential)
 	if err != nil {
 		return err
 	}
@@ -83,7 +84,7 @@ func (s *Stream) authorize(credential state.Credential, w *watcher) error {
 	return w.permitted(rights)
 }
 
-func (w *watcher) permitted(rights state.Rights) error {
+func (w *watcher) permitted(rights auth.Rights) error {
 	rangeEnd := w.end
 	if w.oneKey {
 		rangeEnd = nil
@@ -95,7 +96,7 @@ func (w *watcher) permitted(rights state.Rights) error {
 
 // refuse answers a create that has failed.
 func (s *Stream) refuse(response *pb.WatchResponse, why error) {
-	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (state.Rights{}) && s.out.sink.Resumes() {
+	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Rights{}) && s.out.sink.Resumes() {
 		// The token has expired since the stream opened. The client logs in again for a new stream, and repeats the create there.
 		s.move()
 		return
@@ -110,7 +111,7 @@ func (s *Stream) refuse(response *pb.WatchResponse, why error) {
 // recheckAfter checks the streams that a batch's changes to users and roles concern.
 func (h *Hub) recheckAfter(b batch) {
 	h.checkedAuth = authRevision(b.view)
-	if slices.Contains(b.recheck, state.Subject{}) {
+	if slices.Contains(b.recheck, auth.Subject{}) {
 		h.recheck(h.streams)
 		return
 	}
@@ -159,7 +160,7 @@ func (s *Stream) stillPermitted(r backend.Reader) error {
 	if len(s.watchers) == 0 {
 		return nil
 	}
-	rights, err := state.RightsOf(r, s.rights.Lasting)
+	rights, err := auth.RightsOf(r, s.rights.Lasting)
 	if err != nil {
 		return err
 	}

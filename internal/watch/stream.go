@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 const (
@@ -31,7 +31,7 @@ type Stream struct {
 
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
-	rights   state.Rights // as last checked; zero until a create has shown a valid credential
+	rights   auth.Rights // as last checked; zero until a create has shown a valid credential
 	nextID   int64
 	leaving  bool // it is about to end, and takes no more requests
 }

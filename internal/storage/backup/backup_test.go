@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.uber.org/goleak"
 
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // The files in testdata hold the same history, whose survey is survey.txt. The
@@ -79,8 +79,8 @@ func TestRestoreKeepsEverything(t *testing.T) {
 		wantSurvey(t, restore(t, saved(t, r.backup()), Options{}))
 
 		var login pb.AuthenticateResponse
-		check(t, r.ask(state.Login(&pb.AuthenticateRequest{Name: "alice", Password: "alice's"}, time.Now().Add(time.Hour)), &login))
-		fellow, alice := restore(t, path, Options{}), state.Present(login.Token, "", time.Now())
+		check(t, r.ask(auth.Login(&pb.AuthenticateRequest{Name: "alice", Password: "alice's"}, time.Now().Add(time.Hour)), &login))
+		fellow, alice := restore(t, path, Options{}), auth.Present(login.Token, "", time.Now())
 		if fellow.seed.Contents != r.seed.Contents {
 			t.Errorf("two restores of one file differ: %+v and %+v", r.seed, fellow.seed)
 		}

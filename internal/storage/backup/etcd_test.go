@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 type etcdEntry struct {
@@ -68,7 +68,7 @@ func TestCompactionThatEtcdHadNotFinished(t *testing.T) {
 }
 
 func TestEtcdFilesThatCannotBeImported(t *testing.T) {
-	long, err := proto.Marshal(&mvccpb.KeyValue{Key: make([]byte, state.MaxKeyBytes+1), Version: 1, CreateRevision: 44})
+	long, err := proto.Marshal(&mvccpb.KeyValue{Key: make([]byte, schema.MaxKeyBytes+1), Version: 1, CreateRevision: 44})
 	check(t, err)
 	for want, entry := range map[string]etcdEntry{
 		"reads up to 3.7":             {"meta", []byte("storageVersion"), []byte("3.8.0")},

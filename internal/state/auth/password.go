@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"crypto/hmac"
@@ -12,10 +12,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
-// hashPassword returns req, or a copy that has the hash of its password instead.
-func hashPassword(req proto.Message) (proto.Message, error) {
+// HashPassword returns req, or a copy that has the hash of its password instead.
+func HashPassword(req proto.Message) (proto.Message, error) {
 	var err error
 	switch req := req.(type) {
 	case *pb.AuthUserAddRequest:
@@ -56,7 +58,7 @@ type passwordCache struct {
 
 func (c *passwordCache) matches(hash []byte, password string) bool {
 	mac := hmac.New(sha256.New, c.key)
-	mac.Write(appendBytes(appendBytes(nil, hash), password))
+	mac.Write(schema.AppendBytes(schema.AppendBytes(nil, hash), password))
 	pair := [sha256.Size]byte(mac.Sum(nil))
 
 	c.mu.Lock()

@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"bytes"
@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// Keys of metaBucket.
+// Keys of the file's single entries.
 var (
 	tokenClockKey = []byte("tokenclock")
 	wallClocksKey = []byte("wallclocks")
@@ -27,24 +28,24 @@ type tokenClock struct {
 }
 
 func loadTokenClock(r backend.Reader) (c tokenClock, err error) {
-	stored, err := r.Get(metaBucket, tokenClockKey)
+	stored, err := r.Get(schema.MetaBucket, tokenClockKey)
 	if stored == nil {
 		return c, err
 	}
-	d := decoder{rest: stored}
-	if c.now, c.sweepFrom = d.millis(), d.uint(); d.bad {
-		return c, damaged("malformed token clock")
+	d := schema.Decoder{Rest: stored}
+	if c.now, c.sweepFrom = takeMillis(&d), d.Uint(); d.Bad {
+		return c, schema.Damaged("malformed token clock")
 	}
 	return c, nil
 }
 
 func (c tokenClock) store(b *backend.Batch) {
-	b.Put(metaBucket, tokenClockKey, appendInt(appendMillis(nil, c.now), int64(c.sweepFrom)))
+	b.Put(schema.MetaBucket, tokenClockKey, schema.AppendInt(appendMillis(nil, c.now), int64(c.sweepFrom)))
 }
 
-func appendMillis(b []byte, d time.Duration) []byte { return appendInt(b, d.Milliseconds()) }
+func appendMillis(b []byte, d time.Duration) []byte { return schema.AppendInt(b, d.Milliseconds()) }
 
-func (d *decoder) millis() time.Duration { return time.Duration(d.int()) * time.Millisecond }
+func takeMillis(d *schema.Decoder) time.Duration { return time.Duration(d.Int()) * time.Millisecond }
 
 // A ClockReading is what one replica's clocks say.
 type ClockReading struct {
@@ -58,17 +59,17 @@ type ClockReading struct {
 	TTL time.Duration
 }
 
-func (r ClockReading) seal(k kind) Command {
+func (r ClockReading) encode() []byte {
 	var restarted int64
 	if r.Restarted {
 		restarted = 1
 	}
-	command := appendMillis(appendInt(envelope{kind: k, credential: Server}.seal(0), int64(r.Member)), r.Now)
-	return appendMillis(appendInt(appendInt(command, r.Wall.UnixMilli()), restarted), r.TTL)
+	b := appendMillis(schema.AppendInt(nil, int64(r.Member)), r.Now)
+	return appendMillis(schema.AppendInt(schema.AppendInt(b, r.Wall.UnixMilli()), restarted), r.TTL)
 }
 
-func (d *decoder) clockReading() ClockReading {
-	return ClockReading{Member: d.uint(), Now: d.millis(), Wall: time.UnixMilli(d.int()), Restarted: d.uint() != 0, TTL: d.millis()}
+func takeReading(d *schema.Decoder) ClockReading {
+	return ClockReading{Member: d.Uint(), Now: takeMillis(d), Wall: time.UnixMilli(d.Int()), Restarted: d.Uint() != 0, TTL: takeMillis(d)}
 }
 
 // A wallClock ties one voter's wall clock to the token clock. It is only ever
@@ -80,23 +81,17 @@ type wallClock struct {
 }
 
 // loadWallClocks returns one for each voter.
-func loadWallClocks(r backend.Reader) (clocks []wallClock, _ error) {
-	members, err := Members(r)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := r.Get(metaBucket, wallClocksKey)
+func loadWallClocks(r backend.Reader, voters []uint64) (clocks []wallClock, _ error) {
+	stored, err := r.Get(schema.MetaBucket, wallClocksKey)
 	known := map[uint64]wallClock{}
-	for d := (decoder{rest: stored}); len(d.rest) > 0; {
-		c := wallClock{d.uint(), time.UnixMilli(d.int()), d.millis()}
-		if known[c.member] = c; d.bad {
-			return nil, damaged("malformed wall clocks")
+	for d := (schema.Decoder{Rest: stored}); len(d.Rest) > 0; {
+		c := wallClock{d.Uint(), time.UnixMilli(d.Int()), takeMillis(&d)}
+		if known[c.member] = c; d.Bad {
+			return nil, schema.Damaged("malformed wall clocks")
 		}
 	}
-	for _, m := range members {
-		if !m.Learner {
-			clocks = append(clocks, cmp.Or(known[m.ID], wallClock{member: m.ID}))
-		}
+	for _, id := range voters {
+		clocks = append(clocks, cmp.Or(known[id], wallClock{member: id}))
 	}
 	return clocks, err
 }
@@ -105,10 +100,10 @@ func storeWallClocks(b *backend.Batch, clocks []wallClock) {
 	stored := []byte{}
 	for _, c := range clocks {
 		if !c.zero.IsZero() {
-			stored = appendMillis(appendInt(appendInt(stored, int64(c.member)), c.zero.UnixMilli()), c.vote)
+			stored = appendMillis(schema.AppendInt(schema.AppendInt(stored, int64(c.member)), c.zero.UnixMilli()), c.vote)
 		}
 	}
-	b.Put(metaBucket, wallClocksKey, stored)
+	b.Put(schema.MetaBucket, wallClocksKey, stored)
 }
 
 // shows returns the token clock's time as this wall clock has it, or zero if that is unknown.
@@ -120,15 +115,15 @@ func (c wallClock) shows(wall time.Time) time.Duration {
 }
 
 // tick moves the token clock up to a reading. The caller stores it.
-func (u *update) tick(reading ClockReading) (s sessionUpdate, err error) {
-	s.update = u
-	if s.cluster, err = ClusterID(u.r); err != nil {
+func tick(b *backend.Batch, voters []uint64, reading ClockReading) (s sessionUpdate, err error) {
+	s.batch = b
+	if s.cluster, err = schema.ClusterID(b); err != nil {
 		return s, err
 	}
-	if s.clock, err = loadTokenClock(u.r); err != nil {
+	if s.clock, err = loadTokenClock(b); err != nil {
 		return s, err
 	}
-	clocks, err := loadWallClocks(u.r)
+	clocks, err := loadWallClocks(b, voters)
 	if err != nil {
 		return s, err
 	}
@@ -139,11 +134,11 @@ func (u *update) tick(reading ClockReading) (s sessionUpdate, err error) {
 			s.clock.now = max(s.clock.now, majorityTime(clocks))
 		}
 		clocks[i].zero, s.vote = reading.Wall.Add(-s.clock.now), clocks[i].vote
-		storeWallClocks(u.batch, clocks)
+		storeWallClocks(b, clocks)
 	}
-	grace, err := loadClaimGrace(u.r)
+	grace, err := loadClaimGrace(b)
 	if grace != nil && s.clock.now >= grace.began+reading.TTL {
-		u.batch.Delete(metaBucket, claimGraceKey)
+		b.Delete(schema.MetaBucket, claimGraceKey)
 	}
 	return s, err
 }
@@ -168,15 +163,15 @@ type TokenTime struct {
 }
 
 // ReadTokenTime reads the token clock for a member whose wall clock shows wall.
-func ReadTokenTime(r backend.Reader, member uint64, wall time.Time) (t TokenTime, _ error) {
-	enabled, authErr := AuthEnabled(r)
-	version, versionErr := ClusterVersion(r)
+func ReadTokenTime(r backend.Reader, voters []uint64, member uint64, wall time.Time) (t TokenTime, _ error) {
+	enabled, authErr := Enabled(r)
+	version, versionErr := schema.ClusterVersion(r)
 	clock, clockErr := loadTokenClock(r)
 	t.Running, t.Now = enabled && version > compat.First, clock.now
 	if err := cmp.Or(authErr, versionErr, clockErr); err != nil || !t.Running {
 		return t, err
 	}
-	clocks, err := loadWallClocks(r)
+	clocks, err := loadWallClocks(r, voters)
 	for _, c := range clocks {
 		if c.member == member {
 			t.Voter, t.ByWall, t.Vote = true, c.shows(wall), c.vote
@@ -193,57 +188,58 @@ type claimGrace struct {
 	secret  []byte
 }
 
-// beginClaimGrace is called as a running cluster leaves the first version.
-func (u *update) beginClaimGrace() error {
-	a, authErr := loadAuth(u.r)
-	cluster, clusterErr := ClusterID(u.r)
-	clock, clockErr := loadTokenClock(u.r)
+// BeginClaimGrace is called as a running cluster leaves the first version.
+func BeginClaimGrace(b *backend.Batch) error {
+	a, authErr := loadSettings(b)
+	cluster, clusterErr := schema.ClusterID(b)
+	clock, clockErr := loadTokenClock(b)
 	if a.enabled {
-		u.batch.Put(metaBucket, claimGraceKey, append(appendMillis(appendInt(nil, int64(cluster)), clock.now), a.secret...))
+		b.Put(schema.MetaBucket, claimGraceKey, append(appendMillis(schema.AppendInt(nil, int64(cluster)), clock.now), a.secret...))
 	}
 	return cmp.Or(authErr, clusterErr, clockErr)
 }
 
 func loadClaimGrace(r backend.Reader) (*claimGrace, error) {
-	stored, err := r.Get(metaBucket, claimGraceKey)
+	stored, err := r.Get(schema.MetaBucket, claimGraceKey)
 	if stored == nil {
 		return nil, err
 	}
-	d := decoder{rest: stored}
-	g := &claimGrace{cluster: d.uint(), began: d.millis()}
-	if g.secret = d.rest; d.bad {
-		return nil, damaged("malformed grace for claims")
+	d := schema.Decoder{Rest: stored}
+	g := &claimGrace{cluster: d.Uint(), began: takeMillis(&d)}
+	if g.secret = d.Rest; d.Bad {
+		return nil, schema.Damaged("malformed grace for claims")
 	}
 	return g, nil
 }
 
 // takesBareClaims reports whether a claim is a token by itself.
-func (a auth) takesBareClaims() (bool, error) {
-	if version, err := ClusterVersion(a.r); err != nil || version == compat.First {
+func (a settings) takesBareClaims() (bool, error) {
+	if version, err := schema.ClusterVersion(a.r); err != nil || version == compat.First {
 		return true, err
 	}
 	grace, graceErr := loadClaimGrace(a.r)
-	cluster, clusterErr := ClusterID(a.r)
+	cluster, clusterErr := schema.ClusterID(a.r)
 	return grace != nil && grace.cluster == cluster && bytes.Equal(grace.secret, a.secret), cmp.Or(graceErr, clusterErr)
 }
 
-// pendingTicks is how far the commands of a [Backlog] move the token clock.
-type pendingTicks struct {
+// PendingTicks is how far committed commands that are not yet applied move the token clock.
+type PendingTicks struct {
 	now time.Duration
 	// last is the index of the last tick, and lastVote that of the last which may go further than now.
 	last, lastVote uint64
 }
 
-func (p *pendingTicks) add(index uint64, body []byte) {
-	d := decoder{rest: body}
-	reading := d.clockReading()
+// Add takes a login or a report.
+func (p *PendingTicks) Add(index uint64, body []byte) {
+	d := schema.Decoder{Rest: body}
+	reading := takeReading(&d)
 	if p.last, p.now = index, max(p.now, reading.Now); reading.Restarted {
 		p.lastVote = index
 	}
 }
 
-// mayEnd reports whether a credential that is valid in r could expire by those ticks.
-func (p *pendingTicks) mayEnd(r backend.Reader, c Credential) (bool, error) {
+// MayEnd reports whether a credential that is valid in r could expire by those ticks.
+func (p *PendingTicks) MayEnd(r backend.Reader, c Credential) (bool, error) {
 	if p.last <= r.Mark().Index || c.Token == "" {
 		return false, nil
 	}

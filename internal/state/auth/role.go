@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"bytes"
@@ -9,18 +9,19 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // findRole returns nil for an unknown name. Permissions are sorted by key.
 func findRole(r backend.Reader, name string) (*authpb.Role, error) {
-	stored, err := r.Get(roleBucket, []byte(name))
+	stored, err := r.Get(schema.RoleBucket, []byte(name))
 	if stored == nil {
 		return nil, err
 	}
 	role := &authpb.Role{}
 	if proto.Unmarshal(stored, role) != nil {
-		return nil, damaged("malformed role")
+		return nil, schema.Damaged("malformed role")
 	}
 	return role, nil
 }
@@ -34,27 +35,27 @@ func requireRole(r backend.Reader, name string) (*authpb.Role, error) {
 }
 
 func storeRole(b *backend.Batch, role *authpb.Role) {
-	b.Put(roleBucket, role.Name, appendMessage(nil, role))
+	b.Put(schema.RoleBucket, role.Name, appendMessage(nil, role))
 }
 
-func (a *authUpdate) putRole(role *authpb.Role) {
+func (a *edit) putRole(role *authpb.Role) {
 	storeRole(a.batch, role)
 	a.changed = true
 }
 
 // narrowed notes that the holders of a role may be able to read less. A new permission costs them no check.
-func (a *authUpdate) narrowed(role string) {
+func (a *edit) narrowed(role string) {
 	a.recheck = append(a.recheck, Subject{Name: role, Role: true})
 }
 
-func (a *authUpdate) addRole(name string) error {
+func (a *edit) addRole(name string) error {
 	switch existing, err := findRole(a.r, name); {
 	case err != nil:
 		return err
 	case name == "":
 		return rpctypes.ErrGRPCRoleEmpty
-	case len(name) > MaxKeyBytes:
-		return errKeyTooLong
+	case len(name) > schema.MaxKeyBytes:
+		return schema.ErrKeyTooLong
 	case existing != nil:
 		return rpctypes.ErrGRPCRoleAlreadyExist
 	}
@@ -63,7 +64,7 @@ func (a *authUpdate) addRole(name string) error {
 }
 
 // deleteRole also takes the role from its holders.
-func (a *authUpdate) deleteRole(name string) error {
+func (a *edit) deleteRole(name string) error {
 	if a.enabled && name == rootRole {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
@@ -72,7 +73,7 @@ func (a *authUpdate) deleteRole(name string) error {
 		return err
 	}
 	var holders []*user
-	err = scan(a.r, userBucket, span{}, func(_, stored []byte) (bool, error) {
+	err = schema.Scan(a.r, schema.UserBucket, schema.Span{}, func(_, stored []byte) (bool, error) {
 		if !bytes.Contains(stored, role.Name) {
 			return true, nil // much quicker than decoding every user
 		}
@@ -89,7 +90,7 @@ func (a *authUpdate) deleteRole(name string) error {
 		u.drop(name)
 		a.putUser(u)
 	}
-	a.batch.Delete(roleBucket, role.Name)
+	a.batch.Delete(schema.RoleBucket, role.Name)
 	a.changed = true
 	return nil
 }
@@ -99,11 +100,11 @@ func overRange(key, end []byte) func(*authpb.Permission) bool {
 }
 
 // grantPermission replaces any permission that the role has on the same range.
-func (a *authUpdate) grantPermission(name string, perm *authpb.Permission) error {
+func (a *edit) grantPermission(name string, perm *authpb.Permission) error {
 	if perm == nil {
 		return rpctypes.ErrGRPCPermissionNotGiven
 	}
-	if len(perm.Key) == 0 || spanOf(perm.Key, perm.RangeEnd).empty() {
+	if len(perm.Key) == 0 || schema.SpanOf(perm.Key, perm.RangeEnd).Empty() {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
 	role, err := requireRole(a.r, name)
@@ -127,7 +128,7 @@ func (a *authUpdate) grantPermission(name string, perm *authpb.Permission) error
 	return nil
 }
 
-func (a *authUpdate) revokePermission(req *pb.AuthRoleRevokePermissionRequest) error {
+func (a *edit) revokePermission(req *pb.AuthRoleRevokePermissionRequest) error {
 	role, err := requireRole(a.r, req.Role)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"strings"
@@ -18,14 +18,14 @@ type Rights struct {
 	// Lasting stands for the same caller in later states. It does not expire
 	// with a token, but ends when a change to the user would have ended the token.
 	Lasting Credential
-	caller  *principal
+	caller  *Principal
 }
 
-// RightsOf returns what a credential that has just passed a [Query] may do in r.
+// RightsOf returns what a credential that has just passed a query may do in r.
 // That query may have been answered by a peer, from a state with sessions that
 // r lacks. So of a token only the claim is checked here.
 func RightsOf(r backend.Reader, c Credential) (Rights, error) {
-	p, err := identifyBy(r, c, auth.claimantIn)
+	p, err := identifyBy(r, c, settings.claimantIn)
 	if err != nil {
 		return Rights{}, err
 	}
@@ -35,7 +35,7 @@ func RightsOf(r backend.Reader, c Credential) (Rights, error) {
 	return Rights{Lasting: c, caller: p}, nil
 }
 
-func (a auth) claimantIn(token string) (*principal, error) {
+func (a settings) claimantIn(token string) (*Principal, error) {
 	if strings.HasPrefix(token, sessionPrefix) {
 		_, token = splitSessionToken(token)
 	}
@@ -43,10 +43,10 @@ func (a auth) claimantIn(token string) (*principal, error) {
 }
 
 // MayRead authorises reading or watching a range in etcd's notation.
-func (r Rights) MayRead(key, end []byte) error { return r.caller.access(r.caller.read, key, end) }
+func (r Rights) MayRead(key, end []byte) error { return r.caller.MayRead(key, end) }
 
 // Sources yields the user and the roles that the rights come from. The caller
-// cannot lose the right to read until [Effects.Recheck] names one of these, or everybody.
+// cannot lose the right to read until [Apply] names one of these, or everybody.
 func (r Rights) Sources(yield func(Subject) bool) {
 	if r.caller == nil || r.caller.name == "" || !yield(Subject{Name: r.caller.name}) {
 		return

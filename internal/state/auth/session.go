@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"crypto/rand"
@@ -12,14 +12,12 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // SessionsSince is the cluster version that brought sessions.
 const SessionsSince compat.Version = 2
-
-// sessionBucket maps the log index of a login to its session.
-const sessionBucket backend.Bucket = 7
 
 const (
 	// A session's token is "2.INDEX.RANDOM.CLAIM".
@@ -69,14 +67,14 @@ func splitSessionToken(token string) (ref sessionRef, claim string) {
 func sessionKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
 
 func (s session) store(b *backend.Batch, index uint64) {
-	b.Put(sessionBucket, sessionKey(index), appendMillis(appendMillis(appendInt(s.digest[:], int64(s.cluster)), s.life), s.expires))
+	b.Put(schema.SessionBucket, sessionKey(index), appendMillis(appendMillis(schema.AppendInt(s.digest[:], int64(s.cluster)), s.life), s.expires))
 }
 
 func decodeSession(stored []byte) (s session, err error) {
-	d := decoder{rest: stored}
-	copy(s.digest[:], d.take(uint64(len(s.digest))))
-	if s.cluster, s.life, s.expires = d.uint(), d.millis(), d.millis(); d.bad {
-		return s, damaged("malformed session")
+	d := schema.Decoder{Rest: stored}
+	s.digest = takeDigest(&d)
+	if s.cluster, s.life, s.expires = d.Uint(), takeMillis(&d), takeMillis(&d); d.Bad {
+		return s, schema.Damaged("malformed session")
 	}
 	return s, nil
 }
@@ -87,7 +85,7 @@ func (s session) live(cluster uint64, now time.Duration) bool {
 
 // findSession returns the zero session, which is never live, for a wrong or unknown reference.
 func findSession(r backend.Reader, ref sessionRef) (session, error) {
-	stored, err := r.Get(sessionBucket, sessionKey(ref.index))
+	stored, err := r.Get(schema.SessionBucket, sessionKey(ref.index))
 	if stored == nil {
 		return session{}, err
 	}
@@ -100,12 +98,12 @@ func findSession(r backend.Reader, ref sessionRef) (session, error) {
 
 // A holder is a checked token. Its session may have been extended since, and is never shortened.
 type holder struct {
-	*principal
+	*Principal
 	session
 }
 
-func (a auth) sessionHolder(token string) (*principal, error) {
-	cluster, err := ClusterID(a.r)
+func (a settings) sessionHolder(token string) (*Principal, error) {
+	cluster, err := schema.ClusterID(a.r)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +113,7 @@ func (a auth) sessionHolder(token string) (*principal, error) {
 	}
 	h, found := holders.get(a.epoch, token)
 	if found && h.live(cluster, clock.now) {
-		return h.principal, nil
+		return h.Principal, nil
 	}
 	ref, claim := splitSessionToken(token)
 	if h.session, err = findSession(a.r, ref); err != nil {
@@ -124,84 +122,83 @@ func (a auth) sessionHolder(token string) (*principal, error) {
 	if !h.live(cluster, clock.now) {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	if h.principal, err = a.claimant(claim); err == nil {
+	if h.Principal, err = a.claimant(claim); err == nil {
 		holders.put(a.epoch, strings.Clone(token), h)
 	}
-	return h.principal, err
+	return h.Principal, err
 }
 
-// OpenSession encodes the login of the user in a claim. The session ends when it has gone
-// unextended for life. token makes the client's token, given the command's index.
-func OpenSession(now ClockReading, claim string, life time.Duration) (_ Command, token func(index uint64) string) {
+// NewSession encodes the login of the user in a claim, for [ApplyLogin]. The session ends when
+// it has gone unextended for life. token makes the client's token, given the login's log index.
+func NewSession(now ClockReading, claim string, life time.Duration) (login []byte, token func(index uint64) string) {
 	private := rand.Text() + "." + claim
 	digest := digestOf(private)
-	command := append(appendMillis(now.seal(kindOpenSession), life), digest[:]...)
-	return command, func(index uint64) string { return sessionPrefix + strconv.FormatUint(index, 10) + "." + private }
+	login = append(appendMillis(now.encode(), life), digest[:]...)
+	return login, func(index uint64) string { return sessionPrefix + strconv.FormatUint(index, 10) + "." + private }
 }
 
-// ExtendSessions encodes a tick of the token clock, and the use of any number of tokens.
-func ExtendSessions(now ClockReading, tokens []string) Command {
-	command := now.seal(kindExtendSessions)
+// NewReport encodes a tick of the token clock and the use of any number of tokens, for [ApplyReport].
+func NewReport(now ClockReading, tokens []string) []byte {
+	report := now.encode()
 	for _, token := range tokens {
 		ref, _ := splitSessionToken(token)
-		command = append(appendInt(command, int64(ref.index)), ref.digest[:]...)
+		report = append(schema.AppendInt(report, int64(ref.index)), ref.digest[:]...)
 	}
-	return command
+	return report
 }
 
-// A sessionUpdate is the application of either command.
+func takeDigest(d *schema.Decoder) (digest tokenDigest) {
+	copy(digest[:], d.Take(uint64(len(digest))))
+	return digest
+}
+
+// A sessionUpdate is the application of a login or a report.
 type sessionUpdate struct {
-	*update
+	batch   *backend.Batch
 	cluster uint64
 	clock   tokenClock
-	vote    time.Duration // of the command's member
+	vote    time.Duration // of the member that sent it
 }
 
-// VoteLead returns, from the result of either command, how far its member's vote is ahead of the token clock.
-func VoteLead(r Result) time.Duration {
-	if len(r.TTLs) == 0 {
-		return 0
+// ApplyLogin opens the session that [NewSession] encoded.
+func ApplyLogin(b *backend.Batch, voters []uint64, index uint64, login []byte) error {
+	d := schema.Decoder{Rest: login}
+	reading, life, digest := takeReading(&d), takeMillis(&d), takeDigest(&d)
+	if d.Bad {
+		return schema.ErrMalformed
 	}
-	return time.Duration(r.TTLs[0])
-}
-
-// keepSessions returns what [VoteLead] reads.
-func (u *update) keepSessions(e envelope) ([]int64, error) {
-	d := decoder{rest: e.body}
-	reading := d.clockReading()
-	var life time.Duration
-	var refs []sessionRef
-	for len(d.rest) > 0 {
-		ref := sessionRef{index: u.index}
-		if e.kind == kindOpenSession {
-			life = d.millis()
-		} else {
-			ref.index = d.uint()
-		}
-		copy(ref.digest[:], d.take(uint64(len(ref.digest))))
-		refs = append(refs, ref)
-	}
-	if d.bad || !e.credential.server || e.kind == kindOpenSession && len(refs) != 1 {
-		return nil, errMalformed
-	}
-	s, err := u.tick(reading)
+	u, err := tick(b, voters, reading)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lead := []int64{int64(max(s.vote-s.clock.now, 0))}
-	if e.kind == kindOpenSession {
-		session{refs[0].digest, s.cluster, life, s.clock.now + life}.store(u.batch, u.index)
-		return lead, s.sweep(sweptByLogin)
+	session{digest, u.cluster, life, u.clock.now + life}.store(b, index)
+	return u.sweep(sweptByLogin)
+}
+
+// ApplyReport applies what [NewReport] encoded, and returns how far its sender's vote is ahead of the token clock.
+func ApplyReport(b *backend.Batch, voters []uint64, report []byte) (lead time.Duration, _ error) {
+	d := schema.Decoder{Rest: report}
+	reading := takeReading(&d)
+	var refs []sessionRef
+	for len(d.Rest) > 0 {
+		refs = append(refs, sessionRef{d.Uint(), takeDigest(&d)})
 	}
-	if err := s.extend(refs); err != nil {
-		return nil, err
+	if d.Bad {
+		return 0, schema.ErrMalformed
 	}
-	return lead, s.sweep(sweptByTick)
+	u, err := tick(b, voters, reading)
+	if err != nil {
+		return 0, err
+	}
+	if err := u.extend(refs); err != nil {
+		return 0, err
+	}
+	return max(u.vote-u.clock.now, 0), u.sweep(sweptByTick)
 }
 
 func (u *sessionUpdate) extend(refs []sessionRef) error {
 	for _, ref := range refs {
-		s, err := findSession(u.r, ref)
+		s, err := findSession(u.batch, ref)
 		if err != nil {
 			return err
 		}
@@ -218,10 +215,10 @@ func (u *sessionUpdate) sweep(count int) error {
 	var dead []uint64
 	from := sessionKey(u.clock.sweepFrom)
 	u.clock.sweepFrom = 0
-	err := scan(u.r, sessionBucket, span{from: from}, func(key, stored []byte) (bool, error) {
+	err := schema.Scan(u.batch, schema.SessionBucket, schema.Span{From: from}, func(key, stored []byte) (bool, error) {
 		s, err := decodeSession(stored)
 		if err != nil || len(key) != len(from) {
-			return false, damaged("malformed session")
+			return false, schema.Damaged("malformed session")
 		}
 		index := binary.BigEndian.Uint64(key)
 		if !s.live(u.cluster, u.clock.now) {
@@ -233,7 +230,7 @@ func (u *sessionUpdate) sweep(count int) error {
 		return count > 0, nil
 	})
 	for _, index := range dead {
-		u.batch.Delete(sessionBucket, sessionKey(index))
+		u.batch.Delete(schema.SessionBucket, sessionKey(index))
 	}
 	u.clock.store(u.batch)
 	return err

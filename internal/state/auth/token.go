@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"crypto/hmac"
@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A claim is "1.EXPIRY.NAME.SIGNATURE": a version, Unix seconds, and two fields
@@ -28,7 +30,7 @@ const (
 	claimPrefix = "1."
 	noExpiry    = "0"
 	// maxTokenBytes fits the longest user name.
-	maxTokenBytes = 2 * MaxKeyBytes
+	maxTokenBytes = 2 * schema.MaxKeyBytes
 	// rejectedToken stands in for a token that has expired or is none of ours.
 	rejectedToken = "-"
 )
@@ -51,6 +53,12 @@ type Credential struct {
 // Server is the credential of the server's own requests. It passes every check,
 // and no client can present it.
 var Server = Credential{server: true}
+
+// Invalid passes only while authentication is off.
+var Invalid = Credential{Token: rejectedToken}
+
+// IsServer reports whether c is [Server].
+func (c Credential) IsServer() bool { return c.server }
 
 // Present makes the credential of a request that arrives now. This is the only
 // place where a bare claim's expiry is checked, since Apply has no wall clock. An
@@ -82,18 +90,18 @@ func splitClaim(claim string) (expiry, encodedName string, ok bool) {
 func signClaim(secret []byte, u *user, expiry string) string {
 	fields := claimPrefix + expiry + "." + tokenEncoding.EncodeToString(u.Name) + "."
 	mac := hmac.New(sha256.New, secret)
-	mac.Write(appendInt(appendBytes(appendBytes(nil, fields), u.Password), int64(u.passwordSet)))
+	mac.Write(schema.AppendInt(schema.AppendBytes(schema.AppendBytes(nil, fields), u.Password), int64(u.passwordSet)))
 	return fields + tokenEncoding.EncodeToString(mac.Sum(nil))
 }
 
 // sealOf digests all that ends a user's tokens when it changes.
-func (a auth) sealOf(u *user) string {
-	sum := sha256.Sum256(appendInt(appendBytes(appendBytes(nil, a.secret), u.Password), int64(u.passwordSet)))
+func (a settings) sealOf(u *user) string {
+	sum := sha256.Sum256(schema.AppendInt(schema.AppendBytes(schema.AppendBytes(nil, a.secret), u.Password), int64(u.passwordSet)))
 	return string(sum[:])
 }
 
 // bearer returns whom a token was issued to, if it is still valid.
-func (a auth) bearer(token string) (*principal, error) {
+func (a settings) bearer(token string) (*Principal, error) {
 	if strings.HasPrefix(token, sessionPrefix) {
 		return a.sessionHolder(token)
 	}
@@ -106,7 +114,7 @@ func (a auth) bearer(token string) (*principal, error) {
 }
 
 // claimant returns the user whom a claim names, if its signature is right.
-func (a auth) claimant(claim string) (*principal, error) {
+func (a settings) claimant(claim string) (*Principal, error) {
 	if p, found := claimants.get(a.epoch, claim); found {
 		return p, nil
 	}
@@ -128,7 +136,7 @@ func (a auth) claimant(claim string) (*principal, error) {
 	return p, err
 }
 
-// Login makes the request with which [Query] checks a password, and answers with an
+// Login makes the request with which a query checks a password, and answers with an
 // AuthenticateResponse whose token is a claim: see [NeedsSession]. That can take tens of
 // milliseconds of CPU. The view must be linearizable, or an old password could still work.
 // The expiry counts only at the first cluster version.
@@ -136,21 +144,22 @@ func Login(req *pb.AuthenticateRequest, expiry time.Time) proto.Message {
 	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
 }
 
-// NeedsSession reports whether a claim from [Login] is no token until [OpenSession] has made it one.
+// NeedsSession reports whether a claim from [Login] is no token until [NewSession] has made it one.
 func NeedsSession(claim string) bool {
 	expiry, _, _ := splitClaim(claim)
 	return expiry == noExpiry
 }
 
-func (k keyspace) authenticate(req *pb.InternalAuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	a, err := loadAuth(k.r)
+// Authenticate answers the request made by [Login].
+func Authenticate(r backend.Reader, req *pb.InternalAuthenticateRequest, header *pb.ResponseHeader) (*pb.AuthenticateResponse, error) {
+	a, err := loadSettings(r)
 	if err != nil {
 		return nil, err
 	}
 	if !a.enabled {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
-	u, err := findUser(k.r, req.Name)
+	u, err := findUser(r, req.Name)
 	switch {
 	case err != nil:
 		return nil, err
@@ -160,9 +169,9 @@ func (k keyspace) authenticate(req *pb.InternalAuthenticateRequest) (*pb.Authent
 		return nil, rpctypes.ErrGRPCAuthFailed
 	}
 	expiry := noExpiry
-	version, err := ClusterVersion(k.r)
+	version, err := schema.ClusterVersion(r)
 	if version == compat.First {
 		expiry = req.SimpleToken
 	}
-	return &pb.AuthenticateResponse{Header: k.header(), Token: signClaim(a.secret, u, expiry)}, err
+	return &pb.AuthenticateResponse{Header: header, Token: signClaim(a.secret, u, expiry)}, err
 }

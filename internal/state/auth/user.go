@@ -1,4 +1,4 @@
-package state
+package auth
 
 import (
 	"encoding/base64"
@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -27,21 +28,21 @@ func (u *user) drop(role string) {
 }
 
 func (u *user) store(b *backend.Batch) {
-	b.Put(userBucket, u.Name, appendMessage(appendInt(nil, int64(u.passwordSet)), u.User))
+	b.Put(schema.UserBucket, u.Name, appendMessage(schema.AppendInt(nil, int64(u.passwordSet)), u.User))
 }
 
 func decodeUser(stored []byte) (*user, error) {
-	d := decoder{rest: stored}
-	u := &user{User: &authpb.User{}, passwordSet: d.uint()}
-	if d.bad || proto.Unmarshal(d.rest, u.User) != nil {
-		return nil, damaged("malformed user")
+	d := schema.Decoder{Rest: stored}
+	u := &user{User: &authpb.User{}, passwordSet: d.Uint()}
+	if d.Bad || proto.Unmarshal(d.Rest, u.User) != nil {
+		return nil, schema.Damaged("malformed user")
 	}
 	return u, nil
 }
 
 // findUser returns nil for an unknown name.
 func findUser(r backend.Reader, name string) (*user, error) {
-	stored, err := r.Get(userBucket, []byte(name))
+	stored, err := r.Get(schema.UserBucket, []byte(name))
 	if stored == nil {
 		return nil, err
 	}
@@ -56,23 +57,23 @@ func requireUser(r backend.Reader, name string) (*user, error) {
 	return u, err
 }
 
-func (a *authUpdate) putUser(u *user) {
+func (a *edit) putUser(u *user) {
 	u.store(a.batch)
 	a.userChanged(u)
 }
 
-func (a *authUpdate) userChanged(u *user) {
+func (a *edit) userChanged(u *user) {
 	a.changed, a.recheck = true, append(a.recheck, Subject{Name: string(u.Name)})
 }
 
-func (a *authUpdate) addUser(req *pb.AuthUserAddRequest) error {
+func (a *edit) addUser(req *pb.AuthUserAddRequest) error {
 	switch existing, err := findUser(a.r, req.Name); {
 	case err != nil:
 		return err
 	case req.Name == "":
 		return rpctypes.ErrGRPCUserEmpty
-	case len(req.Name) > MaxKeyBytes:
-		return errKeyTooLong
+	case len(req.Name) > schema.MaxKeyBytes:
+		return schema.ErrKeyTooLong
 	case existing != nil:
 		return rpctypes.ErrGRPCUserAlreadyExist
 	}
@@ -80,7 +81,7 @@ func (a *authUpdate) addUser(req *pb.AuthUserAddRequest) error {
 	return a.setPassword(&user{User: &authpb.User{Name: []byte(req.Name), Options: options}}, req.HashedPassword)
 }
 
-func (a *authUpdate) changePassword(req *pb.AuthUserChangePasswordRequest) error {
+func (a *edit) changePassword(req *pb.AuthUserChangePasswordRequest) error {
 	u, err := requireUser(a.r, req.Name)
 	if err != nil {
 		return err
@@ -88,7 +89,7 @@ func (a *authUpdate) changePassword(req *pb.AuthUserChangePasswordRequest) error
 	return a.setPassword(u, req.HashedPassword)
 }
 
-func (a *authUpdate) setPassword(u *user, encodedHash string) error {
+func (a *edit) setPassword(u *user, encodedHash string) error {
 	if !u.Options.GetNoPassword() {
 		hash, err := base64.StdEncoding.DecodeString(encodedHash)
 		if err != nil {
@@ -101,7 +102,7 @@ func (a *authUpdate) setPassword(u *user, encodedHash string) error {
 	return nil
 }
 
-func (a *authUpdate) deleteUser(name string) error {
+func (a *edit) deleteUser(name string) error {
 	if a.enabled && name == rootUser {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
@@ -109,12 +110,12 @@ func (a *authUpdate) deleteUser(name string) error {
 	if err != nil {
 		return err
 	}
-	a.batch.Delete(userBucket, u.Name)
+	a.batch.Delete(schema.UserBucket, u.Name)
 	a.userChanged(u)
 	return nil
 }
 
-func (a *authUpdate) grantRole(name, role string) error {
+func (a *edit) grantRole(name, role string) error {
 	u, err := requireUser(a.r, name)
 	if err == nil && role != rootRole { // root can be granted without being added
 		_, err = requireRole(a.r, role)
@@ -129,7 +130,7 @@ func (a *authUpdate) grantRole(name, role string) error {
 	return nil
 }
 
-func (a *authUpdate) revokeRole(name, role string) error {
+func (a *edit) revokeRole(name, role string) error {
 	if a.enabled && name == rootUser && role == rootRole {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}

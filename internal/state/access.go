@@ -1,0 +1,84 @@
+package state
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A Credential is what a client presented: see [auth.Present].
+type Credential = auth.Credential
+
+// Server is the credential of the server's own requests.
+var Server = auth.Server
+
+// OpenSession encodes a login: see [auth.NewSession].
+func OpenSession(now auth.ClockReading, claim string, life time.Duration) (_ Command, token func(index uint64) string) {
+	login, token := auth.NewSession(now, claim, life)
+	return append(envelope{kind: kindOpenSession, credential: Server}.seal(len(login)), login...), token
+}
+
+// ExtendSessions encodes a report: see [auth.NewReport].
+func ExtendSessions(now auth.ClockReading, tokens []string) Command {
+	report := auth.NewReport(now, tokens)
+	return append(envelope{kind: kindExtendSessions, credential: Server}.seal(len(report)), report...)
+}
+
+// VoteLead returns, from the result of [ExtendSessions], how far its member's vote is ahead of the token clock.
+func VoteLead(r Result) time.Duration {
+	if len(r.TTLs) == 0 {
+		return 0
+	}
+	return time.Duration(r.TTLs[0])
+}
+
+// keepSessions applies either command, and returns what [VoteLead] reads.
+func (u *update) keepSessions(e envelope) ([]int64, error) {
+	voters, err := voterIDs(u.r)
+	switch {
+	case err != nil:
+		return nil, err
+	case !e.credential.IsServer():
+		return nil, schema.ErrMalformed
+	case e.kind == kindOpenSession:
+		return nil, auth.ApplyLogin(u.batch, voters, u.index, e.body)
+	}
+	lead, err := auth.ApplyReport(u.batch, voters, e.body)
+	return []int64{int64(lead)}, err
+}
+
+// ReadTokenTime reads the token clock for a member whose wall clock shows wall.
+func ReadTokenTime(r backend.Reader, member uint64, wall time.Time) (auth.TokenTime, error) {
+	voters, err := voterIDs(r)
+	if err != nil {
+		return auth.TokenTime{}, err
+	}
+	return auth.ReadTokenTime(r, voters, member, wall)
+}
+
+func voterIDs(r backend.Reader) (ids []uint64, _ error) {
+	members, err := Members(r)
+	for _, m := range members {
+		if !m.Learner {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids, err
+}
+
+func (u *update) performAuth(req proto.Message, e envelope) (proto.Message, error) {
+	changed, recheck, err := auth.Apply(u.batch, req, auth.Command{Kind: byte(e.kind), Secret: e.secret, Body: e.body})
+	if err != nil {
+		return nil, err
+	}
+	u.effects.AuthChanged, u.effects.Recheck = u.effects.AuthChanged || changed, append(u.effects.Recheck, recheck...)
+	// Each of these replies has only a header.
+	reply := e.kind.newReply().ProtoReflect()
+	header := reply.Mutable(reply.Descriptor().Fields().ByName("header")).Message()
+	proto.Merge(header.Interface(), u.header())
+	return reply.Interface(), nil
+}

@@ -1,0 +1,172 @@
+package auth
+
+import (
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A Principal is a caller with its rights worked out. It is immutable, and all
+// the tokens of one user share it.
+type Principal struct {
+	name        string // empty if no credential was given
+	exists      bool   // a certificate can name a user that does not
+	tolerated   bool   // and the first cluster version lets it do what any user may
+	root        bool
+	seal        string // see sealOf
+	roles       []string
+	read, write schema.SpanUnion
+}
+
+// A grant is the keys that one role may use. All the role's holders share it.
+type grant struct{ read, write schema.SpanSet }
+
+var (
+	unrestricted = &Principal{root: true}
+	anonymous    = &Principal{}
+
+	holders    epochCache[string, holder]     // by token
+	claimants  epochCache[string, *Principal] // by claim
+	principals epochCache[string, *Principal] // by user name
+	grants     epochCache[string, grant]      // by role name
+)
+
+// Identify returns the caller's rights in r. It fails for an invalid token.
+func Identify(r backend.Reader, c Credential) (*Principal, error) {
+	return identifyBy(r, c, settings.bearer)
+}
+
+func identifyBy(r backend.Reader, c Credential, checkToken func(settings, string) (*Principal, error)) (*Principal, error) {
+	if c.server {
+		return unrestricted, nil
+	}
+	a, err := loadSettings(r)
+	switch {
+	case err != nil:
+		return nil, err
+	case !a.enabled:
+		return unrestricted, nil
+	case c.Token != "":
+		return checkToken(a, c.Token)
+	case c.CommonName == "":
+		return anonymous, nil
+	}
+	p, err := a.principal(c.CommonName)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.seal != "" && c.seal != p.seal:
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	case p.exists:
+		return p, nil
+	}
+	version, err := schema.ClusterVersion(r)
+	return &Principal{name: p.name, tolerated: version == compat.First}, err
+}
+
+func (a settings) principal(name string) (*Principal, error) {
+	if p, found := principals.get(a.epoch, name); found {
+		return p, nil
+	}
+	u, err := findUser(a.r, name)
+	if err != nil {
+		return nil, err
+	}
+	p := &Principal{name: strings.Clone(name)}
+	if u != nil {
+		p.exists, p.root, p.seal, p.roles = true, u.has(rootRole), a.sealOf(u), u.Roles
+	}
+	for _, role := range p.roles {
+		g, err := a.grant(role)
+		if err != nil {
+			return nil, err
+		}
+		p.read, p.write = p.read.With(g.read), p.write.With(g.write)
+	}
+	principals.put(a.epoch, p.name, p)
+	return p, nil
+}
+
+func (a settings) grant(name string) (grant, error) {
+	g, found := grants.get(a.epoch, name)
+	if found {
+		return g, nil
+	}
+	role, err := findRole(a.r, name)
+	if err != nil {
+		return g, err
+	}
+	for _, perm := range role.GetKeyPermission() {
+		s := schema.SpanOf(perm.Key, perm.RangeEnd)
+		if allows(perm.PermType, authpb.Permission_READ) {
+			g.read.Add(s)
+		}
+		if allows(perm.PermType, authpb.Permission_WRITE) {
+			g.write.Add(s)
+		}
+	}
+	grants.put(a.epoch, name, g)
+	return g, nil
+}
+
+func allows(granted, wanted authpb.Permission_Type) bool {
+	return granted == wanted || granted == authpb.Permission_READWRITE
+}
+
+// Authenticated authorises what any user may do.
+func (p *Principal) Authenticated() error {
+	switch {
+	case p.root || p.exists || p.tolerated:
+		return nil
+	case p.name == "":
+		return rpctypes.ErrGRPCUserEmpty
+	}
+	return rpctypes.ErrGRPCPermissionDenied
+}
+
+// MayAdminister authorises what needs the root role.
+func (p *Principal) MayAdminister() error {
+	switch {
+	case p.root:
+		return nil
+	case p.name == "":
+		return rpctypes.ErrGRPCUserEmpty
+	case !p.exists:
+		return rpctypes.ErrGRPCUserNotFound
+	}
+	return rpctypes.ErrGRPCPermissionDenied
+}
+
+// MayRead authorises reading a range in etcd's notation.
+func (p *Principal) MayRead(key, end []byte) error { return p.access(p.read, key, end) }
+
+// MayWrite authorises writing a range in etcd's notation.
+func (p *Principal) MayWrite(key, end []byte) error { return p.access(p.write, key, end) }
+
+func (p *Principal) access(allowed schema.SpanUnion, key, end []byte) error {
+	if err := p.Authenticated(); err != nil || p.root || allowed.Covers(key, end) {
+		return err
+	}
+	return rpctypes.ErrGRPCPermissionDenied
+}
+
+// Readable returns a span around key that the caller's roles let it read, if there is one.
+func (p *Principal) Readable(key []byte) (schema.Span, bool) { return p.read.Find(key) }
+
+// Writable is Readable for writing.
+func (p *Principal) Writable(key []byte) (schema.Span, bool) { return p.write.Find(key) }
+
+// IsRoot reports whether the caller may do anything.
+func (p *Principal) IsRoot() bool { return p.root }
+
+// Is reports whether the caller has this name.
+func (p *Principal) Is(user string) bool { return p.name == user }
+
+// Holds reports whether the caller has this role.
+func (p *Principal) Holds(role string) bool { return slices.Contains(p.roles, role) }
