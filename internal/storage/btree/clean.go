@@ -241,15 +241,16 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	f := c.file
 	heap, place, last := c.lastExtent()
 	holes := f.space.freeBelow(last.Offset)
+	i := f.space.firstFit(int64(wholeBlocks(int(last.live()))))
+	fits := i >= 0 && f.space.holes[i].offset < last.Offset
 	if !c.shrinking {
-		if holes < max(f.length/8, leastHoles) || c.newestOldPin() != 0 || f.root.Commit <= c.lastMovable {
+		if !fits || holes < max(f.length/8, leastHoles) || c.newestOldPin() != 0 {
 			cut := f.length-f.space.end >= truncateStep/2
 			return Cleaning{More: cut, Commit: cut}, nil
 		}
 		c.startShrinking()
 	}
-	i := f.space.firstFit(int64(wholeBlocks(int(last.live()))))
-	if i >= 0 && f.space.holes[i].offset < last.Offset && holes >= f.length/256 && last.born <= c.lastMovable {
+	if fits && holes >= f.length/256 && last.born <= c.lastMovable {
 		c.stuck = 0
 		return Cleaning{More: true}, c.merge(heap, place, place+1)
 	}
