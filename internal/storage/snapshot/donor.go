@@ -66,7 +66,8 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 
-	first, err := readFrame(&watchedConn{conn: conn, patience: d.patience}, make([]byte, maxTextSize))
+	// The request follows the handshake, whose answer may have queued on a slow link.
+	first, err := readFrame(&watchedConn{conn: conn, patience: d.patience.on(conn, maxDoublings)}, make([]byte, maxTextSize))
 	if err != nil {
 		return fmt.Errorf("read a snapshot request: %w", err)
 	}
@@ -126,15 +127,19 @@ func (s *sender) answer(ctx context.Context) error {
 	if err != nil {
 		return s.refuse(err)
 	}
-	dismissed := make(chan bool, 1)
-	go func() { dismissed <- s.listen() }()
+	heard := make(chan error, 1)
+	go func() { heard <- s.listen() }()
 	if err = s.send(ctx, l, from); err != nil {
 		err = s.refuse(err)
 	}
-	if <-dismissed {
+	broken := <-heard
+	if broken == nil {
 		s.loans.end(l)
-	} else {
-		s.loans.park(l, s.patience.keepAfter(time.Since(l.began)))
+		return err
+	}
+	s.loans.park(l, s.patience.keepAfter(time.Since(l.began)))
+	if err != nil && errors.Is(broken, ErrStalled) {
+		return broken // which is why the connection was closed under the send
 	}
 	return err
 }
@@ -205,16 +210,18 @@ func (s *sender) reassure(ctx context.Context) (_ context.Context, stop func()) 
 }
 
 // listen hears the receiver, until that is silent or gone, and closes
-// the connection. It reports whether the receiver said that it wants no more.
-func (s *sender) listen() (dismissed bool) {
+// the connection. It returns nil if the receiver said that it wants no more.
+func (s *sender) listen() error {
 	defer s.conn.Close()
-	for s.conn.SetReadDeadline(time.Now().Add(s.patience.send)) == nil {
+	for {
+		if err := s.conn.SetReadDeadline(time.Now().Add(s.patience.send)); err != nil {
+			return err
+		}
 		if f, err := readFrame(s.conn, nil); err != nil || f.kind != waitFrame {
-			return err == nil
+			return stalledIfLate(err)
 		}
 		_ = s.conn.SetWriteDeadline(time.Now().Add(s.patience.send)) // the write in progress is getting through
 	}
-	return false
 }
 
 // refuse gives the reason to the receiver, if it listens, and returns it.

@@ -209,7 +209,7 @@ func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err 
 	var unwritten error
 	write := func(f frame) error {
 		unwritten = file.write(f)
-		t.update(func(p *Progress) { p.Received = file.offset })
+		t.update(func(p *Progress) { p.Phase, p.Received = PhaseReceiving, file.offset })
 		return unwritten
 	}
 	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
@@ -262,5 +262,6 @@ func (t *transfer) next() (frame, error) {
 			return f, fmt.Errorf("%w: the donor is alive but sends nothing", ErrStalled)
 		}
 		t.from.newWindow()
+		t.update(func(p *Progress) { p.Phase = PhaseWaiting })
 	}
 }
