@@ -89,6 +89,16 @@ Three replicas served 60,000 one-key reads a second, half of them serializable, 
 They used 50 to 57 µs of processor a request before the change (mean 54.3), and 49 to 59 µs after it (mean 55.6). Those runs cannot show a difference of that size.
 What was added to a serializable read is three atomic loads and one pin for each batch; to a linearizable one, a comparison of its key with `health`.
 
+## The checker
+
+It now holds serializable reads and watches from now to every reply and event of their replica, and each watch header to what was delivered. Under authentication,
+one new user after another gains a right and loses it, and reads and watches on every replica meanwhile.
+
+| `torture --secure` against | Installs | Uses and denials of a changing right | Went back | Wrong rights | Wrong watches |
+|---|---|---|---|---|---|
+| The first release: 45 s of network faults, pauses, kills and broken installs | 24 | 697 | 15 | 16 | 78 |
+| This code: three runs of 60 s, with disk faults too | 83 | 3,492 | 0 | 0 | 0 |
+
 ## Limits that follow the round trip
 
 The first version added the distance over 100 ms to each limit. `TestPromisesHoldWhileEveryLinkIsClogged` failed at once: with 400 ms between replicas, 26 reads were refused after about 520 ms.
