@@ -7,6 +7,7 @@ type Batch struct {
 	handle  *Handle
 	parent  *View
 	written int
+	spill   spill
 }
 
 // write is one Put or Delete of a batch.
@@ -28,6 +29,7 @@ func (h *Handle) Begin() *Batch {
 func (h *Handle) dropBatch() {
 	if h.batch != nil {
 		h.batch.parent.Release()
+		h.batch.spill.drop()
 		h.batch = nil
 		clear(h.writes)
 		h.writes = h.writes[:0]
@@ -70,8 +72,8 @@ func (b *Batch) SetMark(m Mark) { b.mark = m }
 // no I/O: the raft log makes writes durable until the flusher has stored them.
 func (b *Batch) Publish() {
 	h := b.handle
-	if h.batch != b {
-		panic("backend: Publish of a batch that a later Begin, Install or Close ended")
+	if h.batch != b || b.Spilled() {
+		panic("backend: Publish of a batch that has spilled, or that a later Begin, Install or Close ended")
 	}
 	defer h.dropBatch()
 	h.mu.Lock()

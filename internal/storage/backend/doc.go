@@ -14,7 +14,8 @@
 //     by the snapshot, or wholly after it, and in the new generation.
 //  3. A file has one writer, its flusher. Compaction and defragmentation are
 //     steps that the flusher takes on its own file, so they cannot reach
-//     another, and a swap cancels them without waiting.
+//     another, and a swap cancels them without waiting. For a batch that is too
+//     large for memory, the flusher stops and lends the file to the applier (spill.go).
 //  4. The Mark is committed in the same transaction as the data it describes.
 //  5. Generation numbers only grow. After a crash the highest is the state.
 //  6. Handle.mu is never held across I/O or a wait.

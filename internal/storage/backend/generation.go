@@ -32,6 +32,7 @@ type generation struct {
 	flushesBegun, flushesDone uint64
 	swept                     int64 // the floor that compaction has finished
 	queuedDefrag              *defragmentation
+	loan                      *loan // asked for by the applier, and not yet begun
 
 	// The flusher's own.
 	base         *base // the file's last commit
@@ -80,7 +81,9 @@ func (g *generation) run() {
 		if g.file.report(g.work(flush)) != nil {
 			break
 		}
-		flush = g.rest(time.Since(began))
+		worked := time.Since(began)
+		g.lend()
+		flush = g.rest(worked)
 	}
 	g.abandonDefragmentations()
 	<-g.life.Done()

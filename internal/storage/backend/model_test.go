@@ -51,9 +51,9 @@ func (m *modelRun) randomValue() []byte {
 	return bytes.Repeat([]byte{byte(m.rng.Uint32())}, size)
 }
 
-// write publishes a random batch. A flush may come while it is open.
+// write publishes a random batch. A flush may come while it is open, and it may spill.
 func (m *modelRun) write(r *replica) {
-	batch := r.Begin()
+	batch := r.BeginLarge(patient(m.t))
 	for range m.rng.IntN(200) {
 		b, key := m.rng.IntN(len(m.state)), m.randomKey()
 		switch m.rng.IntN(300) {
@@ -64,6 +64,8 @@ func (m *modelRun) write(r *replica) {
 				m.set(batch, b, key, nil)
 				return true
 			}))
+		case 21:
+			check(m.t, batch.Spill())
 		case 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20:
 			m.set(batch, b, key, nil)
 		default:
@@ -72,7 +74,7 @@ func (m *modelRun) write(r *replica) {
 	}
 	batch.SetMark(Mark{Index: batch.Mark().Index + 1})
 	m.compare(batch, m.state)
-	batch.Publish()
+	check(m.t, batch.Commit())
 }
 
 // set puts a value, whose weight is its length, or deletes a key.

@@ -63,6 +63,32 @@ func TestPowerCutAtEveryWriteAndSync(t *testing.T) {
 	})
 }
 
+// Drafts replace most of what the last commit holds, while no snapshot keeps that.
+func TestPowerCutAmongDraftsLeavesNoneOfThemOrAll(t *testing.T) {
+	eachSeed(t, func(f *fixture) {
+		var states []model
+		f.device.track()
+		for range 4 {
+			states = []model{f.model.clone()}
+			f.device.before = func(step vfs.Step, _ diskChange) error {
+				f.survivor(f.device.afterPowerCut(f.random), step, states...)
+				return nil
+			}
+			f.last.Release()
+			for range 5 {
+				f.churn(200, 300)
+				f.draft()
+			}
+			batch := f.batch()
+			states = append(states, f.model.clone())
+			var err error
+			f.last, err = f.file.Commit(batch)
+			f.must(err)
+			f.check()
+		}
+	})
+}
+
 // The process ends at a failed step, and the next one finds in memory what the disk never got.
 func TestFailureThenRestartThenPowerCut(t *testing.T) {
 	errDisk := errors.New("input/output error")

@@ -23,7 +23,7 @@
 //  3. Space is reused only when no open Snapshot reaches it, and a root without
 //     it is durable in both copies.
 //  4. Commit returns once both copies of the root are durable, so a later start
-//     cannot fall back past it.
+//     cannot fall back past it. A Draft writes no root, so a start never finds it.
 //  5. The file is read by system calls and never mapped. A slow disk holds up
 //     only the goroutine that asked.
 //

@@ -15,7 +15,8 @@ import (
 type File struct {
 	contents // of the commit that is being prepared
 	device   Device
-	root     root // of the last commit
+	root     root   // of the last commit, but with the number of any draft since
+	durable  uint64 // the number of the last commit
 	length   int64
 	written  int64
 	space    space
@@ -69,6 +70,7 @@ func Open(device Device, cache *Cache) (*File, *Snapshot, error) {
 	if f.length, err = device.Size(); err != nil {
 		return nil, nil, err
 	}
+	f.durable = f.root.Commit
 	manifest, err := readManifest(device, f.root, f.length)
 	if err != nil {
 		return nil, nil, err
@@ -108,30 +110,53 @@ func (f *File) numberExtent() uint64 {
 	return f.extents
 }
 
-// Commit durably stores a batch, and what the cleaner has done since the last
-// commit. The caller must release the result.
+// Commit durably stores a batch, together with the drafts and the cleaner's work
+// since the last commit. The caller must release the result.
 func (f *File) Commit(b *Batch) (*Snapshot, error) {
-	f.reclaim()
-	if err := f.changeRecords(b.Records); err != nil {
+	if err := f.change(b); err != nil {
 		return nil, err
 	}
-	if err := f.changeTrees(&b.Trees); err != nil {
-		return nil, err
-	}
-	f.label = b.Label
-	f.dropDeadExtents()
 	if err := f.writeRoot(); err != nil {
 		return nil, err
 	}
+	f.endChange()
+	if err := f.truncate(); err != nil {
+		return nil, err
+	}
+	return f.snapshot(), nil
+}
+
+// Draft writes a batch into extents that no root names, so that a commit can be
+// larger than memory. The result reads as a commit does, and the caller must release
+// it. A restart finds none of it until the next Commit, and then all of it.
+func (f *File) Draft(b *Batch) (*Snapshot, error) {
+	if err := f.change(b); err != nil {
+		return nil, err
+	}
+	f.root.Commit++
+	f.endChange()
+	return f.snapshot(), nil
+}
+
+func (f *File) change(b *Batch) error {
+	f.reclaim()
+	if err := f.changeRecords(b.Records); err != nil {
+		return err
+	}
+	if err := f.changeTrees(&b.Trees); err != nil {
+		return err
+	}
+	f.label = b.Label
+	f.dropDeadExtents()
+	return nil
+}
+
+func (f *File) endChange() {
 	for _, serial := range f.deadPages {
 		f.source().cache.drop(f.source().pageKey(serial))
 	}
 	f.deadPages = f.deadPages[:0]
 	f.cleaner.committed()
-	if err := f.truncate(); err != nil {
-		return nil, err
-	}
-	return f.snapshot(), nil
 }
 
 func (f *File) changeRecords(records []Record) error {
@@ -232,15 +257,19 @@ func (f *File) writeRoot() (err error) {
 	if err := writeRoots(f.device, next, 1, stepRoot, stepRootSync); err != nil {
 		return err
 	}
-	if f.root.Commit > 0 {
-		f.space.retired = append(f.space.retired, retiredRun{f.root.manifestRun(), f.root.Commit, next.Commit})
+	if f.durable > 0 {
+		f.space.retired = append(f.space.retired, retiredRun{f.root.manifestRun(), f.durable, next.Commit})
 	}
-	f.root = next
+	f.root, f.durable = next, next.Commit
 	return nil
 }
 
-// reclaim frees the space that has lost its last reader.
-func (f *File) reclaim() { f.space.reclaim(append(f.pins.list(), f.root.Commit)) }
+// reclaim frees the space that has lost its last reader. A restart is a reader of the last commit.
+func (f *File) reclaim() {
+	reached := append(f.pins.list(), f.durable, f.root.Commit)
+	slices.Sort(reached)
+	f.space.reclaim(reached)
+}
 
 // truncateStep is the most that one commit cuts off, since freeing many blocks at once delays other files' syncs.
 const truncateStep = 128 << 20

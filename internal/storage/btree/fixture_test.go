@@ -149,6 +149,15 @@ func (f *fixture) tryCommit() error {
 
 func (f *fixture) commit() { f.t.Helper(); f.must(f.tryCommit()) }
 
+// draft writes the waiting changes without a root. Only a commit may follow, or another draft.
+func (f *fixture) draft() {
+	f.t.Helper()
+	s, err := f.file.Draft(f.batch())
+	f.must(err)
+	defer s.Release()
+	f.must(f.model.compare(s, f.random))
+}
+
 // pin returns a snapshot of the present state, for the caller to release.
 func (f *fixture) pin() *Snapshot {
 	f.commit()

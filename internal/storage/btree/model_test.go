@@ -65,6 +65,11 @@ func TestFileAgreesWithItsModel(t *testing.T) {
 			case 8, 9:
 				f.commit()
 				f.check()
+			case 10, 11:
+				for range 1 + f.random.IntN(4) {
+					f.draft()
+					f.churn(4<<f.random.IntN(8), keys)
+				}
 			}
 			f.commit()
 			f.clean(f.random.IntN(4))
