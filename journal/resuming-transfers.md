@@ -43,3 +43,9 @@ took that for its own shutdown and dropped the pin.
 A run at 34 KiB/s, just above the least rate, then made 111 attempts in nine minutes and kept nothing. The rule that gives up an unfit donor went by whole
 pieces, each of which took 7.5 s. And the file held up the donor's reports, so it did seem unfit. That rule now applies only while the donor says "wait". The
 donor also allowed only 1.5 s for the request, which followed a handshake that had queued for longer.
+
+The same run then met one silence, resumed, and had 26.7 of 66 MB after 13 minutes with no further break. It was stopped there, so no real transfer has been run past
+30 minutes. That limit is tested with a pin of one second.
+
+The proxy's bursts at 20 KiB/s are 3.2 s apart, so `TestTricklingTransferIsAbandoned` now probably ends its first fetch by silence. The least rate itself is held by
+`TestReceiverGivesUpOnAStalledOrTricklingDonor`.
