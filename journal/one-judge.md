@@ -59,5 +59,6 @@ One benchmark run, at 0.3 of the rates and 300 MB, had no election and passed ev
 ## A read replica that reaches no voter
 
 A search began at the seeds and the voters, so a replica behind a firewall was lost with its seed. Remembering whom its own searches had met would go stale, since a
-settled replica does not search. So a beat names the read replicas that the sender and its ancestors feed, when that list has changed. A search that has reached no voter
+settled replica does not search. So a beat names the read replicas that the sender and its ancestors feed, as soon as that list grows. My first version waited for the next
+beat, and its test failed when the seed died within those 200 ms. A search that has reached no voter
 asks three of them. Asking all would crowd the top of the tree just when the voters are down. The list is not kept across a restart.

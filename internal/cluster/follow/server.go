@@ -206,6 +206,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		reply.NeedsFile = oldest
 	}
 	s.below = append(s.below, d)
+	s.others.announce()
 	return d, reply
 }
 
@@ -238,7 +239,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 	var introduced []string
 	for ctx.Err() == nil {
 		_, sameRoute := s.Routes.Get()
-		b := s.beat()
+		b, sameOthers := s.beat(), s.others.untilNews()
 		if others := s.introductions(); !slices.Equal(others, introduced) {
 			b.Others, introduced = others, others
 		}
@@ -250,7 +251,8 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 			return err
 		}
 		untilBeat, cancel := context.WithTimeout(ctx, beatInterval-time.Since(s.started)%beatInterval)
-		stop := context.AfterFunc(sameRoute, cancel) // news of a leader does not wait for a beat at every hop
+		stop := context.AfterFunc(sameRoute, cancel) // news does not wait for a beat at every hop
+		stopOthers := context.AfterFunc(sameOthers, cancel)
 		if sent == 0 {
 			select {
 			case sent = <-resume:
@@ -262,6 +264,7 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 			sent, err = s.sendEntries(conn, d, sent)
 		}
 		stop()
+		stopOthers()
 		cancel()
 		if err != nil {
 			return err
