@@ -67,7 +67,7 @@ func Serve(ctx context.Context, opts Options) error {
 	s := newServer(opts)
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: s.httpHandler(opts.HTTP), Check: s.check, MaxRequest: maxMessageBytes,
-		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Budget: int(memory.Budget(rpc.DefaultBudget)),
+		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(),
 		Burst: s.reads.Gather, OnLap: s.replica.NoteSocketDelay, Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
@@ -127,6 +127,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
 	registrar.Urgent(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
 	registrar.Urgent(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
+	registrar.Screen(pb.KV_Txn_FullMethodName, state.ScreenTxn)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
 	registrar.Vital(pb.Lease_LeaseKeepAlive_FullMethodName)
@@ -147,7 +148,7 @@ func query[R response](ctx context.Context, s *server, request proto.Message, co
 	if err := state.Validate(request); err != nil {
 		return none, err
 	}
-	reply, err := s.reads.Read(ctx, s.credential(ctx), request, consistency)
+	reply, err := s.reads.Read(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), request, consistency)
 	return signed[R](s, reply, err)
 }
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -21,6 +20,12 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 			return nil, err
 		}
 		request.Serializable = true // the file has just been found current
+	}
+	if len(request.RangeEnd) > 0 && state.InKeyOrder(request) {
+		if err := state.Validate(request); err != nil {
+			return nil, err
+		}
+		return nil, s.list(ctx, request, 0)
 	}
 	return query[*pb.RangeResponse](ctx, s.server, request, consistencyOf(request.Serializable))
 }
@@ -42,31 +47,4 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 
 func (s kvService) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
 	return write[*pb.CompactionResponse](ctx, s.server, request)
-}
-
-// RangeStream reads every chunk from one view, so neither compaction nor a swap can cut it short.
-func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	ctx := stream.Context()
-	send := func(chunk *pb.RangeResponse) error {
-		if chunk.Header != nil {
-			s.sign(chunk.Header)
-		}
-		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
-	}
-	view, err := s.reads.Pin(consistencyOf(request.Serializable))
-	behind := errors.Is(err, read.ErrBehind)
-	if err == nil {
-		defer view.Release()
-		err = s.streams.servePinned(ctx, view.Expired(), func() error {
-			return state.RangeStream(ctx, view, s.credential(ctx), request, send)
-		})
-	}
-	if !behind && (!request.Serializable || !read.Provisional(err)) {
-		return err
-	}
-	whole, err := s.Range(ctx, request) // nothing has been sent yet
-	if err != nil {
-		return err
-	}
-	return send(whole)
 }

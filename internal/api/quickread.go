@@ -9,11 +9,12 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// keyRead is a call as a [read.KeyRead].
+// keyRead is a call as a [read.KeyRead] that is [read.Divertible].
 type keyRead struct {
 	server  *server
 	call    *rpc.Stream
 	request pb.RangeRequest
+	found   int // the size that diverted it
 }
 
 // quickRead takes a Range of one key, without a goroutine.
@@ -38,7 +39,18 @@ func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 	k.call.Hold(signed[*pb.RangeResponse](k.server, reply, err))
 }
 
-func (k *keyRead) Deliver() { k.call.Deliver() }
+func (k *keyRead) Divert(found int) { k.found = found }
+
+func (k *keyRead) Deliver() {
+	if k.found == 0 {
+		k.call.Deliver()
+		return
+	}
+	go func() {
+		k.call.Hold(nil, k.server.list(k.call.Context(), &k.request, k.found))
+		k.call.Deliver()
+	}()
+}
 
 // readsOneKey reports whether a request that quickRead does not take is held to the same time limit.
 func readsOneKey(encoded []byte, request proto.Message) bool {

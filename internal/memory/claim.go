@@ -1,9 +1,6 @@
 package memory
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // A Claim is what one call holds of an account, for a reply that it is building.
 // One goroutine may use it at a time.
@@ -28,32 +25,50 @@ func (c *Claim) Oversize() bool { return c.oversize }
 // LargestClaim is the most that a claim can grow to.
 func LargestClaim() int64 { return max(Limit(), least) / 2 }
 
-// Grow raises the claim to that many bytes. It gives ErrShort if that takes longer than patience, or than ctx lasts.
-func (c *Claim) Grow(ctx context.Context, bytes int64, patience time.Duration) error {
-	p, more := c.account.pool, bytes-c.bytes
-	if more <= 0 {
-		return nil
+// Pool returns the pool that the claim draws on.
+func (c *Claim) Pool() *Pool { return c.account.pool }
+
+func (p *Pool) largestOrdinary() int64 { return p.size / 4 }
+
+// TryGrow raises the claim to that many bytes, if that needs no wait.
+func (c *Claim) TryGrow(bytes int64) bool {
+	switch p := c.Pool(); {
+	case bytes <= c.bytes:
+		return true
+	case c.oversize:
+	case bytes <= p.largestOrdinary():
+		if !c.account.tryWithin(bytes-c.bytes, p.bulkSize()) {
+			return false
+		}
+	default:
+		select {
+		case p.oversize <- struct{}{}:
+			c.account.Add(-c.bytes)
+			c.oversize = true
+		default:
+			return false
+		}
 	}
-	ordinary := bytes <= p.size/4
-	if c.oversize || ordinary && c.bytes > 0 && c.account.tryWithin(more, p.bulkSize()) {
-		c.bytes = bytes
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if ordinary && c.bytes == 0 {
+	c.bytes = bytes
+	return true
+}
+
+// Await empties the claim, and then waits until it can have that many bytes. Claims that
+// kept their bytes meanwhile could all wait for ever. It gives ErrShort if ctx ends first.
+func (c *Claim) Await(ctx context.Context, bytes int64) error {
+	c.Release()
+	p := c.Pool()
+	if bytes <= p.largestOrdinary() {
 		err := c.account.Wait(ctx, bytes)
 		if err == nil {
 			c.bytes = bytes
 		}
 		return err
 	}
-	// Claims that waited for the pool while holding part of it could all wait for ever.
 	p.oversizeWanted.Add(1)
 	defer p.oversizeWanted.Add(-1)
 	select {
 	case p.oversize <- struct{}{}:
-		c.account.Add(-c.bytes)
 		c.bytes, c.oversize = bytes, true
 		return nil
 	case <-ctx.Done():

@@ -77,7 +77,10 @@ func (a *Account) Add(n int64) {
 }
 
 // Affords reports whether Try would succeed.
-func (a *Account) Affords(n int64) bool { return fair(a.held.Load()+n, a.pool.size-a.pool.Used()-n) }
+func (a *Account) Affords(n int64) bool {
+	held := a.held.Load() + n
+	return held <= Allowance || fair(held, a.pool.size-a.pool.Used()-n) // most calls leave the shared count alone
+}
 
 func fair(held, free int64) bool { return held <= max(free, Allowance) }
 

@@ -86,15 +86,15 @@ func TestOneClaimAtATimeOutgrowsThePoolAndTakesNothingFromIt(t *testing.T) {
 		pool := NewPool(16 * mib)
 		first, second := pool.NewAccount().Claim(), pool.NewAccount().Claim()
 		for size := int64(mib); size <= 64*mib; size *= 2 {
-			if err := first.Grow(t.Context(), size, time.Second); err != nil {
-				t.Fatal(err)
+			if !first.TryGrow(size) {
+				t.Fatalf("a claim cannot grow to %d", size)
 			}
 		}
 		if !first.Oversize() || pool.Used() != 0 {
 			t.Errorf("oversize is %t, and %d bytes are used", first.Oversize(), pool.Used())
 		}
-		if err := second.Grow(t.Context(), 64*mib, time.Second); !errors.Is(err, ErrShort) {
-			t.Errorf("a second one got %v", err)
+		if second.TryGrow(64 * mib) {
+			t.Error("two are oversize")
 		}
 		go func() {
 			time.Sleep(time.Second / 2)
@@ -103,7 +103,7 @@ func TestOneClaimAtATimeOutgrowsThePoolAndTakesNothingFromIt(t *testing.T) {
 			}
 			first.Release()
 		}()
-		if err := second.Grow(t.Context(), 64*mib, time.Second); err != nil {
+		if err := second.Await(t.Context(), 64*mib); err != nil {
 			t.Error(err)
 		}
 	})

@@ -17,7 +17,6 @@ func newMetrics(r *Replica) metrics {
 	declare.GaugeFunc("etcd_server_has_leader", "1 while this replica knows of a leader.", func() float64 { return metric.Flag(r.HasLeader()) })
 	declare.GaugeFunc("etcd_server_proposals_applied_total", "The applied index.", func() float64 { return float64(r.store.Applier.Applied()) })
 	declare.GaugeFunc("swapline_log_first_index", "The oldest entry that this replica can send to a peer.", func() float64 { return float64(r.store.FirstIndex()) })
-	declare.GaugeFunc("swapline_client_memory_bytes", "Bytes of the memory budget that are held for clients.", func() float64 { return float64(r.memory.Used()) })
 
 	forwarded := declare.Counters("swapline_forwarded_requests_total", "Requests that this replica passed to another.", "kind")
 	declare.GaugeFunc("swapline_network_congested", "1 while most voters report that their read rounds are late.",

@@ -133,7 +133,7 @@ func (r *Replica) wire() error {
 	})
 	r.wireUpkeep()
 	r.reads = read.New(r.life, read.Options{
-		Store: r.store, Sound: r.sound, Network: r.network, Upstream: upstream{r}, Load: readLoad{r},
+		Store: r.store, Sound: r.sound, Network: r.network, Upstream: upstream{r}, Load: readLoad{r}, Memory: r.memory,
 		ReadReplica: len(c.Follow) > 0, ElectionTimeout: c.ElectionTimeout, Thrift: r.thrift(), Forwarded: r.metrics.forwardedReads, Metrics: c.Metrics,
 	})
 	r.watches = watch.NewHub(watch.Options{

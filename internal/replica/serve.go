@@ -23,6 +23,8 @@ func (r *Replica) servePeers() {
 	for method, handler := range map[peer.Method]callHandler{
 		peer.CallRead:          r.reads.ServeRead,
 		peer.CallReadKeys:      r.reads.ServeKeyReads,
+		peer.CallScan:          r.reads.ServeScan,
+		peer.CallEndScan:       r.reads.ServeEndScan,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallEvents:        r.serveExcerpt,

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
@@ -129,7 +130,7 @@ func TestRapidResetIsBoundedAndSparesStreams(t *testing.T) {
 func (f *fixture) awaitEviction() {
 	f.t.Helper()
 	waittest.Until(f.t, "stalled clients to be dropped", func() bool {
-		return testutil.ToFloat64(f.metrics.stalledConns) > 0 && !f.overBudget()
+		return testutil.ToFloat64(f.metrics.stalledConns) > 0 && !f.opts.Memory.Short()
 	})
 }
 
@@ -139,7 +140,7 @@ func TestClientsThatDoNotReadStayInsideTheBudget(t *testing.T) {
 			const clients, calls, replySize = 4, 200, 256 << 10 // 200 MiB
 			var replied atomic.Int32
 			reply := &testpb.SimpleResponse{Payload: carrying(replySize).Payload}
-			f := start(t, setup{Options: Options{Budget: smallBudget}, inline: func(call *Stream, _ []byte) bool {
+			f := start(t, setup{Options: Options{Memory: memory.NewPool(smallBudget)}, inline: func(call *Stream, _ []byte) bool {
 				answerWith(call)(reply, nil)
 				replied.Add(1)
 				return true
@@ -161,7 +162,7 @@ func TestClientsThatDoNotReadStayInsideTheBudget(t *testing.T) {
 
 func TestUnfinishedRequestsStayInsideTheBudget(t *testing.T) {
 	const size = 400 << 10
-	f := start(t, setup{Options: Options{Budget: smallBudget}})
+	f := start(t, setup{Options: Options{Memory: memory.NewPool(smallBudget)}})
 	unfinished := append(binary.BigEndian.AppendUint32([]byte{0}, size+1), make([]byte, size)...)
 	defer f.checkMemory(2 * smallBudget)()
 	c := f.raw()
@@ -171,8 +172,8 @@ func TestUnfinishedRequestsStayInsideTheBudget(t *testing.T) {
 			_ = c.framer.WriteData(id, false, piece)
 		}
 	}
-	if got := c.awaitStatus(); got != "14" {
-		t.Errorf("status %s, want Unavailable", got)
+	if got := c.awaitStatus(); got != "8" {
+		t.Errorf("status %s, want ResourceExhausted, which says that the call had no effect", got)
 	}
 }
 
@@ -183,7 +184,7 @@ func TestSlowReaderHoldsBackOnlyItsOwnStream(t *testing.T) {
 	client := f.client()
 	slow := must(client.FullDuplexCall(t.Context()))
 	_ = slow.Send(streamAsking(slices.Repeat([]int32{size}, messages)...))
-	waittest.Until(t, "a message to be queued", func() bool { return f.queued.Load() >= size/2 })
+	waittest.Until(t, "a message to be queued", func() bool { return f.opts.Memory.Used() >= size/2 })
 	must(client.UnaryCall(t.Context(), asking(size)))
 	check()
 	for range messages {

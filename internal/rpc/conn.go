@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // phase is where a connection is in its life. It only moves forward.
@@ -26,8 +28,9 @@ const (
 
 // conn is one HTTP/2 connection. Its methods need mu unless they say otherwise.
 type conn struct {
-	server *Server
-	tls    *tls.Conn // over sock, or nil
+	server  *Server
+	account *memory.Account
+	tls     *tls.Conn // over sock, or nil
 
 	mu         sync.Mutex
 	sock       socket
@@ -70,7 +73,7 @@ type conn struct {
 
 	// Memory.
 	streamBytes int  // the sum of the streams' charges
-	charged     int  // this connection's part of server.queued
+	charged     int  // this connection's queues, as its account has them
 	moved       int  // message bytes in and out since the last sweep
 	wasCharged  bool // at the last sweep
 }
@@ -78,8 +81,8 @@ type conn struct {
 func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 	now := time.Now()
 	c := &conn{
-		server: s,
-		sock:   socket{fd: fd, remote: remote, local: local},
+		server: s, account: s.opts.Memory.NewAccount(),
+		sock: socket{fd: fd, remote: remote, local: local},
 		// A new socket is writable, which earns it a first turn to send the
 		// settings and to read whatever TLS has already buffered.
 		awaited:    unix.EPOLLIN | unix.EPOLLOUT,
@@ -116,11 +119,15 @@ func (c *conn) unlock() {
 	if c.out != nil && !c.inTurn && !c.flushDue {
 		c.flushNowOrSoon()
 	}
+	c.settle()
+	c.mu.Unlock()
+}
+
+func (c *conn) settle() {
 	if queued := c.queued(); queued != c.charged {
-		c.server.queued.Add(int64(queued - c.charged))
+		c.account.Add(int64(queued - c.charged))
 		c.charged = queued
 	}
-	c.mu.Unlock()
 }
 
 func (c *conn) queued() int {
@@ -131,8 +138,10 @@ func (c *conn) queued() int {
 	return n
 }
 
-// strained reports whether the connection may queue nothing more for now.
-func (c *conn) strained() bool { return c.queued() > allowance && c.server.overBudget() }
+// affords reports whether the connection's share of the budget has room for that many more bytes.
+func (c *conn) affords(bytes int) bool {
+	return c.account.Affords(int64(c.queued() - c.charged + bytes))
+}
 
 // stalled reports whether the connection has sat on queued bytes for a whole sweep.
 func (c *conn) stalled() bool { return c.wasCharged && c.charged > 0 && c.moved < minProgress }

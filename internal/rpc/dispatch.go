@@ -24,6 +24,7 @@ type method struct {
 	line    *workers.Line // one each, so that no method's crowd holds up another's calls
 	vital   bool
 	urgent  func(request []byte) bool
+	screen  func(request []byte) error
 	refusal error
 	stats   *methodStats
 }
@@ -156,11 +157,7 @@ func (s *Stream) admit(requestSize int) bool {
 	unary := s.method != nil && !s.streaming()
 	if unary && c.parser.refusing == refuseAll || c.handlers >= maxConnStreams || !s.gauge().acquire() {
 		c.server.metrics.shed.Inc()
-		if unary {
-			s.end(s.method.refusal)
-		} else {
-			s.end(errOverloaded)
-		}
+		s.end(s.refusal())
 		return false
 	}
 	c.handlers++
@@ -169,7 +166,7 @@ func (s *Stream) admit(requestSize int) bool {
 	}
 	if requestSize > maxInlineRequest { // MaxCalls bounds the small ones
 		s.requestSize = requestSize
-		c.server.queued.Add(int64(requestSize))
+		c.account.Add(int64(requestSize))
 	}
 	s.admitted = true
 	s.recharge()
@@ -185,8 +182,9 @@ func (s *Stream) release() {
 		c.unary--
 	}
 	if s.requestSize > 0 {
-		c.server.queued.Add(-int64(s.requestSize))
+		c.account.Add(-int64(s.requestSize))
 	}
+	s.claim.Release()
 	s.admitted = false
 	s.recharge()
 }

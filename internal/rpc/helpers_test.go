@@ -91,6 +91,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func encode(message proto.Message) (*buffer, error) { return marshal(message, proto.Size(message)) }
+
 // newFixture makes a server without a listener. When the test ends it checks
 // that every limit has been given back.
 func newFixture(t testing.TB, with setup) *fixture {
@@ -124,7 +126,7 @@ func (f *fixture) idle() bool {
 			return false
 		}
 	}
-	return f.queued.Load() == 0 && f.conns.used.Load() == 0 && f.plainCalls.used.Load() == 0
+	return f.opts.Memory.Used() == 0 && f.conns.used.Load() == 0 && f.plainCalls.used.Load() == 0
 }
 
 func start(t testing.TB, with setup) *fixture {

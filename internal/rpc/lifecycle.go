@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // This file is a stream as the connection sees it. Everything here needs conn.mu.
@@ -25,12 +27,12 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		c.writeReset(block.stream, http2.ErrCodeProtocol)
 		return
 	}
-	if len(c.streams) >= maxConnStreams || c.strained() {
+	if len(c.streams) >= maxConnStreams || !c.affords(0) {
 		c.server.metrics.shed.Inc()
 		c.writeReset(block.stream, http2.ErrCodeRefusedStream)
 		return
 	}
-	s := &Stream{conn: c, id: block.stream, metadata: md, window: c.streamWindow, started: c.parser.now}
+	s := &Stream{conn: c, id: block.stream, metadata: md, window: c.streamWindow, started: c.parser.now, claim: c.account.Claim()}
 	s.changed.L = &c.mu
 	if md != c.metadata {
 		s.headerSize = md.size()
@@ -129,11 +131,19 @@ func (s *Stream) checkInput() error {
 		return errTooLarge(size, limit)
 	case s.plain == nil && !s.streaming() && len(s.input) > prefixSize+size:
 		return errNotOneMessage
-	case len(s.input) > allowance && s.conn.strained():
+	case len(s.input) > memory.Allowance && !s.conn.affords(0):
 		s.conn.server.metrics.shed.Inc()
-		return errOverloaded
+		return s.refusal()
 	}
 	return nil
+}
+
+// refusal returns the error for a call that is turned away for overload. That of a unary call says that it had no effect.
+func (s *Stream) refusal() error {
+	if s.method == nil || s.streaming() {
+		return errOverloaded
+	}
+	return s.method.refusal
 }
 
 // refillWindow lets the client send more, unless the handler has a message to
@@ -192,6 +202,9 @@ func (s *Stream) end(err error) {
 	if s.ended {
 		return
 	}
+	if err == nil && s.partsDue > 0 {
+		err = errWrongSize
+	}
 	s.outcome = statusOf(err)
 	s.stop()
 	if len(s.unsent) == 0 {
@@ -215,6 +228,7 @@ func (s *Stream) stop() {
 // onSent is called when the queued message has all been written.
 func (s *Stream) onSent() {
 	s.unsent, s.unsentSize = nil, 0
+	s.unsentClaim.Release()
 	s.recharge()
 	s.changed.Broadcast()
 	if s.ended {
@@ -260,6 +274,7 @@ func (s *Stream) drop() {
 		c.waiting = slices.DeleteFunc(c.waiting, func(other *Stream) bool { return other == s })
 	}
 	s.gone, s.inQueue, s.unsent = true, false, nil
+	s.unsentClaim.Release()
 	s.recharge()
 	if !s.ended {
 		s.outcome = cancelled

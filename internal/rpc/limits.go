@@ -43,10 +43,6 @@ const (
 
 // Memory.
 const (
-	// DefaultBudget is what Options.Budget is unless it is set.
-	DefaultBudget = 256 << 20
-	// allowance is what a connection may queue even when the budget is spent.
-	allowance = 16 << 10
 	// streamCost is charged for a stream that no handler has taken yet.
 	streamCost = 512
 	// writeSize is how much output is gathered for one write.
@@ -57,8 +53,11 @@ const (
 	turnSize = 256 << 10
 	// maxUnsent is the backlog at which we stop reading a client's requests.
 	maxUnsent = 256 << 10
+	// kernelBacklog is how much the kernel may hold that it has not begun to send. Left
+	// alone it takes megabytes for each slow client, which count against a container's memory.
+	kernelBacklog = 128 << 10
 	// minProgress is what a connection must move per sweep to keep its queues
-	// when half the budget is spent.
+	// while memory is short.
 	minProgress = 64 << 10
 	// spareDescriptors are kept from clients, for files and peers.
 	spareDescriptors = 1024
@@ -81,6 +80,7 @@ const (
 
 var (
 	errOverloaded   = status.Error(codes.Unavailable, "rpc: server is overloaded")
+	errReplyDropped = status.Error(codes.Unavailable, "rpc: the call was carried out, but the server has no memory for its reply")
 	errTooManyCalls = status.Error(codes.ResourceExhausted, "rpc: too many calls")
 	errStreamGone   = status.Error(codes.Canceled, "rpc: stream is closed")
 )

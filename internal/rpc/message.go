@@ -36,21 +36,33 @@ func asMessage(value any) (proto.Message, error) {
 	return message, nil
 }
 
-// encode returns a message with its prefix. Replies are never compressed,
-// which the protocol leaves to the sender.
-func encode(value any) (*buffer, error) {
+// encode returns a message with its prefix, having paid for a large one. Replies
+// are never compressed, which the protocol leaves to the sender.
+func (s *Stream) encode(value any) (*buffer, error) {
 	message, err := asMessage(value)
 	if err != nil {
 		return nil, err
 	}
-	b := newBuffer()
-	b.bytes, err = proto.MarshalOptions{}.MarshalAppend(append(b.bytes, 0, 0, 0, 0, 0), message)
-	if err != nil {
-		return nil, status.Errorf(codes.Internal, "rpc: cannot encode the reply: %v", err)
-	}
-	size := len(b.bytes) - prefixSize
+	size := proto.Size(message)
 	if size > math.MaxInt32 {
 		return nil, status.Errorf(codes.ResourceExhausted, "rpc: a reply of %d bytes is over the limit of 2 GiB", size)
+	}
+	if size > writeSize {
+		s.conn.mu.Lock()
+		err = s.payToQueue(prefixSize + size)
+		if s.conn.unlock(); err != nil {
+			return nil, err
+		}
+	}
+	return marshal(message, size)
+}
+
+// marshal needs the size that proto.Size has just returned.
+func marshal(message proto.Message, size int) (b *buffer, err error) {
+	b = newBuffer()
+	b.bytes, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(b.bytes, 0, 0, 0, 0, 0), message)
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "rpc: cannot encode the reply: %v", err)
 	}
 	binary.BigEndian.PutUint32(b.bytes[1:], uint32(size))
 	return b, nil
@@ -70,6 +82,9 @@ func (s *Stream) decode(input []byte, value any) error {
 		}
 	case flag != 0:
 		return status.Error(codes.Internal, "rpc: a message is marked as compressed, but the call names no compression")
+	}
+	if err := s.payForDecoding(payload, message.ProtoReflect().Descriptor()); err != nil {
+		return err
 	}
 	if err := proto.Unmarshal(payload, message); err != nil {
 		return status.Errorf(codes.Internal, "rpc: cannot decode the request: %v", err)

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,12 +25,9 @@ func newMetrics(s *Server) *metrics {
 	perMethod := func(name, help string, more ...string) *prometheus.CounterVec {
 		return declare.Counters(name, help, append(more, labels...)...)
 	}
-	level := func(name, help string, value *atomic.Int64) {
-		declare.GaugeFunc(name, help,
-			func() float64 { return float64(value.Load()) })
-	}
-	level("grpc_server_connections", "Open client connections.", &s.conns.used)
-	level("grpc_server_queued_bytes", "Bytes queued for and from clients.", &s.queued)
+	declare.GaugeFunc("grpc_server_connections", "Open client connections.", func() float64 { return float64(s.conns.used.Load()) })
+	declare.GaugeFunc("grpc_server_queued_bytes", "Bytes of the memory budget that are held for clients.",
+		func() float64 { return float64(s.opts.Memory.Used()) })
 	return &metrics{
 		started:      perMethod("grpc_server_started_total", "Calls started."),
 		handled:      perMethod("grpc_server_handled_total", "Calls ended, by status.", "grpc_code"),

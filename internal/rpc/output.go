@@ -96,24 +96,34 @@ func (s *Stream) writeData(data []byte) int {
 // write sends what it can of a message and queues the rest. It takes over b.
 // The stream must have nothing queued.
 func (s *Stream) write(b *buffer) {
-	c := s.conn
+	rest := s.writeSome(b.bytes)
+	if len(rest) > 0 && b.pooled() {
+		rest = bytes.Clone(rest)
+	}
+	s.queue(rest)
+	b.release()
+}
+
+// writeSome adds what it can of data to the next write, and returns the rest.
+func (s *Stream) writeSome(data []byte) []byte {
 	s.writeResponseHeaders()
-	data := b.bytes
-	for len(data) > 0 && s.window > 0 && len(c.waiting) == 0 && c.hasRoom() {
+	for c := s.conn; len(data) > 0 && s.window > 0 && len(c.waiting) == 0 && c.hasRoom(); {
 		data = data[s.writeData(data):]
 	}
-	if len(data) > 0 {
-		if b.pooled() {
-			data = bytes.Clone(data)
-		}
-		s.unsent, s.unsentSize = data, cap(data)
-		s.recharge()
-		s.joinQueue()
-		if !c.inTurn {
-			c.flush()
-		}
+	return data
+}
+
+// queue keeps data until it has been written.
+func (s *Stream) queue(data []byte) {
+	if len(data) == 0 {
+		return
 	}
-	b.release()
+	s.unsent, s.unsentSize = data, cap(data)
+	s.recharge()
+	s.joinQueue()
+	if !s.conn.inTurn {
+		s.conn.flush()
+	}
 }
 
 // growWindow changes what the stream may send. It reports false on overflow.

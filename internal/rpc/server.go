@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )
@@ -40,10 +41,9 @@ type Options struct {
 	Refusal error
 	// MaxConns bounds connections. The default stays below the descriptor limit.
 	MaxConns int
-	// Budget bounds the bytes queued for and from all clients. Past it, those
-	// who have bytes queued are refused more. Past half of it, those who have
-	// stopped moving them are disconnected. Default 256 MiB.
-	Budget int
+	// Memory is charged with each connection's requests and replies. One that is over its
+	// share is refused more. While memory is short, one that has stopped moving them is closed.
+	Memory *memory.Pool
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -62,7 +62,6 @@ type Server struct {
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge
-	queued            atomic.Int64 // bytes counted against the budget
 	received, sent    atomic.Uint64
 
 	mu        sync.Mutex // orders the start of a shutdown with additions to accepting
@@ -100,7 +99,7 @@ func NewServer(opts Options) (*Server, error) {
 func (o *Options) setDefaults() {
 	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
-	o.Budget = cmp.Or(o.Budget, DefaultBudget)
+	o.Memory = cmp.Or(o.Memory, memory.NewPool(memory.ClientBytes))
 	o.Refusal = cmp.Or(o.Refusal, errTooManyCalls)
 	if o.Burst == nil {
 		o.Burst = func(read func()) { read() }
@@ -164,8 +163,6 @@ func (s *Server) eachConn(visit func(*conn)) {
 	}
 }
 
-func (s *Server) overBudget() bool { return s.queued.Load() > int64(s.opts.Budget) }
-
 // sweepUntil runs every connection's timers from one ticker.
 func (s *Server) sweepUntil(ctx context.Context) {
 	for wait.Beat(ctx, sweepPeriod) {
@@ -188,10 +185,8 @@ func (s *Server) sweep(now time.Time) {
 		c.tick(now)
 	})
 	slices.SortFunc(stalled, func(a, b stalledConn) int { return b.queued - a.queued })
-	// Shedding keeps the total near the budget, so stopping there would let
-	// stalled clients keep all of it.
 	dropped := 0
-	for ; dropped < len(stalled) && s.queued.Load() > int64(s.opts.Budget/2); dropped++ {
+	for ; dropped < len(stalled) && s.opts.Memory.Short(); dropped++ {
 		c := stalled[dropped].conn
 		c.mu.Lock()
 		c.close()

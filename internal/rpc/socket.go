@@ -86,6 +86,9 @@ func detach(conn net.Conn) (int, error) {
 		return 0, err
 	}
 	conn.Close()
+	if dupErr == nil {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelBacklog) // which only TCP has
+	}
 	return fd, dupErr
 }
 

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // Stream is one call, unary or streaming. It implements grpc.ServerStream.
@@ -45,6 +47,8 @@ type Stream struct {
 
 	headerSize, requestSize, unsentSize int // for the budget
 	charge                              int
+	claim, unsentClaim                  memory.Claim // the second only if the unsent message is oversize
+	partsDue                            int          // bytes of the message that was begun
 
 	admitted    bool // a handler has it
 	parked      bool // and has no goroutine now
@@ -116,7 +120,7 @@ func (s *Stream) Deliver() {
 func (s *Stream) reply(reply any, err error, hold bool) {
 	var b *buffer
 	if err == nil {
-		b, err = encode(reply)
+		b, err = s.encode(reply)
 	}
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
@@ -139,7 +143,7 @@ func (s *Stream) End(err error) {
 
 // SendMsg sends a message, first waiting until the one before it has left.
 func (s *Stream) SendMsg(message any) error {
-	b, err := encode(message)
+	b, err := s.encode(message)
 	if err != nil {
 		s.End(err)
 		return err
@@ -150,29 +154,49 @@ func (s *Stream) SendMsg(message any) error {
 func (s *Stream) awaitAndSend(b *buffer) error {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
-	for len(s.unsent) > 0 && !s.ended {
-		s.changed.Wait()
-	}
+	s.awaitSent()
 	return s.send(b)
 }
 
 // send needs conn.mu, and takes over b.
 func (s *Stream) send(b *buffer) error {
 	c := s.conn
-	if !s.ended && c.strained() && (len(b.bytes) > s.window || !c.hasRoom() || len(b.bytes) > writeSize) {
-		c.server.metrics.shed.Inc()
-		s.end(errOverloaded)
+	if size := len(b.bytes); !s.ended && (size > s.window || !c.hasRoom()) {
+		if err := s.payToQueue(size); err != nil {
+			s.end(err)
+		}
 	}
 	if s.ended {
 		b.release()
 		return s.endError()
 	}
+	s.countSent(len(b.bytes) - prefixSize)
+	s.write(b)
+	s.settleClaim()
+	return nil
+}
+
+// payToQueue returns an error if the connection may not queue a message. It needs conn.mu. A stream's
+// next message is refused only for what the connection holds already.
+func (s *Stream) payToQueue(size int) (err error) {
+	c := s.conn
+	switch unary := s.method != nil && !s.streaming(); {
+	case unary && !s.claim.TryGrow(int64(size)) && !c.affords(size):
+		err = errReplyDropped
+	case !unary && c.queued() > memory.Allowance && !c.affords(0):
+		err = errOverloaded
+	default:
+		return nil
+	}
+	c.server.metrics.shed.Inc()
+	return err
+}
+
+func (s *Stream) countSent(size int) {
 	if s.method != nil {
 		s.method.stats.sent.Add(1)
-		c.server.sent.Add(uint64(len(b.bytes) - prefixSize))
+		s.conn.server.sent.Add(uint64(size))
 	}
-	s.write(b)
-	return nil
 }
 
 func (s *Stream) endError() error {

@@ -135,7 +135,8 @@ func TestPermissions(t *testing.T) {
 	wantError(t, n.queryError(alice, &pb.LeaseKeepAliveRequest{ID: own}), nil)
 	wantError(t, n.queryError(alice, &pb.LeaseKeepAliveRequest{ID: mixed}), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, MayRead(v, alice, []byte("a"), []byte{0}), rpctypes.ErrGRPCPermissionDenied)
-	wantError(t, RangeStream(t.Context(), v, alice, keys("a", "d"), nil), rpctypes.ErrGRPCPermissionDenied)
+	_, denial := new(Querier).Scan(t.Context(), v, alice, keys("a", "d"), Cursor{}, Room{})
+	wantError(t, denial, rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, n.queryError(n.login("root"), &pb.HashRequest{}), nil)
 	expect(alice, allowed, nil)
 }

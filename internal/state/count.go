@@ -72,7 +72,7 @@ func (q *query) count(rest schema.Span, revision int64) (int64, error) {
 	if counter, ok := q.r.(backend.Counter); ok && revision == q.revision && !rest.Empty() {
 		return counter.Count(schema.IndexBucket, rest.From, rest.To)
 	}
-	if q.budget == nil {
+	if q.lists == nil {
 		return q.countEach(rest, revision, nil)
 	}
 	cluster, err := ClusterID(q.r)
@@ -80,7 +80,7 @@ func (q *query) count(rest schema.Span, revision int64) (int64, error) {
 		return 0, err
 	}
 	id := listID{cluster, revision, string(rest.To)}
-	known := q.budget.lists.recall(id)
+	known := q.lists.recall(id)
 	if known == nil {
 		return q.countAndRemember(id, rest)
 	}
@@ -104,7 +104,7 @@ func (q *query) countAndRemember(id listID, rest schema.Span) (int64, error) {
 		for i := range milestones {
 			milestones[i].left += total
 		}
-		q.budget.lists.remember(list{id, milestones})
+		q.lists.remember(list{id, milestones})
 	}
 	return total, err
 }

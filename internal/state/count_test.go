@@ -22,17 +22,17 @@ func (r scanCounter) Scan(b backend.Bucket, from, to []byte, visit func(key, val
 	})
 }
 
-func (n *node) page(t *testing.T, budget *Budget, req *pb.RangeRequest) (count int64, visited int) {
+func (n *node) page(t *testing.T, querier *Querier, req *pb.RangeRequest) (count int64, visited int) {
 	v := n.Pin()
 	defer v.Release()
-	reply, err := budget.Query(t.Context(), scanCounter{v, &visited}, Server, req)
+	reply, err := querier.Query(t.Context(), scanCounter{v, &visited}, Server, req)
 	n.check(err)
 	return reply.(*pb.RangeResponse).Count, visited
 }
 
 func TestPagesCountExactlyWhateverIsRemembered(t *testing.T) {
 	const total = 6 * milestoneSpacing
-	n, budget, random := newNode(t), NewBudget(), rand.New(rand.NewPCG(1, 2))
+	n, querier, random := newNode(t), new(Querier), rand.New(rand.NewPCG(1, 2))
 	n.fill(total, func(i int) *pb.PutRequest { return put(numbered(i), "v") })
 	revisions := []int64{0}
 	for range 12 {
@@ -44,7 +44,7 @@ func TestPagesCountExactlyWhateverIsRemembered(t *testing.T) {
 			req.Revision, req.CountOnly = revisions[random.IntN(len(revisions))], true
 			want := n.get(req).Count
 			req.CountOnly, req.Limit = false, 1+random.Int64N(20)
-			got, _ := n.page(t, budget, req)
+			got, _ := n.page(t, querier, req)
 			same(t, "count of "+req.String(), got, want)
 		}
 	}
@@ -52,12 +52,12 @@ func TestPagesCountExactlyWhateverIsRemembered(t *testing.T) {
 
 func TestPagedListIsCountedOnce(t *testing.T) {
 	const total, limit = 10 * milestoneSpacing, 100
-	n, budget := newNode(t), NewBudget()
+	n, querier := newNode(t), new(Querier)
 	n.fill(total, func(i int) *pb.PutRequest { return put(numbered(i), "v") })
 	for first := 0; first < total; first += limit {
 		req := keys(numbered(first), "l")
 		req.Limit = limit
-		count, visited := n.page(t, budget, req)
+		count, visited := n.page(t, querier, req)
 		same(t, "count", count, int64(total-first))
 		if first > 0 && visited > limit+milestoneSpacing+2 {
 			t.Fatalf("the page from key %d read %d entries", first, visited)
@@ -66,7 +66,7 @@ func TestPagedListIsCountedOnce(t *testing.T) {
 }
 
 func TestCountsOfAnotherClusterAreNotReused(t *testing.T) {
-	budget, req := NewBudget(), keys("k", "l")
+	querier, req := new(Querier), keys("k", "l")
 	req.Limit = 1
 	for cluster := range 2 {
 		n := newNode(t)
@@ -75,7 +75,7 @@ func TestCountsOfAnotherClusterAreNotReused(t *testing.T) {
 		batch.Publish()
 		n.fill(2*milestoneSpacing, func(i int) *pb.PutRequest { return put(numbered(i), "v") })
 		n.do(del(numbered(2*milestoneSpacing-1-cluster), "l"))
-		count, _ := n.page(t, budget, req)
+		count, _ := n.page(t, querier, req)
 		same(t, "count", count, int64(2*milestoneSpacing-1-cluster))
 	}
 }

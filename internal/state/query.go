@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -34,9 +35,9 @@ type query struct {
 	ctx        context.Context
 	steps      int
 	replyBytes int
-	replyLimit int     // zero means maxReplyBytes
-	budget     *Budget // nil if the request need not share
-	hasTurn    bool
+	replyLimit int           // zero means maxReplyBytes
+	lists      *listMemory   // nil if nothing is remembered between requests
+	claim      *memory.Claim // nil if the reply is not for a client
 }
 
 // Query answers a read from r alone, after authorising it against r.
@@ -49,7 +50,7 @@ func Query(ctx context.Context, r backend.Reader, c Credential, req proto.Messag
 	return runQuery(ctx, r, c, req, nil)
 }
 
-func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Message, budget *Budget) (proto.Message, error) {
+func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Message, lists *listMemory) (proto.Message, error) {
 	if err := validateShape(req); err != nil {
 		return nil, err
 	}
@@ -63,12 +64,8 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 	if one, ok := req.(*pb.RangeRequest); ok && len(one.RangeEnd) == 0 {
 		return orNil(k.rangeOne(one))
 	}
-	q := query{keyspace: k, ctx: ctx, budget: budget}
-	reply, err := orNil(q.answer(req))
-	if q.hasTurn {
-		budget.handOver(ctx, int64(q.replyBytes))
-	}
-	return reply, err
+	q := query{keyspace: k, ctx: ctx, lists: lists, claim: memory.ClaimOf(ctx)}
+	return orNil(q.answer(req))
 }
 
 // mayQuery returns why the caller may not make a query, if it may not.

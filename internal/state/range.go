@@ -3,21 +3,15 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/state/schema"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (
-	// streamChunkBytes is the size at which a RangeStream chunk is sent.
-	streamChunkBytes = 1 << 20
 	// sortSlack is how many losing candidates a sorted, limited range holds
 	// before it drops them, so that its memory follows the limit.
 	sortSlack      = 4096
@@ -43,8 +37,8 @@ func hasFilters(req *pb.RangeRequest) bool {
 	return req.MinModRevision|req.MaxModRevision|req.MinCreateRevision|req.MaxCreateRevision != 0
 }
 
-// inKeyOrder reports whether a range is returned in the order in which it is scanned.
-func inKeyOrder(req *pb.RangeRequest) bool {
+// InKeyOrder reports whether a range is returned in the order in which it is scanned.
+func InKeyOrder(req *pb.RangeRequest) bool {
 	return req.SortTarget == pb.RangeRequest_KEY && req.SortOrder != pb.RangeRequest_DESCEND
 }
 
@@ -79,7 +73,7 @@ func (s *selection) keep(v *version) {
 // full reports whether no later key can change the result.
 func (s *selection) full() bool {
 	req := s.req
-	return req.Limit > 0 && int64(len(s.versions)) > req.Limit && inKeyOrder(req)
+	return req.Limit > 0 && int64(len(s.versions)) > req.Limit && InKeyOrder(req)
 }
 
 // settle sorts the selection and cuts it to the limit.
@@ -113,7 +107,7 @@ func (q *query) consider(s *selection, v *version) error {
 	}
 	s.keep(v)
 	crowded := int64(len(s.versions)-sortSlack)/2 > s.req.Limit || s.bytes > 2*s.settled+sortSlackBytes
-	if s.req.Limit > 0 && crowded && !inKeyOrder(s.req) {
+	if s.req.Limit > 0 && crowded && !InKeyOrder(s.req) {
 		s.settle()
 	}
 	return q.hold(len(s.versions)*keyValueOverhead + s.bytes)
@@ -183,82 +177,6 @@ func keyValues(versions []*version) []*mvccpb.KeyValue {
 		kvs[i] = &block[i]
 	}
 	return kvs
-}
-
-// RangeStream sends a range of any size in chunks of about a megabyte, all from
-// r. Only the last chunk has the header, the count and the more flag.
-func RangeStream(ctx context.Context, r backend.Reader, c Credential, req *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
-	if err := validateStream(req); err != nil {
-		return err
-	}
-	if err := MayRead(r, c, req.Key, req.RangeEnd); err != nil {
-		return err
-	}
-	s := stream{query: query{ctx: ctx, keyspace: keyspaceOf(r)}, req: req, rest: schema.SpanOf(req.Key, req.RangeEnd)}
-	revision, err := s.resolve(req.Revision)
-	if err != nil {
-		return err
-	}
-	for last := false; !last; {
-		chunk, err := s.nextChunk(revision)
-		if err != nil {
-			return err
-		}
-		last = chunk.Header != nil
-		if err := send(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func validateStream(req *pb.RangeRequest) error {
-	switch err := validateRange(req); {
-	case err != nil:
-		return err
-	case !inKeyOrder(req):
-		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
-	case hasFilters(req):
-		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
-	}
-	return nil
-}
-
-type stream struct {
-	query
-	req   *pb.RangeRequest
-	rest  schema.Span
-	count int64
-}
-
-func (s *stream) nextChunk(revision int64) (*pb.RangeResponse, error) {
-	var chunk selection
-	limited := func() bool { return s.req.Limit > 0 && s.count > s.req.Limit }
-	last := true
-	s.replyBytes = 0
-	err := s.eachLive(s.rest, revision, func(v *version) (bool, error) {
-		if s.replyBytes >= streamChunkBytes {
-			s.rest.From, last = v.key, false
-			return false, nil
-		}
-		if s.req.CountOnly || s.req.Limit > 0 && s.count == s.req.Limit {
-			more, err := s.query.count(schema.Span{From: v.key, To: s.rest.To}, revision)
-			s.count += more
-			return false, err
-		}
-		s.count++
-		err := s.prepare(s.req, v)
-		chunk.keep(v)
-		return true, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	reply := &pb.RangeResponse{Kvs: keyValues(chunk.versions)}
-	if last {
-		reply.Header, reply.Count, reply.More = s.header(), s.count, limited() && !s.req.CountOnly
-	}
-	return reply, nil
 }
 
 // Bounds returns a range in etcd's notation as [from, to). A nil to means no end.

@@ -140,24 +140,10 @@ func TestLongRanges(t *testing.T) {
 	v := n.Pin()
 	defer v.Release()
 
-	t.Run("a stream adds up to the range", func(t *testing.T) {
-		for _, req := range []*pb.RangeRequest{{}, {Limit: 5000}, {Limit: count}, {KeysOnly: true}, {CountOnly: true, Limit: 1}, {Revision: 9000}} {
-			req.Key, req.RangeEnd = []byte("k"), []byte("l")
-			merged := &pb.RangeResponse{}
-			n.check(RangeStream(t.Context(), v, Server, req, func(chunk *pb.RangeResponse) error {
-				if merged.Header != nil || proto.Size(chunk) > streamChunkBytes {
-					t.Error("a chunk is too large, or follows the header")
-				}
-				proto.Merge(merged, chunk)
-				return nil
-			}))
-			same(t, "equal", proto.Equal(merged, n.get(req)), true)
-		}
-	})
 	t.Run("a stream refuses what it cannot do", func(t *testing.T) {
 		for _, req := range []*pb.RangeRequest{{SortTarget: pb.RangeRequest_MOD}, {SortOrder: pb.RangeRequest_DESCEND}, {MinModRevision: 1}} {
 			req.Key = []byte("k")
-			same(t, "code", status.Code(RangeStream(t.Context(), v, Server, req, nil)), codes.Unimplemented)
+			same(t, "code", status.Code(ValidateStream(req)), codes.Unimplemented)
 		}
 	})
 	t.Run("a limit keeps the best of all keys", func(t *testing.T) {

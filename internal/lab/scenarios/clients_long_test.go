@@ -19,25 +19,13 @@ import (
 
 	"github.com/prometheus/procfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
-
-// ownConn has fixed, small windows, so that a stream which is not read soon blocks the server.
-func (s *stage) ownConn(n *node) *grpc.ClientConn {
-	s.t.Helper()
-	conn, err := grpc.NewClient(strings.TrimPrefix(n.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)))
-	s.must(err)
-	s.t.Cleanup(func() { _ = conn.Close() })
-	return conn
-}
 
 func (s *stage) anonymousMemory(n *node) uint64 {
 	s.t.Helper()
@@ -46,14 +34,6 @@ func (s *stage) anonymousMemory(n *node) uint64 {
 	status, err := process.NewStatus()
 	s.must(err)
 	return status.RssAnon
-}
-
-func (s *stage) compact(n *node) int64 {
-	s.t.Helper()
-	revision := s.put(n, "compacted", "")
-	_, err := pb.NewKVClient(n.Conn()).Compact(s.within(patience), &pb.CompactionRequest{Revision: revision, Physical: true})
-	s.must(err)
-	return revision
 }
 
 // The live data stays at 32 MiB while 4.5 GiB is written over it. Pages that a

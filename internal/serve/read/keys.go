@@ -151,7 +151,7 @@ func (k *keyReads) answerFromMemory() (onDisk bool) {
 	k.answerEach(func(view *backend.View, scratch *state.KeyReply, read KeyRead) bool {
 		c, request := read.Request()
 		reply, err := scratch.Query(view.InMemory(), c, request)
-		if err != nil {
+		if err != nil || len(reply.Kvs) > 0 && len(reply.Kvs[0].Value) > largestKeyRead {
 			onDisk = onDisk || errors.Is(err, backend.ErrOnDisk)
 			return false
 		}
@@ -166,6 +166,9 @@ func (k *keyReads) answerFromFile(deadline time.Time) {
 	k.answerEach(func(view *backend.View, scratch *state.KeyReply, read KeyRead) bool {
 		if time.Until(deadline) <= 0 && k.reader.file.cold() {
 			return false
+		}
+		if divert(view, read) {
+			return true
 		}
 		c, request := read.Request()
 		reply, err := scratch.Query(view, c, request)

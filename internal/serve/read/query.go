@@ -7,10 +7,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -80,7 +82,7 @@ func (q *query) lookUp(ctx context.Context, _ time.Time) {
 func (r *Reader) query(ctx context.Context, c state.Credential, req proto.Message) state.Result {
 	view := r.file.pin()
 	defer view.Release()
-	reply, err := r.budget.Query(ctx, view, c, req)
+	reply, err := r.querier.Query(ctx, view, c, req)
 	return state.Result{Index: view.Mark().Index, Reply: reply, Err: err}
 }
 
@@ -95,9 +97,17 @@ func (q *query) offer(ctx context.Context, helper peer.Address, index uint64) {
 	if err != nil {
 		return
 	}
-	if result, ok := q.reader.accept(reply, index); ok {
+	if !q.small() && !hasRoomFor(ctx, reply) {
+		q.refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if result, ok := q.reader.accept(reply, index); ok {
 		q.answer(result)
 	}
+}
+
+// hasRoomFor charges a client with a helper's whole reply, which is about to be decoded and encoded again.
+func hasRoomFor(ctx context.Context, reply []byte) bool {
+	claim, size := memory.ClaimOf(ctx), 3*int64(len(reply))
+	return claim == nil || size <= memory.Allowance || claim.TryGrow(size)
 }
 
 // accept decodes what a helper answered at or above index, and makes it part of the present.

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //
-//  1. A read pins one view and reads nothing else.
+//  1. A read pins one view and reads nothing else. A scan reads one revision.
 //  2. A linearizable read is decided at or above a read index that was asked for after it arrived.
 //  3. Every other call is decided at or above the replica's present: all that it has
 //     shown any client. While the file is older, such a call is made linearizable.
@@ -22,9 +22,10 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -77,6 +78,8 @@ type Options struct {
 	Network  *peer.Network
 	Upstream Upstream
 	Load     Load
+	// Memory is charged with the replies to peers.
+	Memory *memory.Pool
 	// ReadReplica is set if the replica's only helper is its upstream.
 	ReadReplica     bool
 	ElectionTimeout time.Duration
@@ -99,8 +102,12 @@ type Reader struct {
 
 	rounds *batch.Batcher[waiter]
 	// local gathers serializable reads of one key, which need no round.
-	local     *batch.Batcher[KeyRead]
-	budget    *state.Budget
+	local   *batch.Batcher[KeyRead]
+	querier state.Querier
+	memory  *memory.Pool
+	pins    pins
+	// copying has an element for each large value that is being read.
+	copying   chan struct{}
 	coldReads coldReads
 	// congestedAt is when a round last found the network congested, if one has.
 	congestedAt atomic.Pointer[time.Time]
@@ -119,7 +126,7 @@ func New(life context.Context, o Options) *Reader {
 	r := &Reader{
 		life: life, file: file{store: o.Store, sound: o.Sound},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
-		budget:     state.NewBudget(),
+		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		forwarded:  o.Forwarded,
@@ -139,21 +146,5 @@ func (r *Reader) Gather(burst func()) {
 func (r *Reader) Drain() {
 	r.local.Wait() // first, since its reads may go on to a round
 	r.rounds.Wait()
-}
-
-// Pin returns a view that is new enough, or ErrBehind if only another replica has one.
-func (r *Reader) Pin(consistency Consistency) (*backend.View, error) {
-	if consistency == Serializable {
-		if !r.holdsPresent() {
-			return nil, ErrBehind
-		}
-		return r.file.pin(), nil
-	}
-	switch round := r.AwaitRound(batch.Prompt); {
-	case round.Err != nil:
-		return nil, round.Err
-	case !round.Here:
-		return nil, ErrBehind
-	}
-	return r.file.pin(), nil
+	r.pins.close()
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -28,7 +29,19 @@ func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.encode(ctx, r.query(ctx, c, req))
+	claim, settle := r.claimForPeer(ctx)
+	defer settle()
+	return r.encode(ctx, r.query(memory.WithClaim(ctx, claim), c, req))
+}
+
+// claimForPeer returns the claim for a reply to a peer. Once settle has been called, it ends when the reply has been sent.
+func (r *Reader) claimForPeer(call context.Context) (_ *memory.Claim, settle func()) {
+	claim := r.memory.NewAccount().Claim()
+	return &claim, func() {
+		if claim.Bytes() > 0 {
+			context.AfterFunc(call, claim.Release)
+		}
+	}
 }
 
 // ServeKeyReads is ServeRead for a list of one-key reads. It answers at least the first.

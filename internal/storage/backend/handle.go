@@ -49,8 +49,9 @@ type limits struct {
 	// pinTime is how long a superseded commit stays readable: enough to send
 	// 8 GB at 5 MB/s.
 	pinTime time.Duration
-	// crowdedPinTime replaces it for views while over maxPinned commits are pinned.
+	// crowdedPinTime replaces it for the views that take old commits over pinnedMemory.
 	crowdedPinTime time.Duration
+	pinnedMemory   int64
 	// pinnedBytes is how much of a file all old pins may hold, or its own length if
 	// that is more.
 	pinnedBytes int64
@@ -71,6 +72,7 @@ var defaultLimits = limits{
 	sweepBytes:     16 << 20,
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,
+	pinnedMemory:   128 << 20,
 	pinnedBytes:    2 << 30,
 	scrubBytes:     scrubStep,
 	scrubEvery:     4 * time.Second,

@@ -1,11 +1,14 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/storage/btree"
 )
 
@@ -13,9 +16,8 @@ import (
 // long. A new one may succeed.
 var ErrPinExpired = errors.New("the read took too long: the state that it began on has been dropped")
 
-// maxPinned is how many commits stalled scans may keep for long. The views of
-// each hold megabytes of overlay.
-const maxPinned = 16
+// fileBytesPerIndexByte gives about the memory of a commit's list of extents.
+const fileBytesPerIndexByte = 16 << 10
 
 // A base is one commit of a file, whose extents are not reused while it is
 // pinned. All views of that commit share it.
@@ -27,6 +29,8 @@ type base struct {
 	usage    btree.Usage
 	number   uint64 // counts the file's commits
 	refs     atomic.Int64
+	// overlaid counts its views that have overlays. They share most of those, so they hold about what the largest does.
+	overlaid, largestOverlay atomic.Int64
 
 	// A base that was superseded but stays pinned makes the file grow, or keeps
 	// a retired file on disk. Past a limit it expires.
@@ -55,6 +59,25 @@ func (b *base) release() {
 	b.file.pinned.Done()
 }
 
+// noteView counts a view in or out. Only under Handle.mu does one with overlays come in.
+func (b *base) noteView(overlayBytes, change int64) {
+	if overlayBytes > 0 {
+		b.overlaid.Add(change)
+	}
+	if overlayBytes > b.largestOverlay.Load() {
+		b.largestOverlay.Store(overlayBytes)
+	}
+}
+
+// memory returns about how much the pins of b keep from being freed.
+func (b *base) memory() int64 {
+	bytes := b.usage.File / fileBytesPerIndexByte
+	if b.overlaid.Load() > 0 {
+		bytes += b.largestOverlay.Load()
+	}
+	return bytes
+}
+
 func (b *base) expire() {
 	b.expired.Store(true)
 	b.end()
@@ -80,15 +103,15 @@ func (f *file) limitPins(newest *base, l limits) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	oldest := newest
+	var viewed []*base
 	for b := range f.bases {
 		if b == newest {
 			continue
 		}
 		if b.timeout == nil {
 			b.timeout, b.superseded = time.AfterFunc(l.pinTime, func() { b.expireIfIdle(l.pinTime) }), time.Now()
-		}
-		if len(f.bases) > maxPinned && time.Since(b.superseded) >= l.crowdedPinTime && b.checkpoints.Load() == 0 {
-			b.expire()
+		} else if !b.expired.Load() && b.checkpoints.Load() == 0 { // and the published view has left it
+			viewed = append(viewed, b)
 		}
 		if oldest != nil && b.number < oldest.number {
 			oldest = b
@@ -96,6 +119,24 @@ func (f *file) limitPins(newest *base, l limits) {
 	}
 	if oldest != newest && newest.usage.Pinned > max(l.pinnedBytes, oldest.usage.File) {
 		oldest.expire()
+	}
+	limitMemory(viewed, l)
+}
+
+// limitMemory expires the dearest of the old bases until the rest fit. A scan sheds
+// its overlays within seconds, so these are views that could not: see View.Flushed.
+func limitMemory(bases []*base, l limits) {
+	costs, excess := make(map[*base]int64, len(bases)), -memory.Budget(l.pinnedMemory)
+	for _, b := range bases {
+		costs[b] = b.memory()
+		excess += costs[b]
+	}
+	slices.SortFunc(bases, func(a, b *base) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), cmp.Compare(a.number, b.number)) })
+	for _, b := range bases {
+		if excess > 0 && time.Since(b.superseded) >= l.crowdedPinTime {
+			b.expire()
+		}
+		excess -= costs[b]
 	}
 }
 

@@ -87,21 +87,42 @@ func TestApplierNeverExpires(t *testing.T) {
 	r.expect(200)
 }
 
-func TestCrowdOfStalledScansExpiresAndACheckpointDoesNot(t *testing.T) {
-	r := newReplica(t, func(l *limits) { l.crowdedPinTime = 0 })
+func TestViewsThatHoldTooMuchMemoryExpireAndNoOthers(t *testing.T) {
+	const scans, entries = 40, 100
+	r := newReplica(t, func(l *limits) { l.crowdedPinTime, l.pinnedMemory, l.flushEvery = 0, 512<<10, time.Hour })
 	r.applyTo(10)
 	c, err := r.Checkpoint(patient(t))
 	check(t, err)
 	defer c.Release()
-	var scans []*View
-	for i := range uint64(maxPinned) {
-		r.applyTo(11 + i)
+	var overlaid, flushed []*View
+	for range scans {
+		r.applyTo(r.mark().Index + entries)
+		v := r.Pin()
+		defer v.Release()
+		overlaid = append(overlaid, v)
 		r.flush()
-		scans = append(scans, r.Pin())
-		defer scans[i].Release()
 	}
-	expectError(t, "the oldest scan", stateError(scans[0]), ErrPinExpired)
-	check(t, stateError(scans[maxPinned-1]))
+	var held int64
+	for _, v := range overlaid[1 : scans-1] { // but those beside the checkpoint, and on the commit just replaced
+		if stateError(v) == nil {
+			held += v.overlayBytes()
+		}
+	}
+	if held == 0 || held > r.limits.pinnedMemory {
+		t.Errorf("the views that are left hold %d bytes", held)
+	}
+	for range scans {
+		r.applyTo(r.mark().Index + entries)
+		v := r.Pin()
+		r.flush()
+		light := v.Flushed()
+		v.Release()
+		defer light.Release()
+		flushed = append(flushed, light)
+	}
+	for _, v := range flushed {
+		check(t, stateError(v))
+	}
 	_, err = c.WriteTo(io.Discard)
 	check(t, err)
 }

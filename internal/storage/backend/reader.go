@@ -28,6 +28,8 @@ type Counter interface {
 	Reader
 	// Count returns how many entries in [from, to) have a weight; see Batch.PutWeighted.
 	Count(b Bucket, from, to []byte) (int64, error)
+	// ScanWeights is Scan with each entry's weight.
+	ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error
 }
 
 // layers is the Counter behind views, batches and sweeps: two overlays on one
@@ -86,7 +88,12 @@ func (l *layers) Count(b Bucket, from, to []byte) (int64, error) {
 }
 
 // Scan implements Reader.
-func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) (err error) {
+func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) error {
+	return l.ScanWeights(b, from, to, func(key, value []byte, _ uint32) bool { return visit(key, value) })
+}
+
+// ScanWeights implements Counter.
+func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) (err error) {
 	if l.expired() {
 		return ErrPinExpired
 	}
@@ -99,15 +106,15 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 	}
 	if b == Records {
 		key := make([]byte, 0, RecordKeySize)
-		err = l.base.snapshot.ScanRecords(recordID(from), func(id btree.ID, value []byte) bool { return m.reach(appendRecordKey(key, id), value) })
+		err = l.base.snapshot.ScanRecords(recordID(from), func(id btree.ID, value []byte) bool { return m.reach(appendRecordKey(key, id), value, 0) })
 	} else {
-		err = l.base.snapshot.Scan(int(b), from, to, m.reach)
+		err = l.base.snapshot.ScanWeights(int(b), from, to, m.reach)
 	}
 	if err != nil {
 		return l.base.file.report(err)
 	}
 	if !m.done {
-		m.reach(nil, nil)
+		m.reach(nil, nil, 0)
 	}
 	return m.err
 }
@@ -119,7 +126,7 @@ type merger struct {
 	*layers
 	bucket               Bucket
 	to                   []byte
-	visit                func(key, value []byte) bool
+	visit                func(key, value []byte, weight uint32) bool
 	nextUpper, nextLower change
 	turn                 cores.Turn
 	done                 bool
@@ -128,13 +135,13 @@ type merger struct {
 
 // reach visits the changes up to a stored entry, and then that unless it is hidden.
 // A nil key is after all changes. It reports whether the scan goes on.
-func (m *merger) reach(key, value []byte) bool {
+func (m *merger) reach(key, value []byte, weight uint32) bool {
 	for {
 		if m.turn.Step(); m.expired() {
 			m.err = ErrPinExpired
 		}
-		c := earlier(earlier(m.nextUpper, m.nextLower), change{key: key, value: value})
-		m.done = m.err != nil || c.key == nil || m.to != nil && bytes.Compare(c.key, m.to) >= 0 || c.value != nil && !m.visit(c.key, c.value)
+		c := earlier(earlier(m.nextUpper, m.nextLower), change{key: key, value: value, weight: weight})
+		m.done = m.err != nil || c.key == nil || m.to != nil && bytes.Compare(c.key, m.to) >= 0 || c.value != nil && !m.visit(c.key, c.value, c.weight)
 		if m.done {
 			return false
 		}

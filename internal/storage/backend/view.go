@@ -18,6 +18,7 @@ type View struct {
 func newView(g *generation, l layers) *View {
 	l.mortal = true
 	l.base.retain()
+	l.base.noteView(l.overlayBytes(), 1)
 	v := &View{layers: l, generation: g}
 	v.pins.Store(1)
 	return v
@@ -43,6 +44,7 @@ func (v *View) Retain() { v.pins.Add(1) }
 func (v *View) Release() {
 	switch pins := v.pins.Add(-1); {
 	case pins == 0:
+		v.base.noteView(v.overlayBytes(), -1)
 		v.base.release()
 	case pins < 0:
 		panic("backend: a view was released twice")

@@ -153,6 +153,11 @@ func (s *Snapshot) totalsBefore(t tree, key []byte) (totals Totals, err error) {
 
 // Scan visits a tree's keys in [from, to) in order, until visit returns false. A nil to means no end.
 func (s *Snapshot) Scan(tree int, from, to []byte, visit func(key, value []byte) bool) error {
+	return s.ScanWeights(tree, from, to, func(key, value []byte, _ uint32) bool { return visit(key, value) })
+}
+
+// ScanWeights is Scan with each entry's weight.
+func (s *Snapshot) ScanWeights(tree int, from, to []byte, visit func(key, value []byte, weight uint32) bool) error {
 	t := s.trees[tree]
 	if t.top.page.serial == 0 {
 		return nil
@@ -165,7 +170,7 @@ func (s *Snapshot) Scan(tree int, from, to []byte, visit func(key, value []byte)
 type scanner struct {
 	*contents
 	from, to []byte
-	visit    func(key, value []byte) bool
+	visit    func(key, value []byte, weight uint32) bool
 	done     bool
 	keys     []byte // room for the keys that are put together from prefix and suffix
 
@@ -233,8 +238,8 @@ func (s *scanner) emitBuffered() {
 func (s *scanner) emit(key, encodedCell []byte) {
 	if s.to != nil && bytes.Compare(key, s.to) >= 0 {
 		s.done = true
-	} else if value := decodeCell(encodedCell).value; value != nil {
-		s.done = !s.visit(key, value)
+	} else if c := decodeCell(encodedCell); c.value != nil {
+		s.done = !s.visit(key, c.value, c.weight)
 	}
 }
 

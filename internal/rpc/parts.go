@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/memory"
+)
+
+// oversizeToken is what an oversize message counts for on its connection: enough to be noticed if it stalls.
+const oversizeToken = 1 << 20
+
+var errWrongSize = status.Error(codes.Internal, "rpc: the parts of a message do not add up to its size")
+
+// Claim is for a handler to pay for a large reply before it builds it. Sending
+// the reply takes the claim over, and then is never refused for memory.
+// Only the goroutine that sends may use it.
+func (s *Stream) Claim() *memory.Claim { return &s.claim }
+
+// BeginMessage starts a message of that size with head, which should be short. The rest must
+// follow through SendPart. A unary handler then calls End, and what it returns is dropped.
+func (s *Stream) BeginMessage(size int, head []byte) error {
+	b := newBuffer()
+	b.bytes = append(binary.BigEndian.AppendUint32(append(b.bytes, 0), uint32(size)), head...)
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	if s.awaitSent(); s.ended {
+		b.release()
+		return s.endError()
+	}
+	s.partsDue = size - len(head)
+	s.countSent(size)
+	s.write(b)
+	return nil
+}
+
+// SendPart sends more of the message that was begun, and waits until it has
+// left. The stream may keep part only after an error.
+func (s *Stream) SendPart(part []byte) error {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	if s.awaitSent(); len(part) > s.partsDue {
+		s.end(errWrongSize)
+	}
+	if s.ended {
+		return s.endError()
+	}
+	s.partsDue -= len(part)
+	s.queue(s.writeSome(part))
+	s.settleClaim()
+	s.conn.settle() // waiting lets go of the lock without that
+	if s.awaitSent(); s.ended {
+		return s.endError()
+	}
+	return nil
+}
+
+// awaitSent needs conn.mu.
+func (s *Stream) awaitSent() {
+	for len(s.unsent) > 0 && !s.ended {
+		s.changed.Wait()
+	}
+}
+
+// settleClaim follows the queueing of a message that the claim paid for. Its
+// connection's account has the unsent bytes from then on. It needs conn.mu.
+func (s *Stream) settleClaim() {
+	if s.claim.Oversize() && len(s.unsent) > 0 {
+		s.unsentClaim, s.unsentSize = s.claim.Move(), oversizeToken
+		s.recharge()
+	} else if s.claim.Bytes() > 0 {
+		s.conn.settle()
+		s.claim.Release()
+	}
+}

@@ -1,0 +1,58 @@
+package rpc
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// messageCost is about what a decoded message takes beyond its bytes, with the pointers to it.
+	messageCost = 192
+	// weighedDepth is how far into nested messages weighing goes. Below it, any two bytes may be a message.
+	weighedDepth = 64
+)
+
+// Screen has check see each large request to a registered unary method before it is
+// decoded, and refuse it by returning an error.
+func (s *Server) Screen(fullMethod string, check func(request []byte) error) {
+	s.unaryMethod(fullMethod).screen = check
+}
+
+// payForDecoding charges the connection with a large request's decoded form, until the call is over.
+func (s *Stream) payForDecoding(request []byte, shape protoreflect.MessageDescriptor) error {
+	if len(request) <= maxInlineRequest || s.streaming() {
+		return nil
+	}
+	if screen := s.method.screen; screen != nil {
+		if err := screen(request); err != nil {
+			return err
+		}
+	}
+	size := len(request) + messageCost*countMessages(request, shape, weighedDepth)
+	if !s.conn.account.Try(int64(size)) {
+		s.conn.server.metrics.shed.Inc()
+		return s.method.refusal
+	}
+	s.requestSize += size // which is the handler's goroutine's until release
+	return nil
+}
+
+// countMessages returns how many messages are inside an encoded one, or more.
+func countMessages(encoded []byte, shape protoreflect.MessageDescriptor, depth int) (n int) {
+	if depth == 0 {
+		return len(encoded) / 2
+	}
+	for fields := shape.Fields(); len(encoded) > 0; {
+		number, form, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			break // and so will the decoder
+		}
+		if field := fields.ByNumber(number); form == protowire.BytesType && field != nil && field.Message() != nil {
+			_, _, tag := protowire.ConsumeTag(encoded)
+			inner, _ := protowire.ConsumeBytes(encoded[tag:])
+			n += 1 + countMessages(inner, field.Message(), depth-1)
+		}
+		encoded = encoded[size:]
+	}
+	return n
+}

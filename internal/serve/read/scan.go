@@ -1,0 +1,215 @@
+package read
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A piece of a scan is smaller when memory is short, and larger when one value needs it.
+const leastPiece, usualPiece = 32 << 10, 256 << 10
+
+// largestKeyRead is the most bytes of key and value that a Divertible is answered with.
+const largestKeyRead = 120 << 10
+
+// A Divertible is a KeyRead that can become a Scan if its value is large. It then
+// waits for memory, and holds up no other read.
+type Divertible interface {
+	// Divert takes the place of Answer, and gives the Scan's Found.
+	Divert(found int)
+}
+
+// divert reports whether a read has been diverted.
+func divert(view *backend.View, read KeyRead) bool {
+	_, request := read.Request()
+	divertible, ok := read.(Divertible)
+	if !ok || request.KeysOnly || request.CountOnly {
+		return false
+	}
+	found, _ := state.NewestBytes(view, request.Key) // the read itself reports an error
+	if found > largestKeyRead {
+		divertible.Divert(found)
+	}
+	return found > largestKeyRead
+}
+
+// A Scan is a range in key order, of any size. It is read a piece at a time, as its client takes them.
+type Scan struct {
+	Credential  state.Credential
+	Request     *pb.RangeRequest
+	Consistency Consistency
+	// Found is the size of a key and value that were diverted. The file is then known to be new enough.
+	Found int
+	// Measure has the first piece tell the size of the rest.
+	Measure bool
+	// Claim is charged with each piece before it is read.
+	Claim *memory.Claim
+}
+
+// Scan sends all pieces from one revision, be they from this replica's file or a peer's.
+// If that peer fails, another goes on from the same key. Each piece is only
+// lent to send, which returns once it has left, or with an error.
+func (r *Reader) Scan(ctx context.Context, request Scan, send func(state.Piece) error) error {
+	s := &scan{Scan: request, reader: r, id: rand.Uint64()}
+	s.piece.Measure = request.Measure
+	if request.Found > 0 {
+		s.piece.NextBytes = request.Found + recordSlack
+	}
+	defer s.leaveSource()
+	for !s.piece.Done {
+		if err := s.claimPiece(ctx); err != nil {
+			return err
+		}
+		if s.readPiece(ctx); s.err != nil {
+			return s.err
+		}
+		if len(s.piece.Keys) > 0 || s.piece.Done {
+			s.begun = true
+			if err := send(s.piece); err != nil {
+				return err // and the keys may still be queued
+			}
+		}
+		peer.Return(s.borrowed)
+		s.piece.Keys, s.borrowed = nil, nil
+	}
+	return nil
+}
+
+// A scan is the job of reading the next piece of a Scan.
+type scan struct {
+	Scan
+	reader *Reader
+	id     uint64
+	begun  bool // the client has had a piece
+
+	// The last piece came from here, or else from helper, at index.
+	here   bool
+	helper peer.Address
+	index  uint64
+
+	size     int // of the room for the next piece
+	answered bool
+	piece    state.Piece
+	borrowed []byte // holds the piece's keys, if they were read here
+	err      error
+}
+
+// claimPiece may refuse only the first piece: clients do not retry a reply that is cut short.
+func (s *scan) claimPiece(ctx context.Context) error {
+	s.size = max(s.Claim.Pool().Portion(leastPiece, usualPiece), 1<<bits.Len(uint(s.piece.NextBytes)))
+	if !s.begun {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, state.MemoryPatience)
+		defer cancel()
+	}
+	if s.Claim.Await(ctx, int64(s.size)) != nil {
+		s.reader.refused.Inc()
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return nil
+}
+
+// readPiece asks where the last piece came from, and otherwise goes the way of any read.
+func (s *scan) readPiece(ctx context.Context) {
+	r := s.reader
+	switch s.answered = false; {
+	case s.here:
+		s.lookUp(ctx, time.Time{})
+	case s.piece.Revision != 0:
+		s.offer(ctx, s.helper, s.index)
+	case s.Found > 0, s.Consistency == Serializable && r.holdsPresent():
+		s.lookUp(ctx, time.Time{})
+		s.answered = !Provisional(s.err)
+	}
+	if !s.answered {
+		s.leaveSource()
+		r.finish(ctx, r.AwaitRound(batch.Prompt), s)
+	}
+}
+
+// leaveSource ends the pin of a scan that was cut short.
+func (s *scan) leaveSource() {
+	switch r := s.reader; {
+	case s.piece.Done || s.piece.Revision == 0:
+	case s.here:
+		r.pins.drop(s.id)
+	case s.helper.URL != "":
+		go func(helper peer.Address, id uint64) {
+			ctx, cancel := context.WithTimeout(r.life, state.MemoryPatience)
+			defer cancel()
+			_, _ = r.network.Call(ctx, helper, peer.CallEndScan, binary.BigEndian.AppendUint64(nil, id)) // or the pin times out
+		}(s.helper, s.id)
+	}
+}
+
+func (s *scan) unanswered() int {
+	if s.answered {
+		return 0
+	}
+	return 1
+}
+
+func (*scan) small() bool { return false }
+
+func (s *scan) refuse(why error) { s.answered, s.err = true, why }
+
+func (s *scan) answer(piece state.Piece, err error) {
+	if s.answered, s.err = true, err; err == nil {
+		s.piece = piece
+	}
+}
+
+func (s *scan) lookUp(ctx context.Context, _ time.Time) {
+	peer.Return(s.borrowed)
+	s.borrowed = peer.Borrow(s.size)
+	piece, _, err := s.reader.readPiece(ctx, pieceRequest{s.id, s.Credential, s.Request, s.piece.Cursor, false}, s.borrowed)
+	s.here, s.helper = err == nil, peer.Address{}
+	s.answer(piece, err)
+}
+
+func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
+	command, err := state.Request(s.Credential, s.Request)
+	if err != nil {
+		s.refuse(err)
+		return
+	}
+	head, _ := binary.Append(nil, binary.BigEndian, [...]uint64{index, s.id, uint64(s.size)})
+	reply, err := s.reader.network.Call(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}))
+	if errors.Is(err, peer.ErrNotSent) && s.piece.Revision == 0 {
+		s.offerWhole(ctx, helper, index)
+	}
+	parts, malformed := peer.SplitList[[]byte](reply)
+	if err != nil || malformed != nil || len(parts) != 3 {
+		return
+	}
+	result, ok := s.reader.accept(parts[0], index)
+	if cursor, err := state.DecodeCursor(parts[1]); ok && err == nil {
+		s.helper, s.index = helper, max(index, result.Index)
+		s.answer(state.Piece{Keys: parts[2], Cursor: cursor}, result.Err)
+	}
+}
+
+// offerWhole is for a helper of the first release, which answers a range only in one piece.
+func (s *scan) offerWhole(ctx context.Context, helper peer.Address, index uint64) {
+	q := query{reader: s.reader, credential: s.Credential, request: s.Request}
+	q.offer(memory.WithClaim(ctx, s.Claim), helper, index)
+	if whole, ok := q.result.Reply.(*pb.RangeResponse); ok {
+		keys, err := proto.Marshal(&pb.RangeResponse{Kvs: whole.Kvs})
+		s.answer(state.Piece{Keys: keys, Cursor: state.Cursor{Head: whole.GetHeader().GetRevision(), Count: whole.Count, More: whole.More, Done: true}}, err)
+	} else if q.result.Err != nil {
+		s.refuse(q.result.Err)
+	}
+}
