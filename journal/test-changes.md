@@ -221,6 +221,7 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | `TestAddressSpaceTooSmall…` is gone, and the swap runs under the smaller limit | Nothing is mapped, so that limit no longer needs a refusal |
 | `TestRollingUpgradeUnderLoad` takes a replica back on an empty disk | The first release cannot read a converted file. The test also requires that it exits and says so |
 | The crash points follow the new steps, and add the conversion. A large file is retired after an install | A defragmentation no longer replaces the file |
+| The crash scenario of a defragmentation repeats it, up to twenty times | It failed once because its one defragmentation had nothing to cut off, so the step was never attacked |
 | The snapshot tests' scripted receiver can resume | A donor refuses one that cannot, as it runs the first release. That refusal is tested |
 | The samples of format 1 are gone, and a backup of format 2 takes the place of one | Format 1 was never released |
 

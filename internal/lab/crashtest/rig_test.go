@@ -278,7 +278,7 @@ func (r *rig) checkFile() {
 	r.must(err)
 	image, err := backend.OpenFile(path)
 	r.must(err)
-	defer image.Close()
+	defer func() { r.must(image.Close()) }()
 	r.must(image.Verify(r.t.Context()))
 	keys, err := state.Query(r.t.Context(), image, state.Credential{}, everyKey)
 	r.must(err)

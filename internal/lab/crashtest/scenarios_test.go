@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/format2"
@@ -234,7 +235,12 @@ func defragment(megabytes int) func(*rig) func() {
 		r.serve()
 		r.write(r.victim, megabytes, 1<<20)
 		r.write(r.victim, trimEvery, valueBytes)
-		return func() { _ = r.defragment() }
+		// Whether one of them cuts the file, or leaves a hole, depends on where the load's extents fall.
+		return func() {
+			for tries := 0; tries < 20 && r.defragment() == nil; tries++ {
+				time.Sleep(2 * writeRest)
+			}
+		}
 	}
 }
 

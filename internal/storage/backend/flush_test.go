@@ -18,7 +18,7 @@ func TestChangesAreFlushedWithoutBeingAsked(t *testing.T) {
 }
 
 func TestFileIsCleanedAndShrinksWithoutBeingAsked(t *testing.T) {
-	r := newReplica(t, func(l *limits) { l.sweepBytes = defaultLimits.sweepBytes })
+	r := newReplica(t, func(l *limits) { *l = defaultLimits })
 	r.applyTo(200_000)
 	r.flush()
 	before, _ := r.Size()

@@ -24,7 +24,7 @@ func staggered[T int | time.Duration](g *generation, limit T) T {
 // flushPeriod is longer for a larger file, where each commit rewrites more of the
 // index and a longer manifest. A restart replays that much of the log.
 func (g *generation) flushPeriod() time.Duration {
-	const smallFile, longest = 256 << 20, 4
+	const smallFile, longest = 128 << 20, 5
 	return g.handle.limits.flushEvery * time.Duration(min(max(g.base.usage.Live/smallFile, 1), longest))
 }
 
@@ -32,8 +32,10 @@ func (g *generation) flushPeriod() time.Duration {
 // only cleaning. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) (flush bool) {
 	var commitDue, cleaningDue <-chan time.Time
-	if g.sweeping || g.cleaning.Commit {
+	if g.sweeping || g.cleaning.Commit && g.cleaning.More {
 		commitDue = time.After(g.pauseAfter(worked))
+	} else if g.cleaning.Commit {
+		g.dirty.Raise() // the cleaner's last step can wait for the next flush
 	}
 	if g.cleaning.More && !g.cleaning.Commit {
 		cleaningDue = time.After(time.Until(g.nextCleaning))

@@ -19,7 +19,7 @@ type cleaner struct {
 
 // garbageShares is how much garbage each heap may hold for each live byte. Less
 // costs more writing. The trees are small beside the records, and change faster.
-var garbageShares = [heapCount]float64{branchHeap: 1, leafHeap: 0.5, recordHeap: 0.18}
+var garbageShares = [heapCount]float64{branchHeap: 1, leafHeap: 0.5, recordHeap: 0.17}
 
 const (
 	// garbageSlack is garbage that no heap is cleaned for.

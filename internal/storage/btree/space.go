@@ -15,7 +15,7 @@ func byOffset(a, b run) int { return cmp.Compare(a.offset, b.offset) }
 // An extent is cut to fit the hole that it goes into, within these sizes. Any
 // cut of a heap will do, so holes fill exactly and the file does not fragment.
 const (
-	smallestExtent = 512 << 10
+	smallestExtent = 384 << 10
 	usualExtent    = 1 << 20
 	largestExtent  = usualExtent + smallestExtent
 )
