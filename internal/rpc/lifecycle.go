@@ -202,9 +202,6 @@ func (s *Stream) end(err error) {
 	if s.ended {
 		return
 	}
-	if err == nil && s.partsDue > 0 {
-		err = errWrongSize
-	}
 	s.outcome = statusOf(err)
 	s.stop()
 	if len(s.unsent) == 0 {
@@ -239,6 +236,10 @@ func (s *Stream) onSent() {
 func (s *Stream) writeEnd() {
 	c := s.conn
 	switch {
+	case s.partsDue > 0:
+		// Clients take a status inside a message for a broken reply. They report this as Unavailable, and may ask again.
+		s.reset(http2.ErrCodeRefusedStream)
+		return
 	case s.plain != nil:
 		s.plain.writeEnd()
 	case !s.admitted && s.outcome == c.server.refusal.status && !s.headersSent:

@@ -12,7 +12,7 @@ import (
 // oversizeToken is what an oversize message counts for on its connection: enough to be noticed if it stalls.
 const oversizeToken = 1 << 20
 
-var errWrongSize = status.Error(codes.Internal, "rpc: the parts of a message do not add up to its size")
+var errWrongSize = status.Error(codes.Internal, "rpc: the parts of a message add up to more than its size")
 
 // Claim is for a handler to pay for a large reply before it builds it. Sending
 // the reply takes the claim over, and then is never refused for memory.
@@ -21,6 +21,7 @@ func (s *Stream) Claim() *memory.Claim { return &s.claim }
 
 // BeginMessage starts a message of that size with head, which should be short. The rest must
 // follow through SendPart. A unary handler then calls End, and what it returns is dropped.
+// It is only for calls that may be repeated: one that ends inside the message counts as refused.
 func (s *Stream) BeginMessage(size int, head []byte) error {
 	b := newBuffer()
 	b.bytes = append(binary.BigEndian.AppendUint32(append(b.bytes, 0), uint32(size)), head...)

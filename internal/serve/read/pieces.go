@@ -85,7 +85,10 @@ func (r *Reader) ServeScan(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	claim, settle := r.claimForPeer(ctx)
 	defer settle()
-	if err := claim.Await(ctx, int64(size)); err != nil {
+	// The peer holds memory for the piece meanwhile, and may be asked for one in turn.
+	patient, cancel := context.WithTimeout(ctx, state.MemoryPatience)
+	defer cancel()
+	if err := claim.Await(patient, int64(size)); err != nil {
 		return nil, err
 	}
 	keys := peer.Borrow(size)

@@ -116,7 +116,6 @@ func (s *scan) claimPiece(ctx context.Context) error {
 		defer cancel()
 	}
 	if s.Claim.Await(ctx, int64(s.size)) != nil {
-		s.reader.refused.Inc()
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil
