@@ -1,13 +1,13 @@
 // Package batch gathers concurrent requests so that they share one round trip.
 //
-// A lone request leaves at once. Under load, batches leave one spacing apart
-// and overlap in flight, so a request waits for a spacing and not for a round
-// trip. An item only ever joins a batch that has not started, which is what
+// A lone request leaves at once. Others gather behind it, and leave when it returns
+// or one spacing after it, whichever is first. So batches overlap in flight, and a
+// request waits for no more than a spacing, however long the round trip. An item only ever joins a batch that has not started, which is what
 // makes a shared read index linearizable.
 //
 // Each batch costs every voter some wake-ups, however few items it has. So
-// batches whose items are all [Relaxed] keep a spacing of their own, even when
-// they are small.
+// batches whose items are all [Relaxed] can be kept apart even when none is in
+// flight: by a fixed time, or by one that follows the load.
 package batch
 
 import (
@@ -21,6 +21,10 @@ import (
 // there is too little to share, and the wait would only add latency.
 const crowd = 8
 
+// passingDepth is how many batches leave without a wait, short of their last stop.
+// With one, a request would wait for a whole trip here, and again at the next stop.
+const passingDepth = 2
+
 // overlap is how many batches may be in flight before the spacing widens in
 // proportion. Batches that take long are probably queuing, and more of them would
 // lengthen the queue. The spacing so grows as the square root of the round trip.
@@ -32,10 +36,11 @@ const widest = 10
 // Spacing is the time from the start of one batch to the next, for each pace.
 type Spacing struct {
 	Prompt, Relaxed time.Duration
-	// Last, if set, reports whether batches are at their last stop, where they
-	// cost the most. There they keep RelaxedLast in place of Relaxed.
-	Last        func() bool
-	RelaxedLast time.Duration
+	// Last, if set, reports whether batches are at their last stop, where they cost
+	// the most. Before it, passingDepth of them may be in flight without a wait.
+	Last func() bool
+	// Linger, if set, returns the least spacing of Relaxed batches at their last stop.
+	Linger func() time.Duration
 }
 
 // Info describes a batch.
@@ -152,14 +157,19 @@ func (d *departure[T]) Run() {
 }
 
 func (b *Batcher[T]) nextStart() time.Time {
-	spacing := b.spacing.Prompt
-	switch {
-	case b.next.Pace == Relaxed && b.spacing.Last != nil && b.spacing.Last():
-		spacing = b.spacing.RelaxedLast
-	case b.next.Pace == Relaxed:
-		spacing = b.spacing.Relaxed
-	case b.inFlight == 0 && b.lastSize < crowd:
-		spacing = 0
+	last, depth := b.spacing.Last == nil || b.spacing.Last(), passingDepth
+	if last {
+		depth = 1
+	}
+	var spacing time.Duration
+	if b.inFlight >= depth || b.lastSize >= crowd {
+		spacing = b.spacing.Prompt
+	}
+	if b.next.Pace == Relaxed {
+		spacing = max(spacing, b.spacing.Relaxed)
+		if last && b.spacing.Linger != nil {
+			spacing = max(spacing, b.spacing.Linger())
+		}
 	}
 	return b.lastStart.Add(spacing * time.Duration(min(max(b.inFlight, overlap), widest*overlap)) / overlap)
 }

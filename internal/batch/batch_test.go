@@ -83,7 +83,7 @@ func TestRelaxedItemsWaitUntilTheirSpacingOrAPromptOne(t *testing.T) {
 func TestGatheredItemsLeaveTogetherAndTheLastStopWaitsLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &recorder{}
-		b := New(Spacing{Relaxed: time.Second, Last: func() bool { return true }, RelaxedLast: time.Minute}, r.run)
+		b := New(Spacing{Relaxed: time.Second, Linger: func() time.Duration { return time.Minute }}, r.run)
 		b.Gather(func() {
 			b.Add(Relaxed, 0)
 			time.Sleep(time.Millisecond)
@@ -112,6 +112,38 @@ func TestBatchesLeaveLessOftenAsTheirTripsLengthen(t *testing.T) {
 			last := len(r.starts) - 1
 			if got := r.starts[last].Sub(r.starts[last-20]) / 20; got < want*9/10 || got > want*11/10 {
 				t.Errorf("with a trip of %v batches left every %v, want about %v", trip, got, want)
+			}
+		})
+	}
+}
+
+func TestBatchesFormBehindThoseInFlightAndLingerOnlyAtTheLastStop(t *testing.T) {
+	const us = time.Microsecond
+	for name, c := range map[string]struct {
+		last         bool
+		trip, linger time.Duration
+		want         []time.Duration
+	}{
+		"quick trips":         {true, 50 * us, 0, []time.Duration{0, 100 * us, 200 * us}},
+		"behind a trip":       {true, 500 * us, 0, []time.Duration{0, 500 * us}},
+		"behind a long trip":  {true, time.Second, 0, []time.Duration{0, 1000 * us}},
+		"under load":          {true, 50 * us, 700 * us, []time.Duration{0, 700 * us}},
+		"under load, passing": {false, 500 * us, 700 * us, []time.Duration{0, 100 * us, 500 * us}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, began := &recorder{trip: c.trip}, time.Now()
+			b := New(Spacing{Prompt: 1000 * us, Last: func() bool { return c.last }, Linger: func() time.Duration { return c.linger }}, r.run)
+			for i := range 3 {
+				b.Add(Relaxed, i)
+				time.Sleep(100 * us)
+			}
+			b.Wait()
+			var got []time.Duration
+			for _, start := range r.starts {
+				got = append(got, start.Sub(began))
+			}
+			if !slices.Equal(got, c.want) {
+				t.Errorf("%s: batches left at %v, want %v", name, got, c.want)
 			}
 		})
 	}

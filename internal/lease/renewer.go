@@ -18,11 +18,6 @@ import (
 )
 
 const (
-	// batchSpacing holds a busy replica to 100 log entries a second for its renewals.
-	// A renewal that finds the Renewer idle does not wait.
-	batchSpacing = 10 * time.Millisecond
-	// relaxedSpacing is nothing beside a TTL of seconds.
-	relaxedSpacing = 20 * time.Millisecond
 	// maxUnanswered is three whole fleets' worth, and keeps an entry to a few MB.
 	// A keep-alive counts once more for each usualCredential bytes of its credential.
 	maxUnanswered   = 1 << 17
@@ -50,6 +45,7 @@ type RenewerOptions struct {
 	SlowElsewhere func() bool
 	// CommitTime returns how long the voters' disks and the distance to them make any commit take.
 	CommitTime func() time.Duration
+	Spacing    batch.Spacing
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 }
@@ -89,7 +85,7 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 	}
 	r.running, r.stop = context.WithCancel(context.Background())
 	for w := range r.batches {
-		r.batches[w] = batch.New(batch.Spacing{Prompt: batchSpacing, Relaxed: relaxedSpacing},
+		r.batches[w] = batch.New(opts.Spacing,
 			func(renewals []renewal, info batch.Info) { r.commit(state.Warrant(w), renewals, info) })
 	}
 	return r

@@ -18,6 +18,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
+const batchSpacing = 10 * time.Millisecond
+
 // withRenewer runs a Renewer whose commits wait on gate, and give each lease its ID as its TTL.
 func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -25,6 +27,7 @@ func withRenewer(t *testing.T, gate func(context.Context) error, test func(*test
 			Commit: func(ctx context.Context, _ state.Warrant, all []state.KeepAlive) (state.Result, error) {
 				return state.Result{TTLs: state.LeaseIDs(all), Revision: 7}, gate(ctx)
 			},
+			Spacing:       batch.Spacing{Prompt: batchSpacing},
 			SlowElsewhere: func() bool { return false },
 			CommitTime:    func() time.Duration { return 0 },
 			Logger:        slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),

@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/upkeep"
@@ -53,7 +54,7 @@ func (r *Replica) resign(doubt *store.Doubt) {
 // proposeAhead commits a command of the leader's own. It does not queue with
 // clients' writes, which may be waiting for just this.
 func (r *Replica) proposeAhead(ctx context.Context, command state.Command) error {
-	ctx, cancel := context.WithTimeout(ctx, writeLimit+2*r.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, write.Limit(r.config.ElectionTimeout))
 	defer cancel()
 	results, err := r.node.Propose(ctx, []state.Command{command})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/serve/read"
 )
 
@@ -30,14 +31,14 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 	if u.LeaderlessFor(1) {
 		patience = cutOffPatience
 	}
-	err := u.run(ctx, errand{
-		repeatable: true,
-		patience:   patience,
-		here: func(ctx context.Context) (err error) {
+	err := u.courier.Run(ctx, route.Errand{
+		Repeatable: true,
+		Patience:   patience,
+		Here: func(ctx context.Context) (err error) {
 			index, err = u.node.ReadIndex(ctx)
 			return err
 		},
-		there: func(ctx context.Context, to peer.Address) (err error) {
+		There: func(ctx context.Context, to peer.Address) (err error) {
 			if u.node != nil {
 				if index, err = u.node.ReadIndex(ctx); !errors.Is(err, raftnode.ErrAskLeader) {
 					return err
@@ -48,7 +49,7 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 		},
 	})
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
-		err = errUnknown
+		err = route.ErrUnknown
 	}
 	return index, err
 }

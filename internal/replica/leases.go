@@ -11,13 +11,15 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
 
 // expire ends leases. It is never forwarded: only the leader's timers count.
 func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 	view := r.PinLocal()
-	commands, err := state.Expiries(view, stamps, maxBatchCost)
+	commands, err := state.Expiries(view, stamps, write.MaxBatchCost)
 	view.Release()
 	if err != nil {
 		return err
@@ -44,10 +46,10 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 	if err != nil {
 		return state.Result{Err: err}
 	}
-	err = r.run(ctx, errand{
-		repeatable: true,
-		patience:   leaderPatience,
-		here: func(ctx context.Context) error {
+	err = r.courier.Run(ctx, route.Errand{
+		Repeatable: true,
+		Patience:   leaderPatience,
+		Here: func(ctx context.Context) error {
 			round := r.reads.AwaitRound(batch.Prompt)
 			if !round.Here {
 				return raftnode.ErrNotLeader
@@ -61,7 +63,7 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 			}
 			return nil
 		},
-		there: func(ctx context.Context, to peer.Address) (err error) {
+		There: func(ctx context.Context, to peer.Address) (err error) {
 			result, err = r.call(ctx, to, peer.CallTimeToLive, append(r.callHeader(batch.Prompt), command...))
 			return err
 		},

@@ -8,6 +8,8 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -53,15 +55,15 @@ func respell(urls []string, id uint64, members []state.Member) []string {
 }
 
 func (r *Replica) changeMembers(ctx context.Context, command state.Command) (result state.Result, err error) {
-	ctx, cancel := context.WithTimeout(ctx, writeLimit+2*r.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, write.Limit(r.config.ElectionTimeout))
 	defer cancel()
-	err = r.run(ctx, errand{
-		patience: 3 * r.config.ElectionTimeout,
-		here: func(ctx context.Context) (err error) {
+	err = r.courier.Run(ctx, route.Errand{
+		Patience: 3 * r.config.ElectionTimeout,
+		Here: func(ctx context.Context) (err error) {
 			result, err = r.node.ChangeMembers(ctx, command)
 			return err
 		},
-		there: func(ctx context.Context, to peer.Address) (err error) {
+		There: func(ctx context.Context, to peer.Address) (err error) {
 			result, err = r.call(ctx, to, peer.CallChangeMembers, append(r.callHeader(batch.Prompt), command...))
 			return err
 		},

@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -35,7 +36,7 @@ type renewals struct{ *Replica }
 
 func (r renewals) wireRenewer() {
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: r.carry, SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		Commit: r.carry, Spacing: r.writeSpacing(), SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		CommitTime: func() time.Duration { return 2*r.routes.Distance() + syncsInACommit*r.health.SyncTime() },
 	})
 }
@@ -62,13 +63,13 @@ func (r renewals) carry(ctx context.Context, w state.Warrant, all []state.KeepAl
 		return r.carryIDs(ctx, w, state.LeaseIDs(all))
 	}
 	command := state.KeepAlives(all)
-	err = r.run(ctx, errand{
-		repeatable: true,
-		here: func(ctx context.Context) error {
-			result = r.forecaster.Commit(command, func() state.Result { return r.commit(ctx, command) })
+	err = r.courier.Run(ctx, route.Errand{
+		Repeatable: true,
+		Here: func(ctx context.Context) error {
+			result = r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
 			return result.Err
 		},
-		there: func(ctx context.Context, to peer.Address) (err error) {
+		There: func(ctx context.Context, to peer.Address) (err error) {
 			result, err = r.call(ctx, to, peer.CallKeepAlives, append(r.callHeader(batch.PaceOf(ctx)), command...))
 			return err
 		},
@@ -79,7 +80,7 @@ func (r renewals) carry(ctx context.Context, w state.Warrant, all []state.KeepAl
 // carryIDs is carry at cluster version 1, where each voter makes entries of its own.
 func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
 	if r.node != nil {
-		result = r.commit(ctx, state.Renew(w, ids))
+		result = r.writes.Commit(ctx, state.Renew(w, ids))
 		return result, result.Err
 	}
 	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
@@ -89,7 +90,7 @@ func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (r
 	if w == state.AuthOff {
 		body = append(body, byte(w)) // see serveIDs
 	}
-	err = r.run(ctx, errand{repeatable: true, there: func(ctx context.Context, to peer.Address) (err error) {
+	err = r.courier.Run(ctx, route.Errand{Repeatable: true, There: func(ctx context.Context, to peer.Address) (err error) {
 		result, err = r.call(ctx, to, peer.CallRenew, body)
 		return err
 	}})
@@ -128,7 +129,7 @@ func (r renewals) relay(ctx context.Context, w state.Warrant, all []state.KeepAl
 		}
 		return result.AppendBinary(nil)
 	case <-ctx.Done():
-		return nil, errUnknown
+		return nil, route.ErrUnknown
 	}
 }
 

@@ -1,9 +1,7 @@
-// Package replica wires one replica together, and takes its writes to the
-// leader. Package read decides the calls that change nothing.
+// Package replica wires one replica together. Package write takes its commands to
+// the log, and package read decides the calls that change nothing.
 //
-// Invariants:
-//  1. A write is only sent again after a definite refusal.
-//  2. Every error that leaves the package is a gRPC status.
+// Every error that leaves the package is a gRPC status.
 package replica
 
 import (
@@ -15,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/follow"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
@@ -27,6 +24,7 @@ import (
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -52,6 +50,7 @@ type Replica struct {
 	network   *peer.Network
 	listeners []net.Listener
 	routes    *route.Table
+	courier   route.Courier
 	health    *health.Judge
 	source    source
 	// follower is nil on a member.
@@ -76,15 +75,11 @@ type Replica struct {
 	peerPort      context.Context
 	closePeerPort context.CancelFunc
 
-	reads  *read.Reader
-	writes *batch.Batcher[write]
-	// writeBytes is the weight of the writes that are not yet answered.
-	writeBytes  atomic.Int64
-	writeBudget int64
-	window      *window
-	throttle    throttle
-	shortcut    shortcut
-	roundTimes  roundTimes
+	reads      *read.Reader
+	writes     *write.Path
+	throttle   throttle
+	shortcut   shortcut
+	roundTimes roundTimes
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
 	// outvoted is set once an audit has found this replica's state wrong.
@@ -119,8 +114,7 @@ func (r *Replica) wire() error {
 	c := r.config
 	r.metrics = newMetrics(r)
 	r.health = newJudge(c, r.store, r.routes)
-	r.writeBudget, r.window = memory.Budget(maxWriteBytes), newWindow()
-	r.writes = batch.New(batch.Spacing{Prompt: writeSpacing, Relaxed: r.thrift() * 2 * writeSpacing, Last: r.leading, RelaxedLast: relaxedWriteSpacing}, r.runWrites)
+	r.courier = route.Courier{Routes: r.routes, Life: r.life, ElectionTimeout: c.ElectionTimeout}
 	renewals{r}.wireRenewer()
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity {
@@ -136,6 +130,7 @@ func (r *Replica) wire() error {
 		Store: r.store, Sound: r.sound, Network: r.network, Upstream: upstream{r}, Load: readLoad{r}, Memory: r.memory,
 		ReadReplica: len(c.Follow) > 0, ElectionTimeout: c.ElectionTimeout, Thrift: r.thrift(), Forwarded: r.metrics.forwardedReads, Metrics: c.Metrics,
 	})
+	r.wireWrites()
 	r.watches = watch.NewHub(watch.Options{
 		Pin: r.PinLocal, Ready: r.reads.CaughtUp, Revision: r.reads.Revision, MayRead: r.reads.MayRead,
 		ProgressInterval: c.WatchProgressInterval, Logger: c.Logger, Metrics: c.Metrics,
@@ -242,7 +237,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	tasks.Wait()
 	r.audit.Close()
 	r.reads.Drain()
-	r.writes.Wait()
+	r.writes.Drain()
 	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {
 		return r.close(cause)
 	}

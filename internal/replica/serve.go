@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -31,7 +30,7 @@ func (r *Replica) servePeers() {
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
 		peer.CallKeepAlives:    r.forLeader(renewals{r}.serveKeepAlives),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
-		peer.CallWrite:         r.forLeader(r.settling(r.serveWrites)),
+		peer.CallWrite:         r.forLeader(r.settling(r.writes.Serve)),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
 		peer.CallChangeMembers: r.forLeader(r.settling(r.serveChangeMembers)),
 	} {
@@ -74,34 +73,6 @@ func (r *Replica) forLeader(handler callHandler) callHandler {
 func (r *Replica) serveReadIndex(ctx context.Context, _ []byte) ([]byte, error) {
 	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
 	return binary.BigEndian.AppendUint64(nil, index), err
-}
-
-func (r *Replica) serveWrites(ctx context.Context, body []byte) ([]byte, error) {
-	commands, err := peer.SplitList[state.Command](body)
-	if err != nil {
-		return nil, err
-	}
-	var (
-		writes  = make([]write, len(commands))
-		results = make([]state.Result, len(commands))
-		pending sync.WaitGroup
-	)
-	pending.Add(len(commands))
-	for i, command := range commands {
-		writes[i] = write{ctx: ctx, command: command, relayed: true, done: func(result state.Result) {
-			results[i] = result
-			pending.Done()
-		}}
-	}
-	r.submit(batch.PaceOf(ctx), writes...)
-	pending.Wait()
-	encoded := make([][]byte, len(results))
-	for i, result := range results {
-		if encoded[i], err = result.AppendBinary(nil); err != nil {
-			return nil, errUnknown
-		}
-	}
-	return peer.AppendList(nil, encoded), nil
 }
 
 func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, error) {

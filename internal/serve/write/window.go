@@ -1,4 +1,4 @@
-package replica
+package write
 
 import (
 	"context"
@@ -17,8 +17,8 @@ const (
 	// applier as much as windowOverhead bytes more.
 	windowBytes    = 16 << 20
 	windowOverhead = 4 << 10
-	// maxBatchCost lets any two batches in together.
-	maxBatchCost = windowBytes / 2
+	// MaxBatchCost lets any two batches in together.
+	MaxBatchCost = windowBytes / 2
 	// windowPatience leaves a write that gets in over half of its time to commit.
 	windowPatience = 3 * time.Second
 )
@@ -44,7 +44,7 @@ func (w *window) enter(leading context.Context, writes []write, opened time.Time
 	for _, each := range writes {
 		cost += int64(each.size) + windowOverhead
 	}
-	cost = min(cost, maxBatchCost)
+	cost = min(cost, MaxBatchCost)
 	w.wanted.Add(cost)
 	if !w.room.TryAcquire(cost) {
 		if slices.ContainsFunc(writes, write.keepsLeases) {
