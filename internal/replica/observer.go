@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -12,10 +14,27 @@ func (o observer) Applied(view *backend.View, effects state.Effects) {
 	if o.timers != nil {
 		o.timers.Observe(effects.Leases)
 	}
-	o.watches.Publish(view, effects)
+	if effects.EventsOmitted {
+		o.watches.Swapped() // which has the watchers read them from the file
+	} else {
+		o.watches.Publish(view, effects)
+	}
 	if effects.AuthChanged {
 		o.recheckAuth()
 	}
+}
+
+func (o observer) BeginsLong(index, term uint64) {
+	if o.node != nil {
+		o.node.Barrier.Raise(index, term)
+	}
+}
+
+func (o observer) MayPublish(ctx context.Context, index, term uint64) error {
+	if o.node == nil {
+		return nil
+	}
+	return o.node.Barrier.Lift(ctx, index, term)
 }
 
 func (o observer) Audited(view *backend.View) { o.audit.Offer(view) }

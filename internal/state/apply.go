@@ -18,7 +18,9 @@ import (
 // Effects is what applied commands mean for the rest of the replica. Apply
 // appends to it, so one value can cover a batch.
 type Effects struct {
-	Events         []Event
+	Events []Event
+	// EventsOmitted is set if they were too many to keep. [History] has them.
+	EventsOmitted  bool
 	Leases         []LeaseChange
 	MembersChanged bool
 	AuthChanged    bool
@@ -68,6 +70,10 @@ func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) upda
 // file is damaged, or the command comes from a later version.
 func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
 	u := newUpdate(b, index, wantReply, fx)
+	return u.run(term, cmd)
+}
+
+func (u *update) run(term uint64, cmd Command) (Result, error) {
 	var result Result
 	if len(cmd) > 0 {
 		if err := u.apply(cmd, &result); isRefusal(err) {
@@ -77,10 +83,10 @@ func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx
 		}
 	}
 	if result.Reply != nil {
-		fx.ReplyBytes += u.replyBytes
+		u.effects.ReplyBytes += u.replyBytes
 	}
-	b.SetMark(backend.Mark{Index: index, Term: term, Revision: u.revision, Floor: u.floor})
-	result.Index, result.Revision = index, u.revision
+	u.batch.SetMark(backend.Mark{Index: u.index, Term: term, Revision: u.revision, Floor: u.floor})
+	result.Index, result.Revision = u.index, u.revision
 	return result, nil
 }
 
@@ -172,8 +178,8 @@ func (u *update) perform(req proto.Message, e envelope) (proto.Message, error) {
 // client skip it, so it must not be able to stop the command: a reply that
 // outgrows its limit is dropped and the writes go on.
 func (u *update) rangeForReply(req *pb.RangeRequest) (*pb.RangeResponse, error) {
-	if !u.wantReply {
-		return nil, nil
+	if err := u.exertForReply(req); err != nil || !u.wantReply {
+		return nil, err
 	}
 	reply, err := u.rangeKeys(req)
 	if u.dropsReply(err) {

@@ -53,8 +53,8 @@ func expands(req proto.Message) bool {
 // Expands reports whether the command may write more than it holds.
 func (c Command) Expands() bool { return len(c) >= commandPrefix && c[2]&flagExpands != 0 }
 
-// Expansion estimates the memory that applying the command to r would take,
-// beyond its own. It stops counting once that is over limit. A command that
+// Expansion estimates how much applying the command to r would write, beyond
+// what it holds. It stops counting once that is over limit. A command that
 // would be refused takes none, and so tells its sender nothing.
 func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
 	credential, req, err := c.Decode()

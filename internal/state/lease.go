@@ -196,16 +196,17 @@ func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, er
 // endLease removes a lease, and deletes its keys in a revision of their own.
 func (u *update) endLease(id int64) error {
 	u.base, u.changes = u.revision, 0
-	err := attachedKeys(u.r, id, nil, func(key []byte) (bool, error) {
-		v, err := u.newest(key)
-		if err != nil {
-			return false, err
-		}
-		if v.lease != id {
-			return false, schema.Damaged("a lease lists a key that is not attached to it")
-		}
-		u.delete(&v)
-		return true, nil
+	_, err := u.deleteAll(nil, func(from []byte, visit func(*version) (bool, error)) error {
+		return attachedKeys(u.r, id, from, func(key []byte) (bool, error) {
+			v, err := u.newest(key)
+			if err != nil {
+				return false, err
+			}
+			if v.lease != id {
+				return false, schema.Damaged("a lease lists a key that is not attached to it")
+			}
+			return visit(&v)
+		})
 	})
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ var (
 // A query is one request's reading of one view or batch.
 type query struct {
 	keyspace
+	effort
 	ctx        context.Context
 	steps      int
 	replyBytes int

@@ -125,6 +125,9 @@ func (q *query) holds(c *pb.Compare) (bool, error) {
 			if err := q.load(v); err != nil {
 				return false, err
 			}
+			if err := q.exert(readWork + len(v.value)/comparedBytesPerVisit); err != nil {
+				return false, err
+			}
 		}
 		holds, found = satisfies(c, v), true
 		return holds, nil
@@ -138,7 +141,16 @@ func (q *query) holds(c *pb.Compare) (bool, error) {
 // eachCurrent visits the live keys of a range in etcd's notation.
 func (q *query) eachCurrent(key, end []byte, visit func(v *version) (more bool, err error)) error {
 	if len(end) > 0 {
-		return q.eachLive(schema.SpanOf(key, end), q.revision, visit)
+		return q.walk(schema.SpanOf(key, end), q.revision, func(v *version) (bool, error) {
+			work := 1
+			if !v.live() && v.at.revision < q.floor { // another replica may have swept it
+				work = 0
+			}
+			if err := cmp.Or(q.step(), q.exert(work)); err != nil || !v.live() {
+				return true, err
+			}
+			return visit(v)
+		})
 	}
 	v, err := q.newest(key)
 	if err == nil && v.live() {

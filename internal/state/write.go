@@ -13,7 +13,9 @@ func (u *update) change(old, next *version) {
 	next.at = locator{u.revision, u.changes}
 	u.changes++
 	store(u.batch, old, next, u.floor)
-	u.effects.Events = append(u.effects.Events, newEvent(next, old.at))
+	if !u.effects.EventsOmitted {
+		u.effects.Events = append(u.effects.Events, newEvent(next, old.at))
+	}
 }
 
 func (k keyspace) checkPut(req *pb.PutRequest) error {
@@ -77,11 +79,10 @@ func (u *update) inherit(req *pb.PutRequest, old version, next *version) error {
 			return err
 		}
 		next.value = old.value
+		return u.exert(len(old.value) / copiedBytesPerVisit)
 	}
 	return nil
 }
-
-func (u *update) delete(live *version) { u.change(live, &version{key: live.key}) }
 
 func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	reply := &pb.DeleteRangeResponse{}
@@ -92,16 +93,17 @@ func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeRespons
 		}
 		reply.PrevKvs = before.GetKvs()
 	}
-	err := u.eachCurrent(req.Key, req.RangeEnd, func(v *version) (bool, error) {
-		u.delete(v)
-		reply.Deleted++
-		return true, nil
+	deleted, err := u.deleteAll(req.Key, func(from []byte, visit func(*version) (bool, error)) error {
+		return u.eachCurrent(from, req.RangeEnd, visit)
 	})
-	reply.Header = u.header()
+	reply.Header, reply.Deleted = u.header(), deleted
 	return reply, err
 }
 
 func (u *update) txnOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
+	if err := u.spillIfFull(); err != nil {
+		return nil, err
+	}
 	switch op := op.Request.(type) {
 	case *pb.RequestOp_RequestPut:
 		reply, err := u.put(op.RequestPut)

@@ -21,7 +21,8 @@ const (
 	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
 	CallScan          Method = 50 // one piece of a range in key order
 	CallEndScan       Method = 51 // no more pieces will be asked for
+	CallLiftBarrier   Method = 50 // I am about to publish this long command
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.
-func (m Method) urgent() bool { return m == CallKeepAlives }
+func (m Method) urgent() bool { return m == CallLiftBarrier || m == CallKeepAlives }

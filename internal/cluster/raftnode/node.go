@@ -57,6 +57,7 @@ type Options struct {
 // Node is one raft member.
 type Node struct {
 	Options
+	Barrier *Barrier
 	id      uint64
 	metrics metrics
 
@@ -138,6 +139,8 @@ func New(o Options) (*Node, error) {
 	n.changes = &changes{node: n, turn: make(chan struct{}, 1)}
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
+	n.Barrier = &Barrier{node: n}
+	o.Network.HandleCall(peer.CallLiftBarrier, n.Barrier.serve)
 	o.Network.Handle(peer.Raft, n.inlets.serve)
 	o.Network.HandleCall(peer.CallAdmit, admissions{n}.serve)
 	return n, nil

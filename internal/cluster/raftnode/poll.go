@@ -43,7 +43,7 @@ type question struct{ Boot, Number uint64 }
 type testimony struct {
 	question
 	Term uint64
-	// Commit is zero unless the member leads and has committed in its term.
+	// Commit is zero unless the member leads and has committed in its term. A Barrier may lower it.
 	Commit uint64
 	// voters is the leader's configuration, whose majority counts.
 	voters []uint64
@@ -164,7 +164,7 @@ func (n *Node) testify(q question) testimony {
 	status := n.raft.BasicStatus()
 	t := testimony{question: q, Term: status.GetTerm()}
 	if status.RaftState == raft.StateLeader && status.GetCommit() >= n.termStart {
-		t.Commit, t.voters = status.GetCommit(), n.voters
+		t.Commit, t.voters = n.Barrier.readIndex(t.Term, status.GetCommit()), n.voters
 	}
 	return t
 }

@@ -136,27 +136,6 @@ func (s *stage) putMany(n *node, count int64, put func(i int64) *pb.PutRequest) 
 	}))
 }
 
-func TestDeletionThatWouldNotFitInMemoryIsRefused(t *testing.T) {
-	const perPart, parts = 100_000, 5
-	s, n := startSmall(t)
-	s.putMany(n, parts*perPart, func(i int64) *pb.PutRequest {
-		return &pb.PutRequest{Key: fmt.Appendf(nil, "%d/%06d", i/perPart, i), Value: []byte("value")}
-	})
-	ctx, kv := s.within(3*patience), pb.NewKVClient(n.Conn())
-	s.staysWithin(smallMemory, func() error {
-		if _, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("9")}); status.Code(err) != codes.ResourceExhausted {
-			return fmt.Errorf("deleting all gave %w", err)
-		}
-		for part := range parts {
-			reply, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: fmt.Append(nil, part), RangeEnd: fmt.Append(nil, part+1)})
-			if reply.GetDeleted() != perPart {
-				return fmt.Errorf("deleting a part gave %v, %w", reply, err)
-			}
-		}
-		return nil
-	}, n)
-}
-
 func TestLeasesThatExpireTogetherTakeBoundedMemory(t *testing.T) {
 	const leases, keys, ttl = 250, 500_000, 5
 	s, n := startSmall(t)

@@ -5,6 +5,7 @@ package apply
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -25,13 +26,17 @@ type Entry struct {
 	Done func(state.Result)
 }
 
-// Observer is told of each change, on the applier and before any waiter. It
-// must not block.
+// Observer is told of each change, on the applier and before any waiter. Only
+// MayPublish may block.
 type Observer interface {
 	Applied(view *backend.View, effects state.Effects)
 	Swapped()
 	// Audited is given the view at exactly the index of an audit marker.
 	Audited(view *backend.View)
+	// BeginsLong names a long command, once all before it are published. It is
+	// published when MayPublish has returned nil.
+	BeginsLong(index, term uint64)
+	MayPublish(ctx context.Context, index, term uint64) error
 }
 
 // task is a run of consecutive entries.
@@ -43,6 +48,7 @@ type task struct {
 	// What its entries have come to so far.
 	members    []state.Member
 	replyBytes int
+	long       uint64 // the index of the last that proved to be a long command
 }
 
 // maxBatchBytes ends a batch. It counts what the entries write, which their own
@@ -129,10 +135,7 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 		case <-ctx.Done():
 			return nil
 		case s := <-a.swaps:
-			a.backend.Install(s.file)
-			observer.Swapped()
-			a.advance(a.mark().Index)
-			close(s.done)
+			a.install(s, observer)
 			if room != nil {
 				room = a.backend.Room() // the old file's flush is of no interest now
 			}
@@ -140,21 +143,28 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 			ready, room = nil, a.backend.Room()
 		case <-room:
 			ready, room = a.wake, nil
-			if err := a.applyNext(observer); err != nil {
+			if err := a.applyNext(ctx, observer); err != nil || ctx.Err() != nil {
 				return err
 			}
 		}
 	}
 }
 
+func (a *Applier) install(s swap, observer Observer) {
+	a.backend.Install(s.file)
+	observer.Swapped()
+	a.advance(a.mark().Index)
+	close(s.done)
+}
+
 // applyNext applies one batch of the oldest task.
-func (a *Applier) applyNext(observer Observer) error {
+func (a *Applier) applyNext(ctx context.Context, observer Observer) error {
 	t := a.oldest()
 	if t == nil {
 		return nil
 	}
 	if t.entries = a.skipInstalled(t.entries); len(t.entries) > 0 {
-		if err := a.apply(t, observer); err != nil {
+		if err := a.apply(ctx, t, observer); err != nil {
 			return err
 		}
 	}
@@ -178,38 +188,64 @@ func (a *Applier) skipInstalled(entries []Entry) []Entry {
 	return entries
 }
 
-// apply takes entries off a task, up to an audit marker or maxBatchBytes, and publishes them as one view.
-func (a *Applier) apply(t *task, observer Observer) (err error) {
-	entries := t.entries
-	if entries[0].Index != a.Applied()+1 {
-		panic(fmt.Sprintf("entry %d does not follow applied index %d", entries[0].Index, a.Applied()))
+// apply takes entries off a task, up to an audit marker, a long command or
+// maxBatchBytes, and publishes them as one view.
+func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
+	switch first := t.entries[0].Index; {
+	case first != a.Applied()+1:
+		panic(fmt.Sprintf("entry %d does not follow applied index %d", first, a.Applied()))
+	case first == t.long:
+		return a.applyLong(ctx, t, observer)
 	}
-	var (
-		effects = state.Effects{ReplyBytes: t.replyBytes}
-		results []state.Result
-	)
-	b := a.backend.Begin()
-	for i, e := range entries {
-		a.turn.Step()
-		result, err := state.Apply(b, e.Index, e.Term, e.Command, e.Done != nil, &effects)
-		if err != nil {
-			return fmt.Errorf("apply entry %d: %w", e.Index, err)
+	b, out := a.backend.Begin(), outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
+	for _, e := range t.entries {
+		if e.Index == t.long {
+			break
 		}
-		if e.Done != nil {
-			results = append(results, result)
+		a.turn.Step()
+		if err := out.add(b, e, state.ApplyShort); errors.Is(err, state.ErrLong) {
+			t.long = e.Index
+			return nil // the next batch starts again, and ends before it
+		} else if err != nil {
+			return err
 		}
 		if e.Command.IsAudit() || b.Written() >= maxBatchBytes {
-			entries = entries[:i+1]
 			break
 		}
 	}
+	return a.publish(b, t, &out, observer)
+}
+
+// An outcome is what the first entries of a task have come to in one batch.
+type outcome struct {
+	entries int
+	effects state.Effects
+	results []state.Result // of those that have a Done
+}
+
+func (o *outcome) add(b *backend.Batch, e Entry, apply applyFunc) error {
+	result, err := apply(b, e.Index, e.Term, e.Command, e.Done != nil, &o.effects)
+	if err != nil {
+		return fmt.Errorf("apply entry %d: %w", e.Index, err)
+	}
+	if o.entries++; e.Done != nil {
+		o.results = append(o.results, result)
+	}
+	return nil
+}
+
+// publish ends a batch, and takes its entries off the task.
+func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Observer) (err error) {
+	entries, effects, results := t.entries[:out.entries], out.effects, out.results
 	t.entries, t.replyBytes = t.entries[len(entries):], effects.ReplyBytes
 	if effects.Version != 0 {
 		if err := a.noteVersion(effects.Version); err != nil {
 			return err
 		}
 	}
-	b.Publish()
+	if err := b.Commit(); err != nil {
+		return err
+	}
 
 	view := a.backend.Pin()
 	defer view.Release()

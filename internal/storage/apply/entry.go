@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -25,3 +27,6 @@ type Unobserved struct{}
 func (Unobserved) Applied(*backend.View, state.Effects) {}
 func (Unobserved) Swapped()                             {}
 func (Unobserved) Audited(*backend.View)                {}
+func (Unobserved) BeginsLong(_, _ uint64)               {}
+
+func (Unobserved) MayPublish(context.Context, uint64, uint64) error { return nil }

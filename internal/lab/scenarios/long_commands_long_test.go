@@ -1,0 +1,209 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+var crowdSize = flag.Int64("crowd", 500_000, "how many keys the tests of long commands delete, in multiples of 125")
+
+const (
+	crowdLease, bystanderLease = 1, 2
+	longestReadGap             = time.Second
+	currentRevision            = "etcd_debugging_mvcc_current_revision"
+)
+
+func crowdKey(i int64) []byte { return fmt.Appendf(nil, "crowd/%08d", i) }
+
+var deleteCrowd = &pb.DeleteRangeRequest{Key: []byte("crowd/"), RangeEnd: []byte("crowd0")}
+
+// startCrowded runs three small voters that hold that many keys, all under crowdLease.
+func startCrowded(t *testing.T, keys int64) (s *stage, leader *node, followers []*node) {
+	t.Helper()
+	s = newStage(t, cluster.Options{Size: 3, Env: []string{fmt.Sprint("GOMEMLIMIT=", smallMemory/2)}})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	leader, followers = s.roles()
+	s.fillCrowd(leader, keys)
+	return s, leader, followers
+}
+
+func (s *stage) fillCrowd(n *node, keys int64) {
+	s.t.Helper()
+	_, err := pb.NewLeaseClient(n.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{ID: crowdLease, TTL: 3600})
+	s.must(err)
+	s.putMany(n, keys, func(i int64) *pb.PutRequest {
+		return &pb.PutRequest{Key: crowdKey(i), Value: []byte("value"), Lease: crowdLease}
+	})
+	s.converged(s.Nodes()...)
+}
+
+// compareCrowd writes one key, if 127 comparisons hold for every key of the crowd.
+func compareCrowd() *pb.TxnRequest {
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("compared")}}}}}
+	for range 127 {
+		txn.Compare = append(txn.Compare, &pb.Compare{Key: deleteCrowd.Key, RangeEnd: deleteCrowd.RangeEnd, Result: pb.Compare_GREATER})
+	}
+	return txn
+}
+
+// undisturbed runs a command that makes one revision and leaves so many of the crowd's keys.
+// Meanwhile each node must answer reads, whole and in order, and renew a short lease.
+func (s *stage) undisturbed(keys, left int64, command func(context.Context) error, nodes ...*node) {
+	s.t.Helper()
+	_, err := pb.NewLeaseClient(nodes[0].Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{ID: bystanderLease, TTL: 2})
+	s.must(err)
+	before := s.put(nodes[0], "mark", "")
+	clients, ctx := errgroup.WithContext(s.within(3 * patience))
+	var shown atomic.Bool // some client has been told of the command
+	for _, n := range nodes {
+		var caughtUp atomic.Bool
+		clients.Go(func() error {
+			var gap time.Duration
+			for last := time.Now(); !caughtUp.Load() && ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+				mustShow := shown.Load()
+				reply, err := pb.NewKVClient(n.Conn()).Range(ctx, &pb.RangeRequest{Key: crowdKey(0)})
+				if gap = max(gap, time.Since(last)); err != nil {
+					continue
+				}
+				last = time.Now()
+				shows := reply.Header.Revision > before
+				if mustShow && !shows || (reply.Count == 0) != (shows && left == 0) {
+					return fmt.Errorf("%s answered %v, and the command follows revision %d", n.Name, reply, before)
+				}
+				shown.CompareAndSwap(false, shows)
+			}
+			if s.t.Logf("%s: reads stopped for at most %v", n.Name, gap); gap > longestReadGap {
+				return fmt.Errorf("%s answered no read for %v", n.Name, gap)
+			}
+			return nil
+		})
+		clients.Go(func() error {
+			renewals, err := pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(ctx)
+			for ; err == nil && !caughtUp.Load(); time.Sleep(300 * time.Millisecond) {
+				var reply *pb.LeaseKeepAliveResponse
+				sent := time.Now()
+				_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: bystanderLease}) // Recv reports the error
+				if reply, err = renewals.Recv(); err == nil && (reply.TTL <= 0 || time.Since(sent) > 2*time.Second) {
+					err = fmt.Errorf("%s lost a lease: %v after %v", n.Name, reply, time.Since(sent))
+				}
+			}
+			return err
+		})
+		clients.Go(func() error {
+			defer caughtUp.Store(true)
+			return n.WaitMetric(ctx, currentRevision, float64(before+1))
+		})
+	}
+	clients.Go(func() error {
+		began := time.Now()
+		err := command(ctx)
+		shown.Store(err == nil)
+		s.t.Logf("the command took %v on %d keys", time.Since(began), keys)
+		return err
+	})
+	s.staysWithin(smallMemory, clients.Wait, nodes...)
+	s.expectCrowd(left, nodes...)
+}
+
+func (s *stage) expectCrowd(left int64, nodes ...*node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		var reply *pb.RangeResponse
+		s.eventually(n.Name+" counts", func() (err error) {
+			reply, err = pb.NewKVClient(n.Conn()).Range(s.within(patience), &pb.RangeRequest{Key: deleteCrowd.Key, RangeEnd: deleteCrowd.RangeEnd, CountOnly: true})
+			return err
+		})
+		if reply.Count != left {
+			s.t.Errorf("%s has %d of the keys, want %d", n.Name, reply.Count, left)
+		}
+	}
+}
+
+func TestHugeDeletionStopsNoReadAndTakesBoundedMemory(t *testing.T) {
+	s, leader, followers := startCrowded(t, *crowdSize)
+	s.undisturbed(*crowdSize, 0, func(ctx context.Context) error {
+		reply, err := pb.NewKVClient(leader.Conn()).DeleteRange(ctx, deleteCrowd)
+		if err == nil && reply.Deleted != *crowdSize {
+			err = fmt.Errorf("it deleted %d keys", reply.Deleted)
+		}
+		return err
+	}, leader, followers[0], followers[1])
+	s.converged(s.Nodes()...)
+}
+
+func TestEndOfAHugeLeaseStopsNoReadAndIsReplayedInBoundedMemory(t *testing.T) {
+	s, leader, followers := startCrowded(t, *crowdSize)
+	away := followers[1]
+	away.Kill()
+	s.undisturbed(*crowdSize, 0, func(ctx context.Context) error {
+		_, err := pb.NewLeaseClient(leader.Conn()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: crowdLease})
+		return err
+	}, leader, followers[0])
+
+	last := s.put(leader, "last", "")
+	s.run(away)
+	s.staysWithin(smallMemory, func() error { return away.WaitMetric(s.within(3*patience), currentRevision, float64(last)) }, away)
+	if s.metric(away, installs) != 0 {
+		t.Error("it took a file, and replayed nothing")
+	}
+	s.converged(s.Nodes()...)
+}
+
+func TestWideComparisonsStopNoRead(t *testing.T) {
+	const keys = 200_000
+	s, leader, followers := startCrowded(t, keys)
+	s.undisturbed(keys, keys, func(ctx context.Context) error {
+		_, err := pb.NewKVClient(followers[0].Conn()).Txn(ctx, compareCrowd())
+		return err
+	}, leader, followers[0], followers[1])
+}
+
+// begin makes a call that adds one entry to the log, and returns once the nodes know it to be committed.
+func (s *stage) begin(call func(context.Context), nodes ...*node) {
+	s.t.Helper()
+	before, ctx := s.status(nodes[0]).RaftIndex, s.within(patience)
+	go call(ctx)
+	for _, n := range nodes {
+		s.must(n.WaitMetric(ctx, "etcd_server_proposals_committed_total", float64(before+1)))
+	}
+}
+
+func TestCrashOfEveryReplicaInsideAHugeDeletionLosesNothing(t *testing.T) {
+	s, leader, _ := startCrowded(t, *crowdSize)
+	kv, before := pb.NewKVClient(leader.Conn()), s.put(leader, "mark", "")
+	s.begin(func(ctx context.Context) { _, _ = kv.DeleteRange(ctx, deleteCrowd) }, s.Nodes()...)
+	time.Sleep(400 * time.Millisecond) // for some of it to spill
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run(s.Nodes()...)
+	for _, n := range s.Nodes() {
+		s.staysWithin(smallMemory, func() error { return n.WaitMetric(s.within(3*patience), currentRevision, float64(before+1)) }, s.Nodes()...)
+	}
+	s.expectCrowd(0, s.Nodes()...)
+	s.converged(s.Nodes()...)
+}
+
+// Raft holds no election until the change is applied, and the command before it waits for a leader's word.
+func TestLeaderDiesInsideALongCommandWithAChangeOfMembersBehindIt(t *testing.T) {
+	s, leader, followers := startCrowded(t, 200_000)
+	kv, members := pb.NewKVClient(leader.Conn()), pb.NewClusterClient(leader.Conn())
+	update := &pb.MemberUpdateRequest{ID: s.whole(followers[0]), PeerURLs: []string{followers[0].PeerURL}}
+	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
+	s.begin(func(ctx context.Context) { _, _ = members.MemberUpdate(ctx, update) }, followers...)
+	leader.Kill()
+	s.put(followers[0], "after", "")
+	s.converged(followers...)
+}

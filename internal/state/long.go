@@ -1,0 +1,98 @@
+package state
+
+// A command of a few bytes can take seconds: it may delete or compare every key
+// in the store. Such a command is long, and the applier treats it apart.
+//
+// Whether a command is long is part of the protocol between replicas (see
+// raftnode/barrier.go). So it depends only on the command and on the state before
+// it: never on the reply, on a clock, or on how far a file has been swept.
+
+import (
+	"bytes"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// ErrLong means that a command is long. Its batch is then of no use.
+var ErrLong = errors.New("the command is long")
+
+// Work is counted in visits to an entry of the index. A command is long past
+// longWork, which is some tens of milliseconds, or about 8,000 deletions.
+const (
+	longWork     = 1 << 17
+	readWork     = 4
+	deletionWork = 16
+	// So many bytes of a deleted key, or of a value, count as one visit more.
+	deletedBytesPerVisit  = 16
+	copiedBytesPerVisit   = 256
+	comparedBytesPerVisit = 1 << 10
+)
+
+// An effort counts a command's work, if that is limited.
+type effort struct {
+	limited bool
+	work    int64
+}
+
+func (e *effort) exert(work int) error {
+	if e.work += int64(work); e.limited && e.work > longWork {
+		return ErrLong
+	}
+	return nil
+}
+
+// ApplyShort is [Apply], but gives up with ErrLong.
+func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
+	u := newUpdate(b, index, wantReply, fx)
+	u.limited = true
+	return u.run(term, cmd)
+}
+
+// exertForReply counts the reading of a whole range, whether or not this replica reads it.
+func (u *update) exertForReply(req *pb.RangeRequest) error {
+	s := schema.SpanOf(req.Key, req.RangeEnd)
+	if !u.limited || len(req.RangeEnd) == 0 || s.Empty() || req.CountOnly || req.Limit > 0 && InKeyOrder(req) {
+		return nil
+	}
+	keys, err := u.batch.Count(schema.IndexBucket, s.From, s.To)
+	if err != nil {
+		return err
+	}
+	return u.exert(readWork * int(min(keys, longWork)))
+}
+
+// deleteAll deletes the live keys that scan visits, in order, from a key on.
+// Whenever the batch is full it breaks off, spills the batch, and scans on.
+func (u *update) deleteAll(from []byte, scan func(from []byte, visit func(*version) (more bool, err error)) error) (deleted int64, err error) {
+	for {
+		full := false
+		err := scan(from, func(v *version) (bool, error) {
+			if full = u.batch.Full(); full {
+				from = bytes.Clone(v.key)
+				return false, nil
+			}
+			u.change(v, &version{key: v.key})
+			deleted++
+			return true, u.exert(deletionWork + len(v.key)/deletedBytesPerVisit)
+		})
+		if err != nil || !full {
+			return deleted, err
+		}
+		if err := u.spillIfFull(); err != nil {
+			return deleted, err
+		}
+	}
+}
+
+// spillIfFull frees the memory of what the command has written. No scan may be under way.
+func (u *update) spillIfFull() error {
+	if !u.batch.Full() {
+		return nil
+	}
+	u.effects.Events, u.effects.EventsOmitted = nil, true
+	return u.batch.Spill()
+}

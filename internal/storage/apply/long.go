@@ -1,0 +1,59 @@
+package apply
+
+// A long command (see state/long.go) is applied by itself, after all the entries
+// before it are published. Its batch may spill, so it needs little memory, and
+// reads stay on the view before it until the observer lets it be published.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// applyLong applies the first of a task's entries, unless a swap comes first.
+func (a *Applier) applyLong(ctx context.Context, t *task, observer Observer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- a.applyAlone(ctx, t, observer) }()
+	var err error
+	select {
+	case err = <-done:
+	case s := <-a.swaps:
+		cancel()
+		err = <-done
+		a.install(s, observer)
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) error {
+	b, e := a.backend.BeginLarge(ctx), t.entries[0]
+	version, err := state.ClusterVersion(b)
+	if err != nil {
+		return err
+	}
+	announced := version > compat.First // a replica of the first release would not wait
+	if announced {
+		observer.BeginsLong(e.Index, e.Term)
+	}
+	out := outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
+	if err := out.add(b, e, state.Apply); err != nil {
+		return err
+	}
+	if announced {
+		if err := observer.MayPublish(ctx, e.Index, e.Term); err != nil {
+			return err
+		}
+	}
+	return a.publish(b, t, &out, observer)
+}
+
+// applyFunc is state.Apply or state.ApplyShort.
+type applyFunc func(b *backend.Batch, index, term uint64, cmd state.Command, wantReply bool, fx *state.Effects) (state.Result, error)
