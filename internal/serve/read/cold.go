@@ -4,11 +4,13 @@ package read
 // slow, lookups run on a goroutine of their own, and their reads can be refused in time.
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -21,7 +23,7 @@ type coldReads struct {
 
 // await returns the reads that lookUp has not answered by the deadline, or at all. Its later answers are dropped.
 func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]KeyRead)) (late []KeyRead) {
-	if c.overdue.Load() > 0 || time.Until(deadline) <= 0 {
+	if !c.mayStart(deadline) {
 		return reads
 	}
 	stakes, offered := make([]stake, len(reads)), make([]KeyRead, len(reads))
@@ -29,10 +31,25 @@ func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]Key
 		stakes[i].read, offered[i] = read, &stakes[i]
 		stakes[i].credential, stakes[i].request = read.Request()
 	}
+	c.run(deadline, func() { lookUp(offered) })
+	for i := range stakes {
+		if stakes[i].claim() {
+			late = append(late, reads[i])
+		}
+	}
+	return late
+}
+
+func (c *coldReads) mayStart(deadline time.Time) bool {
+	return c.overdue.Load() == 0 && time.Until(deadline) > 0
+}
+
+// run returns when lookUp does, or at the deadline.
+func (c *coldReads) run(deadline time.Time, lookUp func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		lookUp(offered)
+		lookUp()
 	}()
 	select {
 	case <-done:
@@ -43,12 +60,36 @@ func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]Key
 			c.overdue.Add(-1)
 		}()
 	}
-	for i := range stakes {
-		if stakes[i].claim() {
-			late = append(late, reads[i])
-		}
+}
+
+// awaitQuery is await for any small request. The lookup may outlive the call, so it
+// has a claim on memory of its own, which the call takes over with the result.
+func (c *coldReads) awaitQuery(ctx context.Context, deadline time.Time, lookUp func(context.Context) state.Result) (result state.Result, inTime bool) {
+	if !c.mayStart(deadline) {
+		return result, false
 	}
-	return late
+	var own memory.Claim
+	claim := memory.ClaimOf(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if claim != nil {
+		own = claim.Move()
+		ctx = memory.WithClaim(ctx, &own)
+	}
+	var settled atomic.Bool // by the lookup or the deadline, whichever is first
+	found := make(chan state.Result, 1)
+	c.run(deadline, func() {
+		if found <- lookUp(ctx); settled.Swap(true) {
+			own.Release()
+		}
+	})
+	if !settled.Swap(true) {
+		return result, false
+	}
+	if claim != nil {
+		*claim = own
+	}
+	return <-found, true
 }
 
 // A stake is a read that goes to whoever claims it first: its lookup, or its deadline.

@@ -2,6 +2,7 @@ package read
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -112,4 +114,49 @@ func TestAReadThatWaitsForTheDiskIsGivenUpAtItsDeadline(t *testing.T) {
 		storetest.Equal(t, "after", took, eachRead)
 		storetest.Equal(t, "answers from the lookups", [...]int{first.answers, second.answers, third.answers}, [...]int{1, 0, 1})
 	})
+}
+
+func TestATransactionThatWaitsForTheDiskIsGivenUpWithItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		var cold coldReads
+		pool := memory.NewPool(64 * size)
+		claim := pool.NewAccount().Claim()
+		try := func(wait time.Duration) bool {
+			_, inTime := cold.awaitQuery(memory.WithClaim(t.Context(), &claim), time.Now().Add(answerLimit), func(ctx context.Context) state.Result {
+				time.Sleep(wait)
+				memory.ClaimOf(ctx).TryGrow(size)
+				return state.Result{}
+			})
+			return inTime
+		}
+		began := time.Now()
+		storetest.Equal(t, "a slow one is in time", try(time.Minute), false)
+		storetest.Equal(t, "it took", time.Since(began), answerLimit)
+		time.Sleep(time.Minute)
+		storetest.Equal(t, "memory in use once it has ended", pool.Used(), 0)
+		storetest.Equal(t, "a quick one is in time", try(answerLimit/2), true)
+		storetest.Equal(t, "its call's claim", claim.Bytes(), size)
+		storetest.Equal(t, "memory in use", pool.Used(), size)
+	})
+}
+
+func TestOnlyASlowDiskHasALateTransactionRefused(t *testing.T) {
+	d := filledDisk(t)
+	get := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte{1}}}
+	answered := func(deadline time.Time) bool {
+		q := query{reader: testReader(t, d.Store), credential: state.Server, request: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: get}}}, isSmall: true}
+		q.lookUp(t.Context(), deadline)
+		return q.answered && q.result.Err == nil
+	}
+	var late, timely bool
+	waittest.Until(t, "two reads fall within one spell of a slow disk", func() bool {
+		d = rebooted(t, d)
+		began := time.Now()
+		late, timely = answered(began), answered(began.Add(time.Minute))
+		return d.Backend.DiskBound() && time.Since(began) < answerLimit/3
+	})
+	storetest.Equal(t, "answered in time and late", [...]bool{timely, late}, [...]bool{true, false})
+	waittest.Until(t, "the file is in memory", func() bool { return !d.Backend.DiskBound() })
+	storetest.Equal(t, "a late one is answered from memory", answered(time.Now()), true)
 }

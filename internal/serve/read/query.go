@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // Read answers any request that [state.Query] knows.
@@ -23,7 +25,7 @@ func (r *Reader) Read(ctx context.Context, c state.Credential, req proto.Message
 
 func (r *Reader) run(ctx context.Context, q *query, consistency Consistency) (proto.Message, error) {
 	if arrived := time.Now(); consistency == Serializable && r.holdsPresent() {
-		if q.lookUp(ctx, time.Time{}); !Provisional(q.result.Err) {
+		if q.lookUp(ctx, arrived.Add(answerLimit)); q.answered && !Provisional(q.result.Err) {
 			return q.result.Reply, q.result.Err
 		}
 		if q.answered = false; q.small() && time.Since(arrived) > localLimit {
@@ -75,8 +77,24 @@ func (q *query) answer(result state.Result) { q.result, q.answered = result, tru
 
 func (q *query) refuse(why error) { q.answer(state.Result{Err: why}) }
 
-func (q *query) lookUp(ctx context.Context, _ time.Time) {
-	q.answer(q.reader.query(ctx, q.credential, q.request))
+// lookUp leaves a small read unanswered rather than wait past the deadline for a slow disk.
+func (q *query) lookUp(ctx context.Context, deadline time.Time) {
+	r := q.reader
+	fromFile := func(ctx context.Context) state.Result { return r.query(ctx, q.credential, q.request) }
+	if q.small() {
+		view := r.file.pin()
+		reply, err := r.querier.Query(ctx, view.InMemory(), q.credential, q.request)
+		index := view.Mark().Index
+		if view.Release(); err == nil {
+			q.answer(state.Result{Index: index, Reply: reply})
+			return
+		}
+		if errors.Is(err, backend.ErrOnDisk) || r.file.cold() {
+			q.result, q.answered = r.coldReads.awaitQuery(ctx, deadline, fromFile)
+			return
+		}
+	}
+	q.answer(fromFile(ctx))
 }
 
 func (r *Reader) query(ctx context.Context, c state.Credential, req proto.Message) state.Result {
