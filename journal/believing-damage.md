@@ -99,3 +99,6 @@ round trip of 485 ms. With no earlier measurement it took that for distance, str
 | Never pass the limit with the default election timeout | A distant read replica would never serve without a setting |
 | Pass it only once the distance has lasted 16 s, always | A distant cluster would refuse reads for 16 s after some changes of leader |
 | The same, but at once if the election timeout is 2 s or more | Chosen. A distant read replica with default settings serves 16 s later after a start |
+
+Two later runs failed on the check of member IDs, which was wrong for read replicas; see [test-changes](test-changes.md#damaged-disks).
+No run gave a wrong answer or lost a write. In 8 runs with 169 hung disks and 61 failed syncs, writes never stopped for 2.5 s while a majority was sound.

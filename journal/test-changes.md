@@ -203,6 +203,7 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 | Change | Why |
 |---|---|
 | `torture` fails on a member ID that changes without a spoiled disk | Stricter. [Healing hid a destroyed file](believing-damage.md#a-failed-sync) |
+| For a read replica, that check goes by the identity of its `log/marks` file | It failed 2 runs of 12 wrongly: a read replica draws a new ID at each start, and may save it later. The file is replaced exactly when the disk is set aside |
 | After `damage`, the victim also gives a backup | A defragmentation no longer reads the whole file, and the fault counts on all damage having surfaced |
 | The simulated disk never saves what a failed sync dropped, unless it is written again | Stricter, and what Linux does |
 

@@ -1,10 +1,12 @@
 package torture
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // A replica that doubts its disk takes a new ID and a peer's file. Clients see
@@ -12,15 +14,34 @@ import (
 // replica. Only a fault that spoils the disk may lead to a new ID.
 
 // memberID reads a node's ID from its disk, which works whatever state it is in.
-// It is zero for a disk that has none, as for another server's.
-func memberID(node *cluster.Node) uint64 {
-	identity, _ := datadir.Disk(filepath.Join(node.DataDir, "replica")).Identity()
-	return identity.Member
+// It is empty for a disk that has none, as for another server's.
+func memberID(node *cluster.Node) string {
+	disk := datadir.Disk(filepath.Join(node.DataDir, "replica"))
+	if node.ReadReplica {
+		return logID(disk)
+	}
+	identity, err := disk.Identity()
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("member ID %x", identity.Member)
+}
+
+// logID stands in for the ID of a read replica, which draws a new one at every
+// start. It names the one file that lasts exactly as long as the disk is in use.
+func logID(disk datadir.Disk) string {
+	file, err := vfs.Open(filepath.Join(disk.Log(), "marks"))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	identity, _ := file.Identity() // an open file has one
+	return fmt.Sprintf("the log %v", identity)
 }
 
 // memberIDs are the IDs that the nodes must keep, by index. Each is used by the
 // lane that has claimed its node, or under nemesis.mu if none has.
-type memberIDs []uint64
+type memberIDs []string
 
 func newMemberIDs(nodes []*cluster.Node) memberIDs {
 	ids := make(memberIDs, len(nodes))
@@ -38,6 +59,6 @@ func (n *nemesis) noteNewID(node *cluster.Node) error {
 	if n.ids.accept(node); n.ids[node.Index] == before {
 		return nil
 	}
-	n.stuck(node.Index, "gave up member ID %x, though no fault had spoiled its disk", before)
+	n.stuck(node.Index, "gave up %s, though no fault had spoiled its disk", before)
 	return errBroken
 }
