@@ -11,14 +11,14 @@ import (
 // A Bucket is a separate key space, from 0 to 7.
 type Bucket uint8
 
+// Records is the bucket for the bulk of the data. Its keys have RecordKeySize
+// bytes. Each is put only once, and must be above all before it.
+const Records Bucket = 2
+
 const (
 	buckets = btree.Trees
 
-	// Records is the bucket for the bulk of the data. Its keys have RecordKeySize
-	// bytes. Each is put only once, and must be above all before it.
-	Records       Bucket = 2
-	RecordKeySize        = 12
-
+	RecordKeySize = 12
 	// MaxKeySize is the longest key. The shortest is one byte.
 	MaxKeySize = 32 << 10
 )

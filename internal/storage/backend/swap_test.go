@@ -58,7 +58,7 @@ func TestInstalledFileKeepsTheSnapshotsIndex(t *testing.T) {
 	check(t, err)
 	image, err := OpenFile(path)
 	check(t, err)
-	defer image.Close()
+	defer func() { check(t, image.Close()) }()
 	if want := (Mark{Index: 1000, Term: 1, Revision: 1000, Floor: 400}); image.Mark() != want {
 		t.Fatalf("the file holds %+v, want %+v", image.Mark(), want)
 	}

@@ -38,7 +38,7 @@ const (
 	maxWindow = 16
 	// extentCost is what one more extent is reckoned to cost, in bytes. It makes
 	// small ones merge.
-	extentCost = 64 << 10
+	extentCost = 128 << 10
 	// A merge that frees a megabyte, and bargain times what it writes, is always made.
 	bargain = 4
 

@@ -15,7 +15,7 @@ func byOffset(a, b run) int { return cmp.Compare(a.offset, b.offset) }
 // An extent is cut to fit the hole that it goes into, within these sizes. Any
 // cut of a heap will do, so holes fill exactly and the file does not fragment.
 const (
-	smallestExtent = 384 << 10
+	smallestExtent = 512 << 10
 	usualExtent    = 1 << 20
 	largestExtent  = usualExtent + smallestExtent
 )
@@ -56,9 +56,14 @@ func (s *space) firstFit(size int64) int {
 	return slices.IndexFunc(s.holes, func(hole run) bool { return hole.size >= size })
 }
 
-// nextExtentSize returns how large the next extent should be.
+// nextExtentSize returns how large the next extent should be. Small holes are
+// used last: by waiting they may join others, and extents would only ever get smaller.
 func (s *space) nextExtentSize() int {
-	if i := s.firstFit(smallestExtent); i >= 0 && s.holes[i].size <= largestExtent {
+	i := s.firstFit(usualExtent)
+	if i < 0 {
+		i = s.firstFit(smallestExtent)
+	}
+	if i >= 0 && s.holes[i].size <= largestExtent {
 		return int(s.holes[i].size)
 	}
 	return usualExtent
