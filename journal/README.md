@@ -63,6 +63,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [grpc-front-end](grpc-front-end.md) | Tuned grpc-go against a small server of our own |
 | [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
+| [one-budget](one-budget.md) | One fair memory budget, and lists that are never whole in memory |
 | [reads-first](reads-first.md) | Why reads waited in Go's run queue on a short processor, and how other work gives way |
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator |
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |

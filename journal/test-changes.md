@@ -230,3 +230,12 @@ voters cover them. `TestACrowdOfReadReplicasLeavesALabelForANewMember` (peer) no
 
 `TestReportOfAnEarlierVersionSaysNothingIsLate` (raftnode) cut two bytes off a report, which no longer gives an earlier one. `TestReportsKeepTheFirstReleasesLayout`
 replaces it, and spells out the first release's bytes in both directions. It still tries the report that ends before its delays.
+
+## One memory budget
+
+| Change | Why |
+|---|---|
+| `TestUnfinishedRequestsStayInsideTheBudget` (rpc) expects `ResourceExhausted`, not `Unavailable` | `Unavailable` tells a writer that the outcome is unknown, and this request had no effect. The limit on memory is the same |
+| `TestViewsThatHoldTooMuchMemoryExpireAndNoOthers` (backend) replaces `TestCrowdOfStalledScansExpiresAndACheckpointDoesNot` | The old one required the fault: that the oldest of 16 views ends, though none held an overlay. The new one bounds the bytes that 40 views hold, and still spares a checkpoint |
+| `TestRepliesThatAreBuiltWholeWaitForMemory` (state) replaces `TestLargeReadsTakeTurns` | Turns are gone. It has the same 100 readers of 5 MiB, and bounds the replies by the pool |
+| `TestPiecesAddUpToTheRangeWhateverIsWrittenBetweenThem` (state) replaces "a stream adds up to the range" | The function that it called is gone. It tries 300 random requests in place of six, with a write after each piece |

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -21,8 +19,6 @@ const (
 	leaderlessTimeouts  = 3
 	leaderCheckInterval = time.Second
 )
-
-var errSlowReader = status.Error(codes.Unavailable, "swapline: the stream was not read in time, and its view of the file has expired")
 
 // streams knows every long-lived stream.
 type streams struct {
@@ -102,21 +98,4 @@ func (s *streams) endWhenLeaderless(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// servePinned is serve for a handler that holds a view or a checkpoint. A client
-// that stops reading must not keep it past the time at which it expires.
-func (s *streams) servePinned(ctx context.Context, expired <-chan struct{}, handler func() error) error {
-	return s.serve(ctx, func() error {
-		finished := make(chan struct{})
-		defer close(finished)
-		go func() {
-			select {
-			case <-expired:
-				rpc.StreamOf(ctx).End(errSlowReader)
-			case <-finished:
-			}
-		}()
-		return handler()
-	})
 }
