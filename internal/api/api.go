@@ -68,7 +68,7 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: s.httpHandler(opts.HTTP), Check: s.check, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(),
-		Burst: s.reads.Gather, OnLap: s.replica.NoteSocketDelay, Logger: opts.Logger, Metrics: opts.Metrics,
+		Burst: s.reads.Gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err
@@ -125,12 +125,12 @@ func newServer(opts Options) *server {
 func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
 	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
-	registrar.Urgent(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
-	registrar.Urgent(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
+	registrar.KeyReads(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
+	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
 	registrar.Screen(pb.KV_Txn_FullMethodName, state.ScreenTxn)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
-	registrar.Vital(pb.Lease_LeaseKeepAlive_FullMethodName)
+	registrar.Renewals(pb.Lease_LeaseKeepAlive_FullMethodName)
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s, opts.TokenTTL))

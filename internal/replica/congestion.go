@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/serve/admit"
 )
 
 const (
@@ -80,7 +81,7 @@ func (r readLoad) NoteRound(took time.Duration, failed bool) {
 	} else if failed {
 		r.health.NoteLate(health.LateRenewals) // those that the network drops are never seen here
 	}
-	r.throttle.note(onLinks, queued-lateRound+slowDelay, now)
+	r.throttle.Note(admit.OnLinks, queued-lateRound+admit.SlowDelay, now)
 }
 
 func (r *Replica) congested(d health.Delay) bool { return r.health.Late(d) == health.AtMost }

@@ -23,6 +23,7 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -77,7 +78,7 @@ type Replica struct {
 
 	reads      *read.Reader
 	writes     *write.Path
-	throttle   throttle
+	throttle   admit.Throttle
 	shortcut   shortcut
 	roundTimes roundTimes
 	// unsettled is read-locked by each write that another replica waits for.

@@ -48,11 +48,11 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 	}
 	command.Bound(r.store.Version())
 	if command.Grows() {
-		if !r.throttle.begin(time.Now()) {
+		if !r.throttle.BeginWrite(time.Now()) {
 			r.metrics.throttledWrites.Inc()
 			return nil, rpctypes.ErrGRPCRequestTooManyRequests
 		}
-		defer r.throttle.end()
+		defer r.throttle.EndWrite()
 	}
 	result := r.writes.Commit(ctx, command)
 	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {

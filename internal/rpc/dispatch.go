@@ -5,35 +5,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/workers"
+	"github.com/swapline/swapline/internal/serve/admit"
 )
 
 // method is one registered RPC. It has either unary or stream.
 type method struct {
-	name    string // "/package.Service/Method"
-	service any
-	unary   grpc.MethodHandler
-	inline  InlineHandler
-	stream  *grpc.StreamDesc
-	running *gauge
-	line    *workers.Line // one each, so that no method's crowd holds up another's calls
-	vital   bool
-	urgent  func(request []byte) bool
-	screen  func(request []byte) error
-	refusal error
-	stats   *methodStats
+	name      string // "/package.Service/Method"
+	service   any
+	unary     grpc.MethodHandler
+	inline    InlineHandler
+	stream    *grpc.StreamDesc
+	running   *gauge
+	queue     *admit.Queue // one each, so that no method's crowd holds up another's calls
+	class     admit.Class
+	isKeyRead func(request []byte) bool
+	screen    func(request []byte) error
+	refusal   error
+	stats     *methodStats
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m *method) {
 		m.name, m.service = "/"+desc.ServiceName+"/"+name, service
-		m.line, m.refusal = s.workers.NewLine(linePatience), s.opts.Refusal
+		m.queue, m.refusal = admit.NewQueue(s.workers), s.opts.Refusal
 		m.stats = s.metrics.forMethod(desc.ServiceName, name, m.stream)
 		s.methods[m.name] = m
 	}
@@ -41,7 +42,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		add(d.MethodName, &method{unary: d.Handler, running: &s.calls})
 	}
 	for _, d := range desc.Streams {
-		add(d.StreamName, &method{stream: &d, running: &gauge{limit: maxMethodStreams}})
+		add(d.StreamName, &method{stream: &d, class: admit.Stream, running: &gauge{limit: maxMethodStreams}})
 	}
 }
 
@@ -69,25 +70,21 @@ func (s *Server) Inline(fullMethod string, handler InlineHandler) {
 	s.unaryMethod(fullMethod).inline = handler
 }
 
-// Urgent lets some small calls to a registered unary method pass those that wait
-// for a processor. is must be as quick as an InlineHandler.
-func (s *Server) Urgent(fullMethod string, is func(request []byte) bool) {
-	s.unaryMethod(fullMethod).urgent = is
+// KeyReads says which small calls to a registered unary method are of the class
+// [admit.KeyRead], as are all that are taken inline. is must be as quick as an InlineHandler.
+func (s *Server) KeyReads(fullMethod string, is func(request []byte) bool) {
+	s.unaryMethod(fullMethod).isKeyRead = is
 }
 
 // RefuseWith replaces Options.Refusal for a registered unary method.
 func (s *Server) RefuseWith(fullMethod string, err error) { s.unaryMethod(fullMethod).refusal = err }
 
-// Vital has a registered streaming method's handler and steps never wait in line.
-func (s *Server) Vital(fullMethod string) { s.methods[fullMethod].vital = true }
+// Renewals puts a registered streaming method in the class [admit.Renewal].
+func (s *Server) Renewals(fullMethod string) { s.methods[fullMethod].class = admit.Renewal }
 
-// schedule runs one of the method's tasks, in its turn unless the method is vital.
-func (m *method) schedule(task workers.Waiter) {
-	if m.vital {
-		m.line.Skip(task)
-	} else {
-		m.line.Join(task)
-	}
+// schedule hands one of the stream's tasks to its method's queue. It has waited for age so far.
+func (s *Stream) schedule(task admit.Task, class admit.Class, age time.Duration) {
+	s.method.queue.Join(admit.Arrival{Task: task, Class: class, Client: s.conn.sock.remote, At: time.Now().Add(-age)})
 }
 
 func (s *Server) unaryMethod(fullMethod string) *method {
@@ -121,26 +118,28 @@ func (s *Stream) startUnary(request []byte) {
 	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
 	if m.inline != nil && small {
 		c.parser.offered++
-		s.unhurried = c.parser.offered <= mostUnhurried
+		s.inline, s.unhurried = true, c.parser.offered <= mostUnhurried
 		c.mu.Unlock()
 		taken := m.inline(s, request[prefixSize:])
 		c.mu.Lock()
 		if taken {
 			return
 		}
+		s.inline = false
 	}
-	if c.parser.refusing == refuseCostly {
+	class, wait := m.class, c.parser.wait
+	// Finding the class costs a second decoding, so it is left until it matters.
+	if m.isKeyRead != nil && small && (wait.Lasting || m.queue.Crowded()) && m.isKeyRead(request[prefixSize:]) {
+		class = admit.KeyRead
+	}
+	if class.Refuses(wait) {
 		s.refuse()
 		return
 	}
 	if s.request = request; lent {
 		s.request = bytes.Clone(request)
 	}
-	if m.urgent != nil && small && m.line.Crowded() && m.urgent(request[prefixSize:]) {
-		m.line.Skip((*handlerTask)(s))
-	} else {
-		m.schedule((*handlerTask)(s))
-	}
+	s.schedule((*handlerTask)(s), class, wait.Age)
 }
 
 // refuse ends a unary call that was admitted, and not started. It needs conn.mu.
@@ -155,7 +154,7 @@ func (s *Stream) refuse() {
 func (s *Stream) admit(requestSize int) bool {
 	c := s.conn
 	unary := s.method != nil && !s.streaming()
-	if unary && c.parser.refusing == refuseAll || c.handlers >= maxConnStreams || !s.gauge().acquire() {
+	if unary && admit.KeyRead.Refuses(c.parser.wait) || c.handlers >= maxConnStreams || !s.gauge().acquire() {
 		c.server.metrics.shed.Inc()
 		s.end(s.refusal())
 		return false
@@ -201,7 +200,7 @@ type handlerTask Stream
 
 func (t *handlerTask) Run() {
 	s := (*Stream)(t)
-	if s.method.line.Began(); s.streaming() {
+	if s.method.queue.Began(); s.streaming() {
 		s.runStream()
 		return
 	}
@@ -212,17 +211,13 @@ func (t *handlerTask) Run() {
 	s.reply(reply, err, false)
 }
 
-// GiveUp refuses a unary call. Clients would only open a stream again.
-func (t *handlerTask) GiveUp() bool {
+// Refuse implements [admit.Task], which refuses only unary calls.
+func (t *handlerTask) Refuse() {
 	s := (*Stream)(t)
-	if s.streaming() {
-		return false
-	}
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	s.request = nil
 	s.refuse()
-	return true
 }
 
 func (s *Stream) runStream() {
@@ -296,15 +291,16 @@ func (s *Stream) notify() {
 	s.changed.Broadcast()
 	if s.parked && (s.ended || s.stepReady()) {
 		s.parked = false
-		s.method.schedule((*resumeTask)(s))
+		s.schedule((*resumeTask)(s), s.method.class, 0)
 	}
 }
 
 type resumeTask Stream
 
 func (t *resumeTask) Run() {
-	t.method.line.Began()
+	t.method.queue.Began()
 	(*Stream)(t).resume(nil)
 }
 
-func (*resumeTask) GiveUp() bool { return false }
+// Refuse is never called, since no class of stream is refused.
+func (t *resumeTask) Refuse() { panic("rpc: a stream's step was refused") }

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/serve/admit"
 )
 
 // readSize is the most that one connection reads before others get a turn.
@@ -15,10 +17,10 @@ const readSize = 64 << 10
 
 // pass is one visit to the sockets that are ready.
 type pass struct {
-	now      time.Time // when it began
-	refusing refusal
-	sawEager bool // it has found a client that cannot afford pacing
-	offered  int  // calls that inline handlers have been offered
+	now      time.Time  // when it began
+	wait     admit.Wait // of the calls that it finds
+	sawEager bool       // it has found a client that cannot afford pacing
+	offered  int        // calls that inline handlers have been offered
 }
 
 // parser is the working memory for input. The poller lends one to each

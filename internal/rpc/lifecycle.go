@@ -48,7 +48,7 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	}
 	s.onInput(nil, block.endStream)
 	if s.streaming() && !s.ended && s.admit(0) {
-		s.method.schedule((*handlerTask)(s))
+		s.schedule((*handlerTask)(s), s.method.class, 0)
 	}
 }
 

@@ -68,9 +68,6 @@ const (
 	sweepPeriod = time.Second
 	// greetingTimeout bounds the TLS handshake and the first request or preface.
 	greetingTimeout = 20 * time.Second
-	// linePatience is how long a unary call may wait in its method's line. It lets
-	// a burst through, and leaves most of a client's usual 5 s for trying elsewhere.
-	linePatience = time.Second
 	// lingerTime is how long a client gets to read our last bytes and hang up.
 	lingerTime = time.Second
 	// A silent client is pinged after quietTime and dropped after pingTimeout more.

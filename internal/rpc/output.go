@@ -202,10 +202,20 @@ func (c *conn) flush() {
 		written += len(c.out.bytes)
 		c.writeOut()
 	}
+	if c.holdsUpInlineReply() {
+		c.sock.fd.favour()
+	}
 	c.finishIfDone()
 	if c.sock.err != nil || c.updateAwaited() != nil {
 		c.close()
 	}
+}
+
+// holdsUpInlineReply reports whether the reply to an inline call is next to be sent, once
+// the client opens its window. If that news took its turn behind every other socket's
+// input, the reply would wait a further lap for each window that it needs.
+func (c *conn) holdsUpInlineReply() bool {
+	return c.window <= 0 && len(c.waiting) > 0 && c.waiting[0].inline
 }
 
 func (c *conn) writeOut() {

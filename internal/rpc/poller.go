@@ -5,11 +5,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/workers"
 )
 
@@ -35,11 +38,12 @@ const (
 	longestStretch = 5 * time.Millisecond
 )
 
-// A pass over many ready sockets is shared among goroutines: one for each
-// leastShare of them, and for each processorsPerShare processors.
+// A long pass is shared among goroutines: one for each leastShare sockets, or for each
+// shareTime that busy ones are likely to take, and for each processorsPerShare processors.
 const (
 	leastShare         = 64
-	processorsPerShare = 4
+	shareTime          = 500 * time.Microsecond
+	processorsPerShare = 2
 	maxShares          = 8
 	mostShare          = 256
 )
@@ -47,12 +51,15 @@ const (
 // poller reads from every connection. There is only one, since each pass costs
 // wake-ups and a read round however little it finds.
 type poller struct {
-	*gate   // its sockets are level-triggered
-	events  []unix.EpollEvent
-	shares  []share
-	sharing sync.WaitGroup
-	workers *workers.Pool
-	laps    lapTimer
+	*gate     // its sockets are level-triggered
+	events    []unix.EpollEvent
+	shares    []share
+	sharing   sync.WaitGroup
+	visitTime time.Duration // a moving average, for one socket
+	workers   *workers.Pool
+	laps      admit.Laps
+	// behind is set while a socket that becomes ready may have many before it.
+	behind atomic.Bool
 
 	mu    sync.Mutex
 	conns map[int]*conn
@@ -63,24 +70,26 @@ type share struct {
 	poller *poller
 	events []unix.EpollEvent
 	parser parser
+	took   time.Duration
 }
 
-func newPoller(pool *workers.Pool) (*poller, error) {
+func newPoller(pool *workers.Pool, throttle *admit.Throttle) (*poller, error) {
 	g, err := newGate()
 	if err != nil {
 		return nil, err
 	}
 	shares := min(max(cores.Most()/processorsPerShare, 1), maxShares)
 	return &poller{
-		gate: g, workers: pool, conns: map[int]*conn{},
+		gate: g, workers: pool, laps: admit.Laps{Throttle: throttle}, conns: map[int]*conn{},
 		events: make([]unix.EpollEvent, shares*mostShare), shares: make([]share, shares),
 	}, nil
 }
 
 // run serves until the gate is interrupted.
-func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
+func (p *poller) run(burst func(read func()), laps prometheus.Observer) {
 	var (
 		n              int
+		favoured       [leastShare]unix.EpollEvent
 		terms          pass
 		due, lastEager time.Time
 	)
@@ -88,10 +97,10 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 		if p.muted && time.Now().Before(due) {
 			return false
 		}
-		if n = p.collect(p.events); n == 0 {
+		if n = collect(p.sockets, p.events); n == 0 {
 			p.unmute()
-			p.laps.idle()
-			cores.NoteQueue(time.Time{})
+			p.laps.Idle()
+			p.behind.Store(false)
 		}
 		return n > 0
 	}
@@ -100,23 +109,25 @@ func (p *poller) run(burst func(read func()), onLap func(time.Duration)) {
 			lastEager = terms.now
 		}
 	}
-	defer cores.NoteQueue(time.Time{})
+	defer p.laps.Idle()
 	for p.await(ready) {
 		now := time.Now()
 		more := n == len(p.events)
-		terms = pass{now: now, refusing: p.laps.beginPass(now)}
-		cores.NoteQueue(p.laps.queueingSince(now))
+		terms = pass{now: now, wait: p.laps.BeginPass(now)}
+		if p.behind.Load() {
+			p.serve(favoured[:collect(p.favoured, favoured[:])], terms)
+		}
+		p.behind.Store(more || p.behind.Load() && p.laps.Queueing())
 		if p.muted {
 			burst(serve)
 		} else {
 			serve()
 		}
-		if terms.refusing != refuseAll && (more || time.Since(now) > longPass) {
+		if !admit.KeyRead.Refuses(terms.wait) && (more || time.Since(now) > longPass) {
 			runtime.Gosched() // let the handlers keep up
 		}
-		if took, over := p.laps.endPass(time.Now(), n, p.count(), more); over {
-			cores.NoteQueue(p.laps.queueingSince(now))
-			onLap(took)
+		if took, over := p.laps.EndPass(time.Now(), n, p.count(), more); over {
+			laps.Observe(took.Seconds())
 		}
 
 		cores.NoteRequests(n, now)
@@ -137,7 +148,11 @@ func (p *poller) count() int {
 
 // serve gives each ready connection a turn, and reports whether any was eager.
 func (p *poller) serve(events []unix.EpollEvent, terms pass) (eager bool) {
-	shares := p.shares[:min(max(len(events)/leastShare, 1), len(p.shares))]
+	if len(events) == 0 {
+		return false
+	}
+	wanted := max(len(events)/leastShare, int(time.Duration(len(events))*p.visitTime/shareTime), 1)
+	shares := p.shares[:min(wanted, len(events), len(p.shares))]
 	p.sharing.Add(len(shares))
 	for i := len(shares) - 1; i >= 0; i-- {
 		s := &shares[i]
@@ -150,9 +165,11 @@ func (p *poller) serve(events []unix.EpollEvent, terms pass) (eager bool) {
 		}
 	}
 	p.sharing.Wait()
+	var took time.Duration
 	for i := range shares {
-		eager = eager || shares[i].parser.sawEager
+		eager, took = eager || shares[i].parser.sawEager, took+shares[i].took
 	}
+	p.visitTime += (min(took/time.Duration(len(events)), shareTime) - p.visitTime) / 8
 	return eager
 }
 
@@ -164,6 +181,7 @@ func (s *share) Run() {
 		s.parser.init()
 	}
 	began := time.Now()
+	defer func(first time.Time) { s.took = time.Since(first) }(began)
 	for _, event := range s.events {
 		if time.Since(began) > longestStretch {
 			runtime.Gosched()
@@ -189,7 +207,8 @@ func (p *poller) add(fd int, c *conn) error {
 
 func (p *poller) remove(fd int) {
 	// Closing alone would not do it while a forked child shares the socket.
-	_ = epollControl(p.sockets, unix.EPOLL_CTL_DEL, fd, 0) // fails only if add did
+	_ = epollControl(p.sockets, unix.EPOLL_CTL_DEL, fd, 0)  // fails only if add did
+	_ = epollControl(p.favoured, unix.EPOLL_CTL_DEL, fd, 0) // fails unless it has been favoured
 	p.mu.Lock()
 	delete(p.conns, fd)
 	p.mu.Unlock()

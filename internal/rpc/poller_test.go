@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -107,5 +108,54 @@ func TestPoolsAreSizedForEveryProcessor(t *testing.T) {
 	f := start(t, setup{})
 	if shares, slots := len(f.poller.shares), len(f.handshakes.free); shares != 4 || slots != 2*processorsPerShare {
 		t.Errorf("a server that starts on few processors has %d shares and %d slots for handshakes", shares, slots)
+	}
+}
+
+func TestAReplyThatAwaitsItsWindowDoesNotWaitForALap(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorsPerShare)) // one share, so calls are taken in order
+	var (
+		taken   atomic.Int64
+		place   = make(chan int64, 1)
+		stopped = make(chan chan struct{})
+	)
+	f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
+		reply := &testpb.SimpleResponse{}
+		switch n := taken.Add(1); call.Metadata("role") {
+		case "stop":
+			resume := make(chan struct{})
+			stopped <- resume
+			<-resume
+		case "large":
+			reply.Payload = &testpb.Payload{Body: make([]byte, nearlySent)}
+		case "with the window":
+			place <- n
+		}
+		answerWith(call)(reply, nil)
+		return true
+	}})
+	call := func(c *rawClient, role string) {
+		_ = c.framer.WriteData(c.open(unaryPath, hpack.HeaderField{Name: "role", Value: role}), true, must(encode(asking(0))).bytes)
+	}
+	clients := make([]*rawClient, 3*mostShare)
+	for i := range clients {
+		clients[i] = f.raw()
+		clients[i].sync()
+	}
+	narrow := clients[1]
+	call(clients[0], "stop")
+	resume := <-stopped
+	call(narrow, "large")
+	call(narrow, "large")
+	call(clients[2], "stop")
+	for _, c := range clients[3:] {
+		call(c, "crowd")
+	}
+	close(resume)
+	resume = <-stopped // in a full pass, which has left half of a reply unsent
+	_ = narrow.framer.WriteWindowUpdate(0, nearlySent)
+	call(narrow, "with the window")
+	close(resume)
+	if n := <-place; n > 2*mostShare {
+		t.Errorf("the window was opened after %d calls, though a pass takes %d", n, mostShare)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )
@@ -29,9 +30,8 @@ type Options struct {
 	// Burst, if set, wraps the reading of requests that the poller has let
 	// gather, so that what inline handlers start can be done in one batch.
 	Burst func(read func())
-	// OnLap, if set, hears how long each visit to all the ready sockets took.
-	// That is about how long a request waits to be read.
-	OnLap func(time.Duration)
+	// Throttle, if set, hears how long requests wait to be read.
+	Throttle *admit.Throttle
 	// MaxRequest bounds one received message, in bytes. Default 4 MiB.
 	MaxRequest int
 	// MaxCalls bounds the unary calls in progress. Default 32,768.
@@ -80,7 +80,7 @@ func NewServer(opts Options) (*Server, error) {
 	s.calls.limit = int64(opts.MaxCalls)
 	s.plainCalls.limit = maxPlainCalls
 	var err error
-	if s.poller, err = newPoller(s.workers); err != nil {
+	if s.poller, err = newPoller(s.workers, opts.Throttle); err != nil {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	s.handshakes = newHandshakeSlots()
@@ -90,7 +90,7 @@ func NewServer(opts Options) (*Server, error) {
 	s.draining, s.drain = context.WithCancel(context.Background())
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.running.Go(func() { s.poller.run(opts.Burst, s.noteLap) })
+	s.running.Go(func() { s.poller.run(opts.Burst, s.metrics.laps) })
 	s.running.Go(func() { s.sweepUntil(ctx) })
 	s.running.Go(s.http1.run)
 	return s, nil
@@ -100,21 +100,14 @@ func (o *Options) setDefaults() {
 	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.Memory = cmp.Or(o.Memory, memory.NewPool(memory.ClientBytes))
+	o.Throttle = cmp.Or(o.Throttle, new(admit.Throttle))
 	o.Refusal = cmp.Or(o.Refusal, errTooManyCalls)
 	if o.Burst == nil {
 		o.Burst = func(read func()) { read() }
 	}
-	if o.OnLap == nil {
-		o.OnLap = func(time.Duration) {}
-	}
 	if o.HTTP == nil {
 		o.HTTP = http.NotFoundHandler()
 	}
-}
-
-func (s *Server) noteLap(took time.Duration) {
-	s.metrics.laps.Observe(took.Seconds())
-	s.opts.OnLap(took)
 }
 
 // Received returns the bytes of gRPC messages received so far.

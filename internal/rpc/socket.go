@@ -17,6 +17,8 @@ type descriptor interface {
 	send(p []byte) (int, error)
 	// await says which epoll events should bring the poller back.
 	await(events uint32) error
+	// favour asks that the next input be read ahead of other sockets'.
+	favour()
 	// acknowledge is for input that gets no reply.
 	acknowledge()
 	closeWrite()
@@ -131,6 +133,12 @@ func failure(errno syscall.Errno) error {
 
 func (f *polledFD) await(events uint32) error {
 	return epollControl(f.poller.sockets, unix.EPOLL_CTL_MOD, f.fd, events)
+}
+
+func (f *polledFD) favour() {
+	if f.poller.behind.Load() {
+		f.poller.favour(f.fd)
+	}
 }
 
 // acknowledge sends TCP's acknowledgement now. If its timer had to, the kernel

@@ -34,6 +34,7 @@ type Stream struct {
 	ctx         context.Context
 	eager       atomic.Bool
 	unhurried   bool
+	inline      bool // an InlineHandler has it
 
 	// Guarded by conn.mu.
 	changed         sync.Cond // input arrived, output left, or the call ended

@@ -1,4 +1,4 @@
-package replica
+package admit
 
 import (
 	"cmp"
@@ -10,9 +10,9 @@ import (
 // a read costs nearly as much as answering it. So when reads queue for a
 // processor, it is writes that give way.
 const (
-	// A queue stands once every delay for standingTime has been over slowDelay.
+	// SlowDelay is a long wait. A queue stands once every delay for standingTime has been longer.
 	// A collection or a burst delays some reads, but not all for that long.
-	slowDelay    = 50 * time.Millisecond
+	SlowDelay    = 50 * time.Millisecond
 	standingTime = 100 * time.Millisecond
 	// A queue that is barely slow leaves room for mildWrites in progress: 1,200 a
 	// second at 50 ms each. A longer one leaves less, down to leastWrites.
@@ -25,50 +25,50 @@ const (
 	refusalDelay = 150 * time.Millisecond
 )
 
-// A queue is a place where reads wait for a processor or the network.
-type queue int
+// A Place is where reads wait for a processor or the network.
+type Place int
+
+// The places.
 
 const (
-	inSockets  queue = iota // before the front end has read them
-	afterIndex              // for the applier, a helper or their turn to be answered
-	onLinks                 // between replicas, when most of them find it so
-	queues
+	InSockets  Place = iota // before the front end has read them
+	AfterIndex              // for the applier, a helper or their turn to be answered
+	OnLinks                 // between replicas, when most of them find it so
+	places
 )
 
-// throttle bounds the writes of this replica's own clients while a queue stands.
+// A Throttle bounds the writes of this replica's own clients while a queue stands.
 // Its zero value has no limit.
-type throttle struct {
+type Throttle struct {
 	mu        sync.Mutex
 	writes    int // in progress
 	limit     int // zero for none
 	changed   time.Time
 	lastSlow  time.Time         // in the sockets
-	slowSince [queues]time.Time // zero if the last delay was short
+	slowSince [places]time.Time // zero if the last delay was short
 }
 
-// NoteSocketDelay takes how long requests have just waited to be read.
-func (r *Replica) NoteSocketDelay(delay time.Duration) { r.throttle.note(inSockets, delay, time.Now()) }
-
-func (t *throttle) note(q queue, delay time.Duration, now time.Time) {
+// Note takes how long reads have just waited in one place.
+func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if q == inSockets && delay > slowDelay {
+	if q == InSockets && delay > SlowDelay {
 		t.lastSlow = now
 	}
 	switch since := &t.slowSince[q]; {
-	case delay <= slowDelay:
+	case delay <= SlowDelay:
 		*since = time.Time{}
 	case since.IsZero():
 		*since = now
 	case now.Sub(*since) >= standingTime:
 		half := min(t.writes, cmp.Or(t.limit, mostWrites)) / 2
-		t.limit = max(half, int(mildWrites*slowDelay/delay), leastWrites)
+		t.limit = max(half, int(mildWrites*SlowDelay/delay), leastWrites)
 		t.changed, *since = now, now
 	}
 }
 
-// begin counts a write until end, or reports that it must be refused.
-func (t *throttle) begin(now time.Time) bool {
+// BeginWrite counts a write until EndWrite, or reports that it must be refused.
+func (t *Throttle) BeginWrite(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// The wait is twice as long after a cut, so that a queue that still stands cuts again first.
@@ -85,16 +85,17 @@ func (t *throttle) begin(now time.Time) bool {
 	return true
 }
 
-func (t *throttle) end() {
+// EndWrite follows a BeginWrite that succeeded.
+func (t *Throttle) EndWrite() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.writes--
 }
 
-// refusalPause returns how long to keep back the refusal of reads that arrived then.
+// RefusalPause returns how long to keep back the refusal of reads that arrived then.
 // Clients with nowhere else to go ask again every 25 ms, and would take the
 // processor that the replica needs to catch up.
-func (t *throttle) refusalPause(arrived, now time.Time) time.Duration {
+func (t *Throttle) RefusalPause(arrived, now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now.Sub(t.lastSlow) > shortFor {
