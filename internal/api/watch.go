@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -18,7 +22,15 @@ import (
 	"github.com/swapline/swapline/internal/watch"
 )
 
-const readyPoll = 100 * time.Millisecond
+const (
+	readyPoll = 100 * time.Millisecond
+	// copiedEvents is the most bytes of shared events that a stream copies into a message of its own.
+	copiedEvents = 16 << 10
+	// eventsPart is the most that it hands to its connection at a time.
+	eventsPart = 64 << 10
+)
+
+var errHugeRevision = status.Error(codes.ResourceExhausted, "swapline: one revision has over 2 GiB of events; watch with fragments allowed")
 
 type watchService struct {
 	pb.UnimplementedWatchServer
@@ -61,9 +73,56 @@ type watchSink struct {
 	server *server
 }
 
-func (s watchSink) Send(response *pb.WatchResponse) error {
+func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
 	s.server.sign(response.Header)
+	size := 0
+	for _, run := range events {
+		size += len(run)
+	}
+	if size > copiedEvents {
+		return s.sendInParts(response, events, size)
+	}
+	if len(events) == 1 {
+		response.ProtoReflect().SetUnknown(events[0]) // which is marshalled as it is
+	} else {
+		response.ProtoReflect().SetUnknown(slices.Concat(events...))
+	}
 	return s.call.SendMsg(response)
+}
+
+// sendInParts lends long runs to the connection, and gathers short ones so that they share a write.
+func (s watchSink) sendInParts(response *pb.WatchResponse, events [][]byte, size int) error {
+	head, err := proto.Marshal(response)
+	if err != nil {
+		return err
+	}
+	if len(head)+size > math.MaxInt32 {
+		return errHugeRevision
+	}
+	if err := s.call.BeginMessage(len(head)+size, head); err != nil {
+		return err
+	}
+	var gathered []byte
+	for len(events) > 0 {
+		part, n := events[0], 1
+		for bytes := len(part); n < len(events) && bytes+len(events[n]) <= copiedEvents; n++ {
+			bytes += len(events[n])
+		}
+		if n > 1 {
+			gathered = gathered[:0]
+			for _, run := range events[:n] {
+				gathered = append(gathered, run...)
+			}
+			part = gathered
+		}
+		for piece := range slices.Chunk(part, eventsPart) {
+			if err := s.call.SendPart(piece); err != nil {
+				return err
+			}
+		}
+		events = events[n:]
+	}
+	return nil
 }
 
 func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }

@@ -18,8 +18,8 @@ type countingSink struct {
 	pending *sync.WaitGroup
 }
 
-func (s countingSink) Send(*pb.WatchResponse) error { s.pending.Done(); return nil }
-func (countingSink) End(error)                      {}
+func (s countingSink) Send(*pb.WatchResponse, [][]byte) error { s.pending.Done(); return nil }
+func (countingSink) End(error)                                {}
 
 // BenchmarkWrite times one 1 KB write, from apply until every matching watcher has been sent it.
 func BenchmarkWrite(b *testing.B) {
@@ -67,8 +67,11 @@ type replaySink struct {
 	filled *sync.WaitGroup
 }
 
-func (s *replaySink) Send(response *pb.WatchResponse) (err error) {
+func (s *replaySink) Send(response *pb.WatchResponse, events [][]byte) (err error) {
 	s.wire, err = proto.MarshalOptions{}.MarshalAppend(s.wire[:0], response)
+	for _, run := range events {
+		s.wire = append(s.wire, run...)
+	}
 	if s.left > 0 && s.left <= len(s.wire) {
 		s.filled.Done()
 	}

@@ -91,7 +91,7 @@ func (h *Hub) borrow(fetch func(Want) ([]byte, error), forHead, forParked reprie
 	}
 	if from, floor := l.serve(h.wantParked(0), 1); floor != 0 {
 		if !forParked(from) {
-			h.await(func() { h.unpark(); h.cancelCompacted(from, floor) })
+			h.await(func() { h.cancelCompacted(from, floor) })
 		}
 		l.serve(h.wantParked(floor), 1)
 	}
@@ -138,6 +138,9 @@ func (h *Hub) wantNext() (from int64, ok bool) {
 		h.recheckPermissions() // the hub has not been following them
 	}
 	from = math.MaxInt64
+	if int(h.behind.Load()) == h.watchers.size {
+		return from, true
+	}
 	for w := range h.all {
 		if !w.behind {
 			from = min(from, w.next)
@@ -154,14 +157,7 @@ func (h *Hub) wantParked(least int64) func() (int64, bool) {
 	return func() (from int64, ok bool) {
 		view := h.opts.Pin()
 		defer view.Release()
-		h.parkBeyond(view.Mark().Revision) // the last excerpt may only just have been taken
-		from = math.MaxInt64
-		for w := range h.parked {
-			if w.next >= least {
-				from, ok = min(from, w.next), true
-			}
-		}
-		return from, ok
+		return h.late.lowest(max(least, view.Mark().Revision+1), math.MaxInt64)
 	}
 }
 
@@ -177,9 +173,6 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 		for i, event := range excerpt.Events {
 			events[i] = state.Event{Event: event}
 		}
-		if want.From <= h.head {
-			h.unpark()
-		}
 		h.skipTo(want.From - 1)
 		h.deliver(nil, events, through)
 		h.pass(nil, want.From, through+1, func(d *delivery) int64 {
@@ -188,23 +181,6 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) {
 		})
 		h.metrics.borrowed.Add(float64(len(events)))
 	}
-}
-
-// parkBeyond sets aside the watchers whose next revision is not in the file yet.
-func (h *Hub) parkBeyond(revision int64) {
-	for w := range h.runnable {
-		if w.next > revision {
-			delete(h.runnable, w)
-			h.parked[w] = struct{}{}
-		}
-	}
-}
-
-func (h *Hub) unpark() {
-	for w := range h.parked {
-		h.runnable[w] = struct{}{}
-	}
-	clear(h.parked)
 }
 
 const unknownAuth = math.MaxUint64

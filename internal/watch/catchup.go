@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/swapline/swapline/internal/state"
@@ -10,64 +8,73 @@ import (
 )
 
 const (
-	// A pass over history ends at passBytes delivered, or after looking at so many
-	// events for each watcher that is behind, within these bounds. That is a few
-	// milliseconds' work, and current watchers get their events before the next.
+	// A pass over history ends at passBytes encoded, at passTakes events given out, or after
+	// looking at so many events for each watcher that is behind, within these bounds. That
+	// is a few milliseconds' work, and current watchers get their events before the next.
 	passBytes                   = 4 << 20
+	passTakes                   = 1 << 18
 	passEventsEach              = 4
 	leastPassEvents, passEvents = 2048, 8192
 	// gatherPasses is the longest that watchers wait for others to draw level.
 	gatherPasses = 256
 )
 
-// fallBehind has w read from the file, starting at revision next.
+// fallBehind has w read history, starting at revision next.
 func (h *Hub) fallBehind(w *watcher, next int64) {
-	if !w.behind {
-		h.metrics.behind.Inc()
-	}
-	w.next, w.behind = next, true
-	h.runnable[w] = struct{}{}
+	h.setBehind(w, true)
+	w.next = next
+	h.late.at(next).add(w)
 }
 
 // stall is fallBehind for a watcher that must first wait for room in its outbox.
 func (h *Hub) stall(w *watcher, next int64) {
-	h.fallBehind(w, next)
-	delete(h.runnable, w)
+	if w.cohort != nil {
+		w.cohort.remove(w) // that of the pass
+	}
+	h.setBehind(w, true)
+	if w.next = next; w.stream.stalled == nil {
+		w.stream.stalled = map[*watcher]struct{}{}
+	}
+	w.stream.stalled[w] = struct{}{}
 }
 
 // resume follows a stall.
 func (h *Hub) resume(s *Stream) {
-	for _, w := range s.watchers {
-		if w.behind {
-			h.runnable[w] = struct{}{}
-			delete(h.parked, w)
-		}
+	for w := range s.stalled {
+		h.fallBehind(w, w.next)
 	}
+	s.stalled = nil
 }
 
-func (h *Hub) becomeCurrent(w *watcher) {
-	w.behind = false
-	delete(h.parked, w)
-	delete(h.runnable, w)
-	h.metrics.behind.Dec()
+func (h *Hub) setBehind(w *watcher, behind bool) {
+	switch {
+	case behind && !w.behind:
+		h.behind.Add(1)
+	case w.behind && !behind:
+		h.behind.Add(-1)
+	}
+	w.behind = behind
 }
 
-// catchUp makes one pass over a window of the file's history.
-func (h *Hub) catchUp() {
-	if len(h.runnable) == 0 {
-		return
+// catchUp makes one pass over a window of the file's history, and reports whether
+// another is due. Cohorts that are ahead of the file wait for it, or for a peer.
+func (h *Hub) catchUp() (more bool) {
+	if len(h.late) == 0 {
+		return false
 	}
 	view := h.opts.Pin()
 	defer view.Release()
 	mark := view.Mark()
-	h.parkBeyond(mark.Revision)
 	h.cancelCompacted(0, mark.Floor)
-	from, ok := h.nextWindow()
+	// Going round like this, a long replay does not hold up a short one.
+	from, ok := h.late.lowest(h.sweep, mark.Revision+1)
 	if !ok {
-		return
+		if from, ok = h.late.lowest(0, mark.Revision+1); !ok {
+			return false
+		}
 	}
 	end := min(from+passEvents, h.head+1, mark.Revision+1)
-	budget := min(max(passEventsEach*len(h.runnable), leastPassEvents), passEvents)
+	budget := min(max(passEventsEach*int(h.behind.Load()), leastPassEvents), passEvents)
 	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
 		end, err = readRevisions(view, from, end, budget, d.full, d.offer)
@@ -83,49 +90,31 @@ func (h *Hub) catchUp() {
 		h.sweep = end
 	}
 	h.metrics.passes.Inc()
+	_, more = h.late.lowest(0, mark.Revision+1)
+	return more
 }
 
-// pass serves the watchers whose cursors lie in [from, end). Those that it
-// reaches leave with one cursor, so they share every later pass. replay offers
+// pass serves the cohorts whose cursors lie in [from, end). Those that it
+// reaches leave as one, so they share every later pass. replay offers
 // the events, and returns the first revision that it left out.
 func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery) int64) {
-	var window []*watcher
-	for w := range h.runnable {
-		if from <= w.next && w.next < end {
-			window = append(window, w)
-		}
-	}
-	if len(window) == 0 {
+	first, past := h.late.between(from, end)
+	if first == past {
 		return
 	}
-	slices.SortFunc(window, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
-	d := delivery{hub: h, encoder: encoder{reader: reader}, to: &index{}, isPass: true, ahead: window}
+	d := delivery{hub: h, encoder: encoder{reader: reader}, cohort: &cohort{}, ahead: h.late[first:past]}
 	end = replay(&d)
+	d.gather(end - 1)
+	h.late = slices.Delete(h.late, first, past-len(d.ahead))
 	d.finish()
-	for _, w := range window {
-		if !d.serves(w) {
-			continue
-		}
-		if w.next = max(w.next, end); w.next > h.head {
-			h.becomeCurrent(w)
-		}
+	if d.cohort.next = end; end <= h.head && len(d.cohort.members) > 0 {
+		h.late.put(d.cohort)
+		return
 	}
-}
-
-// nextWindow returns the lowest cursor from the sweep on, or else the lowest of
-// all. Going round like this, a long replay does not hold up a short one.
-func (h *Hub) nextWindow() (from int64, ok bool) {
-	lowest, ahead := int64(math.MaxInt64), int64(math.MaxInt64)
-	for w := range h.runnable {
-		lowest = min(lowest, w.next)
-		if w.next >= h.sweep {
-			ahead = min(ahead, w.next)
-		}
+	for _, w := range d.cohort.members {
+		w.next, w.cohort = end, nil
+		h.setBehind(w, false)
 	}
-	if ahead < math.MaxInt64 {
-		return ahead, true
-	}
-	return lowest, len(h.runnable) > 0
 }
 
 // readRevisions lends the events of [from, end) to visit. It stops between two revisions
@@ -145,14 +134,18 @@ func readRevisions(r backend.Reader, from, end int64, budget int, enough func() 
 	return end, err
 }
 
-// cancelCompacted ends the runnable watchers whose cursors lie in [from, floor).
+// cancelCompacted ends the cohorts whose cursors lie in [from, floor).
 func (h *Hub) cancelCompacted(from, floor int64) {
-	for w := range h.runnable {
-		if from <= w.next && w.next < floor {
-			response := newResponse(w.id, h.head)
-			response.CompactRevision = floor
-			w.cancel(response)
-			h.metrics.compacted.Inc()
-		}
+	first, past := h.late.between(from, floor)
+	var ending []*watcher
+	for _, c := range h.late[first:past] {
+		ending = append(ending, c.members...)
+	}
+	h.late = slices.Delete(h.late, first, past)
+	for _, w := range ending {
+		response := newResponse(w.id, h.head)
+		response.CompactRevision = floor
+		w.cancel(response)
+		h.metrics.compacted.Inc()
 	}
 }

@@ -13,19 +13,31 @@ type delivery struct {
 	encoder
 	hub *Hub
 	to  *index
-	// A pass serves watchers that are behind, which any other delivery skips.
-	// Each joins its index when the events reach its cursor.
-	isPass  bool
-	ahead   []*watcher // yet to join, in order of cursor
-	reading int        // have joined, and not run out of room
+	// A pass serves one cohort, which others join as the events reach their cursors.
+	// Any other delivery has none, and serves the watchers that are not behind.
+	cohort *cohort
+	ahead  cohorts
 
+	tapes   [2]tape      // without and with previous values
 	matched [][]*watcher // by the latest event
+	refused []*watcher   // had no room for it
 	takers  []*watcher
 	bytes   int // encoded so far
+	given   int // events, counted for each watcher
 }
 
-// full reports whether a pass should stop. The watchers ahead get one that starts where they are.
-func (d *delivery) full() bool { return d.bytes >= passBytes || d.reading == 0 }
+// A parcel is what the current delivery has for one stream.
+type parcel struct {
+	takers   int
+	revision int64     // the last that the stream had room for
+	holding  [2]*chunk // the last of each tape in load
+	load
+}
+
+// full reports whether a pass should stop. The cohorts ahead get one that starts where they are.
+func (d *delivery) full() bool {
+	return d.bytes >= passBytes || d.given >= passTakes || len(d.cohort.members) == 0
+}
 
 // offerAll offers the events from a revision on.
 func (d *delivery) offerAll(events []state.Event, from int64) {
@@ -36,56 +48,49 @@ func (d *delivery) offerAll(events []state.Event, from int64) {
 	}
 }
 
+// gather has the cohorts up to a revision join the pass.
+func (d *delivery) gather(revision int64) {
+	for ; len(d.ahead) > 0 && d.ahead[0].next <= revision; d.ahead = d.ahead[1:] {
+		d.cohort, d.to = d.ahead[0].merge(d.cohort), nil
+	}
+}
+
 // offer keeps no part of the event.
 func (d *delivery) offer(event state.Event) {
-	for ; len(d.ahead) > 0 && d.ahead[0].next <= event.Kv.ModRevision; d.ahead = d.ahead[1:] {
-		d.to.add(d.ahead[0])
-		d.reading++
+	if d.gather(event.Kv.ModRevision); d.to == nil {
+		d.to = d.cohort.indexAmong(&d.hub.watchers)
 	}
 	d.matched = d.to.match(event.Kv.Key, d.matched[:0])
-	var plain, withPrevious []byte // each encoded once, however many take it
+	d.tapes[0].last, d.tapes[1].last = nil, nil
 	for _, group := range d.matched {
 		for _, w := range group {
-			switch {
-			case !d.takes(w, event):
-			case w.prevKV:
-				if withPrevious == nil {
-					withPrevious = d.encode(event, true)
-				}
-				d.give(w, event, withPrevious)
-			default:
-				if plain == nil {
-					plain = d.encode(event, false)
-				}
-				d.give(w, event, plain)
+			if d.takes(w, event) {
+				d.give(w, event)
 			}
 		}
 	}
+	for _, w := range d.refused { // only now, as it changes the groups
+		d.hub.stall(w, event.Kv.ModRevision)
+	}
+	d.refused = d.refused[:0]
 }
 
-// takes reports whether w is due this event and has room for it. One without room stops before this revision.
+// takes reports whether w is due this event and has room for it. A stream that has
+// begun a revision takes the rest of it, for all its watchers. One without room stops before it.
 func (d *delivery) takes(w *watcher, event state.Event) bool {
-	revision := event.Kv.ModRevision
-	if len(w.events) > 0 && w.next == revision+1 {
-		return !w.filters(event) // the rest of a revision that it has begun
-	}
-	if revision < w.next || w.filters(event) || !d.serves(w) {
+	revision, s := event.Kv.ModRevision, w.stream
+	switch {
+	case w.cohort != d.cohort || w.behind && d.cohort == nil || w.filters(event):
 		return false
-	}
-	if w.stream.out.hasRoom() {
+	case len(w.runs) > 0 && w.next == revision+1:
+		return true
+	case revision < w.next:
+		return false
+	case s.parcel.revision == revision || s.out.hasRoom():
 		return true
 	}
-	d.hub.stall(w, revision)
-	d.reading--
+	d.refused = append(d.refused, w)
 	return false
-}
-
-func (d *delivery) serves(w *watcher) bool {
-	if !d.isPass {
-		return !w.behind
-	}
-	_, runnable := d.hub.runnable[w]
-	return runnable
 }
 
 func (w *watcher) filters(event state.Event) bool {
@@ -95,20 +100,36 @@ func (w *watcher) filters(event state.Event) bool {
 	return w.noPut
 }
 
-func (d *delivery) give(w *watcher, event state.Event, encoded []byte) {
-	if len(w.events) == 0 {
-		d.takers = append(d.takers, w)
+func (d *delivery) give(w *watcher, event state.Event) {
+	form, p := 0, &w.stream.parcel
+	if w.prevKV {
+		form = 1
 	}
-	w.events = append(w.events, encoded)
-	w.bytes += len(encoded)
-	w.next = event.Kv.ModRevision + 1
-	w.stream.out.charge(len(encoded))
-}
-
-func (d *delivery) encode(event state.Event, withPrevious bool) []byte {
-	encoded := d.append(nil, event, withPrevious)
-	d.bytes += len(encoded)
-	return encoded
+	t := &d.tapes[form]
+	if t.last == nil { // encoded once, however many take it
+		c := t.reserve(&d.hub.ledger, event.Kv.ModRevision, d.measure(event, w.prevKV))
+		start := len(c.bytes)
+		c.bytes = d.appendMeasured(c.bytes)
+		t.last = c.bytes[start:]
+		d.bytes += len(t.last)
+	}
+	var own, shared int
+	if p.holding[form] != t.chunk {
+		t.chunk.holders.Add(1)
+		p.holding[form], p.chunks, shared = t.chunk, append(p.chunks, t.chunk), t.chunk.size
+	}
+	runs := len(w.runs)
+	if runs == 0 {
+		d.takers = append(d.takers, w)
+		p.takers++
+		own = messageBytes
+	}
+	w.runs = appendRun(w.runs, t.last)
+	w.next, p.revision = event.Kv.ModRevision+1, event.Kv.ModRevision
+	d.given++
+	if own += (len(w.runs) - runs) * runBytes; own+shared > 0 {
+		w.stream.out.charge(&p.load, own, shared)
+	}
 }
 
 // finish queues the responses. After a failure they may be incomplete, so every stream ends first.
@@ -119,13 +140,13 @@ func (d *delivery) finish() {
 			d.hub.evict(s, errUnreadable)
 		}
 	}
-	sent := 0
 	for _, w := range d.takers {
-		w.stream.out.queue.Push(message{
-			watchID: w.id, revision: w.delivered(), events: w.events, bytes: w.bytes, mayFragment: w.mayFragment,
-		})
-		sent += len(w.events)
-		w.events, w.bytes, w.heard = nil, 0, true
+		m, p := message{watchID: w.id, revision: w.delivered(), runs: w.runs, mayFragment: w.mayFragment}, &w.stream.parcel
+		if p.takers--; p.takers == 0 {
+			m.load, *p = p.load, parcel{}
+		}
+		w.stream.out.queue.Push(m)
+		w.runs, w.heard = nil, true
 	}
-	d.hub.metrics.events.Add(float64(sent))
+	d.hub.metrics.events.Add(float64(d.given))
 }

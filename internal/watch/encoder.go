@@ -19,17 +19,26 @@ const eventsField = 11
 type encoder struct {
 	reader backend.Reader // holds the events' previous versions; nil if the events do
 	whole  mvccpb.Event   // reused, to spare an allocation
+	size   int            // of whole
 	err    error
 }
 
 func (e *encoder) append(b []byte, event state.Event, withPrevious bool) []byte {
+	return e.appendMeasured(slices.Grow(b, e.measure(event, withPrevious)))
+}
+
+// measure returns how many bytes appendMeasured will add for the event.
+func (e *encoder) measure(event state.Event, withPrevious bool) int {
 	e.whole.Type, e.whole.Kv, e.whole.PrevKv = event.Type, event.Kv, nil
 	if withPrevious {
 		e.whole.PrevKv = e.previous(event)
 	}
-	size := proto.Size(&e.whole)
-	b = slices.Grow(b, protowire.SizeTag(eventsField)+protowire.SizeBytes(size))
-	b = protowire.AppendVarint(protowire.AppendTag(b, eventsField, protowire.BytesType), uint64(size))
+	e.size = proto.Size(&e.whole)
+	return protowire.SizeTag(eventsField) + protowire.SizeBytes(e.size)
+}
+
+func (e *encoder) appendMeasured(b []byte) []byte {
+	b = protowire.AppendVarint(protowire.AppendTag(b, eventsField, protowire.BytesType), uint64(e.size))
 	b, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, &e.whole)
 	e.fail(err)
 	return b

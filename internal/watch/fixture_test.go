@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/statetest"
@@ -43,7 +45,7 @@ func newFixture(t testing.TB, progressInterval time.Duration) *fixture {
 	f.hub = NewHub(Options{
 		Revision: f.revision, MayRead: f.mayRead,
 		Pin: f.pin, Ready: func() bool { return !f.notReady.Load() }, ProgressInterval: progressInterval,
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Memory: memory.NewPool(memory.ClientBytes), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.Published = func(view *backend.View, fx state.Effects) {
 		if f.frozen == nil {
@@ -166,13 +168,13 @@ func (f *fixture) connectAs(who caller) *client {
 	return c
 }
 
-func (c *client) Send(response *pb.WatchResponse) error {
+func (c *client) Send(response *pb.WatchResponse, events [][]byte) error {
 	wire, err := proto.Marshal(response)
 	if err != nil {
 		return err
 	}
 	received := &pb.WatchResponse{}
-	if err := proto.Unmarshal(wire, received); err != nil {
+	if err := proto.Unmarshal(append(wire, slices.Concat(events...)...), received); err != nil {
 		return err
 	}
 	select {

@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -55,6 +56,7 @@ type Options struct {
 	MayRead func(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error)
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
+	Memory           *memory.Pool
 	Logger           *slog.Logger
 	Metrics          prometheus.Registerer
 }
@@ -67,15 +69,15 @@ type Hub struct {
 	firstStream wait.Signal  // wakes Tend
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
 	borrowing   atomic.Bool  // a peer has been supplying the events
-	queuedBytes atomic.Int64 // in all outboxes
+	behind      atomic.Int64 // watchers
+	ledger      ledger
 
 	// Owned by Run.
 	head     int64 // every watcher that is not behind has had everything up to here
 	streams  map[*Stream]struct{}
 	watchers index
-	runnable map[*watcher]struct{} // behind, and not known to lack room
-	parked   map[*watcher]struct{} // behind, and ahead of the file
-	sweep    int64                 // where the next pass over history looks for cursors
+	late     cohorts // the watchers that are behind, and not known to lack room
+	sweep    int64   // where the next pass over history looks for cursors
 	passes   int
 
 	dependents  dependents
@@ -90,11 +92,10 @@ func NewHub(opts Options) *Hub {
 		inbox:       newInbox(),
 		firstStream: wait.NewSignal(),
 		streams:     map[*Stream]struct{}{},
-		parked:      map[*watcher]struct{}{},
-		runnable:    map[*watcher]struct{}{},
 		dependents:  dependents{},
 	}
-	h.metrics = newMetrics(opts.Metrics, &h.queuedBytes)
+	h.ledger.account = opts.Memory.NewAccount()
+	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
 	return h
 }
 
@@ -125,7 +126,7 @@ func (h *Hub) Run(ctx context.Context) {
 			h.reportProgress()
 		case <-h.inbox.wake:
 			h.do(h.inbox.take())
-			if h.catchUp(); len(h.runnable) > 0 {
+			if h.catchUp() {
 				h.inbox.wake.Raise()
 				turn.Stride()
 			}
@@ -140,9 +141,6 @@ func (h *Hub) do(w work) {
 	for _, b := range w.batches {
 		h.advance(b)
 		b.view.Release()
-	}
-	if w.jumped || len(w.batches) > 0 {
-		h.unpark()
 	}
 	for _, task := range w.tasks {
 		task()
@@ -190,12 +188,15 @@ func (h *Hub) jump() {
 
 // skipTo moves the head without events, and leaves the watchers to catch up.
 func (h *Hub) skipTo(revision int64) {
+	if revision <= h.head {
+		return
+	}
 	for w := range h.all {
 		if next := max(w.next, h.head+1); !w.behind && next <= revision {
 			h.fallBehind(w, next)
 		}
 	}
-	h.head = max(h.head, revision)
+	h.head = revision
 }
 
 func (h *Hub) reportProgress() {
@@ -260,9 +261,9 @@ func (h *Hub) add(w *watcher) {
 }
 
 func (h *Hub) remove(w *watcher) {
-	if w.behind {
-		h.becomeCurrent(w)
-	}
+	h.late.remove(w)
+	h.setBehind(w, false)
+	delete(w.stream.stalled, w)
 	delete(w.stream.watchers, w.id)
 	h.watchers.remove(w)
 	h.metrics.watchers.Dec()

@@ -197,7 +197,7 @@ func TestStreamThatStopsReadingStaysBoundedAndSkipsNothing(t *testing.T) {
 		f.Do(put("a", strings.Repeat("v", valueBytes)))
 	}
 	f.settle()
-	if queued := f.hub.queuedBytes.Load(); queued > streamBytes+3*valueBytes {
+	if queued := f.hub.ledger.bytes.Load(); queued > streamBytes+3*valueBytes+watchers*(messageBytes+runBytes) {
 		t.Errorf("%d bytes are queued, want at most one revision over %d", queued, streamBytes)
 	}
 	f.Do(&pb.CompactionRequest{Revision: writes})

@@ -27,7 +27,18 @@ func before(key, end []byte) bool { return end == nil || bytes.Compare(key, end)
 // An index finds the watchers of a key in time that depends on how many there
 // are, and only logarithmically on the rest. It is an interval tree kept in
 // balance as a treap, with one node for all the watchers of the same span.
-type index struct{ root *node }
+type index struct {
+	root     *node
+	size     int
+	ofCohort bool // so a watcher's cohortSlot is its place here
+}
+
+func (x *index) slot(w *watcher) *int {
+	if x.ofCohort {
+		return &w.cohortSlot
+	}
+	return &w.slot
+}
 
 type node struct {
 	span
@@ -46,15 +57,17 @@ func (x *index) add(w *watcher) (slot int) {
 		x.root = join(join(below, n), above)
 	}
 	n.watchers = append(n.watchers, w)
+	x.size++
 	return len(n.watchers) - 1
 }
 
-// remove drops the watcher at w.slot, and moves another into that slot.
+// remove drops the watcher from its slot, and moves another into that slot.
 func (x *index) remove(w *watcher) {
 	n := x.find(w.span)
-	last := len(n.watchers) - 1
-	n.watchers[w.slot] = n.watchers[last]
-	n.watchers[w.slot].slot = w.slot
+	slot, last := *x.slot(w), len(n.watchers)-1
+	n.watchers[slot] = n.watchers[last]
+	*x.slot(n.watchers[slot]) = slot
+	x.size--
 	n.watchers[last] = nil
 	if n.watchers = n.watchers[:last]; last == 0 {
 		x.root = without(x.root, n)

@@ -9,18 +9,19 @@ import (
 )
 
 type metrics struct {
-	streams, watchers, behind                  prometheus.Gauge
+	streams, watchers                          prometheus.Gauge
 	events, passes, compacted, moved, borrowed prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer, queuedBytes *atomic.Int64) metrics {
+func newMetrics(registry prometheus.Registerer, queuedBytes, behind *atomic.Int64) metrics {
 	declare := metric.In(registry)
-	declare.GaugeFunc("swapline_watch_queued_bytes", "Bytes of events waiting to be sent, counted once for each watcher.",
+	declare.GaugeFunc("swapline_watch_queued_bytes", "Bytes of events waiting to be sent, each counted once.",
 		func() float64 { return float64(queuedBytes.Load()) })
+	declare.GaugeFunc("swapline_watchers_behind", "Watchers that are reading history from the file, or waiting for their client.",
+		func() float64 { return float64(behind.Load()) })
 	return metrics{
 		streams:   declare.Gauge("swapline_watch_streams", "Open watch streams."),
 		watchers:  declare.Gauge("swapline_watchers", "Watchers on all streams."),
-		behind:    declare.Gauge("swapline_watchers_behind", "Watchers that are reading history from the file, or waiting for their client."),
 		events:    declare.Counter("swapline_watch_events_total", "Events queued for watchers."),
 		passes:    declare.Counter("swapline_watch_history_passes_total", "Passes over history for watchers that were behind."),
 		borrowed:  declare.Counter("swapline_watch_events_fed_total", "Events fetched from a peer while this replica's file was behind."),

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"bytes"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,9 +9,9 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// A stream may always queue ownBytes, and up to streamBytes while all streams
-// together hold less than sharedBytes. A revision is never split, so a stream
-// can go over by one. Past that its watchers wait, and later read from the file.
+// A stream may always queue ownBytes, and up to streamBytes while all streams together
+// hold less than sharedBytes and the memory pool has room. A revision is never split, so
+// a stream can go over by one. Past that its watchers wait, and later read from the file.
 const (
 	ownBytes    = 16 << 10
 	streamBytes = 1 << 20
@@ -25,10 +24,9 @@ const fragmentBytes = 2<<20 - 256
 
 // A Sink is the transport of one stream.
 type Sink interface {
-	// Send may block, and is never called concurrently. The response's header has
-	// only its revision set. Its events are already encoded, as unknown fields,
-	// so the response must be marshalled before they can be seen.
-	Send(*pb.WatchResponse) error
+	// Send may block, and is never called concurrently. The response's header has only its
+	// revision set. Its encoding is to be followed by events, which other streams share.
+	Send(response *pb.WatchResponse, events [][]byte) error
 	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
 	End(error)
 	// Resumes reports whether the client would reopen its watches after ErrResume.
@@ -45,19 +43,25 @@ type message struct {
 	control *pb.WatchResponse // or else:
 
 	watchID, revision int64
-	events            [][]byte // each shared with every other watcher of that event
-	bytes             int
+	runs              [][]byte // of whole events, in chunks
 	mayFragment       bool
+	load              // of the whole delivery, on its last message to this stream
+}
+
+// A load is what a stream holds for some messages.
+type load struct {
+	chunks      []*chunk
+	own, shared int // bytes: of the messages themselves, and of the chunks
 }
 
 // An outbox is the only part of a stream that the hub shares with another goroutine.
 type outbox struct {
 	sink    Sink
 	queue   pump.Queue[message]
-	bytes   atomic.Int64  // of events queued here
-	shared  *atomic.Int64 // the same, over all streams
-	stalled atomic.Bool   // a watcher is waiting for room
-	onRoom  func()        // called once after each stall; must not block
+	bytes   atomic.Int64 // of events queued here
+	ledger  *ledger
+	stalled atomic.Bool // a watcher is waiting for room
+	onRoom  func()      // called once after each stall; must not block
 	closed  atomic.Bool
 }
 
@@ -72,13 +76,22 @@ func (o *outbox) hasRoom() bool {
 
 func (o *outbox) underLimit() bool {
 	queued := o.bytes.Load()
-	return queued < ownBytes || queued < streamBytes && o.shared.Load() < sharedBytes
+	return queued < ownBytes || queued < streamBytes && o.ledger.hasRoom()
 }
 
 // charge counts bytes from when an event is chosen for a watcher until it has been sent.
-func (o *outbox) charge(bytes int) {
-	o.bytes.Add(int64(bytes))
-	o.shared.Add(int64(bytes))
+func (o *outbox) charge(l *load, own, shared int) {
+	l.own, l.shared = l.own+own, l.shared+shared
+	o.bytes.Add(int64(own + shared))
+	o.ledger.add(own)
+}
+
+func (o *outbox) release(l load) {
+	o.bytes.Add(-int64(l.own + l.shared))
+	o.ledger.add(-l.own)
+	for _, c := range l.chunks {
+		c.release(o.ledger)
+	}
 }
 
 func (o *outbox) drain(messages []message) {
@@ -89,7 +102,9 @@ func (o *outbox) drain(messages []message) {
 			}
 		}
 		messages[i] = message{}
-		o.charge(-m.bytes)
+		if m.own > 0 {
+			o.release(m.load)
+		}
 		// Waiting for half the room keeps each read of the file worth its while.
 		if o.stalled.Load() && o.bytes.Load() < streamBytes/2 && o.underLimit() && o.stalled.Swap(false) {
 			o.onRoom()
@@ -108,21 +123,16 @@ func (o *outbox) send(m message) error {
 		return m.end
 	}
 	if m.control != nil {
-		return o.sink.Send(m.control)
+		return o.sink.Send(m.control, nil)
 	}
-	for events := m.events; len(events) > 0; {
+	for events := m.runs; len(events) > 0; {
 		n := len(events)
 		if m.mayFragment {
 			n = fitting(events, fragmentBytes)
 		}
 		response := newResponse(m.watchID, m.revision)
 		response.Fragment = n < len(events)
-		encoded := events[0]
-		if n > 1 {
-			encoded = bytes.Join(events[:n], nil)
-		}
-		response.ProtoReflect().SetUnknown(encoded)
-		if err := o.sink.Send(response); err != nil {
+		if err := o.sink.Send(response, events[:n]); err != nil {
 			return err
 		}
 		events = events[n:]
@@ -130,7 +140,7 @@ func (o *outbox) send(m message) error {
 	return nil
 }
 
-// fitting returns how many of the events fit in limit bytes, and at least one.
+// fitting returns how many of the runs fit in limit bytes, and at least one.
 func fitting(events [][]byte, limit int) int {
 	for i, event := range events {
 		if limit -= len(event); limit < 0 {

@@ -31,6 +31,8 @@ type Stream struct {
 
 	// Owned by the hub's goroutine.
 	watchers map[int64]*watcher
+	stalled  map[*watcher]struct{} // behind, and waiting for room
+	parcel   parcel
 	rights   auth.Rights // as last checked; zero until a create has shown a valid credential
 	nextID   int64
 	leaving  bool // it is about to end, and takes no more requests
@@ -43,6 +45,9 @@ type watcher struct {
 	id     int64
 	slot   int // in the hub's index
 
+	cohort           *cohort // nil unless it is behind and has room
+	seat, cohortSlot int     // among its members, and in its index
+
 	// Nothing before next is still to be delivered. While the watcher is not
 	// behind, nor is anything up to the hub's head.
 	next   int64
@@ -54,15 +59,13 @@ type watcher struct {
 
 	oneKey, noPut, noDelete, prevKV, mayFragment, wantsProgress bool
 
-	// The response being gathered by the current delivery.
-	events [][]byte
-	bytes  int
+	runs [][]byte // of encoded events: the response being gathered by the current delivery
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
 func (h *Hub) Open(sink Sink) *Stream {
 	s := &Stream{hub: h, watchers: map[int64]*watcher{}}
-	s.out.sink, s.out.shared = sink, &h.queuedBytes
+	s.out.sink, s.out.ledger = sink, &h.ledger
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
 	s.out.queue.Init(s.out.drain)
 	if !h.inbox.post(func() { h.admit(s) }) {

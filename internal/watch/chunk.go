@@ -1,0 +1,76 @@
+package watch
+
+import (
+	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/memory"
+)
+
+const (
+	// chunkBytes is the most that a chunk holds, unless one event is larger.
+	chunkBytes = 64 << 10
+	// messageBytes and runBytes are about what a queued response costs besides its events.
+	messageBytes = 128
+	runBytes     = 24
+)
+
+// A ledger charges the replica's memory pool for all that is waiting to be sent.
+type ledger struct {
+	account *memory.Account
+	bytes   atomic.Int64
+}
+
+func (l *ledger) add(bytes int) {
+	l.account.Add(int64(bytes))
+	l.bytes.Add(int64(bytes))
+}
+
+func (l *ledger) hasRoom() bool { return l.bytes.Load() < sharedBytes && l.account.Affords(0) }
+
+// A chunk holds consecutive encoded events of one revision, for every stream
+// that sends any of them. It is charged once, until the last of those lets go.
+type chunk struct {
+	bytes   []byte // never moves; only the hub's goroutine reads or changes the length
+	size    int
+	holders atomic.Int32
+}
+
+func (c *chunk) release(l *ledger) {
+	if c.holders.Add(-1) == 0 {
+		l.add(-c.size)
+	}
+}
+
+// A tape lays events of one form, with or without previous values, into chunks.
+// So a watcher that takes a whole large revision holds a few long runs, and no list of events.
+type tape struct {
+	chunk    *chunk
+	revision int64
+	last     []byte // the latest event, at the end of the chunk; nil if it is not on this tape
+}
+
+// reserve returns a chunk with room for an event. A revision's chunks start at
+// the size of its first event and double, so a lone event wastes nothing.
+func (t *tape) reserve(l *ledger, revision int64, bytes int) *chunk {
+	size := bytes
+	if t.chunk != nil && t.revision == revision {
+		if len(t.chunk.bytes)+bytes <= t.chunk.size {
+			return t.chunk
+		}
+		size = max(bytes, min(2*t.chunk.size, chunkBytes))
+	}
+	l.add(size)
+	t.chunk, t.revision = &chunk{bytes: make([]byte, 0, size), size: size}, revision
+	return t.chunk
+}
+
+// appendRun adds an event to a list of runs. It lengthens the last one if the event follows it in the same chunk.
+func appendRun(runs [][]byte, event []byte) [][]byte {
+	if n := len(runs) - 1; n >= 0 {
+		if run := runs[n]; len(run) < cap(run) && &run[:len(run)+1][len(run)] == &event[0] {
+			runs[n] = run[:len(run)+len(event)]
+			return runs
+		}
+	}
+	return append(runs, event)
+}

@@ -1,0 +1,114 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A cohort is the watchers that are behind at one revision. They have one
+// cursor, so a pass moves any number of them for the cost of its events.
+type cohort struct {
+	next    int64 // a member's own next may be lower, and then does not count
+	members []*watcher
+	index   *index // of the members; nil while the hub's will do
+}
+
+func (c *cohort) add(w *watcher) {
+	w.cohort, w.seat = c, len(c.members)
+	c.members = append(c.members, w)
+	if c.index != nil {
+		w.cohortSlot = c.index.add(w)
+	}
+}
+
+func (c *cohort) remove(w *watcher) {
+	last := len(c.members) - 1
+	c.members[w.seat] = c.members[last]
+	c.members[w.seat].seat = w.seat
+	c.members[last], c.members = nil, c.members[:last]
+	if c.index != nil {
+		c.index.remove(w)
+	}
+	w.next, w.cohort = max(w.next, c.next), nil
+}
+
+// merge returns the larger of the two, with all their members and the later cursor.
+func (c *cohort) merge(other *cohort) *cohort {
+	if len(other.members) > len(c.members) {
+		c, other = other, c
+	}
+	for _, w := range other.members {
+		c.add(w)
+	}
+	c.next = max(c.next, other.next)
+	return c
+}
+
+// indexAmong returns an index that holds the members. A cohort with a good part
+// of all watchers, as after a swap, uses theirs. A small one has its own, or each
+// event would visit crowds that are not due it. The two shares differ so that no cohort flips at every pass.
+func (c *cohort) indexAmong(all *index) *index {
+	switch {
+	case len(c.members) >= all.size/2:
+		c.index = nil
+	case len(c.members) < all.size/4 && c.index == nil:
+		c.index = &index{ofCohort: true}
+		for _, w := range c.members {
+			w.cohortSlot = c.index.add(w)
+		}
+	}
+	return cmp.Or(c.index, all)
+}
+
+// cohorts are in order of cursor. None is empty, and no two have the same.
+type cohorts []*cohort
+
+// search returns the place of the first cohort at or after a revision.
+func (cs cohorts) search(revision int64) (place int, exact bool) {
+	return slices.BinarySearchFunc(cs, revision, func(c *cohort, revision int64) int { return cmp.Compare(c.next, revision) })
+}
+
+// between returns the places of the cohorts whose cursors lie in [from, end).
+func (cs cohorts) between(from, end int64) (first, past int) {
+	first, _ = cs.search(from)
+	past, _ = cs.search(end)
+	return first, max(first, past)
+}
+
+// lowest returns the lowest cursor in [from, end).
+func (cs cohorts) lowest(from, end int64) (next int64, ok bool) {
+	if first, past := cs.between(from, end); first < past {
+		return cs[first].next, true
+	}
+	return 0, false
+}
+
+// at returns the cohort with that cursor, to which the caller must add a member if it is new.
+func (cs *cohorts) at(next int64) *cohort {
+	place, exact := cs.search(next)
+	if !exact {
+		*cs = slices.Insert(*cs, place, &cohort{next: next})
+	}
+	return (*cs)[place]
+}
+
+func (cs *cohorts) put(c *cohort) {
+	if place, exact := cs.search(c.next); exact {
+		(*cs)[place] = c.merge((*cs)[place])
+	} else {
+		*cs = slices.Insert(*cs, place, c)
+	}
+}
+
+// remove takes a watcher out of its cohort, if it has one.
+func (cs *cohorts) remove(w *watcher) {
+	c := w.cohort
+	if c == nil {
+		return
+	}
+	if c.remove(w); len(c.members) == 0 {
+		if place, exact := cs.search(c.next); exact && (*cs)[place] == c { // else a pass has it
+			*cs = slices.Delete(*cs, place, place+1)
+		}
+	}
+}
