@@ -239,3 +239,6 @@ replaces it, and spells out the first release's bytes in both directions. It sti
 | `TestViewsThatHoldTooMuchMemoryExpireAndNoOthers` (backend) replaces `TestCrowdOfStalledScansExpiresAndACheckpointDoesNot` | The old one required the fault: that the oldest of 16 views ends, though none held an overlay. The new one bounds the bytes that 40 views hold, and still spares a checkpoint |
 | `TestRepliesThatAreBuiltWholeWaitForMemory` (state) replaces `TestLargeReadsTakeTurns` | Turns are gone. It has the same 100 readers of 5 MiB, and bounds the replies by the pool |
 | `TestPiecesAddUpToTheRangeWhateverIsWrittenBetweenThem` (state) replaces "a stream adds up to the range" | The function that it called is gone. It tries 300 random requests in place of six, with a write after each piece |
+
+`TestPermissions` no longer calls `MayObserve` and `MayAdminister`, which are gone; it makes the same checks with requests. `TestSpanSet` now checks a union of
+sets, and backward ranges too. The test of what is worth packing gave its stub connection a local address.

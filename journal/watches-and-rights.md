@@ -47,8 +47,9 @@ Against one real replica, with 40,000 users who each have a role, a token and a 
 | Memory with the watches open | 187 and 203 MiB | 283 and 291 MiB |
 | 200,000 reads with 200 in flight | 4.7 and 4.3 s | 6.9 and 5.9 s |
 
-The index of streams is 22 MB of that memory, before the collector's doubling. We did not find what slowed the reads. The later build has many other changes, and in its
-profile the check of rights has no larger share than before (6%, against 8%), though recording the first use of 40,000 tokens took another 6%.
+The index of streams is 22 MB of that memory, before the collector's doubling. The later build has many other changes, so we ran the commit that brought sessions (`c71df73`)
+against its parent. 400,000 reads took 10.7 and 11.7 s against 11.0 and 10.4 s, and 37 and 42 us of the server's CPU each against 37 and 40. So sessions cost the slower
+logins and about 40 MiB, and little of the reads' time. We did not find the rest of that. The machine was overloaded throughout.
 
 A command now names the users that it changed and the roles that it narrowed, and the hub finds streams by both. A new permission on a
 shared role rechecks nobody. A revocation from one, or a swap across a change, still checks everyone concerned.
