@@ -97,3 +97,30 @@ func TestReplicasAgreeOnWhichCommandsAreLong(t *testing.T) {
 		same(t, "comparisons of compacted keys", n.isLong(comparisons, false), false)
 	}
 }
+
+func BenchmarkLongDeletion(b *testing.B) {
+	const count = 500_000
+	for name, req := range map[string]proto.Message{"range": del("k", "l"), "lease": &pb.LeaseRevokeRequest{ID: 1}} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				b.StopTimer()
+				n := newNode(b)
+				n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 60})
+				for first := 0; first < count; first += 100 {
+					var puts []proto.Message
+					for i := first; i < first+100; i++ {
+						puts = append(puts, putLeased(fmt.Sprintf("k/%012d", i), 1))
+					}
+					n.do(txn(puts...))
+				}
+				n.flush()
+				b.StartTimer()
+				batch := n.BeginLarge(b.Context())
+				_, err := Apply(batch, batch.Mark().Index+1, 1, n.command(Server, req), false, new(Effects))
+				n.check(errors.Join(err, batch.Commit()))
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/count, "ns/key")
+		})
+	}
+}

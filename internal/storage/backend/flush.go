@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/btree"
@@ -37,8 +38,13 @@ func (g *generation) flush() (int, error) {
 func batchOf(mark Mark, older, newer *overlay) *btree.Batch {
 	batch := &btree.Batch{Label: mark.label()}
 	for b := range Bucket(buckets) {
-		rest := newer.list(b)
-		for _, c := range older.list(b) {
+		rest := slices.Collect(newer.all(b))
+		if size := older.len(b) + len(rest); b == Records {
+			batch.Records = make([]btree.Record, 0, size)
+		} else {
+			batch.Trees[b] = make([]btree.Change, 0, size)
+		}
+		for c := range older.all(b) {
 			for ; len(rest) > 0 && bytes.Compare(rest[0].key, c.key) < 0; rest = rest[1:] {
 				addChange(batch, b, rest[0])
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/maphash"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -36,6 +37,8 @@ type overlay struct {
 	private uint16 // a bit for each tree that is no longer shared with the parent
 	bytes   int
 	filter  *filter // nil while there are no changes
+	// ascending is set if most changes will come in key order.
+	ascending bool
 }
 
 // A filter has a bit set for each key in an overlay, so that most reads of other
@@ -73,7 +76,14 @@ func (o *overlay) set(b Bucket, c change) {
 	}
 	word, mask := o.filter.bits(c.key)
 	word.Or(mask)
-	if old, replaced := o.trees[b].Set(c); replaced {
+	var old change
+	var replaced bool
+	if b == Records || o.ascending {
+		old, replaced = o.trees[b].Load(c) // which tries the end first
+	} else {
+		old, replaced = o.trees[b].Set(c)
+	}
+	if replaced {
 		o.bytes += len(c.value) - len(old.value)
 		if c.gained += old.gained; old.gained != 0 {
 			o.trees[b].Set(c)
@@ -130,10 +140,18 @@ func (o *overlay) gained(b Bucket, from, to []byte) (n int64) {
 	return n
 }
 
-// list returns a bucket's changes in key order.
-func (o *overlay) list(b Bucket) []change {
-	if o.trees[b] == nil {
-		return nil
+// all yields a bucket's changes in key order.
+func (o *overlay) all(b Bucket) iter.Seq[change] {
+	return func(yield func(change) bool) {
+		if o.trees[b] != nil {
+			o.trees[b].Scan(yield)
+		}
 	}
-	return o.trees[b].Items()
+}
+
+func (o *overlay) len(b Bucket) int {
+	if o.trees[b] == nil {
+		return 0
+	}
+	return o.trees[b].Len()
 }

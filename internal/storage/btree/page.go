@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // A page is a list of keys and values in key order: a leaf, a branch or a
@@ -111,6 +112,13 @@ func (l *list) value(i int) []byte { return l.data[l.items[i].keyEnd:l.items[i].
 // add appends an entry whose key and value each come in two parts.
 func (l *list) add(prefix, suffix, head, tail []byte) {
 	start := len(l.data)
+	// Doubling leaves less garbage than append's own growth.
+	if size := len(prefix) + len(suffix) + len(head) + len(tail); size > cap(l.data)-start {
+		l.data = slices.Grow(l.data, max(size, start))
+	}
+	if len(l.items) == cap(l.items) {
+		l.items = slices.Grow(l.items, len(l.items))
+	}
 	l.data = append(append(append(append(l.data, prefix...), suffix...), head...), tail...)
 	l.items = append(l.items, listItem{start, start + len(prefix) + len(suffix), len(l.data)})
 }
