@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
@@ -28,25 +30,46 @@ func crowdKey(i int64) []byte { return fmt.Appendf(nil, "crowd/%08d", i) }
 
 var deleteCrowd = &pb.DeleteRangeRequest{Key: []byte("crowd/"), RangeEnd: []byte("crowd0")}
 
-// startCrowded runs three small voters that hold that many keys, all under crowdLease.
-func startCrowded(t *testing.T, keys int64) (s *stage, leader *node, followers []*node) {
+func startSmallVoters(t *testing.T) (s *stage, leader *node, followers []*node) {
 	t.Helper()
 	s = newStage(t, cluster.Options{Size: 3, Env: []string{fmt.Sprint("GOMEMLIMIT=", smallMemory/2)}})
 	s.must(s.StartAll())
 	s.whole(s.Nodes()...)
 	leader, followers = s.roles()
-	s.fillCrowd(leader, keys)
 	return s, leader, followers
 }
 
-func (s *stage) fillCrowd(n *node, keys int64) {
+// startCrowded runs three small voters that hold that many keys.
+func startCrowded(t *testing.T, keys int64) (s *stage, leader *node, followers []*node) {
+	t.Helper()
+	s, leader, followers = startSmallVoters(t)
+	s.fillCrowd(leader, keys, 0)
+	return s, leader, followers
+}
+
+func (s *stage) fillCrowd(n *node, keys, lease int64) {
 	s.t.Helper()
-	_, err := pb.NewLeaseClient(n.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{ID: crowdLease, TTL: 3600})
-	s.must(err)
 	s.putMany(n, keys, func(i int64) *pb.PutRequest {
-		return &pb.PutRequest{Key: crowdKey(i), Value: []byte("value"), Lease: crowdLease}
+		return &pb.PutRequest{Key: crowdKey(i), Value: []byte("value"), Lease: lease}
 	})
-	s.converged(s.Nodes()...)
+	last := s.put(n, "filled", "")
+	for _, n := range s.Nodes() {
+		s.awaitMetric(n, currentRevision, float64(last))
+	}
+}
+
+// renewUntil keeps a lease alive, and fails if a renewal takes as long as its TTL.
+func renewUntil(ctx context.Context, n *node, lease int64, done *atomic.Bool) error {
+	renewals, err := pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(ctx)
+	for ; err == nil && !done.Load(); time.Sleep(300 * time.Millisecond) {
+		var reply *pb.LeaseKeepAliveResponse
+		sent := time.Now()
+		_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease}) // Recv reports the error
+		if reply, err = renewals.Recv(); err == nil && time.Since(sent).Seconds() >= float64(reply.TTL) {
+			err = fmt.Errorf("%s lost a lease: %v after %v", n.Name, reply, time.Since(sent))
+		}
+	}
+	return err
 }
 
 // compareCrowd writes one key, if 127 comparisons hold for every key of the crowd.
@@ -89,18 +112,7 @@ func (s *stage) undisturbed(keys, left int64, command func(context.Context) erro
 			}
 			return nil
 		})
-		clients.Go(func() error {
-			renewals, err := pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(ctx)
-			for ; err == nil && !caughtUp.Load(); time.Sleep(300 * time.Millisecond) {
-				var reply *pb.LeaseKeepAliveResponse
-				sent := time.Now()
-				_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: bystanderLease}) // Recv reports the error
-				if reply, err = renewals.Recv(); err == nil && (reply.TTL <= 0 || time.Since(sent) > 2*time.Second) {
-					err = fmt.Errorf("%s lost a lease: %v after %v", n.Name, reply, time.Since(sent))
-				}
-			}
-			return err
-		})
+		clients.Go(func() error { return renewUntil(ctx, n, bystanderLease, &caughtUp) })
 		clients.Go(func() error {
 			defer caughtUp.Store(true)
 			return n.WaitMetric(ctx, currentRevision, float64(before+1))
@@ -132,24 +144,47 @@ func (s *stage) expectCrowd(left int64, nodes ...*node) {
 }
 
 func TestHugeDeletionStopsNoReadAndTakesBoundedMemory(t *testing.T) {
-	s, leader, followers := startCrowded(t, *crowdSize)
+	const watched = 30_000
+	s, leader, followers := startSmallVoters(t)
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.must(reader.WaitHealthy(s.within(patience)))
+	s.fillCrowd(leader, *crowdSize, 0)
+	watch, err := pb.NewWatchClient(followers[0].Conn()).Watch(s.within(3*patience), grpc.MaxCallRecvMsgSize(1<<30))
+	s.must(err)
+	s.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: crowdKey(0), RangeEnd: crowdKey(watched)},
+	}}))
+	_, err = watch.Recv()
+	s.must(err)
 	s.undisturbed(*crowdSize, 0, func(ctx context.Context) error {
 		reply, err := pb.NewKVClient(leader.Conn()).DeleteRange(ctx, deleteCrowd)
 		if err == nil && reply.Deleted != *crowdSize {
 			err = fmt.Errorf("it deleted %d keys", reply.Deleted)
 		}
 		return err
-	}, leader, followers[0], followers[1])
+	}, leader, followers[0], followers[1], reader)
+	response, err := watch.Recv()
+	if s.must(err); len(response.Events) != watched {
+		t.Errorf("the watcher got %d events of %d", len(response.Events), watched)
+	}
 	s.converged(s.Nodes()...)
 }
 
-func TestEndOfAHugeLeaseStopsNoReadAndIsReplayedInBoundedMemory(t *testing.T) {
-	s, leader, followers := startCrowded(t, *crowdSize)
+func TestExpiryOfAHugeLeaseStopsNoReadAndIsReplayedInBoundedMemory(t *testing.T) {
+	s, leader, followers := startSmallVoters(t)
+	_, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{ID: crowdLease, TTL: 3})
+	s.must(err)
+	var abandoned atomic.Bool
+	var renewing errgroup.Group
+	renewing.Go(func() error { return renewUntil(t.Context(), leader, crowdLease, &abandoned) })
+	s.fillCrowd(leader, *crowdSize, crowdLease)
 	away := followers[1]
 	away.Kill()
 	s.undisturbed(*crowdSize, 0, func(ctx context.Context) error {
-		_, err := pb.NewLeaseClient(leader.Conn()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: crowdLease})
-		return err
+		before, err := leader.Metric(ctx, currentRevision)
+		abandoned.Store(true)
+		return errors.Join(err, renewing.Wait(), leader.WaitMetric(ctx, currentRevision, before+1))
 	}, leader, followers[0])
 
 	last := s.put(leader, "last", "")
