@@ -124,7 +124,7 @@ func (c *callee) readRequests() error {
 
 func (c *callee) addPiece(m message) error {
 	p := c.partial[m.id]
-	p.add(m.body)
+	p.add(m)
 	c.partial[m.id] = p
 	if c.partialCount++; c.partialCount > maxPartial || p.size > maxRequest {
 		return fmt.Errorf("%w: too many pieces", ErrBadFrame)
@@ -200,7 +200,7 @@ func (c *callee) work(j job) {
 
 func (c *callee) run(j job) {
 	id := j.request.id
-	body, err := j.handler(j.ctx, c.conn.Remote, j.pieces.join(j.request.body))
+	body, err := j.handler(j.ctx, c.conn.Remote, j.pieces.join(j.request.body, nil))
 	if len(body) > maxReply {
 		err = status.Error(codes.ResourceExhausted, "the reply is over 2 GiB")
 	}
@@ -213,6 +213,9 @@ func (c *callee) run(j job) {
 	if err := c.conn.send(j.ctx, reply); err != nil {
 		// Every call that ran gets an answer: a goodbye would disown one that had none.
 		c.conn.notify(message{kind: kindReply, id: id, number: int64(codes.Unavailable), body: []byte("the reply was cut short")})
+	}
+	if j.request.method.borrowsReply() {
+		Return(body)
 	}
 
 	c.mu.Lock()

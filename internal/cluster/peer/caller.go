@@ -47,16 +47,21 @@ const (
 // ErrNotSent if the request certainly never reached a handler, and otherwise is
 // ctx's error or wraps ErrLost.
 func (n *Network) Call(ctx context.Context, to Address, m Method, body []byte) ([]byte, error) {
-	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body)
+	return n.CallInto(ctx, to, m, body, nil)
+}
+
+// CallInto is Call for a large reply, which may use room's memory.
+func (n *Network) CallInto(ctx context.Context, to Address, m Method, body, room []byte) ([]byte, error) {
+	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, room)
 }
 
 // Inquire is Call from a replica that names no cluster, so whoever is at the URL
 // takes it. Only the methods that serve blank replicas answer.
 func (n *Network) Inquire(ctx context.Context, url string, m Method) ([]byte, error) {
-	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, nil)
+	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, nil, nil)
 }
 
-func (n *Network) call(ctx context.Context, key linkKey, m Method, body []byte) ([]byte, error) {
+func (n *Network) call(ctx context.Context, key linkKey, m Method, body, room []byte) ([]byte, error) {
 	if len(body) > maxRequest {
 		return nil, notSent(tooLarge(len(body), maxRequest))
 	}
@@ -66,6 +71,7 @@ func (n *Network) call(ctx context.Context, key linkKey, m Method, body []byte) 
 			return nil, notSent(err)
 		}
 		if c := l.begin(); c != nil {
+			c.room = room
 			return l.call(ctx, c, m, body)
 		}
 	}
@@ -101,6 +107,7 @@ type link struct {
 type call struct {
 	id     uint64
 	pieces pieces
+	room   []byte // for joining them
 	reply  message
 	err    error
 	done   chan struct{}
@@ -249,7 +256,7 @@ func (l *link) call(ctx context.Context, c *call, m Method, body []byte) ([]byte
 	case c.reply.number != int64(codes.OK):
 		return nil, status.Error(codes.Code(c.reply.number), string(c.reply.body))
 	}
-	return c.pieces.join(c.reply.body), nil
+	return c.pieces.join(c.reply.body, c.room), nil
 }
 
 func (l *link) abandon(c *call) {
@@ -293,7 +300,7 @@ func (l *link) deliver(m message) error {
 	case c.pieces.size+len(m.body) > maxReply:
 		return tooLarge(c.pieces.size+len(m.body), maxReply)
 	case m.kind == kindPiece:
-		c.pieces.add(m.body)
+		c.pieces.add(m)
 	default:
 		c.reply = m
 		delete(l.pending, m.id)

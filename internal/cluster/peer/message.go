@@ -1,11 +1,12 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,6 +47,7 @@ type message struct {
 	id     uint64
 	number int64
 	body   []byte
+	reused *pieceFrame // holds body, if it is set
 }
 
 const messageHeader = 1 + 1 + 8 + 8
@@ -82,12 +84,26 @@ func newCallConn(conn *Conn) callConn {
 }
 
 func (c callConn) receive() (message, error) {
-	frame, err := c.ReadFrame()
+	var reused *pieceFrame
+	frame, err := c.closeOnError(readFrameInto(func(size int) []byte {
+		if size != len(reused) {
+			return make([]byte, size)
+		}
+		reused = pieceFrames.Get().(*pieceFrame)
+		return reused[:]
+	}, c.reader, &c.header, MaxFrame))
 	if err != nil {
 		return message{}, err
 	}
-	return decodeMessage(frame)
+	m, err := decodeMessage(frame)
+	m.reused = reused
+	return m, err
 }
+
+// A pieceFrame is the memory of one full frame. Those of a large body are reused once it has been joined.
+type pieceFrame [messageHeader + pieceSize]byte
+
+var pieceFrames = sync.Pool{New: func() any { return new(pieceFrame) }}
 
 // send sends m, in pieces if it is large. After an error its last frame is unsent.
 func (c callConn) send(ctx context.Context, m message) error {
@@ -114,18 +130,25 @@ func (c callConn) notify(m message) {
 // pieces gathers a body. Joining is left to the call's own goroutine, so that a
 // large body does not hold up the connection's reader.
 type pieces struct {
-	parts [][]byte
+	parts []message
 	size  int
 }
 
-func (p *pieces) add(part []byte) {
+func (p *pieces) add(part message) {
 	p.parts = append(p.parts, part)
-	p.size += len(part)
+	p.size += len(part.body)
 }
 
-func (p pieces) join(last []byte) []byte {
+// join may be called once. It uses room's memory if it has to copy, and that is enough.
+func (p pieces) join(last, room []byte) []byte {
 	if len(p.parts) == 0 {
 		return last
 	}
-	return bytes.Join(append(p.parts, last), nil)
+	whole := slices.Grow(room[:0], p.size+len(last))
+	for _, part := range p.parts {
+		if whole = append(whole, part.body...); part.reused != nil {
+			pieceFrames.Put(part.reused)
+		}
+	}
+	return append(whole, last...)
 }

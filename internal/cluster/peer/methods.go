@@ -26,3 +26,6 @@ const (
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.
 func (m Method) urgent() bool { return m == CallLiftBarrier || m == CallKeepAlives }
+
+// borrowsReply is true if the handler takes its reply from Borrow, and leaves it to be returned.
+func (m Method) borrowsReply() bool { return m == CallScan }

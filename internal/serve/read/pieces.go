@@ -93,13 +93,13 @@ func (r *Reader) ServeScan(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	keys := peer.Borrow(size)
 	defer peer.Return(keys)
-	piece, index, err := r.readPiece(ctx, p, keys)
+	piece, index, err := r.readPiece(ctx, p, keys[:0:size])
 	result, err := r.encode(ctx, state.Result{Index: index, Err: err})
 	if err != nil {
 		r.pins.drop(p.scan)
 		return nil, err
 	}
-	return peer.AppendList(nil, [][]byte{result, piece.Append(nil), piece.Keys}), nil
+	return peer.AppendList(peer.Borrow(len(piece.Keys)+recordSlack), [][]byte{result, piece.Append(nil), piece.Keys}), nil
 }
 
 func decodePieceRequest(body []byte) (p pieceRequest, size int, _ error) {

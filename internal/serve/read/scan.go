@@ -103,13 +103,13 @@ type scan struct {
 	size     int // of the room for the next piece
 	answered bool
 	piece    state.Piece
-	borrowed []byte // holds the piece's keys, if they were read here
+	borrowed []byte // the room
 	err      error
 }
 
 // claimPiece may refuse only the first piece: clients do not retry a reply that is cut short.
 func (s *scan) claimPiece(ctx context.Context) error {
-	s.size = max(s.Claim.Pool().Portion(leastPiece, usualPiece), 1<<bits.Len(uint(s.piece.NextBytes)))
+	s.size = max(s.Claim.Pool().Portion(leastPiece, usualPiece), 1<<bits.Len(uint(s.piece.NextBytes+recordSlack)))
 	if !s.begun {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, state.MemoryPatience)
@@ -118,6 +118,7 @@ func (s *scan) claimPiece(ctx context.Context) error {
 	if s.Claim.Await(ctx, int64(s.size)) != nil {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	s.borrowed = peer.Borrow(s.size)
 	return nil
 }
 
@@ -172,8 +173,6 @@ func (s *scan) answer(piece state.Piece, err error) {
 }
 
 func (s *scan) lookUp(ctx context.Context, _ time.Time) {
-	peer.Return(s.borrowed)
-	s.borrowed = peer.Borrow(s.size)
 	piece, _, err := s.reader.readPiece(ctx, pieceRequest{s.id, s.Credential, s.Request, s.piece.Cursor, false}, s.borrowed)
 	s.here, s.helper = err == nil, peer.Address{}
 	s.answer(piece, err)
@@ -185,8 +184,8 @@ func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
 		s.refuse(err)
 		return
 	}
-	head, _ := binary.Append(nil, binary.BigEndian, [...]uint64{index, s.id, uint64(s.size)})
-	reply, err := s.reader.network.Call(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}))
+	head, _ := binary.Append(nil, binary.BigEndian, [...]uint64{index, s.id, uint64(s.size - recordSlack)}) // the rest is for the cursor
+	reply, err := s.reader.network.CallInto(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}), s.borrowed)
 	if errors.Is(err, peer.ErrNotSent) && s.piece.Revision == 0 {
 		s.offerWhole(ctx, helper, index)
 	}
