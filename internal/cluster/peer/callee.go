@@ -29,6 +29,9 @@ type callHandler = func(ctx context.Context, from Identity, body []byte) ([]byte
 // HandleCall offers a method. It must be called before Serve. Calls run
 // concurrently; ctx has the caller's deadline, and ends if the caller gives up.
 func (n *Network) HandleCall(m Method, h func(ctx context.Context, from Identity, body []byte) ([]byte, error)) {
+	if n.methods[m] != nil {
+		panic(fmt.Sprintf("peer: two methods have the number %d", m))
+	}
 	n.methods[m] = h
 }
 

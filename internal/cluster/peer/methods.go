@@ -19,9 +19,9 @@ const (
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
 	CallInvite        Method = 30 // a member of my cluster is missing at your address
 	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
-	CallScan          Method = 50 // one piece of a range in key order
-	CallEndScan       Method = 51 // no more pieces will be asked for
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
+	CallScan          Method = 70 // one piece of a range in key order
+	CallEndScan       Method = 71 // no more pieces will be asked for
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.
