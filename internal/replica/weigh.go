@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
 )
@@ -14,6 +15,6 @@ func weigh(command state.Command, s *store.Store) (size int, err error) {
 	}
 	view := s.Backend.Pin()
 	defer view.Release()
-	// The smallest budget has room for maxBatchCost, so no command counts for more.
-	return len(command) + int(min(command.Expansion(view, maxBatchCost), maxBatchCost)), nil
+	// The smallest budget has room for write.MaxBatchCost, so no command counts for more.
+	return len(command) + int(min(command.Expansion(view, write.MaxBatchCost), write.MaxBatchCost)), nil
 }

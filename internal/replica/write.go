@@ -16,6 +16,9 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+// usualCallBytes has room for a batch of a fleet's writes.
+const usualCallBytes = 16 << 10
+
 func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.writeSpacing(),
@@ -68,7 +71,7 @@ func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]stat
 }
 
 func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]byte, error) {
-	return u.network.Call(ctx, to, peer.CallWrite, peer.AppendList(u.callHeader(pace), commands))
+	body := peer.AppendList(append(peer.Borrow(usualCallBytes), u.callHeader(pace)...), commands)
+	defer peer.Return(body) // the call has copied it
+	return u.network.Call(ctx, to, peer.CallWrite, body)
 }
-
-const maxBatchCost = write.MaxBatchCost

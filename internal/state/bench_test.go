@@ -250,3 +250,39 @@ func BenchmarkDeepPast(b *testing.B) {
 		r.Key, r.Revision = fleetKey(f.random.IntN(keys)), 1+f.random.Int64N(f.mark().Revision)
 	})
 }
+
+// BenchmarkBatch times a write with its share of publishing, for batches of several sizes.
+// Every 6,000 writes it flushes, which is not timed.
+func BenchmarkBatch(b *testing.B) {
+	f := newFleet(b, hotKeys)
+	for _, keys := range []struct {
+		name string
+		pick func() int
+	}{{"skewed", f.skewed}, {"even", func() int { return f.random.IntN(hotKeys) }}} {
+		commands := make([]Command, 6000)
+		for i := range commands {
+			commands[i] = f.command(Credential{}, f.put(keys.pick()))
+		}
+		for _, size := range []int{1, 6, 200} {
+			b.Run(fmt.Sprint(keys.name, "/", size), func(b *testing.B) {
+				var fx Effects
+				b.ReportAllocs()
+				for done := 0; done < b.N; done += size {
+					at := done % len(commands)
+					if at == 0 {
+						b.StopTimer()
+						f.flush()
+						b.StartTimer()
+					}
+					batch := f.Begin()
+					fx.Events = fx.Events[:0]
+					for _, command := range commands[at : at+size] {
+						_, err := Apply(batch, batch.Mark().Index+1, 1, command, false, &fx)
+						f.check(err)
+					}
+					batch.Publish()
+				}
+			})
+		}
+	}
+}

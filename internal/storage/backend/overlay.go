@@ -3,16 +3,17 @@ package backend
 import (
 	"bytes"
 	"fmt"
-	"hash/maphash"
 	"iter"
 	"slices"
 	"sync/atomic"
-
-	"github.com/tidwall/btree"
 )
 
-// entryOverhead is about what an entry costs in memory beyond its own bytes.
-const entryOverhead = 96
+const (
+	// entryOverhead is about what an entry costs in memory beyond its own bytes.
+	entryOverhead = 128
+	// versionOverhead is that cost for each further version of it.
+	versionOverhead = 48
+)
 
 // A change sets a key, or deletes it if value is nil.
 type change struct {
@@ -22,100 +23,136 @@ type change struct {
 	gained int8
 }
 
-type changeTree = btree.BTreeG[change]
-
-func newChangeTree() *changeTree {
-	// Each batch copies the nodes that it touches, so they are kept small.
-	return btree.NewBTreeGOptions(func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 },
-		btree.Options{Degree: 8, NoLocks: true})
-}
-
 // An overlay holds changes that are not in the file. It is written by one
 // goroutine, and never again once it has been shared.
+//
+// A fork is the next edition of the same lists. It adds versions to them, which
+// earlier editions pass over, so a batch copies nothing.
 type overlay struct {
-	trees   [buckets]*changeTree
-	private uint16 // a bit for each tree that is no longer shared with the parent
+	lists   [buckets]*skipList
+	edition uint32
 	bytes   int
-	filter  *filter // nil while there are no changes
-	// ascending is set if most changes will come in key order.
-	ascending bool
+	series  *series // nil while there are no changes
+}
+
+// A series is what the editions of an overlay have in common.
+type series struct {
+	filter filter
+	// latest is the edition of the last fork, and touched the nodes that have a version of it.
+	latest  uint32
+	touched []*node
 }
 
 // A filter has a bit set for each key in an overlay, so that most reads of other
-// keys skip the tree. An overlay shares it with its forks, whose extra bits only
-// cost the older one a lookup.
+// keys skip the lists. The bits of later editions only cost an earlier one a lookup.
 type filter [4096]atomic.Uint64
 
-var filterSeed = maphash.MakeSeed()
-
-func (f *filter) bits(key []byte) (word *atomic.Uint64, mask uint64) {
-	hash := maphash.Bytes(filterSeed, key)
-	return &f[hash%uint64(len(f))], 1<<(hash>>58) | 1<<(hash>>52%64)
+func (f *filter) bits(hash uint64) (word *atomic.Uint64, mask uint64) {
+	return &f[hash>>40%uint64(len(f))], 1<<(hash>>58) | 1<<(hash>>52%64)
 }
 
 // noChanges is the empty overlay.
 var noChanges = &overlay{}
 
-// fork returns an overlay to write to, which shares o's nodes until it does.
-func (o *overlay) fork() *overlay { return &overlay{trees: o.trees, bytes: o.bytes, filter: o.filter} }
+// fork returns an overlay to write to. Any earlier fork of o must have been
+// abandoned, and its changes are taken back.
+func (o *overlay) fork() *overlay {
+	if s := o.series; s != nil {
+		switch s.latest {
+		case o.edition:
+		case o.edition + 1:
+			for _, n := range s.touched {
+				n.newest.Store(n.newest.Load().older)
+			}
+		default:
+			panic("backend: a fork of an overlay that has been superseded")
+		}
+		s.latest, s.touched = o.edition+1, s.touched[:0]
+	}
+	return &overlay{lists: o.lists, edition: o.edition + 1, bytes: o.bytes, series: o.series}
+}
 
 func (o *overlay) set(b Bucket, c change) {
 	if len(c.key) == 0 || len(c.key) > MaxKeySize || b == Records && len(c.key) != RecordKeySize {
 		panic(fmt.Sprintf("backend: a key of %d bytes", len(c.key)))
 	}
-	if o.private&(1<<b) == 0 {
-		o.private |= 1 << b
-		if o.trees[b] == nil {
-			o.trees[b] = newChangeTree()
-		} else {
-			o.trees[b] = o.trees[b].Copy()
-		}
+	if o.series == nil {
+		o.series = &series{latest: o.edition}
 	}
-	if o.filter == nil {
-		o.filter = new(filter)
+	if o.lists[b] == nil {
+		o.lists[b] = newSkipList()
 	}
-	word, mask := o.filter.bits(c.key)
-	word.Or(mask)
-	var old change
-	var replaced bool
-	if b == Records || o.ascending {
-		old, replaced = o.trees[b].Load(c) // which tries the end first
+	var v *version
+	hash := hashKey(c.key)
+	n := o.find(b, c.key, hash)
+	if n == nil {
+		word, mask := o.series.filter.bits(hash)
+		word.Or(mask)
+		n = o.lists[b].add(c.key, hash)
+		v = &n.first
 	} else {
-		old, replaced = o.trees[b].Set(c)
+		v = new(version)
 	}
-	if replaced {
-		o.bytes += len(c.value) - len(old.value)
-		if c.gained += old.gained; old.gained != 0 {
-			o.trees[b].Set(c)
-		}
-	} else {
+	old := n.newest.Load()
+	*v = version{value: c.value, older: old, edition: o.edition, weight: c.weight, gained: c.gained}
+	if old == nil {
 		o.bytes += len(c.key) + len(c.value) + entryOverhead
+	} else {
+		o.bytes += len(c.value) + versionOverhead
+		v.gained += old.gained
 	}
+	if old != nil && old.edition == o.edition {
+		v.older = old.older // no other edition has seen old
+	} else {
+		o.series.touched = append(o.series.touched, n)
+	}
+	n.newest.Store(v)
+}
+
+// find returns the node of a key that some edition has changed, or nil. The bucket must have a list.
+func (o *overlay) find(b Bucket, key []byte, hash uint64) *node {
+	if word, mask := o.series.filter.bits(hash); word.Load()&mask != mask {
+		return nil
+	}
+	return o.lists[b].find(key, hash)
 }
 
 func (o *overlay) get(b Bucket, key []byte) (change, bool) {
-	if o.trees[b] == nil {
-		return change{}, false
+	if o.lists[b] != nil {
+		if n := o.find(b, key, hashKey(key)); n != nil {
+			return n.at(o.edition)
+		}
 	}
-	if word, mask := o.filter.bits(key); word.Load()&mask != mask {
-		return change{}, false
+	return change{}, false
+}
+
+// from yields a bucket's changes in key order, from key on.
+func (o *overlay) from(b Bucket, key []byte) iter.Seq[change] {
+	return func(yield func(change) bool) {
+		if o.lists[b] == nil {
+			return
+		}
+		n := o.find(b, key, hashKey(key)) // a scan goes on from a key that it has found
+		if n == nil {
+			n = o.lists[b].seek(key, new([maxHeight]*node))
+		}
+		for ; n != nil; n = n.next.Load() {
+			if c, ok := n.at(o.edition); ok && !yield(c) {
+				return
+			}
+		}
 	}
-	return o.trees[b].Get(change{key: key})
 }
 
 // seek returns the first change after key, or at it if inclusive. Its key is
 // nil if there is none.
-func (o *overlay) seek(b Bucket, key []byte, inclusive bool) (found change) {
-	if o.trees[b] != nil {
-		o.trees[b].Ascend(change{key: key}, func(c change) bool {
-			if !inclusive && bytes.Equal(c.key, key) {
-				return true
-			}
-			found = c
-			return false
-		})
+func (o *overlay) seek(b Bucket, key []byte, inclusive bool) change {
+	for c := range o.from(b, key) {
+		if inclusive || !bytes.Equal(c.key, key) {
+			return c
+		}
 	}
-	return found
+	return change{}
 }
 
 // put is the change that sets key to value, which may be empty.
@@ -128,30 +165,22 @@ func put(key, value []byte) change {
 
 // gained returns how many more entries in [from, to) have a weight with the overlay than without.
 func (o *overlay) gained(b Bucket, from, to []byte) (n int64) {
-	if o.trees[b] != nil {
-		o.trees[b].Ascend(change{key: from}, func(c change) bool {
-			within := to == nil || bytes.Compare(c.key, to) < 0
-			if within {
-				n += int64(c.gained)
-			}
-			return within
-		})
+	for c := range o.from(b, from) {
+		if to != nil && bytes.Compare(c.key, to) >= 0 {
+			break
+		}
+		n += int64(c.gained)
 	}
 	return n
 }
 
 // all yields a bucket's changes in key order.
-func (o *overlay) all(b Bucket) iter.Seq[change] {
-	return func(yield func(change) bool) {
-		if o.trees[b] != nil {
-			o.trees[b].Scan(yield)
-		}
-	}
-}
+func (o *overlay) all(b Bucket) iter.Seq[change] { return o.from(b, nil) }
 
+// len returns at least the number of a bucket's changes.
 func (o *overlay) len(b Bucket) int {
-	if o.trees[b] == nil {
+	if o.lists[b] == nil {
 		return 0
 	}
-	return o.trees[b].Len()
+	return int(o.lists[b].count.Load())
 }

@@ -54,7 +54,7 @@ func (b *Batch) Spill() error {
 	}
 	b.spill.drop()
 	b.spill.draft = f.pin(draft)
-	b.base, b.upper, b.written = b.spill.draft, &overlay{ascending: true}, 0
+	b.base, b.upper, b.written = b.spill.draft, noChanges.fork(), 0
 	clear(b.handle.writes)
 	b.handle.writes = b.handle.writes[:0]
 	return nil

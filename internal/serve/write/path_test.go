@@ -1,0 +1,104 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+const poolBytes = 1 << 20
+
+// hop is a replica's surroundings: it proposes with propose, and forwards to next.
+type hop struct {
+	propose func(state.Command) state.Result
+	next    *Path
+	shown   uint64
+}
+
+func (h *hop) Propose(_ context.Context, commands []state.Command) (results []state.Result, _ error) {
+	for _, command := range commands {
+		results = append(results, h.propose(command))
+	}
+	return results, nil
+}
+
+func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, commands []state.Command) ([]byte, error) {
+	return h.next.Serve(ctx, peer.AppendList(nil, commands))
+}
+
+func (*hop) Undecided() bool                    { return false }
+func (*hop) AwaitDecision(context.Context) bool { return true }
+
+func (h *hop) path(t *testing.T) *Path {
+	routes := route.NewTable()
+	routes.Set(route.Route{Leader: 1, Leading: h.next == nil, Upstream: peer.Address{URL: "next"}})
+	p := New(Options{
+		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
+		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
+		Weigh:     func(command state.Command) (int, error) { return len(command), nil },
+		Show:      func(index uint64) { h.shown = max(h.shown, index) },
+		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
+	})
+	t.Cleanup(p.Drain)
+	return p
+}
+
+func TestOnlyARefusedWriteIsSentAgain(t *testing.T) {
+	for first, attempts := range map[error]int{rpctypes.ErrGRPCNotLeader: 2, route.ErrUnknown: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var proposed int
+			leader := &hop{propose: func(state.Command) state.Result {
+				if proposed++; proposed == 1 {
+					return state.Result{Err: first}
+				}
+				return state.Result{Index: 7}
+			}}
+			follower := &hop{next: leader.path(t)}
+			result := follower.path(t).Commit(t.Context(), storetest.Put(1))
+			storetest.Equal(t, "attempts", proposed, attempts)
+			storetest.Equal(t, "success", result.Err == nil, attempts == 2)
+			storetest.Equal(t, "the index shown at the client's replica", follower.shown, result.Index)
+			storetest.Equal(t, "the index shown at the leader", leader.shown, 0)
+		})
+	}
+}
+
+func TestWaitingWritesTakeOnlyTheirShareOfMemoryAndLeasesPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			stalled = make(chan struct{})
+			clients sync.WaitGroup
+		)
+		p := (&hop{propose: func(command state.Command) state.Result {
+			if !command.KeepsLeases() {
+				<-stalled
+			}
+			return state.Result{}
+		}}).path(t)
+		p.opts.Show = func(uint64) {}
+		for range poolBytes / overhead {
+			clients.Go(func() { p.Commit(t.Context(), storetest.Put(1)) })
+		}
+		time.Sleep(time.Second)
+		storetest.Equal(t, "one more write", p.Commit(t.Context(), storetest.Put(1)).Err, rpctypes.ErrGRPCRequestTooManyRequests)
+		storetest.Must(t, p.Commit(t.Context(), state.Expire(nil)).Err)
+		if used := p.opts.Memory.Used(); used < poolBytes/4 || used > poolBytes/2 {
+			t.Errorf("the writes hold %d bytes of %d, want nearly half", used, poolBytes)
+		}
+		close(stalled)
+		clients.Wait()
+		storetest.Equal(t, "bytes held afterwards", p.opts.Memory.Used(), 0)
+	})
+}
