@@ -11,10 +11,11 @@ import (
 
 // keyRead is a call as a [read.KeyRead] that is [read.Divertible].
 type keyRead struct {
-	server  *server
-	call    *rpc.Stream
-	request pb.RangeRequest
-	found   int // the size that diverted it
+	server     *server
+	call       *rpc.Stream
+	credential state.Credential
+	request    pb.RangeRequest
+	found      int // the size that diverted it
 }
 
 // quickRead takes a Range of one key, without a goroutine.
@@ -25,15 +26,14 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 		len(request.RangeEnd) > 0 || isHealthCheck(request) {
 		return false
 	}
+	k.credential = s.credentialOf(call) // now, while the headers are in the processor's cache
 	if !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k) {
 		s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
 	}
 	return true
 }
 
-func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) {
-	return k.server.credentialOf(k.call), &k.request
-}
+func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) { return k.credential, &k.request }
 
 func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 	k.call.Hold(signed[*pb.RangeResponse](k.server, reply, err))

@@ -162,7 +162,7 @@ func (b *Batcher[T]) nextStart() time.Time {
 		depth = 1
 	}
 	var spacing time.Duration
-	if b.inFlight >= depth || b.lastSize >= crowd {
+	if b.inFlight >= depth || b.lastSize >= crowd && b.next.Pace == Prompt {
 		spacing = b.spacing.Prompt
 	}
 	if b.next.Pace == Relaxed {

@@ -132,7 +132,9 @@ func New(life context.Context, o Options) *Reader {
 		forwarded:  o.Forwarded,
 	}
 	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
-	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Relaxed: o.Thrift * roundSpacing}, r.runRound)
+	// Reads that the front end has gathered have waited already, and each of its passes should start a round.
+	relaxed := func() time.Duration { return o.Thrift*roundSpacing - cores.Linger()/2 }
+	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed}, r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r
 }
