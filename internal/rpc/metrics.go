@@ -50,6 +50,7 @@ type methodStats struct {
 	once                        sync.Once
 	started, ok, received, sent prometheus.Counter
 	seconds                     prometheus.Observer
+	refused                     func() prometheus.Counter // overload must not make a refusal dearer than an answer
 }
 
 func (m *metrics) forMethod(service, name string, stream *grpc.StreamDesc) *methodStats {
@@ -70,6 +71,7 @@ func (m *methodStats) onStart() {
 	m.once.Do(func() {
 		m.started = m.all.started.WithLabelValues(m.labels...)
 		m.ok = m.handled(codes.OK)
+		m.refused = sync.OnceValue(func() prometheus.Counter { return m.handled(codes.ResourceExhausted) })
 		m.received = m.all.received.WithLabelValues(m.labels...)
 		m.sent = m.all.sent.WithLabelValues(m.labels...)
 		m.seconds = m.all.seconds.WithLabelValues(m.labels...)
@@ -78,9 +80,12 @@ func (m *methodStats) onStart() {
 }
 
 func (m *methodStats) onEnd(code codes.Code, took time.Duration) {
-	if code == codes.OK {
+	switch code {
+	case codes.OK:
 		m.ok.Inc()
-	} else {
+	case codes.ResourceExhausted:
+		m.refused().Inc()
+	default:
 		m.handled(code).Inc()
 	}
 	m.seconds.Observe(took.Seconds())

@@ -19,8 +19,8 @@ func TestReadsOfOneKeyAreRefusedLast(t *testing.T) {
 		inline, keyRead bool
 		want            string
 	}{
-		{300 * time.Millisecond, true, false, answered}, {300 * time.Millisecond, false, true, answered},
-		{300 * time.Millisecond, false, false, refused}, {2 * time.Second, true, false, refused},
+		{250 * time.Millisecond, true, false, answered}, {250 * time.Millisecond, false, true, answered},
+		{250 * time.Millisecond, false, false, refused}, {300 * time.Millisecond, true, false, refused},
 	} {
 		f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
 			if c.inline {

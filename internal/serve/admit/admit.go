@@ -37,8 +37,9 @@ var rules = [...]struct {
 }{
 	// A second lets a burst through, and leaves most of a client's usual 5 s for trying elsewhere.
 	Call: {queues: true, inBurst: time.Second, inShortage: 200 * time.Millisecond},
-	// Refusing these costs about as much as answering them, until each socket holds so many that their refusals share a write.
-	KeyRead: {inBurst: never, inShortage: time.Second},
+	// Refusing one costs over half of what answering it does, so an earlier limit would refuse
+	// nearly all of them. This one leaves 200 ms of their 500 for the rest of the lap.
+	KeyRead: {inBurst: never, inShortage: 300 * time.Millisecond},
 	// Clients would only open a refused stream again.
 	Stream:  {queues: true, inBurst: never, inShortage: never},
 	Renewal: {inBurst: never, inShortage: never},

@@ -31,7 +31,7 @@ func TestOnlyLastingOverloadIsRefusedInTheSockets(t *testing.T) {
 		{time.Minute, 1, 0, 0}, {900 * ms, 1, 0, 0}, {10 * ms, 1, 0, 0}, // a pause, and its backlog
 		{200 * ms, 10, 0, 0},                     // busy
 		{300 * ms, 2, 0, 0}, {300 * ms, 1, 3, 0}, // overloaded
-		{2 * time.Second, 1, 9, 5},               // hopelessly
+		{500 * ms, 1, 6, 4},                      // even for reads
 		{120 * ms, 1, 0, 0}, {500 * ms, 1, 0, 0}, // over
 	} {
 		var got [len(rules)]int
