@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -29,12 +30,16 @@ type device struct {
 	// disk, clients need not find out for themselves that it is slow.
 	warming atomic.Bool
 
-	writeBehind
+	writeBack func(offset, size int64) error
 }
 
 func newDevice(f *vfs.File) *device {
 	f.AdviseRandom()
-	return &device{File: f, diskReads: make(chan struct{}, maxDiskReads), opened: time.Now()}
+	var behind writeBehind
+	return &device{
+		File: f, diskReads: make(chan struct{}, maxDiskReads), opened: time.Now(),
+		writeBack: func(offset, size int64) error { return behind.send(f, offset, size) },
+	}
 }
 
 // ReadAt implements [io.ReaderAt].
@@ -77,7 +82,12 @@ func (d *device) WriteAt(step vfs.Step, p []byte, offset int64) error {
 	if err := d.File.WriteAt(step, p, offset); err != nil || len(p) < bulkSize {
 		return err
 	}
-	return d.send(d.File, offset, int64(len(p)))
+	if err := d.writeBack(offset, int64(len(p))); err != nil {
+		// An earlier write may have been dropped, and no sync will say so again. The cause is
+		// kept as text alone, or the cleaner would take a full disk for a refusal of this write, and go on.
+		return errors.New("write back the state file: " + err.Error())
+	}
+	return nil
 }
 
 // writeBehind has at most two ranges of a file on their way to the disk at once.

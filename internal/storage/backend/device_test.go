@@ -1,14 +1,17 @@
 package backend
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/vfs"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
@@ -69,4 +72,23 @@ func TestOpenReadsLittleOfTheFile(t *testing.T) {
 	if check(t, r.open()); reads.Load() > 3 {
 		t.Fatalf("opening took %d reads, for two roots and a manifest", reads.Load())
 	}
+}
+
+// The system reports a write that it has dropped only once, and that may be an
+// earlier extent of the cleaner's. The next sync succeeds, and a root would name the extent.
+func TestWriteThatAFullDiskDropsIsNeverCommitted(t *testing.T) {
+	r := healthyReplica(t)
+	r.view.Load().base.file.device.writeBack = func(int64, int64) error { return syscall.ENOSPC }
+	r.compact(10)
+	if r.Defragment(patient(t)) == nil {
+		t.Fatal("the cleaner wrote nothing")
+	}
+	if r.applyTo(1001); r.Flush(patient(t)) == nil {
+		t.Fatal("the file took another commit")
+	}
+	if err := receive(t, "the report", r.failures); errors.Is(err, vfs.ErrDamaged) {
+		t.Errorf("got %v, want an I/O error that is not damage", err)
+	}
+	r.restart()
+	r.expect(1000)
 }
