@@ -123,7 +123,7 @@ func (r *replica) open() error {
 	r.registry, r.failures = prometheus.NewRegistry(), failures
 	h, err := open(Options{
 		Dir: r.dir, Quota: 1 << 30, Logger: slog.New(slog.DiscardHandler), Metrics: r.registry,
-		Fail: func(err error) { failures <- err },
+		Fail: func(err error) { failures <- err }, Convert: copyEntries,
 		Sweep: func(s *Sweep) (bool, error) {
 			if hook := r.beforeSweep.Load(); hook != nil {
 				(*hook)(s)

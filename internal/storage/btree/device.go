@@ -68,7 +68,7 @@ func damaged(format string, args ...any) error {
 func readAt(device io.ReaderAt, p []byte, offset int64) error {
 	_, err := device.ReadAt(p, offset)
 	if errors.Is(err, io.EOF) {
-		return damaged("the file is cut short")
+		return damaged("the file is truncated")
 	}
 	return err
 }

@@ -80,7 +80,7 @@ func decodeDescriptor(b []byte) descriptor {
 // readManifest returns the checked manifest that a root names, without its checksum.
 func readManifest(device io.ReaderAt, r root, fileSize int64) ([]byte, error) {
 	if r.ManifestSize < int64(manifestHeaderSize+checksumSize) || r.ManifestOffset < rootsSize || r.ManifestSize > fileSize-r.ManifestOffset {
-		return nil, damaged("the file is cut short")
+		return nil, damaged("the file is truncated")
 	}
 	raw := make([]byte, r.ManifestSize)
 	if err := readAt(device, raw, r.ManifestOffset); err != nil {
@@ -117,7 +117,7 @@ func (c *contents) decodeManifest(raw []byte, fileSize int64) error {
 				return malformed
 			}
 			if e.run().size > fileSize-e.Offset {
-				return damaged("the file is cut short")
+				return damaged("the file is truncated")
 			}
 			h.extents, h.firsts, last = append(h.extents, e), append(h.firsts, e.First), e.First
 		}

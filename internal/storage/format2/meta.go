@@ -45,7 +45,7 @@ func (m meta) valid() bool {
 func readAt(file io.ReaderAt, p []byte, offset int64) error {
 	_, err := file.ReadAt(p, offset)
 	if errors.Is(err, io.EOF) {
-		return damaged("the file is cut short").error
+		return damaged("the file is truncated").error
 	}
 	return err
 }
