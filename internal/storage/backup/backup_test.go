@@ -19,13 +19,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.uber.org/goleak"
 
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // The files in testdata hold the same history, whose survey is survey.txt. The
-// external tests made them: etcd-* with those releases of etcd, and swapline-2
-// with our own format 2. Never replace one; add another.
-var samples = []string{"etcd-3.5.21", "etcd-3.6.4", "etcd-3.7.4", "swapline-2"}
+// external tests made them: etcd-* with those releases of etcd, and swapline-*
+// with those formats of our own. Never replace one; add another.
+var samples = []string{"etcd-3.5.21", "etcd-3.6.4", "etcd-3.7.4", "swapline-2", "swapline-3"}
 
 func sample(t *testing.T, name string) []byte {
 	packed, err := os.ReadFile(filepath.Join("testdata", name+".db.gz"))
@@ -80,10 +81,11 @@ func TestRestoreKeepsEverything(t *testing.T) {
 
 		var login pb.AuthenticateResponse
 		check(t, r.ask(auth.Login(&pb.AuthenticateRequest{Name: "alice", Password: "alice's"}, time.Now().Add(time.Hour)), &login))
-		fellow, alice := restore(t, path, Options{}), auth.Present(login.Token, "", time.Now())
+		fellow := restore(t, path, Options{})
 		if fellow.seed.Contents != r.seed.Contents {
 			t.Errorf("two restores of one file differ: %+v and %+v", r.seed, fellow.seed)
 		}
+		alice := auth.Present(fellow.completeLogin(login.Token), "", time.Now())
 		check(t, fellow.askAs(alice, &pb.RangeRequest{Key: []byte("a")}, &pb.RangeResponse{}))
 		if err := fellow.askAs(alice, &pb.RangeRequest{Key: []byte("hot")}, &pb.RangeResponse{}); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 			t.Errorf("alice read another's key: %v", err)
@@ -91,8 +93,21 @@ func TestRestoreKeepsEverything(t *testing.T) {
 	})
 }
 
+// completeLogin opens the session that a login needs, unless the store is of the first version.
+func (r restored) completeLogin(claim string) (token string) {
+	if !auth.NeedsSession(claim) {
+		return claim
+	}
+	command, tokenAt := state.OpenSession(auth.ClockReading{TTL: time.Hour}, claim, time.Hour)
+	b := r.Begin()
+	result, err := state.Apply(b, b.Mark().Index+1, b.Mark().Term, command, true, new(state.Effects))
+	check(r.t, errors.Join(err, result.Err))
+	b.Publish()
+	return tokenAt(result.Index)
+}
+
 func TestInspect(t *testing.T) {
-	for i, format := range []string{"etcd 3.5 or earlier", "etcd 3.6.0", "etcd 3.7.0", "swapline"} {
+	for i, format := range []string{"etcd 3.5 or earlier", "etcd 3.6.0", "etcd 3.7.0", "swapline", "swapline"} {
 		data := sample(t, samples[i])
 		got, err := Inspect(t.Context(), saved(t, data), false)
 		check(t, err)

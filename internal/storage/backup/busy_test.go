@@ -17,36 +17,46 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// busySample names a data directory and a backup of a store that was under load,
-// and what it answered. Both hold deferred entries and spared garbage, which the
-// sample history is too small for. TestMakingABusyStore made them. Never replace
-// them; add others.
-const busySample = "busy-2"
+// Each of busySamples names a data directory and a backup of a store that was under
+// load, and what it answered. They hold what the sample history is too small for: deferred
+// entries and spared garbage in format 2, buffers and dead records in format 3.
+// TestMakingABusyStore made them. Never replace one; add another.
+var busySamples = []string{"busy-2", "busy-3"}
+
+func forEachBusySample(t *testing.T, test func(t *testing.T, name string)) {
+	for _, name := range busySamples {
+		t.Run(name, func(t *testing.T) { test(t, name) })
+	}
+}
 
 func TestBusyBackupRestoresAndSweeps(t *testing.T) {
-	r := restore(t, saved(t, sample(t, busySample)), Options{})
-	wantBusySurvey(t, r)
-	check(t, r.AwaitSwept(t.Context(), r.Flushed().Floor))
-	wantBusySurvey(t, r)
+	forEachBusySample(t, func(t *testing.T, name string) {
+		r := restore(t, saved(t, sample(t, name)), Options{})
+		wantBusySurvey(t, name, r)
+		check(t, r.AwaitSwept(t.Context(), r.Flushed().Floor))
+		wantBusySurvey(t, name, r)
+	})
 }
 
 func TestBusyDirectoryServesAndDefragments(t *testing.T) {
-	n := clustertest.New(t, cluster.Options{Size: 1}).Node(0)
-	unpack(t, busySample, n.DataDir)
-	run(t, clustertest.Binary(t), "accept", "--keep-revision", "--data-dir", n.DataDir)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	check(t, n.Start())
-	check(t, n.WaitHealthy(ctx))
-	s := &server{n, t, ctx}
-	wantBusySurvey(t, s)
-	s.tell(&pb.DefragmentRequest{})
-	wantBusySurvey(t, s)
+	forEachBusySample(t, func(t *testing.T, name string) {
+		n := clustertest.New(t, cluster.Options{Size: 1}).Node(0)
+		unpack(t, name, n.DataDir)
+		run(t, clustertest.Binary(t), "accept", "--keep-revision", "--data-dir", n.DataDir)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		check(t, n.Start())
+		check(t, n.WaitHealthy(ctx))
+		s := &server{n, t, ctx}
+		wantBusySurvey(t, name, s)
+		s.tell(&pb.DefragmentRequest{})
+		wantBusySurvey(t, name, s)
+	})
 }
 
-func wantBusySurvey(t *testing.T, s store) {
+func wantBusySurvey(t *testing.T, name string, s store) {
 	t.Helper()
-	want, err := os.ReadFile(filepath.Join("testdata", busySample+".txt"))
+	want, err := os.ReadFile(filepath.Join("testdata", name+".txt"))
 	check(t, err)
 	if diff := cmp.Diff(string(want), busySurvey(t, s)); diff != "" {
 		t.Fatalf("(-as written +as read):\n%s", diff)

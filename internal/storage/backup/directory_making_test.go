@@ -23,7 +23,7 @@ import (
 
 // TestMakingADirectory adds this version's directories to testdata. After a change of format, run:
 //
-//	go test -tags crashpoints ./internal/storage/backup -run MakingADirectory -record directory-3
+//	go test -tags crashpoints ./internal/storage/backup -run MakingADirectory -record directory-4
 func TestMakingADirectory(t *testing.T) {
 	if *record == "" {
 		t.Skip("only with -record")
