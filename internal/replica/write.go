@@ -23,7 +23,7 @@ func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.writeSpacing(),
 		Weigh: func(command state.Command) (int, error) { return weigh(command, r.store) },
-		Show:  r.reads.ShowIndex, Forwarded: r.metrics.forwardedWrites,
+		Show:  r.reads.ShowIndex, LastLong: r.store.Applier.LastLong, Forwarded: r.metrics.forwardedWrites,
 	})
 }
 

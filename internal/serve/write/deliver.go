@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // maxCallBytes bounds one call's share of a batch.
@@ -69,11 +71,29 @@ type delivery struct {
 
 func (p *Path) deliver(writes []write, info batch.Info) {
 	courier, d := p.opts.Courier, delivery{p, info, writes}
-	ctx, cancel := context.WithDeadline(courier.Life, info.Opened.Add(Limit(courier.ElectionTimeout)))
+	ctx, cancel := withLimit(courier.Life, info.Opened, Limit(courier.ElectionTimeout), p.opts.LastLong)
 	defer cancel()
 	err := courier.Run(ctx, route.Errand{Here: d.propose, There: d.forward, Patience: 3 * courier.ElectionTimeout})
 	for _, w := range d.writes {
 		p.finish(w, state.Result{Err: err})
+	}
+}
+
+// withLimit returns a context that ends once a batch has waited for limit. Time
+// counts anew after a long command, which is the batch's own or keeps it waiting.
+func withLimit(parent context.Context, opened time.Time, limit time.Duration, lastLong func() time.Time) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithDeadline(parent, opened.Add(limit+longLimit))
+	timer := time.AfterFunc(time.Until(opened.Add(limit)), func() {
+		defer cancel()
+		for {
+			if left := time.Until(lastLong().Add(limit)); left <= 0 || !wait.Sleep(ctx, left) {
+				return
+			}
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
 	}
 }
 

@@ -26,6 +26,8 @@ import (
 const (
 	// baseLimit, plus two election timeouts, is when a write's outcome becomes unknown.
 	baseLimit = 5 * time.Second
+	// longLimit is how far long commands can put that off.
+	longLimit = time.Minute
 	// overhead is about what a waiting write holds besides its bytes.
 	overhead = 2 << 10
 )
@@ -59,6 +61,8 @@ type Options struct {
 	// Weigh returns about the memory that applying a command takes, up to
 	// MaxBatchCost more than its own, or why it must not enter the log.
 	Weigh func(state.Command) (size int, err error)
+	// LastLong returns when this replica was last applying a long command.
+	LastLong func() time.Time
 	// Show is told an index before any client of this replica hears of it.
 	Show      func(index uint64)
 	Forwarded prometheus.Counter

@@ -49,6 +49,7 @@ func (h *hop) path(t *testing.T) *Path {
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
 		Weigh:     func(command state.Command) (int, error) { return len(command), nil },
 		Show:      func(index uint64) { h.shown = max(h.shown, index) },
+		LastLong:  func() time.Time { return time.Time{} },
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})
 	t.Cleanup(p.Drain)

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -74,6 +76,9 @@ type Applier struct {
 	queue []*task // bounded by its producers, who wait for done
 
 	turn cores.Turn // restarts when the queue empties
+
+	inLong    atomic.Bool
+	longEnded atomic.Pointer[time.Time]
 }
 
 // New returns an Applier that continues from what the backend holds.

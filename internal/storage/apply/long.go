@@ -7,16 +7,33 @@ package apply
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+// LastLong returns when the applier was last at work on a long command, or the zero time.
+func (a *Applier) LastLong() time.Time {
+	if a.inLong.Load() {
+		return time.Now()
+	}
+	if ended := a.longEnded.Load(); ended != nil {
+		return *ended
+	}
+	return time.Time{}
+}
+
 // applyLong applies the first of a task's entries, unless a swap comes first.
 func (a *Applier) applyLong(ctx context.Context, t *task, observer Observer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	a.inLong.Store(true)
+	defer func() {
+		a.longEnded.Store(new(time.Now()))
+		a.inLong.Store(false)
+	}()
 	done := make(chan error, 1)
 	go func() { done <- a.applyAlone(ctx, t, observer) }()
 	var err error
