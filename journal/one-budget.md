@@ -51,10 +51,43 @@ reading a value. Keys are written straight in protobuf's encoding, after the hea
 A view's cost is its overlays, up to 80 MB. A scan reads a revision and not a view, so once the flusher has stored its changes it moves to that commit, unless a
 compaction has passed it in that second. Old views now expire by the bytes that they hold.
 
+## Measured
+
+The machine was shared, and each figure is from one run on seven cores, clients included. The builds differ in their storage engine too. Memory is the peak of
+anonymous memory. The first four loads are the tests in `scenarios/memory_long_test.go`, with `GOMEMLIMIT=512MiB` and a bystander that puts, lists and reads.
+
+| Load | 16c61bb | Now | The bystander's slowest read, now |
+|---|---|---|---|
+| 1,000 lists of 3 MB at 512 KiB/s each | 2,476 MiB; the bystander fails | 323 MiB | 12 ms |
+| A slow list of 300 MiB, then a sorted one of 100 MiB | 617 MiB; the bystander fails | 292 MiB | 7 ms |
+| 32 transactions of a million comparisons, half of them nested | 2,036 MiB; the bystander fails | 115 MiB | 38 ms |
+| 2,000 reads of a 1 MiB value at once, on 200 slow connections | 535 MiB; the bystander fails | 454 MiB | 46 ms |
+
+32 clients that stream 100 MiB over and over, from one follower of three voters:
+
+| Build | That follower, steady | In a swap | The peer that helps it | Failed scans |
+|---|---|---|---|---|
+| 16c61bb | 270 MiB | 5,715 MiB | 1,019 MiB | 0 |
+| In pieces | 220 MiB | 266 MiB | 21 MiB | 96 |
+| With reused buffers between peers, and 5 s to find a replica to go on with | 121 MiB | 140 MiB | 47 MiB | 0 |
+
+The goal was 10% more in a swap, and this is 16%. The 32 pieces themselves are 8 MiB. The rest is mostly the cache and garbage, so it moves with the collector's pacing:
+the last change does nothing for the steady figure, which nearly halved between the runs. Of the steady garbage, 71% is the copy of what a full socket did not take.
+The errors of the 96 failures were not recorded, and they did not recur.
+
+| CPU for a list of 1 KB values | 16c61bb | Now, two runs |
+|---|---|---|
+| 10 keys | 256 µs | 154 and 138 µs |
+| 500 keys | 1,450 µs | 1,992 and 1,767 µs |
+| 5,000 keys | 14.6 ms | 19.8 and 18.9 ms |
+
+Long lists cost about 1 µs more for each key. Each value is now a system call and not a mapped page, and the index is read twice; their shares were not separated.
+
 ## What failed
 
 - With fair shares, a test's stalled clients were never disconnected: the kernel had taken their megabytes, and the pool was not short. Those bytes count against a container too.
   Client sockets now have `TCP_NOTSENT_LOWAT` at 128 KiB.
 - Refusing a reply after encoding it kept the budget and still made 256 KiB of garbage each time: 3 of 10 runs went over a test's limit. It is now paid for first, and 6 of 6 passed.
 - Turning away every large one-key read with an error took from it the 300 ms limit on a slow disk. Only reads that are not waiting for the disk are diverted.
+- Two changes made side by side gave two calls between peers the same number, and for a few commits no list could be forwarded. A second handler for one number now stops the start.
 - The first draft could deadlock, found by reading: two cold replicas forward to each other, and each holds its pool for pieces that the other has no room to read. A peer waits 3 s at most.

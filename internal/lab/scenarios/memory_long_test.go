@@ -19,7 +19,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -218,5 +220,34 @@ func TestStreamedScansThroughASwapTakeLittleMemory(t *testing.T) {
 	}, s.Nodes()...)
 	if forwarded := s.metric(behind, "swapline_forwarded_requests_total"); forwarded < clients {
 		t.Errorf("only %v requests were forwarded", forwarded)
+	}
+}
+
+// Each scan begins on a commit of its own, beside megabytes that await their flush. They once ended after a minute.
+func TestSteadyScansOutlastAMinuteOfWritesAndCompaction(t *testing.T) {
+	const scans, keys, size = 24, 512, 16 << 10
+	s := start(t, 1)
+	n, ctx := s.Node(0), s.within(3*patience)
+	s.fill(n, "k/", keys, size)
+	streams := make([]pb.KV_RangeStreamClient, scans)
+	for began, i := time.Now(), 0; time.Since(began) < 75*time.Second; i++ {
+		s.fill(n, "k/", keys, size)
+		if i < scans {
+			var err error
+			streams[i], err = pb.NewKVClient(s.ownConn(n)).RangeStream(ctx, prefix("k/"))
+			s.must(err)
+			_, err = streams[i].Recv()
+			s.must(err)
+		}
+		floor := s.put(n, "mark", "") - 4*keys
+		if _, err := pb.NewKVClient(n.Conn()).Compact(ctx, &pb.CompactionRequest{Revision: floor}); status.Code(err) != codes.OutOfRange {
+			s.must(err)
+		}
+		time.Sleep(time.Second)
+	}
+	for i, stream := range streams {
+		if err := drain(stream.Recv); !errors.Is(err, io.EOF) {
+			t.Errorf("scan %d: %v", i, err)
+		}
 	}
 }

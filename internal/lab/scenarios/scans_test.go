@@ -98,6 +98,8 @@ func TestForwardedScanOutlivesThePeerThatBeganIt(t *testing.T) {
 		f.run(n)
 		f.whole(n)
 	}
+	f.lead(f.leader)
+	f.leader.Pause() // so that the scan must also wait out an election
 	finish(want)
 }
 

@@ -17,10 +17,14 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A piece of a scan is smaller when memory is short, and larger when one value needs it.
 const leastPiece, usualPiece = 32 << 10, 256 << 10
+
+// resumePatience is how long a scan that is under way looks for a replica to go on with. It outlasts an election.
+const resumePatience = 5 * time.Second
 
 // largestKeyRead is the most bytes of key and value that a Divertible is answered with.
 const largestKeyRead = 120 << 10
@@ -102,6 +106,7 @@ type scan struct {
 
 	size     int // of the room for the next piece
 	answered bool
+	refused  bool // for want of a leader or a replica that is up to date
 	piece    state.Piece
 	borrowed []byte // the room
 	err      error
@@ -134,9 +139,17 @@ func (s *scan) readPiece(ctx context.Context) {
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
 	}
-	if !s.answered {
-		s.leaveSource()
+	if s.answered {
+		return
+	}
+	s.leaveSource()
+	s.here, s.helper = false, peer.Address{}
+	for began := time.Now(); ; s.answered = false {
+		s.refused = false
 		r.finish(ctx, r.AwaitRound(batch.Prompt), s)
+		if !s.refused || !s.begun || time.Since(began) > resumePatience || !wait.Sleep(ctx, helperPause) {
+			return
+		}
 	}
 }
 
@@ -164,7 +177,7 @@ func (s *scan) unanswered() int {
 
 func (*scan) small() bool { return false }
 
-func (s *scan) refuse(why error) { s.answered, s.err = true, why }
+func (s *scan) refuse(why error) { s.answered, s.refused, s.err = true, true, why }
 
 func (s *scan) answer(piece state.Piece, err error) {
 	if s.answered, s.err = true, err; err == nil {
