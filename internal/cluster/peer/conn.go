@@ -42,6 +42,7 @@ func (n *Network) newConn(socket net.Conn, opening hello, remote Identity) *Conn
 		source: quietly(socket), done: make(chan struct{}),
 	}
 	c.reader = bufio.NewReaderSize(readerFunc(c.readSocket), readBuffer)
+	n.closeOnRevocation(c)
 	return c
 }
 
