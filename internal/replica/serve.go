@@ -45,6 +45,7 @@ func (r *Replica) servePeers() {
 		Backend: r.store.Backend, Ready: r.mayDonate, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		Term: func() uint64 { return r.store.Log.HardState().GetTerm() },
 	})
+	r.network.Handle(peer.Events, r.lendEvents)
 	r.network.Handle(peer.Snapshot, func(ctx context.Context, conn *peer.Conn) {
 		_ = donor.Serve(ctx, conn) // both ends have logged it
 	})

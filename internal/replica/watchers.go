@@ -15,11 +15,14 @@ import (
 const excerptLimit = 5 * time.Second
 
 func (r *Replica) tendWatchers(ctx context.Context) {
-	r.watches.Tend(ctx, watchCluster{r}, r.config.ElectionTimeout)
+	r.watches.Tend(ctx, watchCluster{r, newEventLines(r.network)}, r.config.ElectionTimeout)
 }
 
 // watchCluster implements [watch.Cluster].
-type watchCluster struct{ *Replica }
+type watchCluster struct {
+	*Replica
+	lines *eventLines
+}
 
 func (c watchCluster) Committed() (uint64, error) { return c.reads.AwaitIndex(batch.Prompt) }
 
@@ -29,14 +32,27 @@ func (c watchCluster) Applied(ctx context.Context, index uint64, limit time.Dura
 
 func (c watchCluster) Transferring() bool { return c.store.Receiver.Progress().Active }
 
-func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
+func (c watchCluster) lender(from watch.Peer) (peer.Address, bool) {
 	hop := 0
 	if from.Upstream {
 		hop = read.MaxHops - 1
 	}
-	helper, ok := upstream(c).Helper(from.Turn, hop)
+	helper, ok := upstream{c.Replica}.Helper(from.Turn, hop)
+	return helper, ok && c.sound() // watchers that borrow also read the file
+}
+
+func (c watchCluster) UseLine(ctx context.Context, to watch.Peer, exchange func(watch.Line) error) error {
+	helper, ok := c.lender(to)
+	if !ok {
+		return read.ErrBehind
+	}
+	return c.lines.use(ctx, helper, exchange)
+}
+
+func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
+	helper, ok := c.lender(from)
 	body, err := binary.Append(nil, binary.BigEndian, want)
-	if err != nil || !ok || !c.sound() { // watchers that borrow also read the file
+	if err != nil || !ok {
 		return nil, read.ErrBehind
 	}
 	ctx, cancel := context.WithTimeout(ctx, excerptLimit)

@@ -26,7 +26,7 @@ func (h *Hub) fallBehind(w *watcher, next int64) {
 	h.late.at(next).add(w)
 }
 
-// stall is fallBehind for a watcher that must first wait for room in its outbox.
+// stall is fallBehind for a watcher that must first wait: for room in its outbox, or for its rights to be checked.
 func (h *Hub) stall(w *watcher, next int64) {
 	if w.cohort != nil {
 		w.cohort.remove(w) // that of the pass
@@ -40,8 +40,15 @@ func (h *Hub) stall(w *watcher, next int64) {
 
 // resume follows a stall.
 func (h *Hub) resume(s *Stream) {
+	if s.doubted() {
+		return
+	}
 	for w := range s.stalled {
-		h.fallBehind(w, w.next)
+		if w.next > h.head {
+			h.setBehind(w, false)
+		} else {
+			h.fallBehind(w, w.next)
+		}
 	}
 	s.stalled = nil
 }

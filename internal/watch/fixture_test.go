@@ -33,6 +33,7 @@ type fixture struct {
 	*statetest.Store
 	t        testing.TB
 	hub      *Hub
+	lender   *Hub // if not nil, a peer with the whole store
 	notReady atomic.Bool
 	shown    atomic.Int64 // a revision that a peer has given a client
 
@@ -43,11 +44,14 @@ type fixture struct {
 func newFixture(t testing.TB, progressInterval time.Duration) *fixture {
 	f := &fixture{Store: statetest.New(t), t: t}
 	f.hub = NewHub(Options{
-		Revision: f.revision, MayRead: f.mayRead,
+		Revision: f.revision, Index: f.index, MayRead: f.mayRead,
 		Pin: f.pin, Ready: func() bool { return !f.notReady.Load() }, ProgressInterval: progressInterval,
 		Memory: memory.NewPool(memory.ClientBytes), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.Published = func(view *backend.View, fx state.Effects) {
+		if f.lender != nil {
+			f.lender.Publish(view, fx)
+		}
 		if f.frozen == nil {
 			f.hub.Publish(view, fx)
 		}
@@ -79,6 +83,12 @@ func (f *fixture) revision() int64 {
 	return max(view.Mark().Revision, f.shown.Load())
 }
 
+func (f *fixture) index() uint64 {
+	view := f.Pin()
+	defer view.Release()
+	return view.Mark().Index
+}
+
 // mayRead judges by the whole store, as a peer would.
 func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte) (bool, error) {
 	view := f.Pin()
@@ -101,17 +111,18 @@ func (f *fixture) lag() {
 
 func (f *fixture) swap() {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.frozen != nil {
-		f.frozen.Release()
-		f.frozen = nil
+	old := f.frozen
+	f.frozen = nil
+	f.mu.Unlock()
+	if old != nil {
+		old.Release()
 		f.hub.Swapped()
 	}
 }
 
-// borrow gives the hub what a peer with the whole store would.
+// borrow gives the hub what a peer of the first release with the whole store would.
 func (f *fixture) borrow() error {
-	_, err := f.hub.borrow(f.excerpt, noReprieve, noReprieve)
+	_, err := f.hub.borrow(polled(f.excerpt), noReprieve, noReprieve)
 	return err
 }
 

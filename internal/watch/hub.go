@@ -13,7 +13,7 @@
 //  3. Events, progress and cancellations share the outbox, so none overtakes another.
 //     While a watcher lasts, no header claims a revision whose events are yet to come.
 //  4. The head never passes a change of permissions before every watcher that
-//     it concerns has been checked against it.
+//     it concerns has been checked against it, or is held until it has: see doubt.go.
 //  5. The applier never waits for the hub, nor the hub for a client.
 package watch
 
@@ -51,6 +51,8 @@ type Options struct {
 	Ready func() bool
 	// Revision is the newest that the replica holds or has shown. A watch "from now" starts after it.
 	Revision func() int64
+	// Index is the same for the log. It covers every answer that MayRead has given.
+	Index func() uint64
 	// MayRead judges a new watcher by the replica's present, which the file may lack.
 	// If decided is false it is asked again, since clients take a refusal as final.
 	MayRead func(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error)
@@ -72,6 +74,8 @@ type Hub struct {
 	behind      atomic.Int64 // watchers
 	ledger      ledger
 
+	changes changeLog
+
 	// Owned by Run.
 	head     int64 // every watcher that is not behind has had everything up to here
 	streams  map[*Stream]struct{}
@@ -80,9 +84,10 @@ type Hub struct {
 	sweep    int64   // where the next pass over history looks for cursors
 	passes   int
 
-	dependents  dependents
-	checkedAuth uint64 // the authRevision that every watcher has been checked against
-	wantPrevKV  int    // watchers
+	dependents dependents
+	checked    checkpoint // every stream that is not doubted has been checked against it
+	doubted    map[*Stream]struct{}
+	wantPrevKV int // watchers
 }
 
 // NewHub returns a Hub that serves nothing until Run is called.
@@ -92,6 +97,7 @@ func NewHub(opts Options) *Hub {
 		inbox:       newInbox(),
 		firstStream: wait.NewSignal(),
 		streams:     map[*Stream]struct{}{},
+		doubted:     map[*Stream]struct{}{},
 		dependents:  dependents{},
 	}
 	h.ledger.account = opts.Memory.NewAccount()
@@ -102,6 +108,9 @@ func NewHub(opts Options) *Hub {
 // Publish takes the effects of the view that the applier has just published.
 // It never blocks, and the caller may reuse fx's slices.
 func (h *Hub) Publish(view *backend.View, fx state.Effects) {
+	if fx.AuthChanged {
+		h.changes.note(authRevision(view), fx.Recheck)
+	}
 	if !h.listening.Load() || len(fx.Events) == 0 && !fx.AuthChanged {
 		return
 	}
@@ -110,12 +119,16 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 }
 
 // Swapped tells the hub that the applier has installed another file.
-func (h *Hub) Swapped() { h.inbox.put((*work).jump) }
+func (h *Hub) Swapped() {
+	h.changes.restart(h.opts.Pin)
+	h.inbox.put((*work).jump)
+}
 
 // Run serves watchers until ctx ends, then ends every stream.
 func (h *Hub) Run(ctx context.Context) {
 	progress := time.NewTicker(cmp.Or(h.opts.ProgressInterval, DefaultProgressInterval))
 	defer progress.Stop()
+	h.changes.restart(h.opts.Pin)
 	turn := cores.Turn{Rank: cores.Deferrable}
 	for {
 		select {
@@ -141,6 +154,9 @@ func (h *Hub) do(w work) {
 	for _, b := range w.batches {
 		h.advance(b)
 		b.view.Release()
+	}
+	if w.jumped || len(w.batches) > 0 {
+		h.settleDoubts()
 	}
 	for _, task := range w.tasks {
 		task()
@@ -243,6 +259,7 @@ func (h *Hub) dismiss(s *Stream) {
 		h.remove(w)
 	}
 	delete(h.streams, s)
+	delete(h.doubted, s)
 	h.dependents.set(s, auth.Rights{})
 	h.listening.Store(len(h.streams) > 0)
 	h.metrics.streams.Set(float64(len(h.streams)))
@@ -255,7 +272,9 @@ func (h *Hub) add(w *watcher) {
 	if w.prevKV {
 		h.wantPrevKV++
 	}
-	if w.next <= h.head {
+	if w.stream.creates++; w.stream.doubted() {
+		h.stall(w, w.next)
+	} else if w.next <= h.head {
 		h.fallBehind(w, w.next)
 	}
 }
@@ -264,7 +283,9 @@ func (h *Hub) remove(w *watcher) {
 	h.late.remove(w)
 	h.setBehind(w, false)
 	delete(w.stream.stalled, w)
-	delete(w.stream.watchers, w.id)
+	if delete(w.stream.watchers, w.id); len(w.stream.watchers) == 0 {
+		delete(h.doubted, w.stream)
+	}
 	h.watchers.remove(w)
 	h.metrics.watchers.Dec()
 	if w.prevKV {

@@ -331,10 +331,10 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "2"))
 	c := f.connect(nobody)
-	_, err := f.hub.borrow(func(want Want) ([]byte, error) {
+	_, err := f.hub.borrow(polled(func(want Want) ([]byte, error) {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 		return f.excerpt(want)
-	}, noReprieve, noReprieve)
+	}), noReprieve, noReprieve)
 	if err := errors.Join(err, f.borrow()); err != nil {
 		t.Fatal(err)
 	}
@@ -348,10 +348,10 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "1"), put("a", "2"))
 	create := sync.OnceFunc(func() { c.watch(key("a")) })
-	_, err := f.hub.borrow(func(want Want) ([]byte, error) {
+	_, err := f.hub.borrow(polled(func(want Want) ([]byte, error) {
 		create()
 		return f.excerpt(want)
-	}, noReprieve, noReprieve)
+	}), noReprieve, noReprieve)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,8 +46,12 @@ func (s *Stream) move() {
 	view := h.opts.Pin()
 	defer view.Release()
 	for _, w := range s.watchers {
-		if w.current() && view.Mark().Floor > 0 {
-			s.reply(newResponse(w.id, h.head))
+		reached := h.head
+		if s.doubted() {
+			reached = min(w.delivered(), h.head)
+		}
+		if (s.doubted() || !w.behind) && w.firstProgress <= reached && view.Mark().Floor > 0 {
+			s.reply(newResponse(w.id, reached))
 		}
 	}
 	s.finish(ErrResume)

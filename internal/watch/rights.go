@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,53 +46,56 @@ const judgePause = 100 * time.Millisecond
 type verdict struct {
 	credential state.Credential
 	denial     error
+	index      uint64 // of the state that decided, or a later one
 }
 
-// judge decides on a new watcher by the credential as it is now, so a stream does not outlive
-// its token. Open watchers are checked against the file, so a grant is waited for until it is there.
+// judge decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
 func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte) verdict {
 	for {
-		if decided, denial := h.opts.MayRead(ctx, c, key, end); decided && (denial != nil || h.fileAllows(c, key, end) == nil) {
-			return verdict{c, denial}
+		if decided, denial := h.opts.MayRead(ctx, c, key, end); decided {
+			return verdict{c, denial, h.opts.Index()}
 		}
 		if !wait.Sleep(ctx, judgePause) {
-			return verdict{c, ctx.Err()}
+			return verdict{credential: c, denial: ctx.Err()}
 		}
 	}
-}
-
-func (h *Hub) fileAllows(c state.Credential, key, end []byte) error {
-	view := h.opts.Pin()
-	defer view.Release()
-	rights, err := auth.RightsOf(view, c)
-	if err != nil {
-		return err
-	}
-	return rights.MayRead(key, end)
 }
 
 // authorize ties a new watcher to the rights in the file, so that it ends with them.
-func (s *Stream) authorize(credential state.Credential, w *watcher) error {
+// It is not sure if the file is older than the hub's checkpoint, or too old to have the grant.
+func (s *Stream) authorize(judged verdict, w *watcher) (sure bool, _ error) {
 	view := s.hub.opts.Pin()
 	defer view.Release()
-	rights, err := auth.RightsOf(view, credential)
-	if err != nil {
-		return err
+	rights, err := auth.RightsOf(view, judged.credential)
+	if err == nil {
+		err = w.permitted(rights)
+	}
+	s.grantedBy = max(s.grantedBy, judged.index)
+	index := view.Mark().Index
+	if index < s.hub.checked.Index || err != nil && index < s.grantedBy {
+		rights = auth.Rights{Lasting: judged.credential}
+	} else if sure = true; err != nil {
+		return false, err
 	}
 	if len(s.watchers) == 0 { // else the others may still await a check for a role that is gone by now
 		s.hub.dependents.set(s, rights)
 	}
-	return w.permitted(rights)
+	return sure, nil
+}
+
+func (w *watcher) keyRange() keyRange {
+	switch {
+	case w.oneKey:
+		return keyRange{Key: w.start}
+	case w.end == nil:
+		return keyRange{w.start, []byte{0}}
+	}
+	return keyRange{w.start, w.end}
 }
 
 func (w *watcher) permitted(rights auth.Rights) error {
-	rangeEnd := w.end
-	if w.oneKey {
-		rangeEnd = nil
-	} else if w.end == nil {
-		rangeEnd = []byte{0}
-	}
-	return rights.MayRead(w.start, rangeEnd)
+	watched := w.keyRange()
+	return rights.MayRead(watched.Key, watched.End)
 }
 
 // refuse answers a create that has failed.
@@ -110,26 +114,30 @@ func (s *Stream) refuse(response *pb.WatchResponse, why error) {
 
 // recheckAfter checks the streams that a batch's changes to users and roles concern.
 func (h *Hub) recheckAfter(b batch) {
-	h.checkedAuth = authRevision(b.view)
-	if slices.Contains(b.recheck, auth.Subject{}) {
-		h.recheck(h.streams)
-		return
+	if b.view.Mark().Index > h.checked.Index {
+		h.checked = checkpointOf(b.view)
+		h.recheck(h.concerned(b.recheck))
 	}
-	concerned := map[*Stream]struct{}{}
-	for _, subject := range b.recheck {
-		for s := range h.dependents[subject] {
-			concerned[s] = struct{}{}
-		}
-	}
-	h.recheck(concerned)
 }
 
-// recheckPermissions checks every stream, unless users and roles are as they were.
+// concerned returns the streams whose rights come from any of these users and roles.
+func (h *Hub) concerned(subjects []auth.Subject) map[*Stream]struct{} {
+	if slices.Contains(subjects, auth.Subject{}) {
+		return h.streams
+	}
+	streams := map[*Stream]struct{}{}
+	for _, subject := range subjects {
+		maps.Copy(streams, h.dependents[subject])
+	}
+	return streams
+}
+
+// recheckPermissions checks every stream, unless users and roles are as they were, or a peer has had newer ones.
 func (h *Hub) recheckPermissions() {
 	view := h.opts.Pin()
 	defer view.Release()
-	if now := authRevision(view); now != h.checkedAuth || now == unknownAuth {
-		h.checkedAuth = now
+	if now := checkpointOf(view); now.Index >= h.checked.Index && (now.AuthRevision != h.checked.AuthRevision || now.AuthRevision == unknownAuth) {
+		h.checked = now
 		h.recheck(h.streams)
 	}
 }
@@ -142,9 +150,7 @@ func (h *Hub) recheck(streams map[*Stream]struct{}) {
 	view := h.opts.Pin() // the newest, since a watcher may have been created by rights that the batch lacks
 	defer view.Release()
 	for s := range streams {
-		if err := s.stillPermitted(view); err != nil {
-			s.loseRights(err)
-		}
+		s.check(view)
 	}
 }
 
@@ -156,19 +162,17 @@ func (s *Stream) loseRights(why error) {
 	}
 }
 
-func (s *Stream) stillPermitted(r backend.Reader) error {
+// check decides on all of a stream's watchers by the file.
+func (s *Stream) check(r backend.Reader) {
 	if len(s.watchers) == 0 {
-		return nil
+		return
 	}
 	rights, err := auth.RightsOf(r, s.rights.Lasting)
-	if err != nil {
-		return err
-	}
-	s.hub.dependents.set(s, rights)
 	for _, w := range s.watchers {
-		if err := w.permitted(rights); err != nil {
-			return err
+		if err != nil {
+			break
 		}
+		err = w.permitted(rights)
 	}
-	return nil
+	s.hub.decide(s, r.Mark().Index, rights, err)
 }

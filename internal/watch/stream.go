@@ -30,12 +30,14 @@ type Stream struct {
 	out outbox
 
 	// Owned by the hub's goroutine.
-	watchers map[int64]*watcher
-	stalled  map[*watcher]struct{} // behind, and waiting for room
-	parcel   parcel
-	rights   auth.Rights // as last checked; zero until a create has shown a valid credential
-	nextID   int64
-	leaving  bool // it is about to end, and takes no more requests
+	watchers  map[int64]*watcher
+	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of rights
+	parcel    parcel
+	rights    auth.Rights // as last checked; zero until a create has shown a valid credential
+	grantedBy uint64      // a log index whose state allowed the newest watcher
+	creates   int
+	nextID    int64
+	leaving   bool // it is about to end, and takes no more requests
 }
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
@@ -116,7 +118,8 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 		s.refuse(response, err)
 		return
 	}
-	if err := s.authorize(judged.credential, w); err != nil { // the file has moved on since the verdict
+	sure, err := s.authorize(judged, w)
+	if err != nil { // the file has moved on since the verdict
 		s.loseRights(err)
 		return
 	}
@@ -126,7 +129,9 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 	// Some clients resume after the last header, this one included.
 	response.WatchId, response.Header.Revision = w.id, min(now, w.next-1)
 	s.reply(response)
-	s.hub.add(w)
+	if s.hub.add(w); !sure {
+		s.hub.doubt(s)
+	}
 }
 
 func keyOf(request *pb.WatchCreateRequest) []byte {

@@ -2,7 +2,10 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -42,7 +45,9 @@ type Cluster interface {
 	Applied(ctx context.Context, index uint64, limit time.Duration) bool
 	// Transferring reports whether another file is on its way.
 	Transferring() bool
-	// Fetch has a peer answer want with [Excerpt].
+	// UseLine calls exchange with a line to a peer's [Hub.Lend], which is reused unless that fails. It may give ErrNoLine.
+	UseLine(ctx context.Context, to Peer, exchange func(Line) error) error
+	// Fetch has such a peer answer want with [Excerpt].
 	Fetch(ctx context.Context, from Peer, want Want) ([]byte, error)
 }
 
@@ -65,6 +70,7 @@ func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Du
 			t.doze(ctx)
 			t.served()
 		case t.keepCurrent(ctx):
+			t.hub.inbox.post(t.hub.settleDoubts) // the file may have caught up without any event
 			t.served()
 		default:
 			t.failed()
@@ -167,7 +173,7 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 // borrow takes one loan, and pauses unless there is more. It stays with a peer for as long as that has news.
 func (t *tender) borrow(ctx context.Context) (loan, bool) {
 	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
-	loan, err := t.hub.borrow(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) }, t.forHead, t.forParked)
+	loan, err := t.hub.borrow(t.source(ctx, peer), t.forHead, t.forParked)
 	if t.misses++; err == nil && loan.news {
 		t.misses = 0
 	} else if !peer.Upstream {
@@ -182,6 +188,16 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 		t.served()
 	}
 	return loan, loan.more || wait.Sleep(ctx, borrowPause)
+}
+
+func (t *tender) source(ctx context.Context, peer Peer) source {
+	return func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+		err := t.cluster.UseLine(ctx, peer, func(line Line) error { return streamed(line, asked, rule, take) })
+		if !errors.Is(err, ErrNoLine) {
+			return err
+		}
+		return polled(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) })(asked, rule, take)
+	}
 }
 
 // newReprieve waits for the log for as long as the revision that is needed keeps changing.

@@ -112,11 +112,29 @@ func (w *world) Applied(_ context.Context, index uint64, limit time.Duration) bo
 
 func (w *world) Transferring() bool { return w.transferring.Load() }
 
-func (w *world) Fetch(_ context.Context, from Peer, want Want) ([]byte, error) {
-	peer := w.helpers[from.Turn%uint64(len(w.helpers))]
-	if from.Upstream {
-		peer = w.leader
+func (w *world) peer(p Peer) *member {
+	if p.Upstream {
+		return w.leader
 	}
+	return w.helpers[p.Turn%uint64(len(w.helpers))]
+}
+
+// UseLine takes the second follower to be of the first release.
+func (w *world) UseLine(_ context.Context, to Peer, exchange func(Line) error) error {
+	peer := w.peer(to)
+	if peer == w.helpers[1] {
+		return ErrNoLine
+	}
+	return overLine(newLender(peer.Pin), func() error {
+		if time.Sleep(time.Duration(peer.delay.Load())); peer.down.Load() {
+			return errUnreachable
+		}
+		return nil
+	}, exchange)
+}
+
+func (w *world) Fetch(_ context.Context, from Peer, want Want) ([]byte, error) {
+	peer := w.peer(from)
 	time.Sleep(time.Duration(peer.delay.Load()))
 	view := peer.Pin()
 	excerpt, err := Excerpt(view, want)

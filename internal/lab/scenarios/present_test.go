@@ -50,6 +50,17 @@ func (f fetching) trickle() {
 	f.awaitMetric(f.behind, "swapline_snapshot_transfer_received_bytes", 1)
 }
 
+// lagAs is lag for a cluster that needs a login.
+func (f fetching) lagAs(root *clientv3.Client) {
+	f.Partition(cluster.Reset, f.behind)
+	for i := range 8 * keptEntries {
+		_, err := root.Put(f.within(patience), "lag", "")
+		if f.must(err); i%(2*keptEntries) == 0 {
+			time.Sleep(200 * time.Millisecond) // a log is trimmed only after a flush
+		}
+	}
+}
+
 func nothing(fetching) {}
 
 // finish lets the file arrive, which it must not have yet.
@@ -176,7 +187,7 @@ func TestFetchingReplicaJudgesRightsByThePresent(t *testing.T) {
 	got, err := newcomer.Get(ctx, "k", clientv3.WithSerializable())
 	f.must(err)
 
-	// The watch waits for the file, which is only let in once it has had the time to be refused.
+	// The file is only let in once it has had the time to be refused.
 	heard := make(chan clientv3.WatchResponse, 1)
 	go func() { heard <- <-newcomer.Watch(ctx, "k", clientv3.WithRev(got.Header.Revision+1)) }()
 	_, err = root.Put(ctx, "k", "new")
@@ -198,13 +209,7 @@ func TestWatchOpensOnAFetchingReplicaAfterALogin(t *testing.T) {
 	root, ctx := f.as("root", f.leader), f.within(patience)
 	_, err := f.as("root", f.behind).Get(ctx, "k")
 	f.must(err)
-	f.Partition(cluster.Reset, f.behind)
-	for i := range 8 * keptEntries {
-		_, err := root.Put(ctx, "lag", "")
-		if f.must(err); i%(2*keptEntries) == 0 {
-			time.Sleep(200 * time.Millisecond) // a log is trimmed only after a flush
-		}
-	}
+	f.lagAs(root)
 	f.trickle()
 	events := f.as("root", f.behind).Watch(ctx, "k")
 	_, err = root.Put(ctx, "k", "new")

@@ -54,6 +54,9 @@ func (r *Reader) Reaches(ctx context.Context, index uint64, limit time.Duration)
 // Revision returns the newest revision that this replica holds or has shown.
 func (r *Reader) Revision() int64 { return max(r.present.revision.Load(), r.file.mark().Revision) }
 
+// Index returns the newest log index that this replica holds or has shown.
+func (r *Reader) Index() uint64 { return max(r.present.index.Load(), r.file.mark().Index) }
+
 // CaughtUp reports whether the file has been up to date at some time since the start, and is still sound.
 func (r *Reader) CaughtUp() bool { return r.present.found.Load() && r.file.sound() }
 

@@ -57,3 +57,27 @@ func (r Rights) Sources(yield func(Subject) bool) {
 		}
 	}
 }
+
+// A Summary is the part of [Rights] that passes between replicas: whose they are, and not what they allow.
+type Summary struct {
+	Token, CommonName, Seal string
+	User                    string
+	Roles                   []string
+}
+
+// Summary describes r.
+func (r Rights) Summary() Summary {
+	s := Summary{Token: r.Lasting.Token, CommonName: r.Lasting.CommonName, Seal: r.Lasting.seal}
+	if r.caller != nil {
+		s.User, s.Roles = r.caller.name, r.caller.roles
+	}
+	return s
+}
+
+// Rights returns rights with the same lasting credential and sources, which allow nothing.
+func (s Summary) Rights() Rights {
+	return Rights{
+		Lasting: Credential{Token: s.Token, CommonName: s.CommonName, seal: s.Seal},
+		caller:  &Principal{name: s.User, roles: s.Roles},
+	}
+}

@@ -1,0 +1,116 @@
+package watch
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+const (
+	// excerptBytes crosses even a slow link that is busy with the file in good time.
+	excerptBytes = 512 << 10
+	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
+	largestExcerpt = 32 << 20
+	// reportTries of a millisecond each cover the moment between the applier's publishing a view and reporting it.
+	reportTries = 20
+)
+
+// A Want says which excerpt a hub needs. Its binary form is a call of the first release.
+type Want struct {
+	From   int64
+	PrevKV bool
+	// AuthRevision names the permissions that the hub's watchers were checked against.
+	AuthRevision uint64
+}
+
+var (
+	// ErrOtherPermissions refuses a lone excerpt, in which a revoked watcher would hear on.
+	ErrOtherPermissions = errors.New("permissions have changed since the watchers were checked")
+
+	errHugeRevision = errors.New("a revision is too large to lend")
+	errNotLending   = errors.New("this replica is behind too")
+)
+
+// Excerpt answers a Want with whole revisions, as an encoded WatchResponse. Its header
+// says through which, Fragment that there are more, and CompactRevision that From is gone.
+func Excerpt(r backend.Reader, want Want) ([]byte, error) {
+	if now := authRevision(r); now != want.AuthRevision || now == unknownAuth {
+		return nil, ErrOtherPermissions
+	}
+	excerpt, _, err := appendExcerpt(nil, r, want)
+	return excerpt, err
+}
+
+// appendExcerpt also returns where the next one starts, or zero if this is the last.
+func appendExcerpt(b []byte, r backend.Reader, want Want) (_ []byte, next int64, err error) {
+	mark := r.Mark()
+	excerpt := newResponse(noWatchID, mark.Revision)
+	switch {
+	case want.From > mark.Revision:
+	case want.From < mark.Floor:
+		excerpt.CompactRevision = mark.Floor
+	default:
+		e := encoder{reader: r}
+		end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), passEvents,
+			func() bool { return len(b) >= excerptBytes || e.err != nil },
+			func(event state.Event) {
+				if len(b) > largestExcerpt {
+					e.fail(errHugeRevision)
+				} else {
+					b = e.append(b, event, want.PrevKV)
+				}
+			})
+		if err = cmp.Or(err, e.err); err != nil {
+			return nil, 0, err
+		}
+		if excerpt.Header.Revision = end - 1; end <= mark.Revision {
+			excerpt.Fragment, next = true, end
+		}
+	}
+	b, err = proto.MarshalOptions{}.MarshalAppend(b, excerpt)
+	return b, next, err
+}
+
+// Lend answers one request on a line: with a ruling, and then with every excerpt up to the
+// present, as fast as the line takes them. All come from one view, so no compaction overtakes the borrower.
+func (h *Hub) Lend(line Line, encoded []byte) error {
+	var asked request
+	if err := decode(encoded, &asked); err != nil {
+		return err
+	}
+	view := h.opts.Pin()
+	defer view.Release()
+	r := ruling{At: checkpointOf(view)}
+	if r.At.AuthRevision == unknownAuth {
+		return errNotLending
+	}
+	for early, tries := true, 0; early && tries < reportTries; tries++ {
+		if r.Changed, early = h.changes.between(asked.Want.AuthRevision, r.At.AuthRevision); early {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for _, c := range asked.Claims {
+		r.Findings = append(r.Findings, c.check(view))
+	}
+	head, err := encode(r)
+	if err != nil {
+		return err
+	}
+	var excerpt []byte
+	for want, frames := asked.Want, [][]byte{head}; ; frames = nil {
+		if excerpt, want.From, err = appendExcerpt(excerpt[:0], view, want); err != nil {
+			return err
+		}
+		if !h.opts.Ready() { // asked last, as reading may have found damage
+			return errNotLending
+		}
+		if err := line.WriteFrames(append(frames, excerpt)...); err != nil || want.From == 0 {
+			return err
+		}
+	}
+}
