@@ -1,12 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
@@ -18,6 +21,9 @@ const (
 	// bufferedEntries allows for the appends that wait in a paused replica's
 	// sockets and queues, and that it will apply on waking.
 	bufferedEntries = 1000
+	// By default Swapline's log holds as many bytes as its file, between these two. etcd's holds less.
+	leastDefaultLog = 64 << 20
+	mostDefaultLog  = 512 << 20
 	// silence is how long a replica says nothing before it counts as away.
 	silence = 500 * time.Millisecond
 	// closeBehind is how far behind the leader a replica has caught up.
@@ -31,7 +37,7 @@ const (
 
 // cast picks the replica that the fault will hit.
 func (r *run) cast(ctx context.Context) (err error) {
-	if !r.Fault.hitsReplica() {
+	if !r.Fault.hitsReplica() && !r.aimed() {
 		return nil
 	}
 	if r.leader, err = r.bed.Leader(ctx); err != nil {
@@ -59,6 +65,8 @@ func (r *run) inject(ctx context.Context) error {
 		return r.kill(ctx)
 	case Restart:
 		return r.restart(ctx)
+	case PowerCut:
+		return r.cutPower(ctx)
 	case Reconnect:
 		r.result.Timeline.Away = r.now()
 		return r.fleet.Reconnect(ctx)
@@ -92,6 +100,12 @@ func (r *run) forceSwap(ctx context.Context) error {
 	if err := r.fleet.Avoid(ctx, ""); err != nil {
 		return err
 	}
+	if r.Defragment && r.Copy == 0 {
+		r.background.Go(func() { r.defragment(ctx) })
+	}
+	if r.Mishap.happens() {
+		defer r.strike(ctx)()
+	}
 	return r.awaitCatchUp(ctx)
 }
 
@@ -100,31 +114,35 @@ func (r *run) ownOutage(ctx context.Context) error {
 		r.victim.Node.Pause()
 		defer r.victim.Node.Resume()
 	} else {
-		c, victim := r.bed.Cluster, []*cluster.Node{r.victim.Node}
-		c.Partition(cluster.Reset, victim...)
-		defer c.SetLinks(victim, c.Nodes(), cluster.Link{})
-		defer c.SetLinks(c.Nodes(), victim, cluster.Link{BytesPerSecond: int(r.LinkRate)})
+		r.bed.Cluster.Partition(cluster.Reset, r.victim.Node)
+		defer r.bed.Reconnect(r.LinkRate, r.victim.Node)
 	}
-	// Counting revisions and not entries makes the outage equally long for
-	// every system, whatever else it puts in its log.
-	missed := int64(2*r.retention() + r.retention()/2)
-	if r.Fault == Pause {
-		missed += bufferedEntries
-	}
-	var first int64
+	var first *pb.StatusResponse
 	return cluster.Poll(ctx, func() error {
 		status, err := r.leader.Status(ctx)
 		if err != nil {
 			return err
 		}
-		if first == 0 {
-			first = status.Header.GetRevision()
-		}
-		if status.Header.GetRevision() < first+missed {
+		first = cmp.Or(first, status)
+		if status.Header.GetRevision() < first.Header.GetRevision()+r.writesToMiss(first.DbSize) {
 			return errors.New("the log has not moved on far enough")
 		}
 		return nil
 	})
+}
+
+// writesToMiss is the length of an outage. Counting revisions and not entries
+// makes it the same for every system, whatever else it puts in its log.
+func (r *run) writesToMiss(file int64) int64 {
+	missed := int64(2*r.retention() + r.retention()/2)
+	if r.Retain == 0 {
+		kept := min(max(file, leastDefaultLog), mostDefaultLog)
+		missed = (kept + kept/4) / int64(r.dataset().MeanBytes())
+	}
+	if r.Fault == Pause {
+		missed += bufferedEntries
+	}
+	return missed
 }
 
 // outsideOutage sees the victim leave and return: away means that it is
@@ -177,7 +195,7 @@ func (r *run) hook(ctx context.Context, command string) error {
 func (r *run) awaitCatchUp(ctx context.Context) error {
 	r.enter(CatchingUp)
 	for deadline := r.now() + r.CatchUp; r.now() < deadline; {
-		ahead, aheadErr := r.leader.Status(ctx)
+		ahead, aheadErr := r.bystander().Status(ctx)
 		sampled := r.now()
 		if err := r.sleepUntil(ctx, sampled+closeBehind); err != nil {
 			return err
@@ -219,4 +237,25 @@ func (r *run) restart(ctx context.Context) error {
 	}
 	r.result.Timeline.Serving = r.now()
 	return r.awaitCatchUp(ctx)
+}
+
+// cutPower kills every replica at once, and times them from their start with cold
+// files until all give linearizable answers.
+func (r *run) cutPower(ctx context.Context) error {
+	r.result.Timeline.Away = r.now()
+	r.enter(Away)
+	r.bed.Cluster.KillAll()
+	if err := r.bed.ForgetFiles(); err != nil {
+		return err
+	}
+	r.result.Timeline.Returned = r.now()
+	r.enter(CatchingUp)
+	if err := r.bed.Cluster.StartAll(); err != nil {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, r.CatchUp)
+	defer cancel()
+	err := r.bed.Cluster.WaitHealthy(limited)
+	r.result.Timeline.Serving = r.now()
+	return err
 }

@@ -5,9 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
@@ -38,31 +36,6 @@ func (r *run) stopOnCrash(ctx context.Context, stop context.CancelCauseFunc) {
 		if err := r.bed.Crashed(); err != nil {
 			stop(err)
 		}
-	}
-}
-
-// compactRegularly keeps between one and two intervals of history.
-func (r *run) compactRegularly(ctx context.Context) {
-	if r.CompactEvery <= 0 {
-		return
-	}
-	var revision int64
-	for at := time.Duration(0); r.sleepUntil(ctx, at) == nil; at += r.CompactEvery {
-		// Any replica but the victim will do, even after the leader has changed.
-		through := r.bed.Replicas[0]
-		if through == r.victim {
-			through = r.bed.Replicas[len(r.bed.Replicas)-1]
-		}
-		limited, cancel := context.WithTimeout(ctx, client.CallTimeout)
-		if revision > 0 {
-			if _, err := through.Client.Compact(limited, revision); err == nil {
-				r.result.Compactions++
-			}
-		}
-		if reply, err := through.Client.Get(limited, dataset.Prefix); err == nil {
-			revision = reply.Header.Revision
-		}
-		cancel()
 	}
 }
 
@@ -112,7 +85,8 @@ func (r *run) compare(before, after []tally) {
 	var firstTerm, lastTerm uint64
 	for i := range after {
 		trace := &r.result.Replicas[i]
-		killed := trace.Victim && (r.Fault == KillLeader || r.Fault == Restart)
+		killed := trace.Victim && (r.Fault == KillLeader || r.Fault == Restart) || r.Fault == PowerCut
+		killed = killed || (r.bed.Replicas[i] == r.casualty.Load() && !r.Mishap.silences())
 		trace.Lost = !killed && (!before[i].known || !after[i].known)
 		trace.File = max(before[i].file, after[i].file)
 		if trace.Installs = after[i].installs; !killed {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -14,7 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
-// Report is the result as plain text, with the verdict last.
+// Report is the result as plain text, which ends with the verdict and Line.
 func (r *Result) Report() string {
 	out := &strings.Builder{}
 	r.writeSetting(out)
@@ -28,6 +29,7 @@ func (r *Result) Report() string {
 	}
 	r.writeTrouble(out)
 	r.writeVerdict(out)
+	fmt.Fprintln(out, r.Line())
 	return out.String()
 }
 
@@ -48,6 +50,9 @@ func (r *Result) File() (size testbed.Bytes) {
 func (r *Result) writeSetting(out io.Writer) {
 	l, s := r.Load, r.Setup
 	fmt.Fprintf(out, "%s: %s, %s keep-alives/s (%s client, seed %d)\n", r.Name, l.Describe(), Count(l.KeepAlives*l.Scale), l.Client, l.Seed)
+	if note := r.Staging.describe(); note != "" {
+		fmt.Fprintln(out, note)
+	}
 	if r.Copies > 1 {
 		fmt.Fprintf(out, "This is copy %d of %d; 'swapline bench merge' gives the figures of the whole load.\n", r.Copy, r.Copies)
 	}
@@ -56,6 +61,9 @@ func (r *Result) writeSetting(out io.Writer) {
 		fmt.Fprintf(out, ", %d for the replicas", s.ServerCores)
 	}
 	fmt.Fprintf(out, "; %d workers kept %.1f busy\nLoaded in %s", s.Workers, r.Record.GeneratorCores, Short(s.Load))
+	if aged := s.Ageing; aged.Took > 0 {
+		fmt.Fprintf(out, ", aged by %.1f times the data in %s (size settled: %t)", aged.Times, Short(aged.Took), aged.Settled)
+	}
 	if s.Restart > 0 {
 		fmt.Fprintf(out, ", all restarted in %s", Short(s.Restart))
 	}
@@ -87,6 +95,7 @@ func writeStretch(out io.Writer, title string, s Stretch) {
 		}
 		fmt.Fprintln(out)
 	}
+	s.writeDisks(out)
 }
 
 func (r *Result) writeTrouble(out io.Writer) {
@@ -96,6 +105,9 @@ func (r *Result) writeTrouble(out io.Writer) {
 	}
 	for _, text := range r.Record.WrongExamples {
 		fmt.Fprintf(out, "  WRONG: %s\n", text)
+	}
+	if r.Defragmented != "" {
+		fmt.Fprintln(out, "The defragmentation", r.Defragmented)
 	}
 	if r.Broken != "" {
 		fmt.Fprintln(out, "The run broke off:", r.Broken)
@@ -130,8 +142,37 @@ func (r *Result) writeVerdict(out io.Writer) {
 	label := "Late-read seconds"
 	if r.Fault.Swaps() {
 		label += " per swap"
+		fmt.Fprintf(out, "Away for %s. Its watchers had their last event over %s late %s after its return\n",
+			Short(r.Timeline.Returned-r.Timeline.Away), Short(currentWithin), Short(s.WatchersCurrent))
 	}
 	fmt.Fprintf(out, "%s: %.4f (%s reads); worst one-second p99: %s\n", label, s.LateReadSeconds, Count(s.LateReads), Short(s.WorstSecondP99))
+}
+
+// Line gives the main figures in one line. Where there are two, the steady one comes first.
+func (r *Result) Line() string {
+	s := r.Summary
+	steady, during := s.Steady, s.During
+	if during.Window.Length() == 0 {
+		during = steady
+	}
+	verdict := "passed"
+	if failed := slices.DeleteFunc(slices.Clone(s.Gates), func(g Gate) bool { return g.Passed }); len(failed) > 0 {
+		verdict = fmt.Sprintf("%d gates FAILED", len(failed))
+	}
+	pair := func(figure func(Stretch) string) string { return figure(steady) + " > " + figure(during) }
+	return strings.Join([]string{
+		fmt.Sprintf("%s, %s x%g, %v: %s, %d wrong", r.Name, cmp.Or(r.Staging.Scene, defaultScene), cmp.Or(r.Staging.Size, 1), r.File(), verdict, r.Record.Wrong),
+		fmt.Sprintf("late-read s %.4f", s.LateReadSeconds),
+		"longest read " + pair(func(s Stretch) string { return Short(s.Latency[record.Wait].Max) }),
+		"read p99 " + pair(func(s Stretch) string { return Short(s.Latency[record.Read].P99) }),
+		"write p99 " + pair(func(s Stretch) string { return Short(s.Latency[record.Write].P99) }),
+		"catch-up " + Short(cmp.Or(s.CatchUp, s.Serving)),
+		fmt.Sprintf("watchers current %s, %d cancelled", Short(s.WatchersCurrent), r.Record.Rewatches),
+		"memory " + pair(func(s Stretch) string { return s.Memory.Anonymous.String() }),
+		"victim's " + pair(func(s Stretch) string { return s.VictimMemory.Anonymous.String() }),
+		fmt.Sprintf("%d µs a request", steady.CPUPerRequest.Microseconds()),
+		fmt.Sprintf("disk %v/s", testbed.Bytes(steady.Disk.Written)),
+	}, " | ")
 }
 
 // Count writes a number whole, with commas.

@@ -24,6 +24,8 @@ type Result struct {
 	Summary Summary   `json:"summary"`
 	Load    Load      `json:"load"`
 	Fault   Fault     `json:"fault"`
+	Staging Staging   `json:"staging"`
+	Mishap  Mishap    `json:"mishap,omitempty"`
 	Setup   Setup     `json:"setup"`
 	Start   time.Time `json:"start"`
 	// Copy is which part of the load this is. A merged result is copy 0 of 1.
@@ -35,7 +37,11 @@ type Result struct {
 	Elections   int      `json:"elections"`        // terms that passed
 	Broken      string   `json:"broken,omitempty"` // why the run could not be finished
 	KeptIn      string   `json:"kept_in,omitempty"`
+	// Casualty names the replica that the mishap struck, and Defragmented says how that request ended.
+	Casualty     string `json:"casualty,omitempty"`
+	Defragmented string `json:"defragmented,omitempty"`
 
+	Device   []DiskSample   `json:"device,omitempty"` // the one under all the replicas
 	Replicas []Trace        `json:"replicas"`
 	Record   *record.Record `json:"record"`
 }
@@ -48,6 +54,7 @@ type Setup struct {
 	TLS         bool          `json:"tls"`
 	Auth        bool          `json:"auth"`
 	Load        time.Duration `json:"load_ns"`
+	Ageing      Aged          `json:"ageing,omitzero"`
 	Restart     time.Duration `json:"restart_ns"` // of all replicas together, until all were healthy
 	Join        time.Duration `json:"join_ns"`
 }
@@ -78,6 +85,7 @@ type Trace struct {
 	Installs int           `json:"installs"`
 	File     testbed.Bytes `json:"file"`
 	Samples  []Sample      `json:"samples"`
+	Disk     []DiskSample  `json:"disk,omitempty"`
 }
 
 // Sample is a replica's usage at one time.
@@ -89,6 +97,7 @@ type Sample struct {
 func newResult(o Options) *Result {
 	return &Result{
 		Version: resultVersion, Name: cmp.Or(o.Name, o.System()), Load: o.Load, Fault: o.Fault, Copy: o.Copy, Copies: o.Copies,
+		Staging: o.Staging, Mishap: o.Mishap,
 		Setup: Setup{
 			Cores: runtime.NumCPU(), ServerCores: len(o.ServerCPUs.List), Workers: o.placement().Shards,
 			TLS: o.TLS || o.CACert != "", Auth: o.Auth || o.User != "",

@@ -39,6 +39,7 @@ type Phase string
 const (
 	Starting   Phase = "starting the replicas"
 	Loading    Phase = "loading data"
+	Ageing     Phase = "ageing the file"
 	Restarting Phase = "restarting on the loaded data"
 	Joining    Phase = "connecting the fleet"
 	Steady     Phase = "steady traffic"
@@ -65,7 +66,9 @@ type run struct {
 	bed            *testbed.Testbed
 	fleet          *fleet.Fleet
 	leader, victim *testbed.Replica
+	casualty       atomic.Pointer[testbed.Replica] // of the mishap
 	start          time.Time
+	background     sync.WaitGroup // what runs beside the script
 	result         *Result
 }
 
@@ -115,7 +118,7 @@ func (r *run) notify(phase Phase, loaded float64) {
 // prepare leaves the store loaded and the fleet connected.
 func (r *run) prepare(ctx context.Context) (err error) {
 	r.enter(Starting)
-	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition}
+	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences()}
 	freshStart := len(r.Endpoints) == 0 && r.Data >= freshStartAbove
 	if freshStart {
 		settings.Retention = loadRetention
@@ -152,7 +155,10 @@ func (r *run) load(ctx context.Context) error {
 		r.notify(Loading, float64(loaded.Add(int64(keys)))*float64(r.Copies)/float64(data.Keys()))
 	})
 	r.result.Setup.Load = time.Since(began)
-	return err
+	if err != nil || r.Age == 0 {
+		return err
+	}
+	return r.age(ctx)
 }
 
 func (r *run) join(ctx context.Context) (err error) {
@@ -160,7 +166,7 @@ func (r *run) join(ctx context.Context) (err error) {
 	began := time.Now()
 	r.fleet, err = fleet.Join(ctx, fleet.Config{
 		Target: r.bed.Target, Data: r.dataset(), Seed: r.Seed, Stock: r.Client != "lean",
-		KeepAlives: r.KeepAlives * r.Scale, LeaseTTL: r.leaseTTL(), Broadcast: r.Broadcasts > 0,
+		KeepAlives: r.KeepAlives * r.Scale, LeaseTTL: r.leaseTTL(), Broadcast: r.Broadcasts > 0, Audience: r.Audience,
 	}, r.placement())
 	r.result.Setup.Join = time.Since(began)
 	return err
@@ -171,18 +177,25 @@ func (r *run) measure(ctx context.Context) (err error) {
 	if err := r.cast(ctx); err != nil {
 		return err
 	}
+	if r.Watches > 0 {
+		if err := r.fleet.AddWatches(ctx, r.victim.Endpoint, r.Watches); err != nil {
+			return err
+		}
+	}
 	if err := r.startTraffic(ctx); err != nil {
 		return err
 	}
 	before := r.census(ctx)
 	script, stop := context.WithCancelCause(ctx)
-	var workers sync.WaitGroup
+	workers := &r.background
 	if r.Copy == 0 {
 		workers.Go(func() { r.compactRegularly(script) })
 		workers.Go(func() { r.stopOnCrash(script, stop) })
 		for i, replica := range r.bed.Replicas {
 			workers.Go(func() { r.sample(script, replica, &r.result.Replicas[i]) })
+			workers.Go(func() { r.sampleDisk(script, replica.Disk, &r.result.Replicas[i].Disk) })
 		}
+		workers.Go(func() { r.sampleDisk(script, r.bed.Device, &r.result.Device) })
 	}
 	broken := r.follow(script)
 	r.result.Timeline.end(r.now())
@@ -217,7 +230,7 @@ func (r *run) startTraffic(ctx context.Context) error {
 		r.start = now.Add(wait)
 	}
 	plan := fleet.Plan{Pace: r.pace(), At: r.start}
-	if r.Fault.Swaps() {
+	if r.Fault.Swaps() || r.aimed() {
 		plan.Victim = r.victim.Endpoint
 	}
 	r.result.Start = r.start

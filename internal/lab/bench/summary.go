@@ -14,6 +14,8 @@ const (
 	// longestWait is the promise: no one-key read waits longer for an answer or
 	// a refusal, and a swap adds no more to a scan.
 	longestWait = 500 * time.Millisecond
+	// currentWithin is the delay under which a watcher counts as current.
+	currentWithin = 200 * time.Millisecond
 	// tolerableLag is the 99th percentile of the load generator's own lag above
 	// which it colours the latencies.
 	tolerableLag = 10 * time.Millisecond
@@ -34,6 +36,8 @@ type Summary struct {
 	CatchUp         time.Duration `json:"catch_up_ns,omitempty"`
 	WritesResumed   time.Duration `json:"writes_resumed_ns,omitempty"`
 	Serving         time.Duration `json:"serving_after_restart_ns,omitempty"`
+	// WatchersCurrent is how long after its return the replica's watchers last got a late event.
+	WatchersCurrent time.Duration `json:"watchers_current_ns,omitempty"`
 
 	Steady Stretch `json:"steady"`
 	// During covers a swap from the replica's return, and any other fault from
@@ -59,6 +63,10 @@ type Stretch struct {
 	CPUPerRequest time.Duration           `json:"cpu_per_request_ns"`
 	Memory        Memory                  `json:"peak_memory"` // the highest of any one replica
 	VictimMemory  Memory                  `json:"victim_peak_memory"`
+	// Disk work each second: the mean of the other replicas, the victim's, and the device's.
+	Disk       testbed.DiskUse `json:"disk"`
+	VictimDisk testbed.DiskUse `json:"victim_disk"`
+	Device     testbed.DiskUse `json:"device"`
 }
 
 // Latency sums up one kind of request.
@@ -89,12 +97,14 @@ func summarize(r *Result) Summary {
 		window = record.Window{From: t.Away, To: t.End}
 		if r.Fault.Swaps() {
 			window.From = max(t.Away, t.Returned)
+			late := r.Record.LastSlow(record.Window{From: t.Away, To: t.End}, record.VictimEvent, currentWithin)
+			s.WatchersCurrent = max(late-window.From, 0)
 		}
 		s.During = stretch(r, window)
 	}
 	s.LateReads = r.Record.Sum(window, record.Read).Late
 	rate := r.Load.pace().Reads * (1 - r.Load.Serializable) / float64(r.Copies)
-	if r.Load.Readers > 0 && t.Steady.Length() > 0 { // they have no set rate
+	if (r.Load.Readers > 0 || r.Load.Herd > 0) && t.Steady.Length() > 0 { // they have no set rate
 		rate = float64(s.Steady.Latency[record.Read].Count) / t.Steady.Length().Seconds()
 	}
 	if rate > 0 {
@@ -137,6 +147,7 @@ func stretch(r *Result, window record.Window) Stretch {
 			}
 		}
 	}
+	s.addDisks(r)
 	if s.Requests > 0 && r.Copies == 1 {
 		s.CPUPerRequest = time.Duration(s.Cores * float64(window.Length()) / float64(s.Requests))
 	}
@@ -187,7 +198,10 @@ func gates(r *Result, s Summary) []Gate {
 			fmt.Sprintf("longest %s against %s, %d failed", Short(during.Max), Short(steady.Max), during.Failed),
 		})
 	}
-	if steady, during := s.Steady.victimShare(), s.During.victimShare(); steady > 0 {
+	if streams := r.Record.Sum(record.Window{To: r.Timeline.End}, record.Stream); streams.Count > 0 {
+		list = append(list, Gate{"every streamed scan completes", streams.Failed == 0, fmt.Sprintf("%d of %d failed", streams.Failed, streams.Count)})
+	}
+	if steady, during := s.Steady.victimShare(), s.During.victimShare(); r.Fault.Swaps() && steady > 0 {
 		// Without its clients a swap would look good for no merit.
 		list = append(list, Gate{
 			"the swapping replica has its share of reads", during >= steady/2,
@@ -211,9 +225,17 @@ func replicaGates(r *Result, s Summary) []Gate {
 	if r.Fault == KillLeader {
 		return append(list, Gate{"writes resume", s.WritesResumed > 0, fmt.Sprintf("after %s and %d terms", Short(s.WritesResumed), r.Elections)})
 	}
-	list = append(list, Gate{"no election", r.Elections == 0, fmt.Sprintf("%d new terms", r.Elections)})
-	if r.Fault.Swaps() {
-		list = append(list, Gate{"one install", s.Installs == 1 && s.OtherInstalls == 0, fmt.Sprintf("%d on the returning replica, %d on others", s.Installs, s.OtherInstalls)})
+	if r.Fault != PowerCut && !r.Mishap.happens() {
+		list = append(list, Gate{"no election", r.Elections == 0, fmt.Sprintf("%d new terms", r.Elections)})
+	}
+	switch installs := fmt.Sprintf("%d on the returning replica, %d on others", s.Installs, s.OtherInstalls); {
+	case r.Fault == PowerCut:
+		total := s.Installs + s.OtherInstalls
+		list = append(list, Gate{"no install", total == 0, fmt.Sprintf("%d in all", total)})
+	case r.Mishap.happens():
+		list = append(list, Gate{"an install", s.Installs > 0, installs}, Gate{"the mishap strikes in the swap", r.Casualty != "", r.Casualty})
+	case r.Fault.Swaps():
+		list = append(list, Gate{"one install", s.Installs == 1 && s.OtherInstalls == 0, installs})
 	}
 	if r.Fault.hitsReplica() {
 		detail := "never"

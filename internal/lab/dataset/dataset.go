@@ -29,6 +29,8 @@ const (
 	sizeSpread    = 1.2
 	// MeanValueBytes follows from the four above.
 	MeanValueBytes = 1430
+	// Small values are spread evenly from half of this to one and a half times it.
+	meanSmallBytes = 500
 )
 
 const (
@@ -43,11 +45,22 @@ const (
 type Dataset struct {
 	Machines       int
 	KeysPerMachine int
+	Small          bool // its values are small
 }
 
 // OfSize is the dataset whose values come to about that many bytes.
-func OfSize(machines int, size int64) Dataset {
-	return Dataset{machines, max(1, int(math.Round(float64(size)/MeanValueBytes/float64(machines))))}
+func OfSize(machines int, size int64, small bool) Dataset {
+	d := Dataset{Machines: machines, Small: small}
+	d.KeysPerMachine = max(1, int(math.Round(float64(size)/float64(d.MeanBytes())/float64(machines))))
+	return d
+}
+
+// MeanBytes is the mean size of a value.
+func (d Dataset) MeanBytes() int {
+	if d.Small {
+		return meanSmallBytes
+	}
+	return MeanValueBytes
 }
 
 // Keys is how many keys there are. They are numbered from zero, in key order.
@@ -75,6 +88,7 @@ type Stamp struct {
 	Key    int
 	Serial uint64    // tells the writes of a key apart; zero in loaded data
 	Due    time.Time // when the write was due to be sent
+	Small  bool      // not written out: the rest of the value shows it
 }
 
 // Value is the one value that has this stamp.
@@ -89,6 +103,10 @@ func (s Stamp) Value() []byte {
 
 func (s Stamp) body() []byte {
 	random := rand.New(rand.NewPCG(uint64(s.Key), s.Serial))
+	if s.Small {
+		size := meanSmallBytes/2 + random.IntN(meanSmallBytes)
+		return Text(^random.Uint64(), size-stampBytes)
+	}
 	size := int(medianValue * math.Exp(sizeSpread*random.NormFloat64()))
 	return Text(random.Uint64(), min(max(size, smallestValue), largestValue)-stampBytes)
 }
@@ -108,10 +126,12 @@ func Check(value []byte) (Stamp, error) {
 		Serial: binary.BigEndian.Uint64(raw[8:]),
 		Due:    time.UnixMicro(int64(binary.BigEndian.Uint64(raw[16:]))),
 	}
-	if !bytes.Equal(value[stampBytes:], s.body()) {
-		return s, fmt.Errorf("a value of %d bytes that nobody wrote", len(value))
+	for _, s.Small = range [...]bool{false, true} {
+		if bytes.Equal(value[stampBytes:], s.body()) {
+			return s, nil
+		}
 	}
-	return s, nil
+	return s, fmt.Errorf("a value of %d bytes that nobody wrote", len(value))
 }
 
 // Text is a piece of JSON-like text of at most 16 MiB, chosen by the seed. It

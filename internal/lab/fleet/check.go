@@ -125,13 +125,20 @@ func checkPair(data dataset.Dataset, id int, kv *mvccpb.KeyValue, at int64) (dat
 
 // checkSpan makes sure that a reply has exactly the keys of some machines.
 func checkSpan(data dataset.Dataset, first, machines int, reply *pb.RangeResponse) error {
-	if want := machines * data.KeysPerMachine; len(reply.Kvs) != want || reply.Count != int64(want) || reply.More {
-		return fmt.Errorf("a range of %d keys returned %d, with count %d", want, len(reply.Kvs), reply.Count)
+	if err := checkCount(machines*data.KeysPerMachine, len(reply.Kvs), reply); err != nil {
+		return err
 	}
 	for i, kv := range reply.Kvs {
 		if _, err := checkPair(data, first*data.KeysPerMachine+i, kv, reply.Header.GetRevision()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func checkCount(want, got int, reply *pb.RangeResponse) error {
+	if got != want || reply.Count != int64(want) || reply.More {
+		return fmt.Errorf("a range of %d keys returned %d, with count %d", want, got, reply.Count)
 	}
 	return nil
 }

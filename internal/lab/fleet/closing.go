@@ -15,6 +15,7 @@ const progressInterval = 500 * time.Millisecond
 // stop ends the traffic, waits for what is in flight, makes the closing
 // checks and hands the record over.
 func (s *shard) stop() *record.Record {
+	s.ending.Store(true)
 	s.do(func() {
 		s.sources, s.plan.Pace = nil, Pace{}
 		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
@@ -79,8 +80,14 @@ func (s *shard) debts(yield func(debt) bool) {
 				return
 			}
 		}
-		if m.broadcastHeard < s.lastBroadcast && !yield(debt{m, broadcastKey, s.lastBroadcast, m.broadcast.revision}) {
-			return
+		for _, w := range m.keyWatches {
+			latest := s.lastBroadcast
+			if w.key != broadcastID {
+				latest = s.key(w.key).latest.revision
+			}
+			if w.heard < latest && !yield(debt{m, s.name(w.key), latest, w.revision}) {
+				return
+			}
 		}
 	}
 }

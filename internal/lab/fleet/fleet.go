@@ -14,7 +14,7 @@
 //     acknowledged write, unless it is told that they were compacted. An event
 //     that never comes is a wrong answer if the watcher was told of a later
 //     revision, and is counted as late otherwise.
-//  5. No lease ends while it is being kept alive.
+//  5. No lease ends while it is being kept alive, and a revoked one takes its key with it.
 package fleet
 
 import (
@@ -39,7 +39,8 @@ type Config struct {
 	Stock      bool    // connect with clientv3
 	KeepAlives float64 // each second, over the whole fleet
 	LeaseTTL   time.Duration
-	Broadcast  bool // every machine also watches one shared key
+	Broadcast  bool // machines also watch one shared key
+	Audience   int  // how many do; zero means all
 	// Patience is how long a shard waits without progress, when its machines
 	// start up and when it waits for their last events. Zero means 30 s.
 	Patience time.Duration
@@ -54,13 +55,20 @@ type Pace struct {
 	ScanKeys     int
 	Broadcasts   float64 // writes to the shared key
 	Readers      int     // reads kept in flight, on top of the scheduled ones
+	AimReaders   bool    // those all go to the victim
+	Even         bool    // every key is as likely as any other
+	Herd         int     // reads that a machine makes on hearing a broadcast
+	LeaseChurn   float64 // short leases
+	Streams      int     // streamed scans kept running on the victim
+	StreamBytes  int64
+	StreamRate   int64 // the bytes that each takes in a second; zero means no limit
 }
 
 // Plan is one stretch of traffic.
 type Plan struct {
 	Pace
 	At     time.Time
-	Victim string // the endpoint whose reads get a series of their own
+	Victim string // the endpoint whose reads and events get series of their own
 }
 
 // Placement says which part of the fleet runs here, and in what.
@@ -101,6 +109,12 @@ func Join(ctx context.Context, config Config, place Placement) (*Fleet, error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// AddWatches spreads that many more watches, each on one key, over the whole fleet's
+// machines at one endpoint. It comes before Start, and waits until they are made.
+func (f *Fleet) AddWatches(ctx context.Context, endpoint string, count int) error {
+	return f.tell(ctx, "AddWatches", MoreWatches{endpoint, count})
 }
 
 // Start schedules the traffic.

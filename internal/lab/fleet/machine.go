@@ -36,11 +36,10 @@ type machine struct {
 	leased   bool
 	renewDue time.Time // of the keep-alive that awaits an answer
 
-	watches           *watchStream // nil while it has none
-	lostAt            time.Time    // when its watch ended, if it is not back yet
-	config, broadcast watch
-	broadcastVersion  int64 // zero if not known
-	broadcastHeard    int64 // the watcher has had the shared key as it was at this revision
+	watches    *watchStream // nil while it has none
+	lostAt     time.Time    // when its watch ended, if it is not back yet
+	config     watch
+	keyWatches []*keyWatch
 }
 
 // link is one connection, with its stream of keep-alives.
@@ -144,7 +143,9 @@ func (m *machine) firstList() {
 			return
 		}
 		m.adopt(reply)
-		m.broadcast.revision, m.broadcastHeard = m.config.revision, m.config.revision
+		for _, w := range m.keyWatches {
+			w.revision, w.heard = m.config.revision, m.config.revision
+		}
 		m.placeWatches("")
 	})
 }

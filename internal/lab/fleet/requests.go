@@ -72,25 +72,34 @@ func (s *shard) refused(r *read, err error) {
 	s.loop.After(pause, func() { s.read(r) })
 }
 
-func (s *shard) sendRead(due time.Time) { s.readOneKey(due, nil) }
+func (s *shard) sendRead(due time.Time) { s.readAnyKey(s.machines, due, nil) }
 
 // keepReading is one closed-loop reader: it reads again on each reply.
 func (s *shard) keepReading() {
+	from := s.machines
+	if s.plan.AimReaders && len(s.atVictim) > 0 {
+		from = s.atVictim
+	}
 	if s.plan.Readers > 0 {
-		s.readOneKey(time.Now(), s.keepReading)
+		s.readAnyKey(from, time.Now(), s.keepReading)
 	}
 }
 
-func (s *shard) readOneKey(due time.Time, then func()) {
+// readAnyKey draws a key, a consistency and one of the machines.
+func (s *shard) readAnyKey(from []*machine, due time.Time, then func()) {
 	id, kind := s.pickKey(), record.Read
 	if s.random.Float64() < s.plan.Serializable {
 		kind = record.Serializable
 	}
+	s.readOneKey(from[s.random.IntN(len(from))], id, kind, due, then)
+}
+
+func (s *shard) readOneKey(m *machine, id int, kind record.Kind, due time.Time, then func()) {
 	before, newest := s.key(id).latest, s.newest
 	s.inFlight++
 	s.read(&read{
 		request: &pb.RangeRequest{Key: s.Data.Key(id), Serializable: kind == record.Serializable},
-		machine: s.pickMachine(), since: due, deadline: due.Add(client.CallTimeout),
+		machine: m, since: due, deadline: due.Add(client.CallTimeout),
 		done: func(reply *pb.RangeResponse, err error) {
 			s.finish(kind, due, err)
 			if err == nil && s.right(s.checkOneKey(id, before, reply)) && kind == record.Read {
@@ -129,7 +138,7 @@ func (s *shard) sendBroadcast(due time.Time) { s.write(broadcastKey, broadcastID
 
 // write puts a new value. Like clientv3, it never resends one.
 func (s *shard) write(key []byte, id int, due time.Time, acknowledged func(write)) {
-	stamp := dataset.Stamp{Key: id, Serial: s.random.Uint64() | 1, Due: due}
+	stamp := dataset.Stamp{Key: id, Serial: s.random.Uint64() | 1, Due: due, Small: s.Data.Small}
 	s.inFlight++
 	l := s.route(s.pickMachine(), "")
 	if l == nil {

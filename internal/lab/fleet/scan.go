@@ -19,7 +19,7 @@ const scanTimeout = time.Minute
 // sendScan reads the keys of many machines in one linearizable request. The
 // reply runs to many megabytes, so it is fetched and checked away from the loop.
 func (s *shard) sendScan(due time.Time) {
-	machines := min(max(s.plan.ScanKeys/s.Data.KeysPerMachine, 1), s.Data.Machines)
+	machines := s.machinesWith(s.plan.ScanKeys)
 	first, newest := s.random.IntN(s.Data.Machines-machines+1), s.newest
 	endpoints := s.scanOrder()
 	s.inFlight++
@@ -41,6 +41,11 @@ func (s *shard) sendScan(due time.Time) {
 			}
 		})
 	})
+}
+
+// machinesWith is how many machines have about that many keys.
+func (s *shard) machinesWith(keys int) int {
+	return min(max(keys/s.Data.KeysPerMachine, 1), s.Data.Machines)
 }
 
 // scanOrder lists the endpoints to try. Scans take them in turn, and leave out

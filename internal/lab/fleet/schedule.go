@@ -32,10 +32,11 @@ func (s *shard) start(plan Plan) {
 	// A time that came through a pipe has no monotonic reading; give it one.
 	now := time.Now()
 	at := now.Add(plan.At.Sub(now))
-	s.plan, s.record.Start = plan, at
+	s.plan, s.record.Start, s.atVictim = plan, at, s.machinesAt(plan.Victim)
 	share := float64(len(s.machines)) / float64(s.Data.Machines)
 	s.addPoisson(at, share*plan.Reads, s.sendRead)
 	s.addPoisson(at, share*plan.Writes, s.sendWrite)
+	s.addPoisson(at, share*plan.LeaseChurn, s.sendShortLease)
 	s.addInTurns(at, plan.Scans, s.sendScan)
 	s.addInTurns(at, plan.Broadcasts, s.sendBroadcast)
 	s.loop.After(at.Sub(now), func() {
@@ -43,6 +44,7 @@ func (s *shard) start(plan Plan) {
 		for range int(math.Round(share * float64(plan.Readers))) {
 			s.keepReading()
 		}
+		s.startStreams()
 	})
 }
 
@@ -87,6 +89,14 @@ func (s *shard) pickKey() int {
 	const power = 1 - zipfExponent
 	rank := int(math.Pow(1+s.random.Float64()*(math.Pow(float64(s.Data.Keys()+1), power)-1), 1/power)) - 1
 	local := (rank/s.count + 1 + s.index) * scatter % len(s.keys)
+	if s.plan.Even {
+		local = s.random.IntN(len(s.keys))
+	}
+	return s.keyID(local)
+}
+
+// keyID is the number in the dataset of the shard's key with that index.
+func (s *shard) keyID(local int) int {
 	each := s.Data.KeysPerMachine
 	return s.machines[local/each].number*each + local%each
 }

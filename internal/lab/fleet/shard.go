@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/client"
@@ -50,7 +52,10 @@ type shard struct {
 	random     *rand.Rand // decides the workload, and nothing that depends on replies
 	inFlight   int
 	scans      int
-	avoided    string // the endpoint that gets no requests
+	churned    int // short leases so far
+	atVictim   []*machine
+	ending     atomic.Bool // the traffic is over, so slow readers hurry
+	avoided    string      // the endpoint that gets no requests
 
 	newest        int64 // the highest revision known to be committed
 	lastBroadcast int64 // the revision of the last write to the shared key, once the traffic has ended
@@ -71,7 +76,11 @@ func newShard(config Config, index, count int) (*shard, error) {
 	endpoints := config.Target.Endpoints
 	for number := index; number < config.Data.Machines; number += count {
 		home := endpoints[(len(s.machines)+index)%len(endpoints)]
-		s.machines = append(s.machines, &machine{shard: s, number: number, home: home})
+		m := &machine{shard: s, number: number, home: home}
+		if config.Broadcast && number < cmp.Or(config.Audience, config.Data.Machines) {
+			m.keyWatches = []*keyWatch{{key: broadcastID}}
+		}
+		s.machines = append(s.machines, m)
 	}
 	s.keys = make([]keyState, len(s.machines)*config.Data.KeysPerMachine)
 	s.renewals = s.renewalSource()
@@ -159,6 +168,14 @@ func (s *shard) disconnected() (count int) {
 	}
 	return count
 }
+
+// machinesAt lists the machines whose home is the endpoint.
+func (s *shard) machinesAt(endpoint string) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.home != endpoint })
+}
+
+// portion is this shard's part of a count that the whole fleet shares.
+func (s *shard) portion(count int) int { return (count + s.count - 1 - s.index) / s.count }
 
 // route picks the connection for a machine's request: its own if that will
 // do, or else another machine's, as a client with every endpoint would. It

@@ -10,20 +10,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/lab/client"
-	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 )
-
-// broadcastID stands for broadcastKey in the stamps of its values.
-const broadcastID = -1
-
-var broadcastKey = []byte(dataset.Prefix + "broadcast")
 
 // watchStream carries a machine's watches.
 type watchStream struct {
 	client.Stream
-	endpoint string
-	lastID   int64 // IDs are not reused: etcd does not free a compacted watch's
+	endpoint   string
+	lastID     int64 // IDs are not reused: etcd does not free a compacted watch's
+	keyWatches map[int64]*keyWatch
 }
 
 // watch is one watcher.
@@ -45,7 +40,7 @@ func (m *machine) placeWatches(endedOn string) {
 		s.loop.After(retryPause, func() { m.placeWatches(endedOn) })
 		return
 	}
-	stream := &watchStream{endpoint: l.endpoint}
+	stream := &watchStream{endpoint: l.endpoint, keyWatches: map[int64]*keyWatch{}}
 	m.watches = stream
 	stream.Stream = l.Open(pb.Watch_Watch_FullMethodName, &pb.WatchResponse{}, func(reply proto.Message, err error) {
 		switch {
@@ -60,8 +55,8 @@ func (m *machine) placeWatches(endedOn string) {
 		}
 	})
 	m.watchConfig()
-	if s.Broadcast {
-		m.watchBroadcast()
+	for _, w := range m.keyWatches {
+		m.watchKey(w)
 	}
 }
 
@@ -69,8 +64,6 @@ func (m *machine) watchConfig() {
 	key, end := m.shard.Data.Span(m.number, 1)
 	m.watches.create(&m.config, key, end)
 }
-
-func (m *machine) watchBroadcast() { m.watches.create(&m.broadcast, broadcastKey, nil) }
 
 func (s *watchStream) create(w *watch, key, end []byte) {
 	s.lastID++
@@ -81,22 +74,28 @@ func (s *watchStream) create(w *watch, key, end []byte) {
 
 // hear drops what comes for a watch that has ended, as clientv3 does.
 func (m *machine) hear(stream *watchStream, reply *pb.WatchResponse) {
-	switch id := reply.WatchId; {
+	switch id, w := reply.WatchId, stream.keyWatches[reply.WatchId]; {
 	case reply.Canceled && reply.CompactRevision == 0:
 		m.shard.obstacle = fmt.Errorf("a watch was cancelled: %s", reply.CancelReason)
 		m.shard.record.WrongAnswer(m.shard.obstacle)
 	case id == clientv3.InvalidWatchID: // the progress of the whole stream
 		m.config.progress(reply)
-		m.broadcast.progress(reply)
+		for _, w := range m.keyWatches {
+			w.progress(reply)
+		}
 	case id == m.config.id && reply.Created:
 		m.config.created = true
 		m.watching()
 	case id == m.config.id:
 		m.hearFor(&m.config, reply, m.hearConfig, func() { m.rereadConfig(stream) })
-	case id == m.broadcast.id && reply.Created:
-		m.broadcast.created = true
-	case id == m.broadcast.id:
-		m.hearFor(&m.broadcast, reply, m.hearBroadcast, func() { m.rereadBroadcast(stream) })
+	case w == nil:
+	case reply.Created:
+		w.created = true
+	default:
+		m.hearFor(&w.watch, reply, func(event *mvccpb.Event) error { return m.hearKey(w, event) }, func() {
+			delete(stream.keyWatches, id)
+			m.rereadKey(stream, w)
+		})
 	}
 }
 
@@ -132,21 +131,6 @@ func (m *machine) rereadConfig(stream *watchStream) {
 	})
 }
 
-func (m *machine) rereadBroadcast(stream *watchStream) {
-	reply := &pb.RangeResponse{}
-	m.insist(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: broadcastKey}, reply, func() {
-		if m.watches != stream {
-			return
-		}
-		m.broadcast.revision, m.broadcastVersion = reply.Header.GetRevision(), 0
-		m.broadcastHeard = m.broadcast.revision
-		if len(reply.Kvs) > 0 {
-			m.broadcastVersion = reply.Kvs[0].Version
-		}
-		m.watchBroadcast()
-	})
-}
-
 func (m *machine) watching() {
 	s := m.shard
 	if !m.lostAt.IsZero() {
@@ -171,21 +155,15 @@ func (m *machine) hearConfig(event *mvccpb.Event) error {
 	if err != nil {
 		return err
 	}
-	s.record.Observe(record.Event, stamp.Due, time.Now(), nil)
+	m.timeEvent(stamp.Due)
 	s.newest = max(s.newest, event.Kv.ModRevision)
 	return s.key(stamp.Key).checkEvent(event.Kv, stamp.Serial)
 }
 
-func (m *machine) hearBroadcast(event *mvccpb.Event) error {
-	stamp, err := m.broadcast.advance(event, func(int) []byte { return broadcastKey })
-	if err != nil {
-		return err
+func (m *machine) timeEvent(due time.Time) {
+	s, now := m.shard, time.Now()
+	s.record.Observe(record.Event, due, now, nil)
+	if m.home == s.plan.Victim {
+		s.record.Observe(record.VictimEvent, due, now, nil)
 	}
-	m.shard.record.Observe(record.Broadcast, stamp.Due, time.Now(), nil)
-	m.broadcastHeard = event.Kv.ModRevision
-	previous := m.broadcastVersion
-	if m.broadcastVersion = event.Kv.Version; previous != 0 {
-		return checkVersion(event.Kv, previous)
-	}
-	return nil
 }

@@ -104,6 +104,14 @@ func (s *shardService) Join(a Assignment, _ *bool) (err error) {
 	return s.shard.join()
 }
 
+// MoreWatches is the argument of AddWatches. It is exported only for net/rpc.
+type MoreWatches struct {
+	Endpoint string
+	Count    int
+}
+
+func (s *shardService) AddWatches(more MoreWatches, _ *bool) error { return s.shard.addWatches(more) }
+
 func (s *shardService) Start(plan Plan, _ *bool) error {
 	s.shard.do(func() { s.shard.start(plan) })
 	return nil

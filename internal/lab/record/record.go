@@ -34,12 +34,16 @@ const (
 	Write        Kind = "write"
 	KeepAlive    Kind = "keep-alive"
 	Scan         Kind = "scan"
+	Stream       Kind = "streamed scan"
+	Lease        Kind = "short lease" // granted, given a key, and revoked or left to expire
 )
 
 // Other things that take time.
 const (
 	// Event runs from when a write was due until its watcher has it.
 	Event Kind = "watch delay"
+	// VictimEvent is Event for the machines of the replica that swaps.
+	VictimEvent Kind = "watch delay, swapping replica"
 	// Broadcast is Event for the key that every machine watches.
 	Broadcast Kind = "broadcast delay"
 	// Connect runs from a dial until the server has greeted it, or the dial's deadline.
@@ -57,10 +61,10 @@ const (
 )
 
 // Requests lists the kinds that are requests to a server.
-var Requests = []Kind{Read, Serializable, Write, KeepAlive, Scan}
+var Requests = []Kind{Read, Serializable, Write, KeepAlive, Scan, Stream, Lease}
 
 // Kinds lists every kind, in the order in which reports show them.
-var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Event, Broadcast, Connect, Reconnect, Wait, VictimWait, Lag, Lap}
+var Kinds = []Kind{Read, Serializable, Write, KeepAlive, Scan, Stream, Lease, Event, VictimEvent, Broadcast, Connect, Reconnect, Wait, VictimWait, Lag, Lap}
 
 // Slot sums up the requests of one kind that were due in one stretch of time.
 type Slot struct {
@@ -69,6 +73,7 @@ type Slot struct {
 	Late   int `json:"late,omitempty"` // failed, or took over LateAfter
 	// FirstDone is when the first of them succeeded, from the record's start.
 	FirstDone time.Duration `json:"first_done_ns,omitempty"`
+	LastDone  time.Duration `json:"last_done_ns,omitempty"`
 }
 
 // Merge adds another slot's requests.
@@ -77,12 +82,14 @@ func (s *Slot) Merge(other Slot) {
 	s.Failed += other.Failed
 	s.Late += other.Late
 	s.noteDone(other.FirstDone)
+	s.noteDone(other.LastDone)
 }
 
 func (s *Slot) noteDone(at time.Duration) {
 	if at != 0 && (s.FirstDone == 0 || at < s.FirstDone) {
 		s.FirstDone = at
 	}
+	s.LastDone = max(s.LastDone, at)
 }
 
 // Record is one run, or one shard's part of it.
@@ -207,6 +214,17 @@ func (r *Record) WorstSecond(window Window, kind Kind, q float64) time.Duration 
 		worst = max(worst, r.Sum(Window{from, from + time.Second}, kind).Quantile(q))
 	}
 	return worst
+}
+
+// LastSlow is when the last of the window's slots ended that had a latency over
+// the limit, or zero if none had.
+func (r *Record) LastSlow(window Window, kind Kind, limit time.Duration) (at time.Duration) {
+	for from := window.From.Truncate(SlotLength); from < window.To; from += SlotLength {
+		if slot := r.Sum(Window{from, from + SlotLength}, kind); slot.Max > limit {
+			at = max(at, slot.LastDone)
+		}
+	}
+	return at
 }
 
 func (r *Record) slot(kind Kind, index int) *Slot {

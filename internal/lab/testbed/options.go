@@ -5,20 +5,24 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
 
 // Options choose the servers to measure. The tags make them command-line flags.
 type Options struct {
-	Server       string `group:"Own cluster" placeholder:"COMMAND" help:"The command that runs one replica, such as 'etcd'. The default is this binary's 'serve'."`
-	Replicas     int    `group:"Own cluster" default:"5" help:"Voting replicas."`
-	ReadReplicas int    `group:"Own cluster" help:"Read replicas. Clients spread over voters and read replicas alike."`
-	Dir          string `group:"Own cluster" type:"path" help:"Where to make the run's directory. The default is the temporary directory."`
-	Keep         bool   `group:"Own cluster" help:"Keep the replicas' data and logs."`
-	ServerCPUs   CPUs   `group:"Own cluster" name:"server-cpus" placeholder:"0-19" help:"Processors for the replicas."`
-	TLS          bool   `group:"Own cluster" help:"Use TLS for clients and mutual TLS between replicas."`
-	Auth         bool   `group:"Own cluster" help:"Turn authentication on, with a role for the benchmark's keys."`
+	Server       string        `group:"Own cluster" placeholder:"COMMAND" help:"The command that runs one replica, such as 'etcd'. The default is this binary's 'serve'."`
+	Replicas     int           `group:"Own cluster" default:"5" help:"Voting replicas."`
+	ReadReplicas int           `group:"Own cluster" help:"Read replicas. Clients spread over voters and read replicas alike."`
+	Dir          string        `group:"Own cluster" type:"path" help:"Where to make the run's directory. The default is the temporary directory."`
+	Keep         bool          `group:"Own cluster" help:"Keep the replicas' data and logs."`
+	ServerCPUs   CPUs          `group:"Own cluster" name:"server-cpus" placeholder:"0-19" help:"Processors for the replicas."`
+	Memory       Bytes         `group:"Own cluster" placeholder:"2GB" help:"A limit on each replica's memory, page cache included. Needs --cgroup."`
+	Cgroup       string        `group:"Own cluster" type:"path" env:"SWAPLINE_BENCH_CGROUP" placeholder:"DIR" help:"A cgroup in which to make one for each replica."`
+	RoundTrip    time.Duration `group:"Own cluster" help:"Put the replicas in three sites this far apart, by delaying peer traffic in proxies."`
+	TLS          bool          `group:"Own cluster" help:"Use TLS for clients and mutual TLS between replicas."`
+	Auth         bool          `group:"Own cluster" help:"Turn authentication on, with a role for the benchmark's keys."`
 
 	Endpoints []string `group:"Running cluster" placeholder:"URL" help:"Drive these client URLs instead of starting a cluster. Writes under /bench/ and compacts the store's history."`
 	Monitor   []string `group:"Running cluster" placeholder:"URL" help:"The replicas whose leader, installs, CPU and memory to follow. The default is the endpoints."`

@@ -73,6 +73,12 @@ func (r *Replica) Installs(ctx context.Context) (int, error) {
 	return int(metrics["etcd_network_snapshot_receive_success"]), err
 }
 
+// Sending reports whether the replica says that it is sending a snapshot file.
+func (r *Replica) Sending(ctx context.Context) bool {
+	metrics, err := r.Metrics(ctx)
+	return err == nil && metrics["swapline_snapshot_sends_active"]+metrics["etcd_network_snapshot_send_inflights_total"] > 0
+}
+
 // Usage is what a process has used so far, and holds now.
 type Usage struct {
 	CPU        time.Duration `json:"cpu_ns"`

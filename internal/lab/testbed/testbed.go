@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -46,6 +47,7 @@ type Testbed struct {
 	options    Options
 	settings   Settings
 	adminToken string
+	limits     *memoryLimits // nil without Options.Memory
 }
 
 // Open starts the voters or finds the servers, and waits until they answer.
@@ -70,13 +72,19 @@ func (t *Testbed) start(ctx context.Context) error {
 	if t.Dir, err = os.MkdirTemp(t.options.Dir, "swapline-bench-"); err != nil {
 		return err
 	}
+	layout := cluster.Options{
+		Command: command, Dir: t.Dir, Size: t.options.Replicas, NodeFlags: t.flags,
+		Proxy: t.settings.Proxy || t.options.RoundTrip > 0, CPUs: t.options.ServerCPUs.List, TLS: t.options.TLS,
+	}
+	if t.options.Memory > 0 {
+		if t.limits, err = limitMemory(t.options.Cgroup, filepath.Base(t.Dir), t.options.Replicas+t.options.ReadReplicas, t.options.Memory); err != nil {
+			return err
+		}
+		t.limits.confine(&layout)
+	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	t.Cluster, err = cluster.Start(ctx, cluster.Options{
-		Command: command, Dir: t.Dir, Size: t.options.Replicas, NodeFlags: t.flags,
-		Proxy: t.settings.Proxy, CPUs: t.options.ServerCPUs.List, TLS: t.options.TLS,
-	})
-	if err != nil {
+	if t.Cluster, err = cluster.Start(ctx, layout); err != nil {
 		return err
 	}
 	t.Target = client.Target{Endpoints: t.Cluster.Endpoints(), CAFile: t.Cluster.CAFile()}
@@ -183,7 +191,7 @@ func (t *Testbed) Restart(ctx context.Context, retention int) (time.Duration, er
 	return time.Since(began), err
 }
 
-// Complete adds the read replicas and the authentication that the options ask
+// Complete adds the read replicas, the authentication and the distance that the options ask
 // for. It comes after loading, which they would only slow down.
 func (t *Testbed) Complete(ctx context.Context) error {
 	if t.Cluster == nil {
@@ -200,6 +208,9 @@ func (t *Testbed) Complete(ctx context.Context) error {
 		return err
 	}
 	t.Target.Endpoints = t.Cluster.Endpoints()
+	if t.options.RoundTrip > 0 {
+		t.Reconnect(0, t.Cluster.Nodes()...)
+	}
 	if t.options.Auth {
 		if err := t.enableAuth(ctx); err != nil {
 			return fmt.Errorf("turn authentication on: %w", err)
@@ -305,5 +316,8 @@ func (t *Testbed) Close() {
 	}
 	if t.Dir != "" && !t.options.Keep {
 		_ = os.RemoveAll(t.Dir)
+	}
+	if t.limits != nil {
+		t.limits.remove()
 	}
 }

@@ -1,0 +1,136 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+// A scene is a named set of flags.
+type scene struct {
+	name  string
+	flags string
+	// smaller replaces some of them below size 1, where scaling would not do.
+	smaller string
+	// missing is what one machine cannot play.
+	missing string
+}
+
+const (
+	defaultScene = "tidewater"
+	// leastMemory keeps a scaled limit above what an idle replica needs.
+	leastMemory = 256 << 20
+)
+
+var scenes = []scene{
+	{name: defaultScene},
+	{
+		name: "standard", flags: "data=6GB age=1 retain=0 history=2m tls=true auth=true",
+		smaller: "retain=4s history=20s compact-every=5s", // a server's default log does not shrink with the load
+	},
+	{name: "forgotten", flags: "retain=8s compact-every=2s", smaller: "retain=4s"},
+	{name: "crowd", flags: "data=7GB readers=20000 aim-readers=true streams=32 defragment=true"},
+	{name: "push", flags: "broadcasts=1 audience=8000 herd=2 lease-churn=500"},
+	{name: "small-keys", flags: "data=6GB small-values=true even=true"},
+	{name: "tight", flags: "data=2GB memory=2800MB streams=8 stream-rate=2MB"},
+	{name: "watchers", flags: "watches=232000"}, // beside the 8,000 of its machines
+	{name: "cloud", flags: "fault=partition round-trip=2ms", missing: "separate machines, and disks of 3,000 IOPS and 125 MiB/s"},
+	{name: "cold", flags: "fault=power-cut settle=20s", missing: "slow disks, and the loss of writes that were not synced"},
+	{name: "failure", flags: "fault=partition link-rate=500MB mishap=kill-donor", missing: "a disk that hangs"},
+}
+
+// scaledFlags are the ones that the size multiplies. Zero stays zero.
+var scaledFlags = []string{
+	"data", "machines", "scale", "scan-keys", "readers", "audience", "lease-churn", "stream-size", "stream-rate", "watches", "memory", "link-rate",
+}
+
+// Staging chooses a scene. It acts when a command line is parsed, by changing the
+// defaults of the other flags.
+type Staging struct {
+	Scene string  `group:"Scene" json:"scene" default:"tidewater" enum:"tidewater,standard,forgotten,crowd,push,small-keys,tight,watchers,cloud,cold,failure" help:"A named set of flags, which those given here override: ${enum}."`
+	Size  float64 `group:"Scene" json:"size" default:"1" help:"Multiplies the data, the machines, the rates and the scene's own amounts, except those given as flags."`
+}
+
+// BeforeResolve is kong's hook. It supplies the flags that the command line leaves out.
+func (*Staging) BeforeResolve(parsed *kong.Context) error {
+	var chosen Staging
+	for _, flag := range parsed.Flags() {
+		switch flag.Name {
+		case "scene":
+			chosen.Scene, _ = parsed.FlagValue(flag).(string)
+		case "size":
+			chosen.Size, _ = parsed.FlagValue(flag).(float64)
+		}
+	}
+	if !(chosen.Size > 0) || math.IsInf(chosen.Size, 0) {
+		return errors.New("--size must be a number above zero")
+	}
+	values := chosen.values()
+	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		value := values[flag.Name]
+		if full := cmp.Or(value, flag.Default); full != "" && slices.Contains(scaledFlags, flag.Name) {
+			return scale(flag, full, chosen.Size)
+		}
+		if value == "" {
+			return nil, nil
+		}
+		return value, nil
+	}))
+	return nil
+}
+
+// scene is empty for an unknown name, which kong goes on to refuse.
+func (s Staging) scene() scene {
+	if i := slices.IndexFunc(scenes, func(c scene) bool { return c.name == s.Scene }); i >= 0 {
+		return scenes[i]
+	}
+	return scene{}
+}
+
+func (s Staging) values() map[string]string {
+	flags, values := s.scene().flags, map[string]string{}
+	if s.Size < 1 {
+		flags += " " + s.scene().smaller
+	}
+	for flag := range strings.FieldsSeq(flags) {
+		name, value, _ := strings.Cut(flag, "=")
+		values[name] = value
+	}
+	return values
+}
+
+// scale multiplies a size, a count or a rate. Only a rate may fall below one.
+func scale(flag *kong.Flag, full string, size float64) (string, error) {
+	if _, isRate := flag.Target.Interface().(float64); isRate {
+		rate, err := strconv.ParseFloat(full, 64)
+		return fmt.Sprint(rate * size), err
+	}
+	var amount testbed.Bytes // a plain count reads as that many bytes
+	err := amount.UnmarshalText([]byte(full))
+	least := 1.0
+	if flag.Name == "memory" {
+		least = leastMemory
+	}
+	return fmt.Sprintf("%.0f", max(float64(amount)*size, least)), err
+}
+
+// describe is the report's line about a scene, or empty for the plain load.
+func (s Staging) describe() string {
+	chosen := s.scene()
+	if chosen.flags == "" {
+		return ""
+	}
+	text := fmt.Sprintf("Scene: %s at size %g", s.Scene, s.Size)
+	if chosen.missing != "" {
+		text += ". The benchmark itself does not supply " + chosen.missing
+	}
+	return text
+}

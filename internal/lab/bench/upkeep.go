@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/dataset"
+)
+
+const (
+	// Ageing goes in rounds that each overwrite this fraction of the keys.
+	ageingRound = 0.1
+	// A file has settled once it has grown by less than settledGrowth in settledRounds.
+	settledRounds = 3
+	settledGrowth = 0.02
+	cleaningPoll  = 250 * time.Millisecond
+)
+
+// Aged is what ageing did.
+type Aged struct {
+	Times   float64       `json:"times"` // the overwrites, as a multiple of the data
+	Settled bool          `json:"settled"`
+	Took    time.Duration `json:"took_ns"`
+}
+
+// age overwrites and compacts, so that the file is laid out as after long use.
+func (r *run) age(ctx context.Context) error {
+	r.enter(Ageing)
+	data, random, began, aged := r.dataset(), rand.New(rand.NewPCG(r.Seed, 0)), time.Now(), &r.result.Setup.Ageing
+	var sizes []float64
+	for !aged.Settled && aged.Times+ageingRound/2 < max(r.Age, ageingRound) {
+		if err := data.Overwrite(ctx, r.bed.Admin, int(ageingRound*float64(data.Keys()))+1, random); err != nil {
+			return err
+		}
+		status, err := r.bed.Replicas[0].Status(ctx)
+		if err != nil {
+			return err
+		}
+		if floor := status.Header.GetRevision() - r.agedRevisions(r.history()); floor > 0 {
+			if _, err := r.bed.Admin.Compact(ctx, floor, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+				return fmt.Errorf("compact while ageing: %w", err)
+			}
+		}
+		r.awaitCleaning(ctx)
+		sizes = append(sizes, float64(status.DbSize))
+		last := len(sizes) - 1
+		aged.Times += ageingRound
+		aged.Settled = last >= settledRounds && sizes[last] < sizes[last-settledRounds]*(1+settledGrowth)
+	}
+	aged.Took = time.Since(began)
+	return nil
+}
+
+// awaitCleaning waits while a replica's garbage keeps falling. Ageing writes far
+// faster than traffic does, and would otherwise measure a cleaner that is behind.
+func (r *run) awaitCleaning(ctx context.Context) {
+	for before := math.Inf(1); ctx.Err() == nil; time.Sleep(cleaningPoll) {
+		metrics, _ := r.bed.Replicas[0].Metrics(ctx) // with no such metric there is no wait
+		garbage := metrics["swapline_backend_garbage_bytes"]
+		if garbage == 0 || garbage >= before {
+			return
+		}
+		before = garbage
+	}
+}
+
+func (l Load) history() time.Duration { return cmp.Or(l.History, l.CompactEvery) }
+
+// agedRevisions is how many revisions of ageing hold as many writes as that much traffic.
+func (l Load) agedRevisions(traffic time.Duration) int64 {
+	return int64(l.pace().Writes * traffic.Seconds() / dataset.BatchKeys)
+}
+
+// compactRegularly keeps at least the history asked for, and at most one interval more.
+// The end of ageing stands for the traffic before the start, so that an aged file is
+// compacted from the first interval on.
+func (r *run) compactRegularly(ctx context.Context) {
+	if r.CompactEvery <= 0 {
+		return
+	}
+	lag := int((r.history() + r.CompactEvery - 1) / r.CompactEvery)
+	var marks []int64 // the revision at each interval
+	for at := time.Duration(0); r.sleepUntil(ctx, at) == nil; at += r.CompactEvery {
+		var floor int64
+		if back := lag - len(marks); back <= 0 {
+			floor = marks[-back]
+		} else if r.Age > 0 && len(marks) > 0 {
+			floor = marks[0] - r.agedRevisions(time.Duration(back)*r.CompactEvery)
+		}
+		through := r.bystander().Client
+		limited, cancel := context.WithTimeout(ctx, client.CallTimeout)
+		if floor > 0 {
+			if _, err := through.Compact(limited, floor); err == nil {
+				r.result.Compactions++
+			}
+		}
+		if reply, err := through.Get(limited, dataset.Prefix); err == nil {
+			marks = append(marks, reply.Header.Revision)
+		}
+		cancel()
+	}
+}
+
+// defragment asks the victim once, and writes down what came of it.
+func (r *run) defragment(ctx context.Context) {
+	began := time.Now()
+	_, err := r.victim.Client.Defragment(ctx, r.victim.Endpoint)
+	switch took := Short(time.Since(began)); {
+	case err == nil:
+		r.result.Defragmented = "took " + took
+	case ctx.Err() != nil:
+		r.result.Defragmented = "was still going at the end, after " + took
+	default:
+		r.result.Defragmented = fmt.Sprintf("failed after %s: %v", took, err)
+	}
+}
