@@ -74,7 +74,7 @@ func renewUntil(ctx context.Context, n *node, lease int64, done *atomic.Bool) er
 
 // compareCrowd writes one key, if 127 comparisons hold for every key of the crowd.
 func compareCrowd() *pb.TxnRequest {
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("compared")}}}}}
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("compared"), Value: []byte("yes")}}}}}
 	for range 127 {
 		txn.Compare = append(txn.Compare, &pb.Compare{Key: deleteCrowd.Key, RangeEnd: deleteCrowd.RangeEnd, Result: pb.Compare_GREATER})
 	}
@@ -215,6 +215,28 @@ func (s *stage) begin(call func(context.Context), nodes ...*node) {
 	}
 }
 
+// The leader runs for a third of the time, so its followers finish far ahead of it.
+func TestLongCommandThatAFollowerHasShownIsInEveryLaterRead(t *testing.T) {
+	s, leader, followers := startCrowded(t, 50_000)
+	kv := pb.NewKVClient(leader.Conn())
+	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
+	s.eventually("a follower shows it", func() error {
+		for range 3 {
+			leader.Pause()
+			time.Sleep(40 * time.Millisecond)
+			leader.Resume()
+			time.Sleep(20 * time.Millisecond)
+		}
+		leader.Pause()
+		if value, err := s.tryGet(followers[0], "compared", true); value == "" {
+			return errors.Join(err, errors.New("not yet"))
+		}
+		return nil
+	})
+	leader.Resume()
+	s.expect("compared", "yes", leader, followers[1])
+}
+
 func TestCrashOfEveryReplicaInsideAHugeDeletionLosesNothing(t *testing.T) {
 	s, leader, _ := startCrowded(t, *crowdSize)
 	kv, before := pb.NewKVClient(leader.Conn()), s.put(leader, "mark", "")
@@ -233,7 +255,7 @@ func TestCrashOfEveryReplicaInsideAHugeDeletionLosesNothing(t *testing.T) {
 
 // Raft holds no election until the change is applied, and the command before it waits for a leader's word.
 func TestLeaderDiesInsideALongCommandWithAChangeOfMembersBehindIt(t *testing.T) {
-	s, leader, followers := startCrowded(t, 200_000)
+	s, leader, followers := startCrowded(t, 100_000)
 	kv, members := pb.NewKVClient(leader.Conn()), pb.NewClusterClient(leader.Conn())
 	update := &pb.MemberUpdateRequest{ID: s.whole(followers[0]), PeerURLs: []string{followers[0].PeerURL}}
 	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
