@@ -34,7 +34,7 @@ The applier cannot wait for a client, and a reply must be built from the state i
 pinned view would need a view for each command. So a reply that finds no room is dropped, as one over 1 GiB already was, and the client is
 told that the write was applied. Each reply has 64 KiB whatever the others have taken.
 
-## Still open
+## What this left open
 
 Ending a lease deletes its keys in one revision, and an expiry cannot be refused. A lease with more keys than fit in memory, at about 1 KiB
-each, still kills every replica. So does a deletion too large for a machine that sets no limit. Both need the storage to take a range as one change.
+each, still killed every replica. So did a deletion too large for a machine that set no limit. Both were [mended later](long-commands.md), and the refusal of deletions went then.

@@ -242,3 +242,8 @@ replaces it, and spells out the first release's bytes in both directions. It sti
 
 `TestPermissions` no longer calls `MayObserve` and `MayAdminister`, which are gone; it makes the same checks with requests. `TestSpanSet` now checks a union of
 sets, and backward ranges too. The test of what is worth packing gave its stub connection a local address.
+
+## Long commands
+
+`TestDeletionThatWouldNotFitInMemoryIsRefused` is gone with the refusal. `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` deletes as many keys under the
+same limits, in one call that must succeed, on three voters and a read replica.
