@@ -39,7 +39,7 @@ type Spacing struct {
 	// Last, if set, reports whether batches are at their last stop, where they cost
 	// the most. Before it, passingDepth of them may be in flight without a wait.
 	Last func() bool
-	// Linger, if set, returns the least spacing of Relaxed batches at their last stop.
+	// Linger, if set, returns the least spacing of Relaxed batches just now.
 	Linger func() time.Duration
 }
 
@@ -157,8 +157,8 @@ func (d *departure[T]) Run() {
 }
 
 func (b *Batcher[T]) nextStart() time.Time {
-	last, depth := b.spacing.Last == nil || b.spacing.Last(), passingDepth
-	if last {
+	depth := passingDepth
+	if b.spacing.Last == nil || b.spacing.Last() {
 		depth = 1
 	}
 	var spacing time.Duration
@@ -167,7 +167,7 @@ func (b *Batcher[T]) nextStart() time.Time {
 	}
 	if b.next.Pace == Relaxed {
 		spacing = max(spacing, b.spacing.Relaxed)
-		if last && b.spacing.Linger != nil {
+		if b.spacing.Linger != nil {
 			spacing = max(spacing, b.spacing.Linger())
 		}
 	}

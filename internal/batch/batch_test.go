@@ -117,18 +117,18 @@ func TestBatchesLeaveLessOftenAsTheirTripsLengthen(t *testing.T) {
 	}
 }
 
-func TestBatchesFormBehindThoseInFlightAndLingerOnlyAtTheLastStop(t *testing.T) {
+func TestBatchesFormBehindThoseInFlightAndLingerUnderLoad(t *testing.T) {
 	const us = time.Microsecond
 	for name, c := range map[string]struct {
 		last         bool
 		trip, linger time.Duration
 		want         []time.Duration
 	}{
-		"quick trips":         {true, 50 * us, 0, []time.Duration{0, 100 * us, 200 * us}},
-		"behind a trip":       {true, 500 * us, 0, []time.Duration{0, 500 * us}},
-		"behind a long trip":  {true, time.Second, 0, []time.Duration{0, 1000 * us}},
-		"under load":          {true, 50 * us, 700 * us, []time.Duration{0, 700 * us}},
-		"under load, passing": {false, 500 * us, 700 * us, []time.Duration{0, 100 * us, 500 * us}},
+		"quick trips":        {true, 50 * us, 0, []time.Duration{0, 100 * us, 200 * us}},
+		"behind a trip":      {true, 500 * us, 0, []time.Duration{0, 500 * us}},
+		"behind a long trip": {true, time.Second, 0, []time.Duration{0, 1000 * us}},
+		"under load":         {true, 50 * us, 700 * us, []time.Duration{0, 700 * us}},
+		"passing":            {false, 500 * us, 0, []time.Duration{0, 100 * us, 500 * us}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r, began := &recorder{trip: c.trip}, time.Now()

@@ -36,7 +36,7 @@ type renewals struct{ *Replica }
 
 func (r renewals) wireRenewer() {
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: r.carry, Spacing: r.writeSpacing(), SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		Commit: r.carry, Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		CommitTime: func() time.Duration { return 2*r.routes.Distance() + syncsInACommit*r.health.SyncTime() },
 	})
 }

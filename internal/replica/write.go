@@ -21,17 +21,31 @@ const usualCallBytes = 16 << 10
 
 func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
-		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.writeSpacing(),
+		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
 		Weigh: func(command state.Command) (int, error) { return weigh(command, r.store) },
 		Show:  r.reads.ShowIndex, LastLong: r.store.Applier.LastLong, Forwarded: r.metrics.forwardedWrites,
 	})
 }
 
-// writeSpacing is how writes and keep-alives are gathered. A batch that the leader
-// proposes costs every voter a sync, so only there do they linger under load. A batch that
-// is passed on costs two messages, and waits only behind others in flight.
-func (r *Replica) writeSpacing() batch.Spacing {
-	s := batch.Spacing{Prompt: cores.MostLinger, Last: r.leading, Linger: cores.Linger}
+// lingers are the spacings of relaxed batches, as multiples of [cores.Linger]: none at
+// a light load, and so many milliseconds at a heavy one. A request waits half as long on average.
+type lingers struct{ onLeader, elsewhere time.Duration }
+
+// A batch that the leader proposes costs every voter a sync and several wake-ups. One
+// that is passed on costs two messages. Keep-alives wait again among the leader's
+// writes.
+var (
+	writeLingers   = lingers{onLeader: 4, elsewhere: 1}
+	renewalLingers = lingers{onLeader: 2, elsewhere: 4}
+)
+
+func (r *Replica) spacing(l lingers) batch.Spacing {
+	s := batch.Spacing{Prompt: cores.MostLinger, Last: r.leading, Linger: func() time.Duration {
+		if r.leading() {
+			return l.onLeader * cores.Linger()
+		}
+		return l.elsewhere * cores.Linger()
+	}}
 	if thrift := r.thrift(); thrift > 1 {
 		s.Relaxed = 2 * thrift * cores.MostLinger
 	}
