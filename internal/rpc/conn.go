@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/memory"
@@ -44,7 +43,7 @@ type conn struct {
 	greeted    bool    // the client's first SETTINGS has arrived
 	partial    []byte  // the start of a frame
 	block      *headerBlock
-	decoder    *hpack.Decoder
+	headers    headerTable
 	metadata   *metadataSet // of the last call, for the next to share
 	owed       int          // received, and not yet returned to the client's window
 	idleFrames int
@@ -91,9 +90,8 @@ func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 		streams: map[uint32]*Stream{},
 		window:  defaultWindow, streamWindow: defaultWindow,
 		flushDue: true,
+		headers:  headerTable{limit: defaultTableSize},
 	}
-	c.decoder = hpack.NewDecoder(defaultTableSize, func(f hpack.HeaderField) { c.parser.addField(f) })
-	c.decoder.SetMaxStringLength(maxHeaderSize)
 	c.writeFrame(http2.FrameSettings, 0, 0, ourSettings)
 	c.writeWindowUpdate(0, connWindow-defaultWindow)
 	s.open.Add(1)

@@ -62,7 +62,7 @@ func (p *parser) addField(field hpack.HeaderField) {
 func (c *conn) onHeaderBlock(block headerBlock) error {
 	p := c.parser
 	p.fields, p.fieldBytes = p.fields[:0], 0
-	if _, err := c.decoder.Write(block.encoded); err != nil || c.decoder.Close() != nil {
+	if c.headers.decode(block.encoded, p) != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if p.fieldBytes > maxHeaderSize {
@@ -165,7 +165,7 @@ func (c *conn) metadataFor(fields []hpack.HeaderField) *metadataSet {
 			return nil
 		}
 	}
-	m := &metadataSet{fields: slices.Clone(fields)}
+	m := &metadataSet{fields: c.parser.keep(fields)}
 	subtype, isGRPC := strings.CutPrefix(m.get("content-type"), "application/grpc")
 	m.grpc = isGRPC && (subtype == "" || subtype[0] == '+' || subtype[0] == ';')
 	m.encoding = m.get("grpc-encoding")
@@ -173,6 +173,21 @@ func (c *conn) metadataFor(fields []hpack.HeaderField) *metadataSet {
 		c.metadata = m
 	}
 	return m
+}
+
+// keep returns a lasting copy of fields, which is a recent connection's if that has the same.
+func (p *parser) keep(fields []hpack.HeaderField) []hpack.HeaderField {
+	if slices.ContainsFunc(fields, func(f hpack.HeaderField) bool { return !slices.Contains(commonValues, f.Name) }) {
+		return slices.Clone(fields) // it may hold a secret
+	}
+	for _, kept := range p.recent {
+		if slices.Equal(kept, fields) {
+			return kept
+		}
+	}
+	copy(p.recent[1:], p.recent[:])
+	p.recent[0] = slices.Clone(fields)
+	return p.recent[0]
 }
 
 // sharedMetadataSize bounds the set that a connection keeps between calls.

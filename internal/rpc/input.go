@@ -35,6 +35,8 @@ type parser struct {
 
 	fields     []hpack.HeaderField // of the header block being decoded
 	fieldBytes uint32
+	texts      textCache
+	recent     [4][]hpack.HeaderField // of the latest new metadata sets, for other connections to share
 }
 
 func (p *parser) init() {
