@@ -104,7 +104,7 @@ func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 
 // 6,000 writers keep 190 MiB in flight, and send again as soon as they are refused.
 func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
-	s := startAlone(t, 3, "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=5000")
+	s := startAlone(t, 3, "--auto-compaction-retention=1s", "--snapshot-count=5000")
 	const live, writersPerNode = 1, 2000
 	s.grant(s.Node(0), live, 3)
 	s.keepAlive(live, s.Nodes()...)
@@ -128,6 +128,9 @@ func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	writers.Wait()
 	if refused.Load() == 0 {
 		t.Error("no write was refused, so the cluster was never overloaded")
+	}
+	if s.metric(s.Node(0), "etcd_debugging_mvcc_compact_revision") <= 1 {
+		t.Error("nothing was compacted during the flood")
 	}
 	s.expect(leaseKey(live), "held", s.Nodes()...)
 	if got := s.status(s.Node(0)).RaftTerm; got != term {

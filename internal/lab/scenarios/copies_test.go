@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -22,6 +24,9 @@ func (s *stage) stopForAnOperator(nodes ...*node) {
 		for _, n := range nodes {
 			if value, refusal := s.tryGet(n, "saved", false); refusal == nil {
 				s.t.Fatalf("%s answered a read, with %q", n.Name, value)
+			}
+			if _, refusal := s.tryPut(n, &pb.PutRequest{Key: []byte("unwanted")}); refusal == nil {
+				s.t.Fatalf("%s acknowledged a write", n.Name)
 			}
 			if n.Running() {
 				err = fmt.Errorf("%s is running", n.Name)

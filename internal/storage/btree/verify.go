@@ -214,3 +214,21 @@ func (v *verifier) load(ref pageRef, height int, from, to []byte, p *page) (*lis
 	}
 	return entries, nil
 }
+
+// Buffers returns how many of a tree's groups have changes that wait in a buffer.
+func (s *Snapshot) Buffers(tree int) (int, error) {
+	return s.buffersUnder(s.trees[tree].top, s.trees[tree].height)
+}
+
+func (s *Snapshot) buffersUnder(c child, height int) (count int, err error) {
+	if height <= groupHeight {
+		return int(min(c.buffer.serial, 1)), nil
+	}
+	branch, err := s.branch(c.page)
+	for i := 0; i < branch.count && err == nil; i++ {
+		var below int
+		below, err = s.buffersUnder(decodeChild(branch.value(i)), height-1)
+		count += below
+	}
+	return count, err
+}
