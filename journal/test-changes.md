@@ -247,3 +247,35 @@ sets, and backward ranges too. The test of what is worth packing gave its stub c
 
 `TestDeletionThatWouldNotFitInMemoryIsRefused` is gone with the refusal. `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` deletes as many keys under the
 same limits, in one call that must succeed, on three voters and a read replica.
+
+## The review of everything since the first release
+
+A model that had written none of them read each change to an earlier test, and to the checker and `torture`, from `16c61bb` to `3166b70`. It broke
+no server to try them. The reasons above are true, and no limit or seed of a fault test was loosened. Four tests had become weaker. The reviewer wrote
+their repairs, so those have had no second check.
+
+| Change | Finding | Now |
+|---|---|---|
+| The torture run with a large index no longer looked into the files at its power cuts | **Weaker, and not recorded.** It asked only that the cleaner had run, which its defragmentations ensure | It fails unless the cuts find buffered changes and dead records. In one run, 17 files had each |
+| `TestOverloadSparesRaftAndKeepAlives` no longer compacted | **A lighter load** | It keeps one second of history, and fails if nothing was compacted |
+| `TestSparedValuesAreRemoved` went with sparing | **Weaker.** Nothing else tried erasing through the state machine | `TestCompactedValuesLeaveBackupsAndThenTheFile`, which also reads the file |
+| `TestMajorityInDoubtWaitsForAnOperator` tried no write | **Narrower** | It tries one on each replica until they have exited |
+| `35275a3`: the tests of laps and lines moved to `serve/admit`, with new tables | Not recorded. The policy changed: reads are refused after 300 ms of lasting overload, not 1 s. A pause must still cause no refusal, and the counts are still exact | Unchanged |
+| `9edb05d`: a batcher that passes its batches on may linger | Not recorded. The case that forbade it has no linger now, since the policy changed | Unchanged |
+| `torture` draws `lost-write` too by default | Not recorded. A seed gives other faults than it did | Unchanged |
+
+No real process is yet seen to compact by count.
+
+### The engine, read by the same reviewer
+
+It found one fault. The system reports a dropped write only once, and the write-behind asks about the extent *before* the present one. The cleaner took that
+`ENOSPC` for a refusal of its own write and went on, so the next commit named an extent that was not on disk. `TestWriteThatAFullDiskDropsIsNeverCommitted`
+injects the error, and failed before the fix. **One way remains, from reading alone:** NFS can report an earlier dropped write as the error of a later `write`.
+The extent would then be found as damage, and never believed.
+
+| Check | Result |
+|---|---|
+| `FuzzManifest`, `FuzzPages` and `FuzzTable`, a minute each on a shared machine | No failure in 68,000, 184,000 and 411,000 inputs |
+| `btree` with `-seeds 60`, and `btree` and `backend` with `-race` | Passed |
+| A directory of the first release, killed with its sweep at revision 6,559 of 27,840. The file had 515 MB and 46,402 revisions | Converted in 2.9 s, to 283 MB, in memory. Hashes, counts and ranges at four revisions, 292,513 events and a lease's keys were those that the first release gave. So they were after a defragmentation |
+| Flipped bits, and lost or misplaced pages, in a file of format 2 | Always damage or harmless. These are now tests |
