@@ -51,9 +51,11 @@ func inWorld(t *testing.T, test func(*world)) {
 		w.local = &member{Store: w.Store}
 		var tending sync.WaitGroup
 		tending.Go(func() { w.hub.Tend(t.Context(), w, electionTimeout) })
-		t.Cleanup(tending.Wait)
+		t.Cleanup(func() {
+			tending.Wait()
+			time.Sleep(2 * MoveGrace) // for the streams that it moved last
+		})
 		test(w)
-		time.Sleep(MoveGrace)
 	})
 }
 
