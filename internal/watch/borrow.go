@@ -66,17 +66,22 @@ func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
 // serve gives the hub consecutive excerpts from where choose says, and calls between after each but the last.
 // If the peer has compacted one, it returns where that was to start, and the peer's floor.
 func (l *loan) serve(choose func() (int64, bool), between func()) (from, floor int64) {
+	if l.err != nil {
+		return 0, 0
+	}
 	h := l.hub
 	var asked request
 	var wanted bool
 	h.await(func() {
 		if asked.Want.From, wanted = choose(); wanted {
+			h.promised = append(h.promised, asked.Want.From)
 			asked.Want.PrevKV, asked.Want.AuthRevision, asked.Claims = h.wantPrevKV > 0, h.checked.AuthRevision, h.claims()
 		}
 	})
-	if !wanted || l.err != nil {
+	if !wanted {
 		return 0, 0
 	}
+	defer h.inbox.post(func() { h.promised = h.promised[:len(h.promised)-1] })
 	next, waiting := asked.Want, make(chan struct{}, excerptsAhead)
 	var useless atomic.Bool
 	rule := func(r ruling) { h.inbox.post(func() { h.accept(asked.Claims, r) }) }

@@ -72,11 +72,15 @@ func (h *Hub) catchUp() (more bool) {
 	view := h.opts.Pin()
 	defer view.Release()
 	mark := view.Mark()
-	h.cancelCompacted(0, mark.Floor)
+	gone := mark.Floor
+	for _, from := range h.promised { // the peer's view may be older than this file
+		gone = min(gone, from)
+	}
+	h.cancelCompacted(0, gone)
 	// Going round like this, a long replay does not hold up a short one.
-	from, ok := h.late.lowest(h.sweep, mark.Revision+1)
+	from, ok := h.late.lowest(max(h.sweep, mark.Floor), mark.Revision+1)
 	if !ok {
-		if from, ok = h.late.lowest(0, mark.Revision+1); !ok {
+		if from, ok = h.late.lowest(mark.Floor, mark.Revision+1); !ok {
 			return false
 		}
 	}
@@ -97,7 +101,7 @@ func (h *Hub) catchUp() (more bool) {
 		h.sweep = end
 	}
 	h.metrics.passes.Inc()
-	_, more = h.late.lowest(0, mark.Revision+1)
+	_, more = h.late.lowest(mark.Floor, mark.Revision+1)
 	return more
 }
 

@@ -81,6 +81,7 @@ type Hub struct {
 	streams  map[*Stream]struct{}
 	watchers index
 	late     cohorts // the watchers that are behind, and not known to lack room
+	promised []int64 // where each request to a peer that is under way began
 	sweep    int64   // where the next pass over history looks for cursors
 	passes   int
 

@@ -90,7 +90,7 @@ func (f *fixture) stream(cross func()) (requests []request) {
 	return requests
 }
 
-func TestBacklogComesInOneRequestAndOutrunsNoCompaction(t *testing.T) {
+func TestBacklogComesInOneRequestThatNoCompactionOvertakes(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(nobody)
 	c.watch(key("a"))
@@ -104,6 +104,9 @@ func TestBacklogComesInOneRequestAndOutrunsNoCompaction(t *testing.T) {
 	requests := f.stream(func() {
 		if frames++; frames == 3 {
 			f.Do(&pb.CompactionRequest{Revision: f.Revision()})
+		} else if frames == 6 {
+			f.swap() // to a file that lacks the rest
+			f.settle()
 		}
 	})
 	if c.expect(want...); len(requests) != 1 {
