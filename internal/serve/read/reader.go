@@ -132,8 +132,8 @@ func New(life context.Context, o Options) *Reader {
 		forwarded:  o.Forwarded,
 	}
 	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
-	// A round costs five wake-ups on three machines, so under load it waits for the front end's next pass.
-	relaxed := func() time.Duration { return o.Thrift*roundSpacing + cores.Linger()*3/4 }
+	// Reads that the front end has gathered have waited already, and each of its passes should start a round.
+	relaxed := func() time.Duration { return o.Thrift*roundSpacing - cores.Linger()/2 }
 	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed}, r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r
