@@ -109,7 +109,7 @@ func (s Staging) values() map[string]string {
 
 // scale multiplies a size, a count or a rate. Only a rate may fall below one.
 func scale(flag *kong.Flag, full string, size float64) (string, error) {
-	if _, isRate := flag.Target.Interface().(float64); isRate {
+	if flag.Target.CanFloat() {
 		rate, err := strconv.ParseFloat(full, 64)
 		return fmt.Sprint(rate * size), err
 	}

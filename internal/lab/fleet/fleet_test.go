@@ -188,6 +188,12 @@ func TestLateEventsAreToldFromSkippedOnes(t *testing.T) {
 // play runs a fleet through a tampering proxy until its record shows something.
 func play(t *testing.T, config fleet.Config, tamper tamper, shows func(*record.Record) bool) *fleet.Fleet {
 	t.Helper()
+	return playAt(t, pace, 0, config, tamper, shows)
+}
+
+// playAt is play at another pace, and with extra watches.
+func playAt(t *testing.T, pace fleet.Pace, watches int, config fleet.Config, tamper tamper, shows func(*record.Record) bool) *fleet.Fleet {
+	t.Helper()
 	store := clustertest.Start(t, cluster.Options{Size: 1})
 	loader, err := client.Target{Endpoints: store.Endpoints()}.Client()
 	if err != nil {
@@ -204,7 +210,11 @@ func play(t *testing.T, config fleet.Config, tamper tamper, shows func(*record.R
 		t.Fatal(err)
 	}
 	t.Cleanup(f.Close)
-	if err := f.Start(t.Context(), fleet.Plan{Pace: pace, At: time.Now()}); err != nil {
+	only := config.Target.Endpoints[0]
+	if err := f.AddWatches(t.Context(), only, watches); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.Start(t.Context(), fleet.Plan{Pace: pace, At: time.Now(), Victim: only}); err != nil {
 		t.Fatal(err)
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
