@@ -33,10 +33,10 @@ type lingers struct{ onLeader, elsewhere time.Duration }
 
 // A batch that the leader proposes costs every voter a sync and several wake-ups. One
 // that is passed on costs two messages. Keep-alives wait again among the leader's
-// writes.
+// writes. journal/write-waits.md has what other spacings cost.
 var (
-	writeLingers   = lingers{onLeader: 4, elsewhere: 1}
-	renewalLingers = lingers{onLeader: 2, elsewhere: 4}
+	writeLingers   = lingers{onLeader: 3}
+	renewalLingers = lingers{onLeader: 1, elsewhere: 3}
 )
 
 func (r *Replica) spacing(l lingers) batch.Spacing {
