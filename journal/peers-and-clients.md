@@ -23,6 +23,21 @@ The comparison now runs at each reload. Stopping the replica, as at a start, wou
 shared certificates at the handshake would cut real peers off when their authority is added to the clients' file. So the new files are
 treated as a half-finished rotation is, and are tried again when the other side's change.
 
+## Open connections
+
+A certificate was checked only at the handshake, and a watch can last for months. The first fix gave each peer connection a goroutine
+that repeated the check every 2 s. It missed clients, and it missed a removed authority, since it looked only at the chains that the handshake had verified.
+
+| Option | Verdict |
+|---|---|
+| That goroutine for clients too | Not tried. 40,000 goroutines and 20,000 looks at the files a second, where an idle connection has no goroutine |
+| Check at each request | Not tried. It slows every read, and an open watch makes no request |
+| Close every connection when the files change | Not tried. A routine renewal would make the whole fleet reconnect |
+| **One timer for each side, which checks new connections, and all of them after a reload** | Chosen, for both ports |
+
+With 40,000 connections, on a shared machine, a pass took 17 to 41 µs while the files were unchanged, and 0.23 to 0.32 s of one core after a reload. It holds
+no lock while it checks. A new connection is checked once because its handshake may have begun before a reload and ended after the pass.
+
 ## The rest
 
 - The loopback guard looked at the caller's address, but a local process may bind any of the machine's. It now looks at both ends.

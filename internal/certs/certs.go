@@ -2,8 +2,9 @@
 // the files as they are replaced.
 //
 // Every handshake uses one complete, valid set of files: the newest that
-// loaded. A half-finished rotation therefore breaks nothing, and connections
-// that are already open keep the certificates that they began with.
+// loaded. A half-finished rotation therefore breaks nothing. A connection that
+// is already open keeps the certificates that it began with, and if it is tracked,
+// is closed once the files no longer admit the other end's.
 package certs
 
 import (
@@ -13,6 +14,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -40,6 +42,8 @@ type Store struct {
 	logger *slog.Logger
 
 	boundary *Boundary
+	open     openConns
+	reloads  atomic.Uint64 // of any files that decide whom this side admits
 
 	mu      *sync.Mutex // shared across a Boundary
 	stamps  []stamp     // of the files that were last tried
@@ -58,6 +62,7 @@ type stamp struct {
 func Open(files Files, logger *slog.Logger) (*Store, error) {
 	files.ClientCert, files.ClientKey = cmp.Or(files.ClientCert, files.Cert), cmp.Or(files.ClientKey, files.Key)
 	s := &Store{files: files, logger: logger, mu: new(sync.Mutex)}
+	s.open.checked, s.open.unchecked = map[*tls.Conn]func(){}, map[*tls.Conn]func(){}
 	s.stamps = s.stat()
 	var err error
 	s.current, err = load(files, s.admit)
@@ -114,6 +119,10 @@ func (s *Store) latest() *contents {
 	}
 	s.logger.Info("reloaded certificates", "file", s.files.Cert, "expires", loaded.server.Certificates[0].Leaf.NotAfter)
 	s.current = loaded
+	s.reloads.Add(1)
+	if b := s.boundary; b != nil && s == b.clients {
+		b.peers.reloads.Add(1)
+	}
 	return loaded
 }
 

@@ -21,6 +21,8 @@ type Config struct {
 	// PeerServerTLS and PeerClientTLS serve and dial https peer URLs. Optional.
 	PeerServerTLS *tls.Config
 	PeerClientTLS func() *tls.Config
+	// PeerCertificates closes the connections of a peer that it no longer admits. Optional.
+	PeerCertificates *certs.Store
 	// PeerLocalUser says which users may be peers on loopback. Optional: all may.
 	PeerLocalUser func(id uint32) bool
 	// PeerExposure says how a stranger could use the peer port, or returns nil if

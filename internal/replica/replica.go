@@ -124,7 +124,8 @@ func (r *Replica) wire() error {
 		},
 		Version:         r.store.Version,
 		ElectionTimeout: c.ElectionTimeout,
-		ServerTLS:       c.PeerServerTLS, ClientTLS: c.PeerClientTLS, LocalUser: c.PeerLocalUser, Authorities: c.Authorities, Logger: c.Logger, Metrics: c.Metrics,
+		ServerTLS:       c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Certificates: c.PeerCertificates,
+		LocalUser: c.PeerLocalUser, Authorities: c.Authorities, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.wireUpkeep()
 	r.reads = read.New(r.life, read.Options{

@@ -29,6 +29,7 @@ type Listener struct {
 	net.Listener
 	TLS      *tls.Config // nil for plaintext
 	HTTPOnly bool        // HTTP/1 alone, and so no gRPC
+	Tracker  Tracker     // of the TLS connections; optional
 }
 
 // Serve accepts connections. It returns nil after Drain, which closes the
@@ -96,7 +97,7 @@ func (s *Server) greet(accepted *countedConn, from Listener) {
 	var err error
 	switch {
 	case from.TLS != nil:
-		err = s.greetTLS(accepted, from.TLS)
+		err = s.greetTLS(accepted, from)
 	case from.HTTPOnly:
 		err = s.http1.take(accepted)
 	default:
@@ -114,14 +115,14 @@ func (s *Server) greetPlain(accepted *countedConn) error {
 		return err
 	}
 	if string(first) == http2.ClientPreface[:sniffSize] {
-		return s.adopt(accepted, nil)
+		return s.adopt(accepted, nil, nil)
 	}
 	accepted.unread = first
 	return s.http1.take(accepted)
 }
 
 // adopt moves an HTTP/2 connection from the runtime's poller to ours.
-func (s *Server) adopt(accepted *countedConn, secure *tls.Conn) error {
+func (s *Server) adopt(accepted *countedConn, secure *tls.Conn, tracker Tracker) error {
 	p := s.poller
 	remote, local := accepted.RemoteAddr(), accepted.LocalAddr()
 	fd, err := detach(accepted.Conn)
@@ -137,6 +138,10 @@ func (s *Server) adopt(accepted *countedConn, secure *tls.Conn) error {
 	}
 	c.mu.Lock()
 	defer c.unlock()
+	if tracker != nil {
+		c.tracker = tracker
+		tracker.Track(secure, c.hangUp)
+	}
 	if err := p.add(fd, c); err != nil {
 		s.opts.Logger.Warn("cannot poll a new connection", "error", err)
 		c.close()
@@ -150,6 +155,7 @@ type countedConn struct {
 	net.Conn
 	unread []byte // sniffed, and still to be read
 	count  *gauge
+	forget func() // tells a Tracker of the close; may be nil
 	once   sync.Once
 }
 
@@ -163,6 +169,11 @@ func (c *countedConn) Read(p []byte) (int, error) {
 }
 
 func (c *countedConn) Close() error {
-	c.once.Do(c.count.release)
+	c.once.Do(func() {
+		c.count.release()
+		if c.forget != nil {
+			c.forget()
+		}
+	})
 	return c.Conn.Close()
 }

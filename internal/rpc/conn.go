@@ -30,6 +30,7 @@ type conn struct {
 	server  *Server
 	account *memory.Account
 	tls     *tls.Conn // over sock, or nil
+	tracker Tracker   // of tls, or nil
 
 	mu         sync.Mutex
 	sock       socket
@@ -202,6 +203,13 @@ func (c *conn) finishIfDone() {
 	}
 }
 
+// hangUp is close for a caller that does not hold mu.
+func (c *conn) hangUp() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.close()
+}
+
 func (c *conn) close() {
 	if c.phase == closed {
 		return
@@ -211,6 +219,9 @@ func (c *conn) close() {
 	c.out, c.partial, c.block, c.sock.unsent = nil, nil, nil, nil
 	c.sock.err = net.ErrClosed
 	c.sock.fd.close()
+	if c.tracker != nil {
+		c.tracker.Forget(c.tls)
+	}
 	c.server.conns.release()
 	c.server.open.Done()
 }

@@ -137,7 +137,7 @@ func start(t testing.TB, with setup) *fixture {
 		listener = with.listen(listener)
 	}
 	go func() {
-		if err := f.Serve(Listener{listener, with.tls, with.httpOnly}); err != nil {
+		if err := f.Serve(Listener{Listener: listener, TLS: with.tls, HTTPOnly: with.httpOnly}); err != nil {
 			t.Errorf("Serve: %v", err)
 		}
 	}()

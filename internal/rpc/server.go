@@ -180,10 +180,7 @@ func (s *Server) sweep(now time.Time) {
 	slices.SortFunc(stalled, func(a, b stalledConn) int { return b.queued - a.queued })
 	dropped := 0
 	for ; dropped < len(stalled) && s.opts.Memory.Short(); dropped++ {
-		c := stalled[dropped].conn
-		c.mu.Lock()
-		c.close()
-		c.unlock()
+		stalled[dropped].conn.hangUp()
 	}
 	if dropped > 0 {
 		s.metrics.stalledConns.Add(float64(dropped))

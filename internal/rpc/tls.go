@@ -10,6 +10,14 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
+// A Tracker may end a TLS connection after its handshake, as when the client's certificate is revoked.
+type Tracker interface {
+	// Track must not call hangUp itself, nor hold a lock that Forget needs while hangUp runs.
+	Track(conn *tls.Conn, hangUp func())
+	// Forget is called when the connection closes.
+	Forget(conn *tls.Conn)
+}
+
 // withProtocols returns config, and any that it hands out per client, set up
 // to offer the listener's HTTP versions.
 func (l Listener) withProtocols(config *tls.Config) *tls.Config {
@@ -39,13 +47,17 @@ func (l Listener) withProtocols(config *tls.Config) *tls.Config {
 	return config
 }
 
-func (s *Server) greetTLS(accepted *countedConn, config *tls.Config) error {
-	secure := tls.Server(accepted, config)
+func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
+	secure := tls.Server(accepted, from.TLS)
 	if err := s.handshake(accepted, secure); err != nil {
 		return err
 	}
 	if secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
-		return s.adopt(accepted, secure)
+		return s.adopt(accepted, secure, from.Tracker)
+	}
+	if from.Tracker != nil {
+		accepted.forget = func() { from.Tracker.Forget(secure) }
+		from.Tracker.Track(secure, func() { accepted.Close() })
 	}
 	return s.http1.take(secure)
 }

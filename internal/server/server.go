@@ -164,7 +164,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		c.PeerLocalUser = peer.OwnUser
 	}
 	if peers := s.Certificates.Peer; peers != nil {
-		c.PeerServerTLS, c.PeerClientTLS = peers.Server(), peers.Client
+		c.PeerServerTLS, c.PeerClientTLS, c.PeerCertificates = peers.Server(), peers.Client, peers
 	}
 	return c
 }
@@ -178,7 +178,7 @@ func (s Server) listen() (listeners []rpc.Listener, err error) {
 			listener.HTTPOnly, flag = true, "--listen-metrics-urls" // and so no access to the store
 		}
 		if u.TLS {
-			listener.TLS = s.Certificates.Client.Server()
+			listener.TLS, listener.Tracker = s.Certificates.Client.Server(), s.Certificates.Client
 		}
 		if listener.Listener, err = net.Listen("tcp", u.Address); err != nil {
 			return listeners, fmt.Errorf("%s: %w", flag, err)

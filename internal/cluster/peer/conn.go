@@ -42,7 +42,9 @@ func (n *Network) newConn(socket net.Conn, opening hello, remote Identity) *Conn
 		source: quietly(socket), done: make(chan struct{}),
 	}
 	c.reader = bufio.NewReaderSize(readerFunc(c.readSocket), readBuffer)
-	n.closeOnRevocation(c)
+	if secure, ok := socket.(*tls.Conn); ok {
+		n.options.Certificates.Track(secure, func() { c.Close() })
+	}
 	return c
 }
 
@@ -151,6 +153,9 @@ func (c *Conn) AwaitClose() {
 func (c *Conn) Close() (err error) {
 	c.closing.Do(func() {
 		close(c.done)
+		if secure, ok := c.Conn.(*tls.Conn); ok {
+			c.network.options.Certificates.Forget(secure)
+		}
 		err = underlying(c.Conn).Close() // TLS's own Close can wait on a stalled peer
 	})
 	return err

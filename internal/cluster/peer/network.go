@@ -37,6 +37,8 @@ type Options struct {
 	// LocalUser says which users may be at the other end of a loopback
 	// connection without a certificate. If it is nil, all may.
 	LocalUser func(id uint32) bool
+	// Certificates closes the connections of a peer that it no longer admits. Optional.
+	Certificates *certs.Store
 	// Authorities says whether a certificate could be a client's. Optional.
 	Authorities *certs.Boundary
 	// ElectionTimeout lengthens the time limits if it is over a second. Optional.
