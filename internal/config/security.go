@@ -147,6 +147,11 @@ func (s *Settings) GuardsLoopback() bool {
 	return !s.PeerTrustLocalUsers && slices.ContainsFunc(s.ListenPeerURLs, func(u URL) bool { return u.ip().IsLoopback() })
 }
 
+// PlainOffLoopback returns the client and peer URLs at which other machines can connect without TLS.
+func (s *Settings) PlainOffLoopback() URLs {
+	return slices.DeleteFunc(slices.Concat(s.ListenClientURLs, s.ListenPeerURLs), func(u URL) bool { return u.TLS || u.ip().IsLoopback() })
+}
+
 // PeerExposure explains how someone other than a replica could use the peer
 // port, where no password is asked for, with the certificates as they are now.
 // It is nil if nobody could.

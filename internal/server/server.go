@@ -124,6 +124,10 @@ func (s Server) serve(ctx context.Context, options api.Options) error {
 		return nil
 	})
 	group.Go(func() error {
+		s.warnIfUnprotected(serving, r)
+		return nil
+	})
+	group.Go(func() error {
 		defer stopReplica()
 		return api.Serve(serving, options)
 	})

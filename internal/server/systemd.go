@@ -29,20 +29,29 @@ func (s Server) tellSystemd(ctx context.Context, r *replica.Replica) {
 	if os.Getenv("NOTIFY_SOCKET") == "" {
 		return
 	}
-	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
 	defer s.extendStart()()
+	joined := s.awaitJoin(ctx, r)
+	if ctx.Err() != nil {
+		return
+	}
+	if !joined {
+		s.Logger.Warn("there is no leader: telling systemd that the replica has started, though it has not joined")
+	}
+	s.notify(daemon.SdNotifyReady)
+}
+
+// awaitJoin waits until the replica is healthy. It gives up if ctx ends, or if there is no leader for long.
+func (s Server) awaitJoin(ctx context.Context, r *replica.Replica) (joined bool) {
+	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
 	for led := time.Now(); r.Healthy(read.Linearizable) != nil; {
 		if r.HasLeader() {
 			led = time.Now()
-		} else if time.Since(led) > patience {
-			s.Logger.Warn("there is no leader: telling systemd that the replica has started, though it has not joined")
-			break
 		}
-		if !wait.Sleep(ctx, joinPoll) {
-			return
+		if time.Since(led) > patience || !wait.Sleep(ctx, joinPoll) {
+			return false
 		}
 	}
-	s.notify(daemon.SdNotifyReady)
+	return true
 }
 
 // extendStart keeps systemd from giving up on the start, until stop is called.
