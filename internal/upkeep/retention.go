@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// compacts by count this often, so its clients get no more.
 	revisionGrace = 5 * time.Minute
 )
+
+// shortGrace replaces revisionGrace if it is a duration. Only a test's build sets it, with the linker's -X.
+var shortGrace string
 
 // A Retention compacts the history that is older than the operator asked for.
 type Retention struct {
@@ -40,7 +44,8 @@ func NewRetention(r Replica, period time.Duration, revisions int64) *Retention {
 	declare.GaugeFunc("etcd_debugging_mvcc_current_revision", "The newest revision.", func() float64 { return float64(r.mark().Revision) })
 	declare.GaugeFunc("etcd_debugging_mvcc_compact_revision", "The oldest revision that can be read.", func() float64 { return float64(r.mark().Floor) })
 	if revisions > 0 {
-		period = revisionGrace
+		short, _ := time.ParseDuration(shortGrace) // zero if it is not set
+		period = cmp.Or(short, revisionGrace)
 	}
 	return &Retention{replica: r, period: period, revisions: revisions}
 }

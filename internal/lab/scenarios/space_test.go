@@ -12,6 +12,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 const (
@@ -148,4 +151,34 @@ func TestPagedListOutlastsARetentionByCount(t *testing.T) {
 		_, err := pb.NewKVClient(n.Conn()).Range(ctx, &pb.RangeRequest{Key: []byte("listed"), Revision: began})
 		return err
 	})
+}
+
+// This build keeps one second on top of the count, where the product keeps five minutes.
+func TestRetentionByCountKeepsExactlyThatMany(t *testing.T) {
+	const count = 10
+	binary := clustertest.Binary(t, "-ldflags=-X=github.com/swapline/swapline/internal/upkeep.shortGrace=1s")
+	s := layOut(t, cluster.Options{
+		Size: 3, Command: []string{binary, "serve"},
+		Flags: []string{"--auto-compaction-mode=revision", fmt.Sprint("--auto-compaction-retention=", count)},
+	})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	readAt := func(n *node, revision int64) error {
+		_, err := pb.NewKVClient(n.Conn()).Range(s.within(patience), &pb.RangeRequest{Key: []byte("key"), Revision: revision})
+		return err
+	}
+	for range 2 { // the floor follows the writes
+		var newest int64
+		for i := range 3 * count {
+			newest = s.put(s.Node(0), "key", fmt.Sprint(i))
+		}
+		floor := newest - count
+		for _, n := range s.Nodes() {
+			s.awaitMetric(n, compactedBelow, float64(floor))
+			if err := readAt(n, floor-1); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+				t.Errorf("%s: revision %d of %d gave %v", n.Name, floor-1, newest, err)
+			}
+			s.must(readAt(n, floor))
+		}
+	}
 }
