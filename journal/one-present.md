@@ -53,7 +53,7 @@ session in the file: Go's client logs in for each stream, so no old file knows t
 
 A watch whose *right* is missing from the file waits for the file. Open watchers are checked against the file, and a peer lends no events across a change of rights, so
 it would hear nothing anyway. A Go client is moved to another endpoint after about 3 s. **So in a fleet that enrols machines all the time, watches on a swapping replica
-still stop for the length of the swap.** Mending that means having the lending peer check the watchers.
+still stop for the length of the swap.** Mending that means having the lending peer check the watchers, which [came later](watchers-at-scale.md).
 
 Status was the hard case. A replica that restarts without a leader cannot know whether authentication was enabled meanwhile, so it now refuses, just when an operator
 wants it. `swapline status` reads the status page, which never needed a credential.
