@@ -66,6 +66,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [grpc-front-end](grpc-front-end.md) | Tuned grpc-go against a small server of our own |
 | [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
+| [waits-follow-the-load](waits-follow-the-load.md) | When reads wait for company, answering on the poller, and where a read's CPU goes |
+| [one-admission-table](one-admission-table.md) | Classes and ages in place of laps and lines, the suite of overloads, and what refusing reads costs |
 | [one-budget](one-budget.md) | One fair memory budget, and lists that are never whole in memory |
 | [reads-first](reads-first.md) | Why reads waited in Go's run queue on a short processor, and how other work gives way |
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator |
