@@ -25,8 +25,9 @@ One run each, before `35275a3` and with it:
 In `reconnect` the slowest greeting went from 1.27 to 2.13 s, and both fail that gate. With the 300 ms limit below, another run had 563 ms for
 `writes`, 275 ms for `restart`, and 874 ms for a `swap` with its install.
 
-**`swap` is worse than at `16c61bb`.** In one pair, that release passed every gate with 389 ms. The later build had 748 ms, and a scan that ran into its 5 s deadline,
-as two had in the run with 874 ms. The storage engine, scans and the write path had all changed too, and the cause was not traced. For `writes` the pair gave 681 and 514 ms.
+The lengthened `swap` sits at the limit for every build. `16c61bb` had 389 and 690 ms, the build before `35275a3` had 843 ms, and later ones had 874, 748, 516 and 844 ms.
+The first pair made me suspect a regression, which the next four runs did not bear out. Its longest scan is slower than it was: 5-8 s against up to 4.8 s, with or without `35275a3`.
+For `writes`, a pair gave 681 ms at `16c61bb` and 514 ms after.
 
 ## What changed
 
