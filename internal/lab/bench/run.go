@@ -27,6 +27,7 @@ const (
 	loadRetention = 1000
 	// freshStartAbove is the amount of data from which the replicas restart
 	// after loading, so that their memory shows the traffic and not the load.
+	// In a scene they always do.
 	freshStartAbove = 200_000_000
 	// quotaSlack, on top of four times the data, keeps the quota out of the way.
 	quotaSlack = 8 << 30
@@ -119,7 +120,7 @@ func (r *run) notify(phase Phase, loaded float64) {
 func (r *run) prepare(ctx context.Context) (err error) {
 	r.enter(Starting)
 	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences()}
-	freshStart := len(r.Endpoints) == 0 && r.Data >= freshStartAbove
+	freshStart := len(r.Endpoints) == 0 && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
 	if freshStart {
 		settings.Retention = loadRetention
 	}

@@ -21,6 +21,8 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 	struck := func(r *Result) bool { return swapped(r) && r.Casualty != "" }
 	// A partition makes a short outage enough, where a paused replica's sockets would hold all that it missed.
 	const brief = " --fault partition --retain 1s"
+	// But only a pause leaves the watchers on the replica.
+	const paused = " --writes 12000 --retain 2s"
 	cases := map[string]struct {
 		flags    string
 		happened func(*Result) bool
@@ -28,7 +30,7 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 		"standard": {brief + " --history 4s --compact-every 1s", func(r *Result) bool {
 			return swapped(r) && r.Setup.Ageing.Times > 0 && r.Compactions > 0 && r.Setup.TLS && r.Setup.Auth
 		}},
-		"forgotten": {brief + " --compact-every 500ms --watches 200", func(r *Result) bool { return swapped(r) && r.Record.Rewatches > 0 }},
+		"forgotten": {paused + " --compact-every 500ms --watches 200", func(r *Result) bool { return swapped(r) && r.Record.Rewatches > 0 }},
 		"crowd": {brief, func(r *Result) bool {
 			return swapped(r) && succeeded(r, record.Stream) && r.Defragmented != "" && r.Summary.Steady.victimShare() > 0.5
 		}},
@@ -37,7 +39,7 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 		}},
 		"small-keys": {brief, func(r *Result) bool { return swapped(r) && r.Load.dataset().Keys() > 30_000 }},
 		"tight":      {brief + " --memory 0", func(r *Result) bool { return swapped(r) && succeeded(r, record.Stream) }},
-		"watchers": {brief + " --watches 5000", func(r *Result) bool {
+		"watchers": {paused + " --watches 5000", func(r *Result) bool {
 			events := r.Summary.Steady.Latency
 			return swapped(r) && 2*events[record.VictimEvent].Count > events[record.Event].Count
 		}},
