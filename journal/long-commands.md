@@ -57,6 +57,9 @@ One run each, with `go test -tags faults ./internal/lab/scenarios -run 'Huge|Wid
 
 No lease was lost. The 300 ms are the reads that got their index before the command proved long. They are refused at their limit, and the client's next try is answered.
 
+A watcher of all two million keys got every event in one response, and no replica held over 124 MiB. One that read nothing until 5 s after the
+command found its connection closed, probably as a client that had stopped reading.
+
 The first runs with two million keys failed: the command took over 7 s, so its client was told that the outcome was unknown. A write's
 limit now counts from the end of a long command. `BenchmarkLongDeletion` also showed 2.3 KB of garbage for each key:
 
