@@ -12,8 +12,8 @@ type keyspace struct {
 	r        backend.Reader
 	revision int64 // the newest; during a write it includes that write's changes
 	floor    int64 // the oldest that may be read
-	// room, if set, is memory for records. Each one that is read then ends the use of the last.
-	room []byte
+	// window, if set, is memory for records. Each one that is read then ends the use of the last.
+	window *backend.Window
 }
 
 func keyspaceOf(r backend.Reader) keyspace {
@@ -85,7 +85,7 @@ func (k keyspace) rewind(v *version, revision int64) error {
 }
 
 func (k keyspace) read(v *version, recordKey []byte) error {
-	record, err := k.r.Record(recordKey, k.room)
+	record, err := k.r.Record(recordKey, k.window)
 	if err != nil {
 		return err
 	}

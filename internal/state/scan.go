@@ -95,14 +95,14 @@ type Piece struct {
 type Room struct {
 	// Keys takes as many keys as fit in its capacity, which may be none.
 	Keys []byte
-	// Record is scratch space for one key and its value. A larger one is allocated.
+	// Record is scratch space for reading records. One that is larger is allocated.
 	Record []byte
 }
 
 // Scan reads the piece at a cursor. The first is authorised against r.
 func (qr *Querier) Scan(ctx context.Context, r backend.Counter, c Credential, req *pb.RangeRequest, at Cursor, room Room) (Piece, error) {
 	s := scanner{query: query{ctx: ctx, keyspace: keyspaceOf(r), lists: &qr.lists}, index: r, req: req, Cursor: at}
-	s.room = room.Record
+	s.window = new(backend.NewWindow(room.Record))
 	first := at.Revision == 0
 	if first {
 		if err := s.begin(c); err != nil {

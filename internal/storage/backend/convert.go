@@ -88,8 +88,8 @@ func (r oldReader) Mark() Mark {
 	return Mark{h.Index, h.Term, h.Revision, h.Floor}
 }
 
-func (r oldReader) Get(b Bucket, key []byte) ([]byte, error) { return r.file.Get(int(b), key) }
-func (r oldReader) Record(key, _ []byte) ([]byte, error)     { return r.Get(Records, key) }
+func (r oldReader) Get(b Bucket, key []byte) ([]byte, error)     { return r.file.Get(int(b), key) }
+func (r oldReader) Record(key []byte, _ *Window) ([]byte, error) { return r.Get(Records, key) }
 
 func (r oldReader) Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) error {
 	return r.file.Scan(int(b), from, to, visit)

@@ -26,8 +26,8 @@ func (m *memoryReader) Get(b Bucket, key []byte) ([]byte, error) {
 	return (*layers)(m).find(m.base.inMemory, b, key, nil)
 }
 
-func (m *memoryReader) Record(key, room []byte) ([]byte, error) {
-	return (*layers)(m).find(m.base.inMemory, Records, key, room)
+func (m *memoryReader) Record(key []byte, w *Window) ([]byte, error) {
+	return (*layers)(m).find(m.base.inMemory, Records, key, w)
 }
 
 func (*memoryReader) Scan(Bucket, []byte, []byte, func(key, value []byte) bool) error {

@@ -14,14 +14,21 @@ type Reader interface {
 	Mark() Mark
 	// Get returns a key's value, or nil if it is absent. An empty value is not nil.
 	Get(b Bucket, key []byte) ([]byte, error)
-	// Record is Get for the bucket Records. It may use room's memory, which saves an allocation.
-	Record(key, room []byte) ([]byte, error)
+	// Record is Get for the bucket Records. With a window it saves allocations and reads, and
+	// the record is valid only until the window's next use.
+	Record(key []byte, w *Window) ([]byte, error)
 	// Scan visits the keys in [from, to) in ascending order, until visit returns
 	// false. A nil to means no end. If visit writes to the reader, the scan may
 	// or may not see what it writes ahead of itself. The keys and values of
 	// Records are valid only during their visit.
 	Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) error
 }
+
+// A Window is memory for one record at a time.
+type Window = btree.Window
+
+// NewWindow returns a Window that uses room's memory.
+func NewWindow(room []byte) Window { return btree.NewWindow(room) }
 
 // A Counter is a Reader that can count without reading what it counts.
 type Counter interface {
@@ -49,10 +56,10 @@ func (l *layers) Mark() Mark { return l.mark }
 func (l *layers) Get(b Bucket, key []byte) ([]byte, error) { return l.get(b, key, nil) }
 
 // Record implements Reader.
-func (l *layers) Record(key, room []byte) ([]byte, error) { return l.get(Records, key, room) }
+func (l *layers) Record(key []byte, w *Window) ([]byte, error) { return l.get(Records, key, w) }
 
-func (l *layers) get(b Bucket, key, room []byte) ([]byte, error) {
-	value, err := l.find(l.base.snapshot, b, key, room)
+func (l *layers) get(b Bucket, key []byte, w *Window) ([]byte, error) {
+	value, err := l.find(l.base.snapshot, b, key, w)
 	if err != nil && !errors.Is(err, ErrPinExpired) {
 		err = l.base.file.report(err)
 	}
@@ -60,7 +67,7 @@ func (l *layers) get(b Bucket, key, room []byte) ([]byte, error) {
 }
 
 // find looks in the overlays, and then in stored, which is a way to read the base.
-func (l *layers) find(stored *btree.Snapshot, b Bucket, key, room []byte) (value []byte, err error) {
+func (l *layers) find(stored *btree.Snapshot, b Bucket, key []byte, w *Window) (value []byte, err error) {
 	if l.expired() {
 		return nil, ErrPinExpired
 	}
@@ -71,7 +78,7 @@ func (l *layers) find(stored *btree.Snapshot, b Bucket, key, room []byte) (value
 		return c.value, nil
 	}
 	if b == Records {
-		value, err = stored.Record(recordID(key), room)
+		value, err = stored.Record(recordID(key), w)
 	} else {
 		value, _, err = stored.Get(int(b), key)
 	}

@@ -12,12 +12,12 @@ func TestPointReadsAllocateNothing(t *testing.T) {
 	r.applyTo(5000)
 	r.flush()
 	r.applyTo(5050)
-	keys, room := [][]byte{revisionKey(10), revisionKey(5010), revisionKey(9999)}, make([]byte, 1024)
+	keys, window := [][]byte{revisionKey(10), revisionKey(5010), revisionKey(9999)}, NewWindow(make([]byte, 1024))
 	if n := testing.AllocsPerRun(1000, func() {
 		v := r.Pin()
 		defer v.Release()
 		for _, key := range keys {
-			_, err := v.Record(key, room)
+			_, err := v.Record(key, &window)
 			check(t, err)
 		}
 	}); n != 0 {

@@ -239,6 +239,21 @@ func (m model) compareRecords(s *Snapshot, random *rand.Rand) error {
 			}
 		}
 	}
+	// Through a window, in runs of neighbours with a jump or a miss now and then.
+	w := NewWindow(make([]byte, 64<<random.IntN(12)))
+	for _, id := range ids {
+		switch random.IntN(16) {
+		case 0:
+			id = ids[random.IntN(len(ids))]
+		case 1:
+			id.Minor++
+		}
+		if got, err := s.Record(id, &w); err != nil {
+			return err
+		} else if want, ok := m.records[id]; !bytes.Equal(got, want) || (got != nil) != ok {
+			return wrong("through a window, record %v has %d bytes, not %d", id, len(got), len(want))
+		}
+	}
 	starts := []ID{{}}
 	if len(ids) > 0 {
 		starts = append(starts, ids[random.IntN(len(ids))], ID{Major: ids[random.IntN(len(ids))].Major + 1})

@@ -71,59 +71,44 @@ func (h *heap) holder(id ID) int {
 }
 
 // find returns where a live record is. The table is nil if there is no such record.
-func (h *heap) find(id ID) (place int, t table, s slot, err error) {
+func (h *heap) find(id ID) (place int, t table, c tableCursor, err error) {
 	if place = h.holder(id); place < 0 {
-		return 0, nil, s, nil
+		return 0, nil, c, nil
 	}
 	e := h.extents[place]
 	if t, err = h.table(e); err != nil {
-		return 0, nil, s, err
+		return 0, nil, c, err
 	}
 	c, ok := t.seek(id)
 	if !ok || c.id != id || e.dead.has(c.index) {
-		return 0, nil, s, nil
+		return 0, nil, c, nil
 	}
-	return place, t, c.slot, nil
+	return place, t, c, nil
 }
 
 // read reads a record into a buffer. Its data is nil if there is no such record.
 func (h *heap) read(id ID, b *buffer) (record, error) {
-	place, t, s, err := h.find(id)
-	if t == nil {
-		return record{}, err
-	}
-	e, stored := h.extents[place], b.sized(s.size)
-	if err := readAt(h.device, stored, e.Offset+int64(len(t)+s.offset)); err != nil {
-		return record{}, err
-	}
-	return e.open(t, id, stored)
+	w := Window{buffer: *b}
+	r, err := w.read(h, id)
+	*b = w.buffer
+	return r, err
 }
-
-// A scan reads little at first, since many end soon, and then twice as much each time.
-const firstScanRead, largestScanRead = 16 << 10, 256 << 10
 
 // scan visits the live records from an ID on, until visit returns false.
 func (h *heap) scan(from ID, visit func(ID, []byte) bool) error {
-	b, readSize := smallBuffers.get(), firstScanRead
-	defer smallBuffers.put(b)
+	b := smallBuffers.get()
+	w := Window{buffer: *b}
+	defer func() { *b = w.buffer; smallBuffers.put(b) }()
 	for _, e := range h.extents[max(h.holder(from), 0):] {
 		t, err := h.table(e)
 		if err != nil {
 			return err
 		}
-		var start, end int // of the part of the extent's data that is in the buffer
 		for c, ok := t.seek(from); ok; ok = c.next() {
 			if e.dead.has(c.index) {
 				continue
 			}
-			if c.offset+c.size > end {
-				start, end = c.offset, min(c.offset+max(readSize, c.size), c.dataSize)
-				readSize = min(2*readSize, largestScanRead)
-				if err := readAt(h.device, b.sized(end-start), e.Offset+int64(len(t)+start)); err != nil {
-					return err
-				}
-			}
-			r, err := e.open(t, c.id, b.bytes[c.offset-start:][:c.size])
+			r, err := w.open(h.device, e, t, c.slot, max(2*(w.end-w.start), firstScanRead))
 			if err != nil || !visit(r.id, r.data) {
 				return err
 			}

@@ -44,10 +44,12 @@ func (s *Snapshot) Through(device io.ReaderAt) *Snapshot {
 	return &other
 }
 
-// Record returns a record, or nil if there is none with that ID. It uses room's
-// memory if that is enough for the record and four bytes more.
-func (s *Snapshot) Record(id ID, room []byte) ([]byte, error) {
-	r, err := s.heaps[recordHeap].read(id, &buffer{room})
+// Record returns a record, or nil if there is none with that ID. Without a window it allocates.
+func (s *Snapshot) Record(id ID, w *Window) ([]byte, error) {
+	if w == nil {
+		w = new(Window)
+	}
+	r, err := w.read(&s.heaps[recordHeap], id)
 	return r.data, err
 }
 
