@@ -87,7 +87,11 @@ With 2 GB on 3,000 IOPS and 125 MiB/s and all five cut at once, most reads were 
 - **That small extents were harmless.** With a least size of 384 KB, a test file that should have had under 200 extents had 235. With 512 KB it had 205, with large holes filled first 175, and with each extent reckoned to cost 128 KB, 146.
 - **That one flush period suits every file.** Each commit writes the manifest, which grows with the file. Stretching the period from 1 s to 5 s by size took small writes from 1,668 to 1,096 bytes each.
 - **That a full disk refuses only the present write.** The system reports a dropped write-back once, to whichever call comes next. The cleaner took that for its own refusal and went on, and the next root named an extent that was not on disk. A review found it (ba8ba61).
-- **That a 30 s catch-up was the pacer's fault.** A quarter of the pacing gave 10.2 s against 10.4 s. The 30 s had been the first use of a virtual machine's memory.
+- **That a 30 s catch-up was the pacer's fault.** A quarter of the pacing gave 10.2 s against 10.4 s. Both runs had the virtual machine's memory written beforehand, and the slow one had not.
+- **That a deeper queue would speed the transfer.** Sixteen frames in flight took 630-643 ms for 792 MiB, and four took 614-683 ms. Four stayed.
+- **That paged lists were slow for their system calls.** They took 1.41 s against 0.96 s on 16c61bb, and 1.46 s with a window that reads neighbouring records ahead. The profile
+  put over half of the server's time in the count, which compared the key of every change that was not yet flushed. Finding the last such change first, and then reading no keys, gave 1.11-1.23 s.
+  The window stayed: it makes a twentieth of the calls for keys that were written together, and replaced the history scan's own code for that.
 
 ## Not built
 

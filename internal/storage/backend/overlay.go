@@ -164,14 +164,21 @@ func put(key, value []byte) change {
 }
 
 // gained returns how many more entries in [from, to) have a weight with the overlay than without.
-func (o *overlay) gained(b Bucket, from, to []byte) (n int64) {
-	for c := range o.from(b, from) {
-		if to != nil && bytes.Compare(c.key, to) >= 0 {
-			break
-		}
-		n += int64(c.gained)
+func (o *overlay) gained(b Bucket, from, to []byte) (sum int64) {
+	list := o.lists[b]
+	if list == nil || to != nil && bytes.Compare(from, to) >= 0 {
+		return 0
 	}
-	return n
+	// The walk reads no keys. Its end is found first, so that no node that is added meanwhile can put that before its start.
+	var end *node
+	if to != nil {
+		end = list.seek(to, new([maxHeight]*node))
+	}
+	for n := list.seek(from, new([maxHeight]*node)); n != end; n = n.next.Load() {
+		c, _ := n.at(o.edition)
+		sum += int64(c.gained)
+	}
+	return sum
 }
 
 // all yields a bucket's changes in key order.
