@@ -255,3 +255,12 @@ func TestBlankGuardIsRefusedWhereItWouldMatter(t *testing.T) {
 	t.Setenv("SWAPLINE_PEER_TRUSTED_CA_FILE", "")
 	expect("", peers, true)
 }
+
+func TestAnElectionTimeoutCountsAsGivenEvenAtItsDefault(t *testing.T) {
+	given := func(flags, yaml string) bool { return mustParse(t, flags, yaml).ElectionTimeoutGiven }
+	got := []bool{given("--heartbeat-interval 50", ""), given("--election-timeout 1000", ""), given("", "election-timeout: 1000")}
+	t.Setenv("SWAPLINE_ELECTION_TIMEOUT", "1000")
+	if got, want := append(got, given("", "")), []bool{false, true, true, true}; !slices.Equal(got, want) {
+		t.Errorf("with none, a flag, a file and a variable: got %v, want %v", got, want)
+	}
+}

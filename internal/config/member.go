@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 )
 
 // Member says who this replica is and where it can be reached.
@@ -32,9 +34,10 @@ type Membership struct {
 	Follow              URLs   `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
 	FanOut              uint8  `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
 	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
-	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election."`
+	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
 
-	Voters map[string][]string `kong:"-"` // InitialCluster, by name
+	ElectionTimeoutGiven bool                `kong:"-"` // ElectionTimeout is not left to its default
+	Voters               map[string][]string `kong:"-"` // InitialCluster, by name
 }
 
 func (m *Member) complete() error {
@@ -115,4 +118,10 @@ func parseVoters(entries string) (map[string]URLs, error) {
 		voters[name] = append(voters[name], u)
 	}
 	return voters, nil
+}
+
+// AfterApply is kong's hook. It sees the flags that were given, on the command line or elsewhere.
+func (c *Membership) AfterApply(command *kong.Context) error {
+	c.ElectionTimeoutGiven = slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "election-timeout" })
+	return nil
 }

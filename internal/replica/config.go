@@ -46,6 +46,8 @@ type Config struct {
 	FanOut int
 
 	HeartbeatInterval, ElectionTimeout time.Duration
+	// QuickElections replaces a silent leader before the election timeout.
+	QuickElections bool
 
 	// With SnapshotCount above zero, the log is cut back to its last
 	// SnapshotCatchupEntries every SnapshotCount entries. With zero, it is

@@ -149,6 +149,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		FanOut:                int(set.FanOut),
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,
+		QuickElections:        !set.ElectionTimeoutGiven,
 		Quota:                 set.QuotaBackendBytes,
 		CompactRevisions:      set.CompactRevisions,
 		CompactPeriod:         set.CompactPeriod,

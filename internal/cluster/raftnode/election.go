@@ -28,9 +28,14 @@ const (
 func (n *Node) peerHungUp(id uint64) {
 	n.Health.Forget(id)
 	if n.raft.BasicStatus().Lead == id {
-		_ = n.raft.ForgetLeader()
-		n.hurryElection(id, campaignDelay)
+		n.leaderGone(id)
 	}
+}
+
+// leaderGone lets this node grant pre-votes, and stand in its turn.
+func (n *Node) leaderGone(id uint64) {
+	_ = n.raft.ForgetLeader()
+	n.hurryElection(id, campaignDelay)
 }
 
 // voteRefused stands again soon, in case the vote is split. Voters that saw the

@@ -25,6 +25,7 @@ type inlet struct {
 	restarted bool
 	// handling is set from the reading of a frame until it has been dealt with.
 	handling atomic.Bool
+	pulse    pulse
 	// answered is when the last probe that it has answered was sent, by the prober's clock.
 	answered atomic.Int64
 }
@@ -117,8 +118,10 @@ var errBadFrame = errors.New("malformed frame on a raft link")
 func (ins *inlets) listen(in *inlet) error {
 	var extended time.Time
 	alive := func() {
-		if time.Since(extended) > silenceLimit/16 { // moving a deadline is not free
-			extended = time.Now()
+		now := time.Now()
+		in.pulse.beat(now)
+		if now.Sub(extended) > silenceLimit/16 { // moving a deadline is not free
+			extended = now
 			_ = in.conn.SetReadDeadline(extended.Add(in.conn.Stretch(silenceLimit, 2)))
 		}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	join.Settings
 
 	HeartbeatInterval, ElectionTimeout time.Duration
+	// QuickElections replaces a silent leader before the election timeout.
+	QuickElections bool
 
 	// Hold returns the index past which read replicas need the log.
 	Hold func() uint64
@@ -96,6 +98,7 @@ type Node struct {
 
 	proposals map[uint64]proposal
 	polls     polls
+	silence   silence
 	// lastHeard is when each peer last sent a raft message of the current term.
 	lastHeard map[uint64]time.Time
 	// offers is when each follower was last told that it needs a file.
@@ -137,6 +140,7 @@ func New(o Options) (*Node, error) {
 	n.links, n.inlets = newLinks(n), &inlets{node: n}
 	n.prober = newProber(n.links, o.Network)
 	n.changes = &changes{node: n, turn: make(chan struct{}, 1)}
+	n.silence.node = n
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
 	n.Barrier = &Barrier{node: n}

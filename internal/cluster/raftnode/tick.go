@@ -61,6 +61,7 @@ func (n *Node) tickClocks() {
 	case status.Lead == raft.None && n.votesAwaitDisks(status):
 		return
 	}
+	n.silence.suspect(status)
 	n.raft.Tick()
 }
 
