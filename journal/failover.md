@@ -20,8 +20,61 @@ Four followers that all stand at once split the vote and then wait out a whole t
 50 ms apart, and stop as soon as the term moves. The same routine gives a new or restarted cluster its first leader in
 about a tenth of a second.
 
-A leader that loses power or is paused closes nothing, and takes the ordinary one to two seconds. Lease clocks stop
-after three missed heartbeats, so that wait ends no lease.
+## A leader that goes silent
+
+A leader that loses power or its network closes nothing, and that is the usual way to lose one. It cost the ordinary one to two seconds. Lease clocks stop
+after three missed heartbeats, so that wait ended no lease, but nobody had a linearizable read.
+
+| Option | Verdict |
+|---|---|
+| A shorter election timeout | Raft waits up to twice the timeout, counts only its own messages as signs of life, and would also shorten the leader's check for a majority. Not built |
+| Followers probe the leader once it is late | It adds a message and proves no more than the heartbeat's absence. Not built |
+| Followers tell each other whom they suspect | The pre-vote already is that count: a voter that still hears the leader refuses. Not built |
+| Reads that need no leader, from a majority's last indexes | Under writes some voter always has an entry that only a new leader can commit, so the read waits for the election anyway. Not built |
+| Each voter treats a silent link as a closed one | Chosen. No new message, so it works beside the first release, once a majority has it |
+
+- **Any byte counts as life,** as do bytes that lie unread. A heartbeat can wait behind megabytes of entries on a slow link.
+- **The limit is 200 ms past the heartbeat's time,** so 300 ms after the last byte. An idle leader that stops for 199 ms just before a heartbeat leaves a gap of 299 ms.
+- **It grows to three times the worst lateness of the last minute,** plus four round trips and two slow syncs. A voter goes on watching after it has given a leader up, so a mistake
+  makes it patient with the next leader too. The price is that a failure within a minute of a long stall costs the old timeout. The factors were not tuned by measurement.
+- **A leader's first election timeout in office is exempt.** Its heartbeats may be set further apart than this voter's, and elections cannot chase each other.
+- **Silence is counted in steps of 20 ms, and a step counts for 40 ms at most,** so a voter that was paused blames nobody. Nothing runs while heartbeats are on time.
+
+The table has the time from SIGSTOP of an idle leader until a follower answered a linearizable read, on a shared machine with more runnable threads than cores. The two ran side by side, 15 times.
+
+| | Least | Median | Most |
+|---|---|---|---|
+| With `--election-timeout 1000`, three voters | 1,131 ms | 1,333 ms | 1,745 ms |
+| The default, five voters | 233 ms | 300 ms | 321 ms |
+
+Under load, five replicas and the load generator shared seven cores of that machine, with 100 MB of data and 2,000 clients. Each row is one run.
+
+| Run | Times that a voter gave the leader up | Elections | Longest linearizable read |
+|---|---|---|---|
+| A fifth of the rates, through a swap | 0 | 0 | 59 ms |
+| Twice the rates for 30 s, of which 40% were answered in that time | 0 | 0 | 18.7 s, behind a load generator that was as late |
+| A fifth of the rates, and the leader goes silent in the swap | 4, each after 301 ms | 1 | 394 ms with its retries, and 448 ms for a write |
+
+Ten seeds of torture, 15 s each, passed with 71 kills, 74 partitions and 66 pauses. The tests of slow and hung disks passed unchanged, but I did not count the elections in them.
+The full load, an hour of load and a real power cut were not run, so rare needless elections are not ruled out.
+
+Reads that wait move when the leader is forgotten, and so do writes that have not left. A write that was sent to the silent leader, or is waiting for a connection to it,
+waits until that call's link is given up, about a second. The first kind then has an unknown outcome.
+
+### The fate of a forwarded write: not built
+
+This is the design that I would build. It needs a new kind of call and of log entry, so it waits for cluster version 2.
+
+1. The forwarder gives each batch an ID, made of its boot number and a counter, and names the term of the leader that it sends it to. A leader proposes it only in that term, checked under raft's lock,
+   and the ID goes into the entries. A read replica's batch keeps its ID through every hop.
+2. The forwarder registers the ID with its own applier before it sends. Results are deterministic, so if it applies those entries it has them without the leader's reply.
+3. Once it applies an entry of a later term without having met the ID, the batch can never commit, since terms only rise along the log. Then, and only then, it is sent again under a new ID.
+   A batch is several entries and a prefix of them may survive, so the fate is decided for each command.
+4. The proof needs every entry since the send. A replica that installs a file meanwhile has a gap, and asks a peer, which keeps the last few seconds' IDs and results and the index
+   from which that record is whole. If no peer's record covers the gap, the outcome stays unknown. A read index is no substitute: it can be below the commit index.
+5. The leader's own clients need the same, since a deposed leader's proposals may be committed by the next.
+
+Steps 1 to 3 would do for every replica that is not swapping. It was left out because a mistake applies a write twice, and there was no time for the torture runs that it needs.
 
 ## A leader with a dead disk
 
