@@ -41,7 +41,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [write-latency](write-latency.md) | Where a write's time goes, staggered flushes, and what did not help |
 | [write-waits](write-waits.md) | How long a write waits for company, and an overlay that a batch does not copy |
 | [idle-cost](idle-cost.md) | What wakes an idle replica |
-| [failover](failover.md) | Quick elections without a short timeout, and on slow disks |
+| [failover](failover.md) | Quick elections without a short timeout: after a crash, after silence, and on slow disks |
 | [one-judge](one-judge.md) | Who is fit: stalls timed against the quickest voter, and lag measured in time |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [audit-witnesses](audit-witnesses.md) | Why a copy and its donor are one vote, and mixed builds only report |
