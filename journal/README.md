@@ -97,6 +97,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | Entry | About |
 |---|---|
 | [benchmark-method](benchmark-method.md) | A fair, open-loop load that checks every answer |
+| [scenes](scenes.md) | Ten kinds of trouble as flags of one benchmark |
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd |
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd |
 | [checker](checker.md) | Checking a whole history without a search |

@@ -124,7 +124,7 @@ func (r *run) ownOutage(ctx context.Context) error {
 			return err
 		}
 		first = cmp.Or(first, status)
-		if status.Header.GetRevision() < first.Header.GetRevision()+r.writesToMiss(first.DbSize) {
+		if status.Header.GetRevision() < first.Header.GetRevision()+r.writesToMiss(status.DbSize) {
 			return errors.New("the log has not moved on far enough")
 		}
 		return nil
