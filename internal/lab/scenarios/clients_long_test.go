@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,12 +20,15 @@ import (
 
 	"github.com/prometheus/procfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 func (s *stage) anonymousMemory(n *node) uint64 {
@@ -36,18 +40,93 @@ func (s *stage) anonymousMemory(n *node) uint64 {
 	return status.RssAnon
 }
 
-// The live data stays at 32 MiB while 4.5 GiB is written over it. Pages that a
-// stalled reader pins cannot be reused, and the file may grow by 2 GiB under a pin.
+const overwrittenValueBytes = 64 << 10
+
+// overwrite writes 4.5 GiB over that many keys, and compacts after each round. The file
+// may grow by 2 GiB for stalled readers, and no more. It returns the last revision.
+func (s *stage) overwrite(n *node, keys int, afterRound func()) (last int64) {
+	s.t.Helper()
+	const written = 4608 << 20
+	var file int64
+	var memory uint64
+	for range written / (keys * overwrittenValueBytes) {
+		s.fill(n, "k/", keys, overwrittenValueBytes)
+		last = s.compact(n)
+		file, memory = max(file, bytesUnder(filepath.Join(n.DataDir, "replica/state"))), max(memory, s.anonymousMemory(n))
+		afterRound()
+	}
+	s.t.Logf("%d MiB written: file at most %d MiB, anonymous memory at most %d MiB", written>>20, file>>20, memory>>20)
+	if file > 3<<30 || memory > 1<<29 {
+		s.t.Error("the file or the memory grew with what was written")
+	}
+	return last
+}
+
+// stallBackup reads the first piece of a backup. finish reads the rest, and returns the error that
+// cut it off. One that ends well must be whole, and at the revision at which it began.
+func (s *stage) stallBackup(ctx context.Context, n *node, conn *grpc.ClientConn) (finish func() error) {
+	s.t.Helper()
+	revision := s.status(n).Header.Revision
+	stream, err := pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})
+	s.must(err)
+	first, err := stream.Recv()
+	s.must(err)
+	return func() error {
+		s.t.Helper()
+		saved := slices.Clone(first.Blob)
+		if err := drain(func() (*pb.SnapshotResponse, error) {
+			piece, err := stream.Recv()
+			saved = append(saved, piece.GetBlob()...)
+			return piece, err
+		}); !errors.Is(err, io.EOF) {
+			return err
+		}
+		if announced := len(first.Blob) + int(first.RemainingBytes); len(saved) != announced {
+			s.t.Fatalf("a backup of %d bytes ended well after %d", announced, len(saved))
+		}
+		path := filepath.Join(s.t.TempDir(), "backup.db")
+		s.must(os.WriteFile(path, saved, 0o600))
+		if found, err := backup.Inspect(ctx, path, false); err != nil || found.Revision != revision {
+			s.t.Fatalf("a backup from revision %d ended well, and is %+v (%v)", revision, found, err)
+		}
+		return nil
+	}
+}
+
+// stallScan is stallBackup for a streamed scan of the keys that overwrite writes.
+func (s *stage) stallScan(ctx context.Context, conn *grpc.ClientConn) (finish func() error) {
+	s.t.Helper()
+	want, err := pb.NewKVClient(conn).Range(ctx, prefix("k/"))
+	s.must(err)
+	stream, err := pb.NewKVClient(conn).RangeStream(ctx, prefix("k/"))
+	s.must(err)
+	first, err := stream.Recv()
+	s.must(err)
+	return func() error {
+		s.t.Helper()
+		got := first.RangeResponse.Kvs
+		if err := drain(func() (*pb.RangeStreamResponse, error) {
+			piece, err := stream.Recv()
+			got = append(got, piece.GetRangeResponse().GetKvs()...)
+			return piece, err
+		}); !errors.Is(err, io.EOF) {
+			return err
+		}
+		if !proto.Equal(&pb.RangeResponse{Kvs: got}, &pb.RangeResponse{Kvs: want.Kvs}) {
+			s.t.Fatalf("a scan ended well with %d keys, which are not the %d that it began on", len(got), len(want.Kvs))
+		}
+		return nil
+	}
+}
+
+// The live data stays at 32 MiB. Readers of one state hold one copy of it, which is within the limits.
 func TestReadersThatStopReadingAreBounded(t *testing.T) {
 	s := start(t, 1, "--snapshot-count=500", "--snapshot-catchup-entries=500")
 	n := s.Node(0)
-	const keys, valueBytes, rounds = 512, 64 << 10, 144
-	s.fill(n, "k/", keys, valueBytes)
+	const keys = 512
+	s.fill(n, "k/", keys, overwrittenValueBytes)
 	conn, ctx := s.ownConn(n), s.within(5*patience)
-	backup, err := pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})
-	s.must(err)
-	scan, err := pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")})
-	s.must(err)
+	finishBackup, finishScan := s.stallBackup(ctx, n, conn), s.stallScan(ctx, conn)
 	from := s.put(n, "k/first", "")
 	watch, err := pb.NewWatchClient(conn).Watch(ctx)
 	s.must(err)
@@ -55,29 +134,32 @@ func TestReadersThatStopReadingAreBounded(t *testing.T) {
 		Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: from, PrevKv: true,
 	}}}))
 
-	var last, file int64
-	var memory uint64
-	for range rounds {
-		s.fill(n, "k/", keys, valueBytes)
-		last = s.compact(n)
-		file, memory = max(file, bytesUnder(filepath.Join(n.DataDir, "replica/state"))), max(memory, s.anonymousMemory(n))
-	}
-	const written = rounds * keys * valueBytes
-	t.Logf("%d MiB written: file at most %d MiB, anonymous memory at most %d MiB", written>>20, file>>20, memory>>20)
-	if file > 3<<30 || memory > 1<<29 {
-		t.Error("the file or the memory grew with what was written")
-	}
+	last := s.overwrite(n, keys, func() {})
 
-	// Each was cut off, and must say so: a short stream that ends well would be a wrong answer.
-	if err := drain(backup.Recv); errors.Is(err, io.EOF) {
-		t.Error("the stalled backup ran to its end")
-	}
-	if err := drain(scan.Recv); errors.Is(err, io.EOF) {
-		t.Error("the stalled scan ran to its end")
-	}
+	s.must(errors.Join(finishBackup(), finishScan()))
 	if got, compacted := s.revisionsUpTo(watch, last); compacted == 0 || !slices.Equal(got, span(from, from+int64(len(got))-1)) {
 		t.Errorf("the stalled watch from %d got %v, then compacted at %d", from, got, compacted)
 	}
+}
+
+// The live data stays at 128 MiB, and after each round one more backup stalls on a copy of it.
+func TestOldestOfManyStalledReadersAreCutOffAndSaySo(t *testing.T) {
+	s := start(t, 1, "--snapshot-count=500", "--snapshot-catchup-entries=500")
+	n := s.Node(0)
+	const keys = 2048
+	s.fill(n, "k/", keys, overwrittenValueBytes)
+	conn, ctx := s.ownConn(n), s.within(5*patience)
+	oldest := map[string]func() error{"backup": s.stallBackup(ctx, n, conn), "scan": s.stallScan(ctx, conn)}
+	var finishNewest func() error
+
+	s.overwrite(n, keys, func() { finishNewest = s.stallBackup(ctx, n, conn) })
+
+	for name, finish := range oldest {
+		if err := finish(); status.Code(err) != codes.Unavailable {
+			t.Errorf("the oldest %s ended with %v, want Unavailable", name, err)
+		}
+	}
+	s.must(finishNewest())
 }
 
 func drain[T any](receive func() (T, error)) error {
@@ -108,7 +190,8 @@ func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	const live, writersPerNode = 1, 2000
 	s.grant(s.Node(0), live, 3)
 	s.keepAlive(live, s.Nodes()...)
-	term := s.status(s.Node(0)).RaftTerm
+	before := s.status(s.Node(0))
+	term := before.RaftTerm
 	flood, value := s.within(8*time.Second), bytes.Repeat([]byte{1}, 32<<10)
 	var writers sync.WaitGroup
 	var refused atomic.Int64
@@ -129,8 +212,8 @@ func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	if refused.Load() == 0 {
 		t.Error("no write was refused, so the cluster was never overloaded")
 	}
-	if s.metric(s.Node(0), "etcd_debugging_mvcc_compact_revision") <= 1 {
-		t.Error("nothing was compacted during the flood")
+	if s.metric(s.Node(0), compactedBelow) <= float64(before.Header.Revision) {
+		t.Error("none of the flood was compacted")
 	}
 	s.expect(leaseKey(live), "held", s.Nodes()...)
 	if got := s.status(s.Node(0)).RaftTerm; got != term {
