@@ -12,6 +12,11 @@ import (
 // These are the steps by which docs/security.md erases a value. The secrets lie
 // thinly among live data, where the cleaner would not go by itself.
 func TestCompactedValuesLeaveBackupsAndThenTheFile(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { eraseSecrets(t, func(*node) {}) })
+	t.Run("after a restart", func(t *testing.T) { eraseSecrets(t, (*node).restart) })
+}
+
+func eraseSecrets(t *testing.T, beforeDefragmenting func(*node)) {
 	const count, spacing = 4000, 160
 	n, padding := newNode(t), strings.Repeat(".", 1000)
 	for i := range count {
@@ -41,7 +46,7 @@ func TestCompactedValuesLeaveBackupsAndThenTheFile(t *testing.T) {
 		return bytes.Count(file, []byte("secret"))
 	}
 	same(t, "the file still has some", secretsInFile() > 0, true)
-	n.restart()
+	beforeDefragmenting(n)
 	n.defragment()
 	same(t, "secrets in the file after a defragmentation", secretsInFile(), 0)
 }

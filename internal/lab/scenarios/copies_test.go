@@ -3,37 +3,50 @@ package scenarios
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// stopForAnOperator requires the nodes to answer no read, and to exit with the way back.
+// stopForAnOperator requires the nodes to answer no read and take no write, and to exit with the way back.
+// All are asked at once, since a request can wait until its replica exits.
 func (s *stage) stopForAnOperator(nodes ...*node) {
 	s.t.Helper()
-	s.eventually("the replicas exit", func() (err error) {
-		for _, n := range nodes {
-			if value, refusal := s.tryGet(n, "saved", false); refusal == nil {
-				s.t.Fatalf("%s answered a read, with %q", n.Name, value)
-			}
-			if _, refusal := s.tryPut(n, &pb.PutRequest{Key: []byte("unwanted")}); refusal == nil {
-				s.t.Fatalf("%s acknowledged a write", n.Name)
-			}
-			if n.Running() {
-				err = fmt.Errorf("%s is running", n.Name)
-			}
+	ctx := s.within(patience)
+	var asking sync.WaitGroup
+	for _, n := range nodes {
+		for what, try := range map[string]func() error{
+			"answered a read":      func() error { _, err := s.tryGet(n, "saved", false); return err },
+			"acknowledged a write": func() error { _, err := s.tryPut(n, &pb.PutRequest{Key: []byte("unwanted")}); return err },
+		} {
+			asking.Go(func() {
+				_ = cluster.Poll(ctx, func() error { // one that never exits fails below
+					refusal := try()
+					if refusal == nil {
+						s.t.Errorf("%s %s", n.Name, what)
+					}
+					if n.Running() {
+						return refusal
+					}
+					return nil
+				})
+			})
 		}
-		return err
-	})
+	}
+	asking.Wait()
+	if ctx.Err() != nil {
+		s.t.Fatal("the replicas did not exit")
+	}
 	for _, n := range nodes {
 		s.awaitRefusal(n, "swapline accept")
 	}
