@@ -264,7 +264,7 @@ their repairs, so those have had no second check.
 | `9edb05d`: a batcher that passes its batches on may linger | Not recorded. The case that forbade it has no linger now, since the policy changed | Unchanged |
 | `torture` draws `lost-write` too by default | Not recorded. A seed gives other faults than it did | Unchanged |
 
-No real process is yet seen to compact by count.
+No real process was seen to compact by count. `TestRetentionByCountKeepsExactlyThatMany` now sees three do so, in a build that keeps one second on top of the count.
 
 ### The engine, read by the same reviewer
 
@@ -279,3 +279,30 @@ The extent would then be found as damage, and never believed.
 | `btree` with `-seeds 60`, and `btree` and `backend` with `-race` | Passed |
 | A directory of the first release, killed with its sweep at revision 6,559 of 27,840. The file had 515 MB and 46,402 revisions | Converted in 2.9 s, to 283 MB, in memory. Hashes, counts and ranges at four revisions, 292,513 events and a lease's keys were those that the first release gave. So they were after a defragmentation |
 | Flipped bits, and lost or misplaced pages, in a file of format 2 | Always damage or harmless. These are now tests |
+
+## Stalled readers
+
+`TestReadersThatStopReadingAreBounded` failed on format 3. It required that a stalled backup and scan be cut off, which they were only because one pin
+grew bbolt's file by 2 GiB. One pin now holds one copy of the data, and the file stayed at 97 MiB, so both ran to their end. The test was wrong, and became two.
+Each writes the same 4.5 GiB, under the same limits on the file and on memory.
+
+| Test | Requires |
+|---|---|
+| `TestReadersThatStopReadingAreBounded` | The backup has its announced size, passes `Inspect` and is at the revision at which it began. The scan equals a Range from before it. The watch is checked as before |
+| `TestOldestOfManyStalledReadersAreCutOffAndSaySo` | With 36 more stalled backups of 128 MiB, the oldest backup and scan end with `Unavailable`, and the newest backup is whole. The file reached 2,573 MiB |
+
+## The second review
+
+A model that had written none of them checked the four repairs above against `16c61bb`, and each change to an earlier test since `3166b70`. It ran the
+four, and broke no server to try them. It wrote the tightenings below and the two tests of stalled readers, so it is not their reviewer.
+
+| Change | Finding | Now |
+|---|---|---|
+| `TestPromisesHoldWithALargeIndexAndABusyCleaner` | As strict: the same load, faults and duration. The cuts found 16 files with buffered changes, and 15 with dead records | Unchanged |
+| `TestOverloadSparesRaftAndKeepAlives` | The load is restored. But a compaction of the writes before the flood met the new check | The floor must pass them |
+| `TestMajorityInDoubtWaitsForAnOperator` | **Still narrower.** It asked the replicas in turn, and a request can wait until its replica exits. Of 42 writes added to see this, 36 met a closed port. The first release's test waited until each listened | Reads and writes go to all at once. In two runs of each of the two tests that share this, every replica refused both |
+| `TestCompactedValuesLeaveBackupsAndThenTheFile` | **Narrower.** The old test defragmented with and without a restart, and the manual has none | It does both |
+| `13c9664`: the watch package's stories wait for moved streams after the hub's tending has stopped | As strict. The wait follows every assertion | Unchanged |
+| `544e469`: the test of a backlog also swaps in mid-stream, and is renamed | Stricter. It expects the same events in one request | Unchanged |
+| The fleet's `play` names a victim, and can add watches | As strict. Earlier callers add none, and the victim only gets series of its own | Unchanged |
+| `rpc`'s fixture names the fields of its listener | No effect | Unchanged |
