@@ -71,6 +71,9 @@ limit now counts from the end of a long command. `BenchmarkLongDeletion` also sh
 
 The disk is far from the limit. One core is: about half of the time is in the drafts, which could run beside the scan.
 
+A deletion just over the limit did most of its work twice: once until it was found long, and once alone. Ten deletions of 10,000 keys took 354-386 ms, against 210-239 ms
+on 16c61bb. The index can count a range first, which gives the same verdict sooner, and they now take 276-315 ms.
+
 ## Still open
 
 - Writes wait for a long command.

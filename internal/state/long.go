@@ -54,15 +54,34 @@ func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply boo
 
 // exertForReply counts the reading of a whole range, whether or not this replica reads it.
 func (u *update) exertForReply(req *pb.RangeRequest) error {
-	s := schema.SpanOf(req.Key, req.RangeEnd)
-	if !u.limited || len(req.RangeEnd) == 0 || s.Empty() || req.CountOnly || req.Limit > 0 && InKeyOrder(req) {
+	if req.CountOnly || req.Limit > 0 && InKeyOrder(req) {
 		return nil
 	}
-	keys, err := u.batch.Count(schema.IndexBucket, s.From, s.To)
+	keys, err := u.keysAhead(req.Key, req.RangeEnd)
 	if err != nil {
 		return err
 	}
-	return u.exert(readWork * int(min(keys, longWork)))
+	return u.exert(readWork * keys)
+}
+
+// foreseeDeletion gives up before a deletion that would be given up part of the way through.
+func (u *update) foreseeDeletion(req *pb.DeleteRangeRequest) error {
+	keys, err := u.keysAhead(req.Key, req.RangeEnd)
+	if err != nil {
+		return err
+	}
+	trial := u.effort
+	return trial.exert(deletionWork * keys)
+}
+
+// keysAhead counts the keys of a range, as far as that can decide whether the command is long.
+func (u *update) keysAhead(key, end []byte) (int, error) {
+	s := schema.SpanOf(key, end)
+	if !u.limited || len(end) == 0 || s.Empty() {
+		return 0, nil
+	}
+	keys, err := u.batch.Count(schema.IndexBucket, s.From, s.To)
+	return int(min(keys, longWork)), err
 }
 
 // deleteAll deletes the live keys that scan visits, in order, from a key on.

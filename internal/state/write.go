@@ -85,6 +85,9 @@ func (u *update) inherit(req *pb.PutRequest, old version, next *version) error {
 }
 
 func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	if err := u.foreseeDeletion(req); err != nil {
+		return nil, err
+	}
 	reply := &pb.DeleteRangeResponse{}
 	if req.PrevKv {
 		before, err := u.rangeForReply(&pb.RangeRequest{Key: req.Key, RangeEnd: req.RangeEnd})
