@@ -306,3 +306,5 @@ four, and broke no server to try them. It wrote the tightenings below and the tw
 | `544e469`: the test of a backlog also swaps in mid-stream, and is renamed | Stricter. It expects the same events in one request | Unchanged |
 | The fleet's `play` names a victim, and can add watches | As strict. Earlier callers add none, and the victim only gets series of its own | Unchanged |
 | `rpc`'s fixture names the fields of its listener | No effect | Unchanged |
+
+Another model then read those two tightenings, the one in `stopForAnOperator`, and the two tests of stalled readers. Each keeps its load and its limits, and asks for more than before.
