@@ -19,9 +19,9 @@ from 300 MiB to 5.6 GiB, and default log settings on ordinary disks gave reads o
 ## What went wrong
 
 - **A partition takes the watchers away.** `cloud` first used one, and a whole round of measurements did, since it needs a shorter outage than a pause. Watchers were
-  "current" after 0 ms in eleven runs of the twelve that were meant to time them: a replica with no leader ends its streams. Those scenes now pause the replica. `failure` still cuts it off, for the capped link.
+  "current" after 0 ms in nine runs of ten: a replica with no leader ends its streams. Those scenes now pause the replica. `failure` still cuts it off, for the capped link.
 - **Small runs showed the loading.** Under 200 MB the replicas were not restarted, and each had about 260 MB of anonymous memory whatever the scene. After a restart it is 50 to 90 MB.
-- **The default log follows the file,** which grows with history during the outage. Sizing the outage at its start gave a run with no install.
+- **The default log follows the file,** which grows with history during the outage. Sizing the outage at its start gave a run with no install. Following it gave one install in each of two runs, after 25 s and 78 s away at 6,000 writes a second.
 - **A refusal is not a failed scan.** 38 of 88 streams "failed" with `Unavailable` before their first piece, which a client takes elsewhere.
 - **Ageing has not been seen to settle.** Overwriting 180 MB once gave a 355 MB file. Waiting for the cleaner after each round hardly helped: 300 MB gave 571 MB. Larger files were not tried.
 - **`/proc` cannot split the file's writes from the log's.** It showed 6 to 13 MB/s a replica for 0.2 to 0.5 MB/s of log, probably because each sync is charged a whole folio. The report gives a bound.
