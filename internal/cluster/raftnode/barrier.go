@@ -11,6 +11,7 @@ package raftnode
 //  1. A member has applied the command, and says so. That may be the leader.
 //  2. It proposes a change of members. Raft holds no election until a change is
 //     applied, so a member that has one to apply must not wait for a leader.
+//     (Of a change ahead of the command, raft has heard already: see Node.apply.)
 //
 // Read replicas take no part. They get an entry only once it is published upstream.
 

@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -87,10 +88,24 @@ func (n *Node) await(index uint64, p proposal) {
 	n.proposals[index] = p
 }
 
-// apply hands committed entries to the applier.
+// apply hands committed entries to the applier, in runs that end at each change of
+// members. Raft holds no election until it hears that a change is applied, and a long
+// command after the change may be waiting for one (see barrier.go).
 func (n *Node) apply(m *raftpb.Message) {
-	entries := make([]apply.Entry, len(m.GetEntries()))
-	for i, e := range m.GetEntries() {
+	n.changes.committed(m.GetEntries())
+	for rest := m.GetEntries(); len(rest) > 0; {
+		end := slices.IndexFunc(rest[:len(rest)-1], isChange) + 1
+		if end == 0 {
+			end = len(rest)
+		}
+		n.applyRun(rest[:end])
+		rest = rest[end:]
+	}
+}
+
+func (n *Node) applyRun(run []*raftpb.Entry) {
+	entries := make([]apply.Entry, len(run))
+	for i, e := range run {
 		entries[i] = apply.FromLog(e)
 		p, ok := n.proposals[e.GetIndex()]
 		if !ok {
@@ -108,20 +123,17 @@ func (n *Node) apply(m *raftpb.Message) {
 	n.refuseProposalsBefore(entries[len(entries)-1].Term)
 	last := entries[len(entries)-1].Index
 	n.storage.handed.Store(last)
-	n.changes.committed(m.GetEntries())
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
 		n.storage.readAhead()
 		n.drive(func() {
 			if members != nil {
 				wasLearner := n.isLearner()
 				n.reconfigure(members, last)
-				if wasLearner && !n.isLearner() && isChange(m.GetEntries()[len(entries)-1]) {
+				if wasLearner && !n.isLearner() && isChange(run[len(run)-1]) {
 					n.changes.promotedAt = last
 				}
 			}
-			for _, response := range m.GetResponses() {
-				n.step(response)
-			}
+			n.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: &n.id, Entries: run})
 		})
 	})
 }
