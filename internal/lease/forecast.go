@@ -26,6 +26,8 @@ type ForecastOptions struct {
 	LogEnd func() (index, term uint64)
 	// Committed returns some of the committed entries from an index on, or none if there are none.
 	Committed func(from uint64) ([]*raftpb.Entry, error)
+	// Renewed is told a lease's TTL in seconds before any client is.
+	Renewed func(id, ttl int64)
 }
 
 // A Forecaster answers keep-alives that are committed while the leader's applier
@@ -151,6 +153,11 @@ func (f *Forecaster) answer(view *backend.View, e *raftpb.Entry) {
 		return
 	}
 	if ttls, _ := f.backlog.Foresee(view, all); ttls != nil {
+		for i, ttl := range ttls {
+			if ttl > 0 {
+				f.opts.Renewed(all[i].ID, ttl)
+			}
+		}
 		w.answer <- state.Result{TTLs: ttls, Revision: view.Mark().Revision}
 	}
 }

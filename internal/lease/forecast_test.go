@@ -3,6 +3,7 @@ package lease
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ type stuckLeader struct {
 	mu      sync.Mutex
 	applied uint64
 	log     []*raftpb.Entry // what is committed after applied
+	renewed atomic.Int64    // the TTL that the timers were last told
 }
 
 func (l *stuckLeader) commit(term uint64, command state.Command) {
@@ -33,7 +35,8 @@ func withStuckLeader(t *testing.T, test func(*testing.T, *stuckLeader)) {
 		store := statetest.New(t)
 		l := &stuckLeader{applied: store.Do(&pb.LeaseGrantRequest{ID: 1, TTL: 10}).Index}
 		l.Forecaster = NewForecaster(ForecastOptions{
-			Pin: store.Pin,
+			Pin:     store.Pin,
+			Renewed: func(_, ttl int64) { l.renewed.Store(ttl) },
 			LogEnd: func() (index, term uint64) {
 				l.mu.Lock()
 				defer l.mu.Unlock()
@@ -81,7 +84,26 @@ func TestOnlyAKeepAlivesOwnCommittedEntryIsForecast(t *testing.T) {
 			if took := time.Since(began); got.TTLs[0] != c.want || c.want != appliedTTL && took > slack {
 				t.Errorf("%s: got %v after %v, want %d", name, got.TTLs, took, c.want)
 			}
+			if told := l.renewed.Load(); (told == 10) != (c.want == 10) {
+				t.Errorf("%s: the timers were told a TTL of %d", name, told)
+			}
 			time.Sleep(appliedAfter)
 		})
 	}
+}
+
+func TestAForecastRenewalOnlyEverLengthensATimer(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 10)
+		time.Sleep(4 * time.Second)
+		f.timers.Prolong(1, 10)
+		f.timers.Prolong(1, 2)
+		f.timers.Prolong(2, 10)
+		if left, _ := f.timers.Remaining(1); left != 10*time.Second || f.timers.count() != 1 {
+			f.t.Errorf("it has %v left, and there are %d timers", left, f.timers.count())
+		}
+		if time.Sleep(10*time.Second + lateness); f.leases() != 0 {
+			f.t.Error("the lease has not expired")
+		}
+	})
 }

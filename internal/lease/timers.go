@@ -133,6 +133,18 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 	}
 }
 
+// Prolong takes a renewal that is committed and answered but not yet applied, so
+// that Remaining shows it. The applier may be ahead by now, so this makes no timer,
+// shortens none, and leaves the stamp alone.
+func (t *Timers) Prolong(id, ttl int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.clock.now()
+	if running, ok := t.byID[id]; ok && running.deadline < deadline(ttl, now) {
+		t.restart(state.LeaseChange{LeaseStamp: running.LeaseStamp, TTL: ttl}, now)
+	}
+}
+
 // Rebuild forgets every timer and has Run start one, at full TTL, for each lease
 // in the file. The applier calls it after a start or a swap; it returns at once.
 func (t *Timers) Rebuild() {
@@ -185,11 +197,14 @@ func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
 		delete(t.byID, change.ID)
 		return
 	}
-	// The longest TTL, 285 years, nearly fills a Duration.
-	left := min(time.Duration(change.TTL)*time.Second+slack, math.MaxInt64-now)
-	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: now + left}
+	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: deadline(change.TTL, now)}
 	t.byID[change.ID] = fresh
 	t.byDeadline.Set(fresh)
+}
+
+func deadline(ttl int64, now time.Duration) time.Duration {
+	// The longest TTL, 285 years, nearly fills a Duration.
+	return now + min(time.Duration(ttl)*time.Second+slack, math.MaxInt64-now)
 }
 
 func (t *Timers) finishRebuild() error {

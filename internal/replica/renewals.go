@@ -43,7 +43,6 @@ func (r renewals) wireRenewer() {
 
 // wireMember adds what only a member has.
 func (r renewals) wireMember() {
-	r.forecaster = lease.NewForecaster(lease.ForecastOptions{Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed})
 	r.timers = lease.NewTimers(lease.TimerOptions{
 		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.slowdown,
 		Blindness: blindBeats * r.config.HeartbeatInterval,
@@ -51,6 +50,7 @@ func (r renewals) wireMember() {
 		Expire:    r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 	r.timers.Rebuild()
+	r.forecaster = lease.NewForecaster(lease.ForecastOptions{Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed, Renewed: r.timers.Prolong})
 }
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
