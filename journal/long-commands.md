@@ -74,6 +74,36 @@ The disk is far from the limit. One core is: about half of the time is in the dr
 A deletion just over the limit did most of its work twice: once until it was found long, and once alone. Ten deletions of 10,000 keys took 354-386 ms, against 210-239 ms
 on 16c61bb. The index can count a range first, which gives the same verdict sooner, and they now take 276-315 ms.
 
+## Review
+
+A model that had not written the barrier reviewed it. It found no stale read of keys, and two faults, each first reproduced against real processes.
+
+| Fault | Cause | Remedy |
+|---|---|---|
+| After the leader's death, no write succeeded in the test's 60 s | The deadlock above had a twin: a change of members *ahead* of the command. A voter that catches up gets both in one run, and raft heard of neither until the run was over. With the longest log, that voter could neither stand nor give its vote | Runs end at each change |
+| 0.2 s after its renewal, a lease of 60 s had 55 s left | Keep-alives are answered by a forecast, and the timers heard only from the applier. Without the barrier the question would have waited for the renewal | A forecast prolongs the timer first |
+
+Publishing whenever raft has a change unapplied would be shorter, but wrong: the leader lifts the barrier only for commands before the change.
+
+On paper it checked that "long" is the same everywhere. Counts of ranges are of live keys, a short batch never breaks off its scan, and the sweep removes
+only the deletions that cost no work. Files, feeds and lent events come from published views. **Any change to that count, in any later release, needs a new cluster version:**
+a follower that takes for short what the leader takes for long publishes it unannounced.
+
+The exhaustive search of the read poll, a throwaway program, was given long entries, a published index and the three ways to publish. It checks safety only, and has no leases.
+
+| Members, of which three start as voters | Terms | Changes | Long commands | States | Stale reads |
+|---|---|---|---|---|---|
+| 3 | 3 | 1 | 2 | 41.8 million | None |
+| 3 | 3 | 2 | 1 | 19.8 million | None |
+| 4 | 2 | 2 | 1 | 20.6 million | None |
+| 4 | 3 | 1 | 1 | Stopped after 200 s | None until then |
+
+It found a stale read with each of four rules taken out: the call to the leader, the lift at a change, holding back only in the command's own term,
+and waiting for a later *leader* where a later term might seem enough.
+
+`TestNoReadLacksALongCommandThatAnyClientHasSeenUnderFaults` sends long commands to three voters and a read replica while voters are killed, paused, slowed and cut off.
+With `-storm 120s` it checked 18,617 reads around 560 commands. Without the followers' call it fails four times of four. It has no learner, watcher or installed file.
+
 ## Still open
 
 - Writes wait for a long command.

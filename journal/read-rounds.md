@@ -87,3 +87,10 @@ The cause was the benchmark's partition proxy. To learn which replica had dialle
 replica, 40,000 in all, for each new connection. It now tries the likely ones first (`0870242`). With one and the same
 server at a quarter of the rates, two runs each, the longest read after the heal went from 312 and 298 ms to 53 and 48 ms,
 and the longest write from 334 and 207 ms to 50 and 47 ms. What is left is the 50 ms between two dials.
+
+## Review of the later changes
+
+A model that had not written them read the changes since the first release, above all the round that starts with each pass of a lingering poller. It found no fault.
+Those change only when a batch leaves. A round takes its reads under the batcher's lock and asks for its index afterwards, so no read can join one that has begun.
+The same holds at each hop of a read replica's question, and a serializable read that is promoted joins a new round. The poll under a
+[barrier](long-commands.md#review) was searched separately.

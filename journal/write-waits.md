@@ -93,3 +93,9 @@ CPU, so none of these was pursued. A heavy load, where batches are shared, was n
   batch. With 4 KB fills it shows 7 KB. But a sync took as long (269-283 µs against 258-341), and batches of 16 took a fifth more CPU. In one run the whole device wrote
   a third of what the process was charged, so take the log's bytes from the device.
 - **Reusing log segments** was not built. It needs a new format, and the zeros are now a smaller share, since each sync also rewrites a partly filled page.
+
+## Review of the write path
+
+A model that had not written `serve/write` and `route.Courier` traced, by reading, every error that makes them send a write again. It found no fault. Each means
+that no handler ran, that raft did not take the entry, or that another entry was committed in its way. A lost connection, a cut or garbled reply, a time limit,
+an overwritten entry and an installed file all end as unknown. The first release returns its refusals in the same cases. Keep-alives are repeated on purpose.
