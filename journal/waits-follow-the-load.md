@@ -66,4 +66,8 @@ A prototype that did nothing but refuse took 22-24 µs, so these loads are three
 | A round with every pass of the poller (`1c4bbb7`) | Inside the noise, for the median and for CPU |
 | Rounds 1.75 ms apart under load (`325cb9f`) | On five replicas at 6,700 reads a second each, 105-109 to 92-98 µs, and a median of 4.2-4.9 ms for 2.6-2.9. `16c61bb` had 103 µs and 3.8 ms. Not kept |
 
+At the full load, with 40,000 connections, five replicas took 140 µs a request against 123 on 16c61bb (one run each on a shared machine, 7 s of samples).
+The samples rose from 29,083 to 33,414. Go's scheduler had 1,340 of the rise, writes to and reads from peers about 1,200, and applying 600. Looking keys up fell by 150.
+So the rise is the price of more, smaller batches, and no one function holds it.
+
 Not tried: a cache of hot records, which could save about half of the 5% that reads them from the file, and reusing streams (4% is allocation).

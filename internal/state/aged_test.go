@@ -181,10 +181,12 @@ func BenchmarkAged(b *testing.B) {
 		b.ReportMetric(float64(size)/1e6, "image-MB")
 	})
 	once("hash", func(*testing.B) { s.hash() })
-	once("open", func(b *testing.B) {
-		s.check(s.Close())
-		began := time.Now()
-		s.open()
-		b.ReportMetric(time.Since(began).Seconds()*1e3, "open-ms")
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			s.check(s.Close())
+			b.StartTimer()
+			s.open()
+		}
 	})
 }
