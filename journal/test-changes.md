@@ -306,5 +306,9 @@ four, and broke no server to try them. It wrote the tightenings below and the tw
 | `544e469`: the test of a backlog also swaps in mid-stream, and is renamed | Stricter. It expects the same events in one request | Unchanged |
 | The fleet's `play` names a victim, and can add watches | As strict. Earlier callers add none, and the victim only gets series of its own | Unchanged |
 | `rpc`'s fixture names the fields of its listener | No effect | Unchanged |
+| `e09ab01`: `btree`'s model also reads records through a window | It checks more, but drew from the workload's source, so **each seed gave other writes and harms** | It has its own source, and the seeds give what they did. The reviewer wrote that |
+| `e09ab01`: `TestPointReadsAllocateNothing` passes a window | As strict: the same keys, the same 1,024 bytes and no allocation | Unchanged |
+| `793b3ef`: the forecast's test also checks what the timers were told | Stricter | Unchanged |
+| `373a696`: `BenchmarkAged` repeats its opening | A benchmark, with no limit | Unchanged |
 
 Another model then read those two tightenings, the one in `stopForAnOperator`, and the two tests of stalled readers. Each keeps its load and its limits, and asks for more than before.

@@ -240,11 +240,13 @@ func (m model) compareRecords(s *Snapshot, random *rand.Rand) error {
 		}
 	}
 	// Through a window, in runs of neighbours with a jump or a miss now and then.
-	w := NewWindow(make([]byte, 64<<random.IntN(12)))
+	// These draws have their own source, so that they do not change what a seed writes and harms.
+	steps := rand.New(rand.NewPCG(uint64(len(ids)), 0))
+	w := NewWindow(make([]byte, 64<<steps.IntN(12)))
 	for _, id := range ids {
-		switch random.IntN(16) {
+		switch steps.IntN(16) {
 		case 0:
-			id = ids[random.IntN(len(ids))]
+			id = ids[steps.IntN(len(ids))]
 		case 1:
 			id.Minor++
 		}
