@@ -311,4 +311,4 @@ four, and broke no server to try them. It wrote the tightenings below and the tw
 | `793b3ef`: the forecast's test also checks what the timers were told | Stricter | Unchanged |
 | `373a696`: `BenchmarkAged` repeats its opening | A benchmark, with no limit | Unchanged |
 
-Another model then read those two tightenings, the one in `stopForAnOperator`, and the two tests of stalled readers. Each keeps its load and its limits, and asks for more than before.
+Another model then read those two tightenings, the one in `stopForAnOperator`, the source of the window's draws, and the two tests of stalled readers. Each keeps its load and its limits, and asks for no less than before.
