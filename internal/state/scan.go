@@ -145,7 +145,7 @@ func (s *scanner) begin(c Credential) (err error) {
 	if err := validateRange(s.req); err != nil {
 		return err
 	}
-	if !InKeyOrder(s.req) {
+	if len(s.req.RangeEnd) > 0 && !InKeyOrder(s.req) { // one key is in every order
 		return schema.ErrUnknownRequest
 	}
 	if err := mayQuery(s.r, c, s.req); err != nil {
