@@ -38,6 +38,7 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 		case r.copying <- struct{}{}:
 			defer func() { <-r.copying }()
 		case <-ctx.Done():
+			r.pins.drop(p.scan)
 			return piece, 0, ctx.Err()
 		}
 	}
@@ -58,7 +59,8 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 	if pinned != nil {
 		read(pinned)
 	}
-	if pinned == nil || errors.Is(err, backend.ErrPinExpired) {
+	// A pin is too old if it was kept for a first piece that never arrived, and the scan began again.
+	if pinned == nil || errors.Is(err, backend.ErrPinExpired) || errors.Is(err, state.ErrScanLost) {
 		r.pins.drop(p.scan)
 		read(r.file.pin())
 	}
