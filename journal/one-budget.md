@@ -91,3 +91,17 @@ Long lists cost about 1 µs more for each key. Each value is now a system call a
 - Turning away every large one-key read with an error took from it the 300 ms limit on a slow disk. Only reads that are not waiting for the disk are diverted.
 - Two changes made side by side gave two calls between peers the same number, and for a few commits no list could be forwarded. A second handler for one number now stops the start.
 - The first draft could deadlock, found by reading: two cold replicas forward to each other, and each holds its pool for pieces that the other has no room to read. A peer waits 3 s at most.
+
+## Review
+
+A model read the scans, the record window, the sending of messages in parts and the pool, looking for wrong answers, leaks, crashes and hangs.
+It found three faults. Each has a test that failed before the fix.
+
+| Fault | Cause | Test |
+|---|---|---|
+| A read of one key over 120 KiB was refused as an "unknown kind of request" if it asked for any order but ascending keys | It was diverted to a scan, which took only key order | `TestOneLargeValueIsReadInAnySortOrder` |
+| A forwarded list could end as "compacted" with no compaction | A peer kept the view of a first piece that never arrived. The scan began again at a later revision, and that view did not have it | `TestScanGoesOnWhereItsFirstPieceWasOnceLost` |
+| A scan that was cancelled while it waited to copy a large value kept its view until that expired, which can take 30 minutes | That one return did not drop the pin | `TestScanThatIsCancelledWhileWaitingToCopyKeepsNoPin` |
+
+The rest was judged by reading alone: no load was run, and no reply was compared with a running etcd's.
+A cursor names no cluster. It relies on a process serving only one, and on peers refusing another's calls; the review did not test that.
