@@ -103,3 +103,14 @@ We did not time enrolment during a swap at that size. Narrowing a role that all 
 
 - `TestStreamThatStopsReadingStaysBoundedAndSkipsNothing` allowed the stream's limit and one revision, counted for one watcher. It now allows that revision's 800 queued responses too, which were not counted before.
 - The stories of `TestWatchersOutliveTheirReplicasTroubles` now have lenders of both releases. Seed 88 ended in a deadlock of the test's own, as streams were moved during its last pause. That pause now follows the tender's end, and 600 seeds pass.
+
+## Review
+
+A model-made review read the package and its wiring for lost, doubled or reordered events, early headers, leaks past a revocation, hangs and unbounded memory. It found no fault, and the server did not change.
+
+The randomized stories had no users, so doubts were tested only in fixed orders. `TestRightsHoldWhateverTheAgesOfFileAndLender` now enrols, moves and revokes users while the file
+lags, and lenders of any age break off between frames. It passed 1,500 seeds, and 60 under the race detector. Ignoring the changes that a ruling names fails all of its 10 usual seeds,
+and taking an old lender's denial as final fails 3.
+
+One oddity was read but not reproduced. While a request to a lender is under way, a watcher from before its start can be told that start as the compaction revision, although the file's floor is higher.
+The watcher's own revision is gone either way. The review ran no real processes.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-var seeds = flag.Uint64("seeds", 10, "how many stories TestWatchersOutliveTheirReplicasTroubles tells")
+var seeds = flag.Uint64("seeds", 10, "how many stories each randomized test tells")
 
 func TestPauseMovesNobodyButBeingCutOffDoes(t *testing.T) {
 	inWorld(t, func(w *world) {
