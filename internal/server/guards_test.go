@@ -60,14 +60,16 @@ func relayAs(t *testing.T, user int, source net.IP, to string) (address string) 
 	check(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
-		runtime.LockOSThread() // for good, so that the thread ends with its changed user
-		_ = unix.Setfsuid(user)
+		runtime.LockOSThread() // a thread has its own user
 		for {
 			in, err := listener.Accept()
 			if err != nil {
 				return
 			}
+			// Only the outgoing socket is that user's, or the read replica would refuse the relay.
+			_ = unix.Setfsuid(user)
 			out, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}).Dial("tcp", to)
+			_ = unix.Setfsuid(0)
 			if err != nil {
 				in.Close()
 				continue
