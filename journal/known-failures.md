@@ -74,6 +74,6 @@ Tests are in the package named; `scenarios` is `internal/lab/scenarios`.
 | 34 | A stale leader revokes or renews leases (etcd#15247) | Renewals go through the log, and an expiry names the one that it saw. scenarios: the test above, and `TestLeaderWithAStalledDiskEndsNoLiveLease`; lease: `TestRenewalAheadOfAnExpiryInTheLogWins`; *no lease ends early*, *an ended lease stays ended* |
 | 35 | Leases never expire, or all at once (etcd#9888) | scenarios: `TestAbandonedLeaseEndsWhileLeadersKeepChanging`, `TestMassExpirySparesLiveLeases` |
 
-Clock jumps have no test. Lease timers, raft's ticks and read deadlines use Go's monotonic clock,
+Clock jumps are tested only for tokens, by `TestOneVotersWrongClockEndsNoToken`. Lease timers, raft's ticks and read deadlines use Go's monotonic clock,
 and no read depends on a clock to be right. Only a token's expiry reads the time of day, and
 [the revision after a restore](unsafe-defaults.md).
