@@ -36,9 +36,12 @@ Followers hand theirs to the leader's renewer, as read replicas do, on a connect
 
 A committed keep-alive will be applied, and its timer then starts late, never early. So it can be acknowledged at once, if the answer is
 known. After 200 ms the leader reads the committed entries that are still to be applied (`state.Backlog`). Only these can change the answer: a
-grant, revocation or expiry of that lease, a put that attaches a key which the holder may not write, and a change that may take a right away. A
-kind of command that is not listed counts as the last. A keep-alive that depends on one is left unsettled by itself, so it holds up no other stream. Under ordinary
+grant, revocation or expiry of that lease, a put that attaches a key which the holder may not write, and a change that may take a right from its user or from one of that user's roles. A
+kind of command that is not listed holds up every keep-alive. A keep-alive that depends on one is left unsettled by itself, so it holds up no other stream. Under ordinary
 load none of this runs.
+
+At first any such change held up every keep-alive. With one unrelated user deleted each second during writes of 9 s, Go's client gave up all five of its 3 s leases, and they expired.
+The backlog now notes which users and roles are changing.
 
 It works only if the leader proposes no expiry from timers that are out of date, since each would unsettle its lease. Waiting for the applier before
 each expiry was the first idea, but the clock would run meanwhile, against keep-alives that cannot reach the log. Instead the timers notice an applier

@@ -312,3 +312,8 @@ four, and broke no server to try them. It wrote the tightenings below and the tw
 | `373a696`: `BenchmarkAged` repeats its opening | A benchmark, with no limit | Unchanged |
 
 Another model then read those two tightenings, the one in `stopForAnOperator`, the source of the window's draws, and the two tests of stalled readers. Each keeps its load and its limits, and asks for no less than before.
+
+## Forecasts past changes of rights
+
+In the backlog's test, taking the holder's role away now leaves each of its keep-alives unsettled, where there used to be no forecast for anyone. None of that user's is answered early
+in either case, and every forecast is still compared with applying. Seven cases are new. The change has had no second check.

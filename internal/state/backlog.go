@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -17,11 +18,13 @@ import (
 // them can be answered first. Each number in it is the last log index at which
 // something may happen. The zero value is empty.
 type Backlog struct {
-	anything uint64           // a change of rights, or a command that is not understood here
+	anything uint64           // a change of everyone's rights, or a command that is not understood here
 	anyGrant uint64           // a grant whose ID is yet to be picked
 	changed  map[int64]uint64 // by lease: its grant or its end
 	attached map[int64][]attachment
 	ticks    auth.PendingTicks
+	// users and roles are those that may lose a right or a token.
+	users, roles map[string]uint64
 }
 
 // An attachment is a key that may join a lease, whose holder may then need the right to write it.
@@ -34,6 +37,7 @@ type attachment struct {
 func (b *Backlog) Add(index uint64, cmd Command) {
 	if b.changed == nil {
 		b.changed, b.attached = map[int64]uint64{}, map[int64][]attachment{}
+		b.users, b.roles = map[string]uint64{}, map[string]uint64{}
 	}
 	e, err := cmd.open()
 	switch {
@@ -73,6 +77,12 @@ func (b *Backlog) addRequest(index uint64, req proto.Message) {
 		b.changed[req.ID] = index
 	case *pb.RangeRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.AlarmRequest:
 	case *pb.AuthUserAddRequest, *pb.AuthRoleAddRequest, *pb.AuthUserGrantRoleRequest: // these take no right away
+	case *pb.AuthUserDeleteRequest, *pb.AuthUserChangePasswordRequest, *pb.AuthUserRevokeRoleRequest:
+		b.users[strings.Clone(req.(interface{ GetName() string }).GetName())] = index
+	case *pb.AuthRoleDeleteRequest, *pb.AuthRoleRevokePermissionRequest:
+		b.roles[strings.Clone(req.(interface{ GetRole() string }).GetRole())] = index
+	case *pb.AuthRoleGrantPermissionRequest: // which may replace a wider one
+		b.roles[strings.Clone(req.Name)] = index
 	default:
 		b.anything = index
 	}
@@ -82,11 +92,19 @@ func (b *Backlog) addRequest(index uint64, req proto.Message) {
 func (b *Backlog) Trim(applied uint64) {
 	maps.DeleteFunc(b.changed, func(_ int64, index uint64) bool { return index <= applied })
 	maps.DeleteFunc(b.attached, func(_ int64, keys []attachment) bool { return keys[len(keys)-1].index <= applied })
+	for _, names := range []map[string]uint64{b.users, b.roles} {
+		maps.DeleteFunc(names, func(_ string, index uint64) bool { return index <= applied })
+	}
+}
+
+// restricts reports whether a command after an applied index may take something from a caller.
+func (b *Backlog) restricts(caller *auth.Principal, applied uint64) bool {
+	return b.users[caller.Name()] > applied || caller.HoldsAny(func(role string) bool { return b.roles[role] > applied })
 }
 
 // Foresee returns the TTLs that applying keep-alives will give, if every command
 // between r and them has been added. Those that depend on the backlog are [Unsettled].
-// It returns nil if they all do.
+// It returns nil if any keep-alive at all would.
 func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 	applied := r.Mark().Index
 	if b.anything > applied {
@@ -105,6 +123,9 @@ func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 		}
 		forbidden := func(a attachment) bool { return a.index > applied && caller.MayWrite(a.key, nil) != nil }
 		if ttl == Unsettled || b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {
+			ttl = Unsettled
+		}
+		if ttl != Unsettled && b.restricts(caller, applied) {
 			ttl = Unsettled
 		}
 		ttls[i] = ttl

@@ -64,21 +64,28 @@ func TestForecastIsWhatApplyingGives(t *testing.T) {
 		return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}}
 	}
 	const no = state.Unsettled
-	usual := []int64{10, 20, 0}
+	usual, spared := []int64{10, 20, 0}, []int64{no, 20, no}
 	for name, c := range map[string]struct {
 		waiting state.Command
 		want    []int64 // for the keep-alives that are permitted to begin with
 	}{
-		"a new leader's entry":     {nil, usual},
-		"a delete of everything":   {request(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), usual},
-		"a new user":               {request(&pb.AuthUserAddRequest{Name: "new", Options: &authpb.UserAddOptions{NoPassword: true}}), usual},
-		"a permitted key joins":    {request(&pb.PutRequest{Key: []byte("mine/b"), Lease: 1}), usual},
-		"a forbidden key joins":    {request(nested(&pb.PutRequest{Key: []byte("secret"), Lease: 1})), []int64{no, 20, 0}},
-		"a revocation":             {request(&pb.LeaseRevokeRequest{ID: 2}), []int64{10, no, 0}},
-		"an expiry":                {state.Expire([]state.LeaseStamp{{ID: 1}}), []int64{no, 20, 0}},
-		"a grant":                  {request(&pb.LeaseGrantRequest{ID: 3, TTL: 30}), []int64{10, 20, no}},
-		"a grant that names no ID": {request(&pb.LeaseGrantRequest{TTL: 30}), []int64{10, 20, no}},
-		"a role is taken away":     {request(&pb.AuthUserRevokeRoleRequest{Name: "user", Role: "role"}), nil},
+		"a new leader's entry":        {nil, usual},
+		"a delete of everything":      {request(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), usual},
+		"a new user":                  {request(&pb.AuthUserAddRequest{Name: "new", Options: &authpb.UserAddOptions{NoPassword: true}}), usual},
+		"a permitted key joins":       {request(&pb.PutRequest{Key: []byte("mine/b"), Lease: 1}), usual},
+		"a forbidden key joins":       {request(nested(&pb.PutRequest{Key: []byte("secret"), Lease: 1})), []int64{no, 20, 0}},
+		"a revocation":                {request(&pb.LeaseRevokeRequest{ID: 2}), []int64{10, no, 0}},
+		"an expiry":                   {state.Expire([]state.LeaseStamp{{ID: 1}}), []int64{no, 20, 0}},
+		"a grant":                     {request(&pb.LeaseGrantRequest{ID: 3, TTL: 30}), []int64{10, 20, no}},
+		"a grant that names no ID":    {request(&pb.LeaseGrantRequest{TTL: 30}), []int64{10, 20, no}},
+		"a role is taken away":        {request(&pb.AuthUserRevokeRoleRequest{Name: "user", Role: "role"}), spared},
+		"the user is deleted":         {request(&pb.AuthUserDeleteRequest{Name: "user"}), spared},
+		"the role is deleted":         {request(&pb.AuthRoleDeleteRequest{Role: "role"}), spared},
+		"the role loses a permission": {request(&pb.AuthRoleRevokePermissionRequest{Role: "role", Key: []byte("mine/"), RangeEnd: []byte("mine0")}), spared},
+		"the role is narrowed":        {request(&pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: &authpb.Permission{Key: []byte("mine/"), RangeEnd: []byte("mine0")}}), spared},
+		"another user is deleted":     {request(&pb.AuthUserDeleteRequest{Name: "other"}), usual},
+		"another role is deleted":     {request(&pb.AuthRoleDeleteRequest{Role: "other"}), usual},
+		"authentication is disabled":  {request(&pb.AuthDisableRequest{}), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, all := leasedStore(t)

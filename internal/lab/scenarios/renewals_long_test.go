@@ -184,3 +184,27 @@ func TestReadReplicaWithAFullLinkEndsNoLiveLease(t *testing.T) {
 	s.Heal()
 	h.keeps(time.Second)
 }
+
+// So a deletion always waits behind the long writes, and the keep-alives wait behind it.
+func TestDeletingOtherUsersDuringLongWritesEndsNoLiveLease(t *testing.T) {
+	const ttl, users = 3, 100
+	s := startAlone(t, 3)
+	leader, followers := s.roles()
+	s.admitHolders(leader)
+	h, admin := s.holderAt(followers[0], "holder"), s.holderAt(leader, "root")
+	h.hold(5, ttl)
+	for i := range users {
+		_, err := admin.UserAddWithOptions(s.within(patience), fmt.Sprint("user", i), "", &clientv3.UserAddOptions{NoPassword: true})
+		s.must(err)
+	}
+	var deletions sync.WaitGroup
+	t.Cleanup(deletions.Wait)
+	deletions.Go(func() {
+		for i := 0; i < users && t.Context().Err() == nil; i++ {
+			deletions.Go(func() { _, _ = admin.UserDelete(t.Context(), fmt.Sprint("user", i)) }) // it may time out
+			time.Sleep(time.Second)
+		}
+	})
+	s.occupyAppliers(admin, 3*ttl*time.Second)
+	h.keeps(time.Second)
+}
