@@ -316,4 +316,4 @@ Another model then read those two tightenings, the one in `stopForAnOperator`, t
 ## Forecasts past changes of rights
 
 In the backlog's test, taking the holder's role away now leaves each of its keep-alives unsettled, where there used to be no forecast for anyone. None of that user's is answered early
-in either case, and every forecast is still compared with applying. Seven cases are new. The change has had no second check.
+in either case, and every forecast is still compared with applying. Seven cases are new. Another model read the change and its test, and found the test as strict.
