@@ -99,6 +99,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [benchmark-method](benchmark-method.md) | A fair, open-loop load that checks every answer |
 | [scenes](scenes.md) | Ten kinds of trouble as flags of one benchmark |
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd |
+| [beside-the-first-release](beside-the-first-release.md) | Every run of the reworked server beside the first release, etcd and ZooKeeper |
+| [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load |
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd |
 | [checker](checker.md) | Checking a whole history without a search |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |

@@ -2,7 +2,7 @@
 
 The baseline is commit f0c38e8, which served clients with stock grpc-go. "Final" is e57814f, whose benchmark
 drove all the servers. They took turns, three runs each, on seeds not used before.
-[docs/performance.md](../docs/performance.md) has the machine and the commands; for the baseline, add
+[The first release's page](first-release-figures.md) has the machine and the commands; for the baseline, add
 `--server "PATH/swapline serve"`. "Wait" is how long the 32 virtual cores together waited for their host.
 
 ## A quarter of the Tidewater rates, stock clientv3
@@ -77,7 +77,7 @@ Two small fixes later, on seeds 50021-50023 and another machine of the same kind
 ## And at 1fe944d
 
 Seeds 71021-71023, in turns with the baseline and etcd. The host was very busy in the third round, and more so for those two.
-[Performance](../docs/performance.md#beside-etcd) has the other columns.
+[The first release's figures](first-release-figures.md#beside-etcd) have the other columns.
 
 | | Baseline |
 |---|---|

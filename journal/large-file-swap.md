@@ -99,7 +99,7 @@ same log entry, at up to half of their flushers' time. [Pacing the sweep](pacing
 
 ## The lesson
 
-A benchmark that ends 30 s after loading measures a store that has never compacted. [An hour of load](../docs/performance.md#an-hour-of-load)
+A benchmark that ends 30 s after loading measures a store that has never compacted. [An hour of load](first-release-figures.md#an-hour-of-load)
 is measured for that reason.
 
 ## The figures before the sweep was paced
