@@ -1,8 +1,113 @@
 # The promise check
 
-The check has been made four times: on `1fe944d`, the last change to the server, and before that on [`f608fd3`](#the-third-check),
+The check has been made five times: on `13445ec`, which has the new storage engine, and before that on [`1fe944d`](#the-fourth-check), [`f608fd3`](#the-third-check),
 [`e57814f`](#the-second-check) and [`2f1da35`](#the-first-check). Each is model-made, by a model that wrote none of the server.
 It lists the promises afresh, from the requirements, the README and `docs/`, and then holds recorded runs against them.
+
+## The fifth check
+
+**No write was lost and no answer was wrong,** in six recorded runs on separate machines. The last was on `13445ec`.
+**The benchmark [missed the 500 ms limit](#the-benchmark-missed-the-limit-on-starved-machines) twice, with reads of up to 4.6 s.** Its clients used a voter whose host
+took away half of its processor time. The first release missed it there too, by less.
+
+### The verdicts
+
+| Promise | Verdict |
+|---|---|
+| No acknowledged write is lost. None applies twice, and no refused one at all | Held |
+| A linearizable read is fresh or refused. Every read and scan is one revision | Held |
+| A replica never goes back on a reply or an event, across restarts and a lost disk | Held. In an upgrade, the second checker judges it only once all are upgraded |
+| History is kept until it is compacted | Held |
+| A crash in a swap restarts cleanly, an empty disk heals, and any three voters resume | Held. No replica exited by itself |
+| Replicas converge | Held: equal `HashKV`, and an equal sum over every key as a client reads it |
+| A watch gets each event once and in order, and no header runs ahead | Held |
+| No lease ends early or comes back. A renewed one never ends | Held. Each run renewed 100 leases of 10 s throughout |
+| An abandoned lease ends | Held: 0.5 s late at least, 0.6-1.6 s at the median, and 17 s at most |
+| Nothing is answered without a credential, and rights are judged by the present | Held, in runs 5 and 6. Run 4 checked the credential only |
+| A cluster upgrades from `16c61bb` under load, with its data | Held, in runs 2 and 4 |
+| A leader whose disk stalls hands over | Held three times, by the logs |
+| A one-key read takes at most 500 ms | Held in the recorded runs. **Missed in the benchmark** |
+| A swap adds at most 500 ms to a scan, which is a gate of the benchmark | **Failed in two of its three runs** |
+
+Only tests hold the other promises of [the guarantees](../docs/guarantees.md). All 187 tests that the README and `docs/` name exist.
+
+### Two recorders
+
+Five voters had a 4-core virtual machine each, two read replicas a 2-core one, and the recorders an 8-core one. A power cut killed a
+machine's processes without closing their sockets, and dropped its unsynced writes.
+
+```sh
+swapline serve --snapshot-count 4000 --snapshot-catchup-entries 4000 --corrupt-check-time 30s --watch-progress-notify-interval 1s ...
+swapline torture record --others-compact --seed 81005 --rate 1500 --ballast-mib 500 --ballast-value 1024 --ballast-rate 2000 ...   # run 5
+```
+
+The project's checker had changed along with the server, so a second one ran beside it. It uses clientv3, shares no code with the project, and is not in the repository.
+
+- It writes unique values by puts, transactions and compare-and-swaps, and deletes keys and ranges. One watch gives the history. Every write, read, scan and other watch is held against that.
+- Each reply's revision is compared with the newest acknowledged, and with the newest that its replica had shown, when the request was sent.
+- It writes 50,000 keys before the first fault, and reads them from every replica at the end. In runs 2, 4 and 5 the first release had written them.
+- Each machine noted every 50 ms whether its replica ran. All 654 of this recorder's reads that took over 500 ms met a replica that was down or paused.
+- With three events cut from a trial's history, it reported a lost write, 15 wrong reads and 15 wrong watches.
+
+The server was still changing, so each run had the newest commit. There were no other runs under faults, but for the benchmark's.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Commit | `d512b45` | `16c61bb` to `46db2e1` | `793b3ef` | `16c61bb` to `373a696` | `e69e291` | `13445ec` |
+| Mutual TLS and authentication | Yes | Yes | No | Yes | Yes | Yes |
+| Seconds of load | 215 | 190 | 140 | 190 | 290 | 130 |
+| Power cuts; those of all five voters | 5; 2 | 3; 2 | 9; 4 | 3; 2 | 6; 2 | 4; 2 |
+| Partitions; one-way ones | 3; 2 | 0 | 13; 6 | 0 | 3; 2 | 2; 1 |
+| Pauses; slow disks; emptied disks | 2; 1; 1 | 1; 0; 0 | 3; 0; 0 | 1; 0; 0 | 2; 1; 1 | 1; 1; 1 |
+| Installs | 12 | 0 | 23 | 8 | 11 | 7 |
+| Torture: acknowledged writes | 84,269 | | 52,725 | 77,582 | 108,942 | 52,319 |
+| Those of ballast | 382,784 | | 305,044 | 351,579 | 491,906 | 234,128 |
+| Reads answered | 234,750 | | 137,041 | 206,096 | 292,882 | 141,360 |
+| Slowest read, while its replica answered pings | 338 ms | | 317 ms | 315 ms | 316 ms | 308 ms |
+| Verdict | Failed, by our set-up | Did not start | Pass | Pass | Pass | Pass |
+| Second checker: acknowledged writes | 90,177 | 141,961 | 60,146 | 113,086 | 127,333 | 66,338 |
+| Reads of one key | 301,162 | 376,309 | 207,881 | 340,690 | 425,273 | 210,709 |
+| Scans | 11,040 | 10,658 | 6,722 | 10,671 | 14,729 | 6,796 |
+| Watch events, in millions | 2.5 | 5.6 | 1.6 | 3.1 | 3.6 | 2.2 |
+| Slowest read on a running replica, pings or not | 315 ms | Under 300 ms | 340 ms | 431 ms | 303 ms | 320 ms |
+| Verdict | Pass | Pass | Pass | Pass | Pass | Pass |
+
+- **Our two mistakes.** In run 1 the recorder showed root's certificate, which under `--client-cert-auth` is a credential. So 9,754 reads "without a credential"
+  were answered, and no other check failed. In run 2 its certificate named no user, and it never began: it logs in only when told that it has no token, not when it is denied.
+  A certificate with no common name works.
+- **The upgrade.** In run 4, files of 0.7-0.8 GB were converted in 5-12 s. One voter lost power in mid-conversion, and began again. Four replicas installed a file from a donor
+  of the first release. All voters lost power while two were upgraded and three were not. Run 5 went on from those disks.
+- **Power cuts in a swap.** Two receivers lost power in mid-transfer. Two more were frozen first: just after logging a publish (run 5), and between a commit and its publish (run 6).
+  In run 5 only three voters were then started, that receiver among them, and they resumed alone. Three voters also lost power together in that run.
+- **A slow disk** was the leader's, held to 20 operations and 2 MiB a second for 10-14 s.
+
+### The benchmark missed the limit on starved machines
+
+```sh
+swapline bench --endpoints ... --data 1GB --machines 10000 --scale 0.25 --steady 15s --fault outside   # one voter is paused for 10 s
+```
+
+The server of `d487549` is that of `13445ec`. No run had a wrong answer, a lost lease, an election or a second install.
+
+| Server | Clients use | Steady read p99 | Longest read | Longest scan: steady; in the swap | Catch-up |
+|---|---|---|---|---|---|
+| `d487549` | All five voters | 131 ms | **4.56 s** | 1.78 s; **6.39 s** | 25.2 s |
+| `d487549`, with processors sampled | All five | 250 ms | **3.90 s** | 3.14 s; 2.48 s | 4.6 s |
+| `d487549`, at `--scale 0.15` | The three that were not starved | 28 ms | 119 ms | 0.81 s; **2.23 s** | 4.2 s |
+| `16c61bb` | All five | 168 ms | **1.91 s** | 2.22 s; 2.66 s | 8.1 s |
+
+- The hosts stole 44-68% of one voter's processor time, and about 20% of another's, which was the donor in the first run. That run was not sampled.
+  The control had the first of these, but not the second.
+- With the same rate of reads on each of the other three, the limit held. A read on each machine itself, once a second, took at most 0.3 s, and 0.1 s on the starved ones.
+  No read was refused. So the wait was probably in the starved machine's network tunnel, which shares its processors. We did not prove that.
+- One control cannot say whether the new server is worse than the first release on such a machine. Nor did we find why the third run's scan was slow.
+
+### Not covered by the fifth check
+
+- `13445ec` ran under the recorders once, for 130 s, with a file of 0.15 GB. The upgrade and the larger files ran before the last changes to scans and keep-alives.
+- No file was over 1.4 GB, and the load was at most a quarter of the fleet's. No read replica had one core, so the fourth check's miss was not tried again.
+- No disk was damaged, full or reverted, no member was added or removed by hand, no clock was set, and no 4 KiB block was torn.
+- Neither recorder used a streamed scan, a huge deletion, a backup, an expiring token or a revoked certificate, or measured memory.
 
 ## The fourth check
 
