@@ -128,6 +128,16 @@ One pair. The rows for writes, compare-and-swap, large values and paged lists we
 | reconnect | 1.18 s | 1.13 s |
 | crowded-swap, longest read | 433 ms | 263 ms |
 
+Those five ran again at 373a696, as one pair:
+
+| Workload | New | Old |
+|---|---|---|
+| writes | 3.26 s | 3.38 s |
+| compare-and-swap | 2.10 s | 1.91 s |
+| large-values | 1.11 s | 1.10 s |
+| paged-lists | 942 ms | 1.10 s |
+| past-reads | 700 ms | 632 ms |
+
 ## Beside ZooKeeper
 
 Each line is a step of 8 s, and a run's first step is a warm-up. `lag` is the p99 of how late the driver sent, and `B/w` a replica's disk bytes for a write.
@@ -146,4 +156,27 @@ zookeeper 16500 local r 0.614/1.422/16.272 w 2.088/3.442/18.713 lag 0.6 cpu 330 
 swapline 16500 linearizable r 1.619/3.332/9.882 w 2.512/4.752/11.557 lag 0.7 cpu 349 mem 278 B/w 21793
 swapline 16500 linearizable r 1.625/3.126/10.159 w 2.564/4.63/10.852 lag 0.6 cpu 344 mem 170 B/w 23152
 swapline 16500 serializable r 0.468/1.169/6.794 w 2.539/4.336/12.226 lag 0.5 cpu 263 mem 165 B/w 22698
+```
+
+Three pairs at 373a696. The host was busier during ZooKeeper's runs, with waits of 25, 8 and 19 s against 1, 1 and 7, and its driver sent later. Both count against it.
+
+```
+zookeeper 66000 sync r 6.468/59.546/179.155 w 5.334/35.373/107.567 lag 2.2 cpu 221 mem 3544 B/w 12922
+zookeeper 66000 sync r 5.895/32.418/78.715 w 4.999/22.963/50.531 lag 2.5 cpu 212 mem 3548 B/w 6071
+zookeeper 66000 local r 0.762/4.176/24.65 w 3.175/10.152/27.681 lag 1.9 cpu 190 mem 3549 B/w 10245
+swapline 66000 linearizable r 1.811/3.966/12.041 w 5.038/9.323/22.009 lag 0.9 cpu 97 mem 294 B/w 5140
+swapline 66000 linearizable r 1.855/4.08/11.001 w 5.107/9.243/16.451 lag 1.3 cpu 96 mem 294 B/w 5114
+swapline 66000 serializable r 1.18/2.823/10.894 w 5.716/10.355/18.992 lag 1 cpu 83 mem 294 B/w 5310
+zookeeper 66000 sync r 5.294/27.762/83.175 w 4.457/19.604/53.128 lag 2.4 cpu 220 mem 3524 B/w 9732
+zookeeper 66000 sync r 4.622/29.993/108.24 w 3.915/20.292/69.466 lag 2.4 cpu 219 mem 3536 B/w 8546
+zookeeper 66000 local r 0.71/3.445/26.308 w 2.954/7.362/25.877 lag 1.7 cpu 188 mem 3537 B/w 8622
+swapline 66000 linearizable r 1.917/4.775/11.316 w 5.258/11.837/40.056 lag 1.5 cpu 104 mem 296 B/w 5284
+swapline 66000 linearizable r 1.9/4.1/11.676 w 5.191/11.574/65.378 lag 1.1 cpu 101 mem 294 B/w 5141
+swapline 66000 serializable r 1.182/2.528/8.631 w 5.73/10.131/21.391 lag 0.9 cpu 83 mem 294 B/w 5272
+zookeeper 66000 sync r 5.487/37.74/146.059 w 4.547/25.764/78.716 lag 3 cpu 225 mem 3537 B/w 12992
+zookeeper 66000 sync r 5.115/27.782/93.491 w 4.32/20.61/62.334 lag 2.8 cpu 214 mem 3537 B/w 4073
+zookeeper 66000 local r 0.845/4.176/25.592 w 3.344/10.24/28.74 lag 1.9 cpu 190 mem 3553 B/w 9987
+swapline 66000 linearizable r 2.013/4.745/11.2 w 5.417/10.153/19.121 lag 1.4 cpu 111 mem 293 B/w 5286
+swapline 66000 linearizable r 2.003/4.641/14.114 w 5.364/10.659/51.346 lag 1.6 cpu 106 mem 293 B/w 5231
+swapline 66000 serializable r 1.225/2.994/13.324 w 5.906/12.473/59.858 lag 1.3 cpu 86 mem 294 B/w 5240
 ```
