@@ -317,3 +317,9 @@ Another model then read those two tightenings, the one in `stopForAnOperator`, t
 
 In the backlog's test, taking the holder's role away now leaves each of its keep-alives unsettled, where there used to be no forecast for anyone. None of that user's is answered early
 in either case, and every forecast is still compared with applying. Seven cases are new. Another model read the change and its test, and found the test as strict.
+
+## The backend's toy compaction
+
+`TestFileIsCleanedAndShrinksWithoutBeingAsked` ran out of its 30 s under the race detector, in four runs of five. It was not stuck: the file was shrinking when time ran out.
+Three quarters of its CPU was the fixture's own compaction, which began each step of 50 removals at the first record, and so passed over all that the same sweep had removed.
+The real one keeps a cursor. The fixture now goes on from its last removal. It removes the same records in the same steps, and the test's load and limit are unchanged.

@@ -43,8 +43,12 @@ func valueAt(index uint64) []byte {
 
 // sweepHistory removes a few revisions below the floor.
 func sweepHistory(s *Sweep) (more bool, err error) {
+	var from []byte // the last that this sweep has removed, or each step would pass over all of them
+	if removals := s.upper.lists[historyBucket]; removals != nil {
+		from = removals.finger[0].key
+	}
 	removed := 0
-	err = s.Scan(historyBucket, nil, revisionKey(uint64(s.Mark().Floor)), func(key, _ []byte) bool {
+	err = s.Scan(historyBucket, from, revisionKey(uint64(s.Mark().Floor)), func(key, _ []byte) bool {
 		if more = removed == 50; !more {
 			s.Delete(historyBucket, key)
 			removed++
