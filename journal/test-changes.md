@@ -323,3 +323,4 @@ in either case, and every forecast is still compared with applying. Seven cases 
 `TestFileIsCleanedAndShrinksWithoutBeingAsked` ran out of its 30 s under the race detector, in four runs of five. It was not stuck: the file was shrinking when time ran out.
 Three quarters of its CPU was the fixture's own compaction, which began each step of 50 removals at the first record, and so passed over all that the same sweep had removed.
 The real one keeps a cursor. The fixture now goes on from its last removal. It removes the same records in the same steps, and the test's load and limit are unchanged.
+Another model read the change, and found every test that uses the fixture as strict as before.
