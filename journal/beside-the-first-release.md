@@ -11,7 +11,7 @@ No run had a wrong answer, and none is left out.
 - **The disk gets more requests, not fewer:** 4,460 a second against 3,100 with 6 GB. The log's syncs are the likely cause, but the device's counters cannot tell log from file.
   Ten seconds on a fresh file also flatters both engines: the old one's sweep takes 30 s to get going, and the new one has little to clean.
 - **The large swap is where the engine pays.** Write p99 in it fell from 377 to 21 ms, and the catch-up is steady at 12 s. Its goal was 8.
-- **`crowd` got worse where it counts.** Its memory is bounded now, but its longest read doubled, in one pair. No profile was taken.
+- **`crowd` got worse where it counts.** Its memory is bounded now, but its longest read in the swap doubled, in three pairs of three. No profile was taken.
 
 ## Reading the runs
 
@@ -108,6 +108,26 @@ etcd quarter 91015 file 1517 late 3.3249 cu 9163 wc 14349, 7,645 watches cancell
 new quarter 91015 file 1095 late 0.0241 cu 1678 wc 91
  S r 2.24/5.25/15.51 w 3.26/13.06/82.24 k 3.58/12.54/86.35 cpu 412 mem 278/278 log 2/948 dev 49/10203
  F r 2.3/19.46/94.7 w 3.39/19.97/87.59 k 3.65/18.94/92.98 cpu 436 mem 282/278
+```
+
+Two more pairs of `crowd` ran at 373a696, and failed the same gates. One restart followed, which passed them all.
+
+```
+old crowd 91041 file 1745 late 9.7895 cu 6409 wc 11791
+ S r 114.69/286.72/599.03 w 159.74/319.49/404.43 k 172.03/327.68/420.54 cpu 66 mem 565/565
+ F r 96.26/270.34/525.31 w 90.11/294.91/356.89 F1808 k 100.35/311.3/371.35 cpu 70 mem 2089/2089
+new crowd 91041 file 1325 late 8.0099 cu 4951 wc 10858
+ S r 122.88/311.3/462.63 w 180.22/344.06/391.87 k 184.32/352.26/388.78 cpu 68 mem 369/369
+ F r 131.07/352.26/968.49 w 151.55/409.6/965.75 F533 k 151.55/409.6/965.38 cpu 83 mem 490/490
+old crowd 91042 file 1735 late 8.5942 cu 5392 wc 10714
+ S r 104.45/258.05/533.43 w 147.46/294.91/415.23 k 159.74/303.1/421.07 cpu 63 mem 574/574
+ F r 96.26/233.47/378.29 w 94.21/245.76/339.91 F1229 k 104.45/258.05/618 cpu 69 mem 1581/1581
+new crowd 91042 file 1334 late 8.0913 cu 5536 wc 11370
+ S r 98.3/270.34/471.46 w 143.36/303.1/416.59 k 143.36/303.1/395.25 att 518.56 cpu 60 mem 387/387
+ F r 110.59/335.87/893.3 w 135.17/573.44/892.35 F172 k 139.26/589.82/894.92 cpu 72 mem 512/512
+new restart 91043 file 1154 late 0.1298 cu 371, serving after 319
+ S r 2.3/4.86/17.78 w 5.76/9.73/19.63 k 7.3/11.78/19.73 cpu 116 mem 289/288
+ F r 2.43/79.87/201.53 w 5.89/81.92/176.28 F105 k 7.42/102.4/634.63 cpu 126 mem 293/231
 ```
 
 ## Each feature, at 097f4d8
