@@ -39,7 +39,7 @@ func fitProcessors(ctx context.Context) {
 	}
 	defer cores.UseAll()
 	if most == 1 {
-		// bbolt's commit never yields. On a thread of its own, the kernel lets requests past it.
+		// With a second thread, the kernel lets requests past work that does not yield.
 		cores.Use(2)
 		<-ctx.Done()
 		return
