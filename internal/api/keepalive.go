@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -83,7 +85,7 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 	if k.standing.Load() == unseen {
 		k.standing.Store(k.firstImpression(id))
 	}
-	one, warrant := &keepAlive{id: id, ttl: state.Unsettled}, state.Presented
+	one, authMode := &keepAlive{id: id, ttl: state.Unsettled}, state.Presented
 	var credential state.Credential
 	switch standing, upgraded := k.standing.Load(), k.logAuthorises(); {
 	case standing == vouched && upgraded:
@@ -91,10 +93,10 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 	case standing != anonymous:
 		return one
 	case !upgraded:
-		warrant = state.AuthOff
+		authMode = state.AuthOff
 	}
 	one.done.Add(1)
-	k.replica.Renewer().Renew(paceOf(k.call), warrant, []state.KeepAlive{{ID: id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
+	k.replica.Renewer().Renew(paceOf(k.call), authMode, []state.KeepAlive{{ID: id, Credential: credential, Client: k.client()}}, func(ttls []int64, revision int64, err error) {
 		if err == nil {
 			one.ttl, one.revision = ttls[0], revision
 		} else if !errors.Is(err, state.ErrAuthIsOn) {
@@ -103,6 +105,11 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 		one.done.Done()
 	})
 	return one
+}
+
+// client tells this connection from others, on any replica, by the nanosecond at which it opened. It takes four bytes in the log.
+func (k *keepAliveStream) client() uint32 {
+	return 1 + uint32(uint64(k.call.Connected().UnixNano())%(1<<28-1))
 }
 
 // logAuthorises reports whether keep-alives can carry their credentials.
@@ -155,10 +162,10 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 		one.done.Wait()
 		return one.ttl != state.Unsettled || one.err != nil
 	})
-	warrant, checked := state.Presented, asked[:1]
+	authMode, checked := state.Presented, asked[:1]
 	if !k.logAuthorises() {
 		asked = asked[:min(len(asked), checkedTogether)]
-		warrant, checked = state.Authorised, asked
+		authMode, checked = state.Authorised, asked
 	}
 	credential := k.credentialOf(k.call)
 	if k.check(credential, checked); asked[0].err != nil {
@@ -170,9 +177,9 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 	}
 	all := make([]state.KeepAlive, len(asked))
 	for i, one := range asked {
-		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
+		all[i] = state.KeepAlive{ID: one.id, Credential: credential, Client: k.client()}
 	}
-	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), warrant, all)
+	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), authMode, all)
 	if err != nil || ttls[0] == state.Unsettled {
 		return lease.ErrCannotRenew
 	}
@@ -192,10 +199,19 @@ func (k *keepAliveStream) check(credential state.Credential, asked []*keepAlive)
 	var reads sync.WaitGroup
 	for _, one := range asked {
 		reads.Go(func() {
-			if _, one.err = k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: one.id}); refused(one.err) {
+			if _, one.err = k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: one.id}); !refused(one.err) {
+				return
+			}
+			if one.err = nil; !k.foreseesConsent(k.stream.Context(), round, state.KeepAlive{ID: one.id, Credential: credential}) {
 				one.err = lease.ErrCannotRenew
 			}
 		})
 	}
 	reads.Wait()
+}
+
+// foreseesConsent stands in for a linearizable read that no applier is far enough to
+// answer. It reports whether the log, up to the round's index or further, allows a keep-alive.
+func (s *server) foreseesConsent(ctx context.Context, round read.Round, k state.KeepAlive) bool {
+	return round.Err == nil && s.replica.Leases().ForeseesConsent(ctx, round.Index, k)
 }

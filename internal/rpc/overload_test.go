@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"net"
 	"testing"
 	"time"
 
@@ -12,43 +11,71 @@ import (
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
-func TestReadsOfOneKeyAreRefusedLast(t *testing.T) {
+func TestALatePassRefusesAllButEachConnectionsSparedCalls(t *testing.T) {
 	const answered, refused = "0", "8"
 	for _, c := range []struct {
-		age             time.Duration
-		inline, keyRead bool
-		want            string
+		terms  admit.Terms
+		inline bool
+		want   []string
 	}{
-		{250 * time.Millisecond, true, false, answered}, {250 * time.Millisecond, false, true, answered},
-		{250 * time.Millisecond, false, false, refused}, {300 * time.Millisecond, true, false, refused},
+		{admit.Terms{Wait: admit.Wait{Age: admit.SocketLimit}}, true, []string{answered, answered}},
+		{admit.Terms{Wait: admit.Wait{Age: admit.SocketLimit}}, false, []string{answered, answered}},
+		{admit.Terms{Wait: admit.Wait{Late: true}}, true, []string{refused, refused}},
+		{admit.Terms{Wait: admit.Wait{Late: true}}, false, []string{refused, refused}},
+		{admit.Terms{Wait: admit.Wait{Late: true}, Spared: 1}, true, []string{answered, refused}},
 	} {
 		f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
 			if c.inline {
 				answerWith(call)(&testpb.SimpleResponse{}, nil)
 			}
 			return c.inline
-		}, prepare: func(s *Server) { s.KeyReads(unaryPath, func([]byte) bool { return c.keyRead }) }})
-		var input bytes.Buffer
-		fd := &memoryFD{perRead: readSize, perSend: writeSize}
-		client := newRawClient(t, &input, &fd.output)
-		client.call(unaryPath, asking(0))
-		fd.input = input.Bytes()
-		p := parser{pass: pass{wait: admit.Wait{Age: c.age, Lasting: true}}}
+		}})
+		p := parser{pass: pass{terms: c.terms}}
 		p.init()
-		f.conns.used.Add(1)
-		conn := newConn(f.Server, fd, &net.TCPAddr{}, &net.TCPAddr{})
-		conn.takeTurn(&p)
-		waittest.Until(t, "the reply has left", func() bool {
-			conn.mu.Lock()
-			defer conn.unlock()
-			return len(conn.streams) == 0 && conn.out == nil
-		})
-		conn.mu.Lock()
-		conn.close()
-		conn.unlock()
-		if got := client.awaitStatus(); got != c.want || !f.idle() {
-			t.Errorf("%+v: got status %s, and the server is idle: %t", c, got, f.idle())
+		for range 2 { // connections in the pass
+			var input bytes.Buffer
+			fd := &memoryFD{perRead: readSize, perSend: writeSize}
+			client := newRawClient(t, &input, &fd.output)
+			for range c.want {
+				client.call(unaryPath, asking(0))
+			}
+			fd.input = input.Bytes()
+			conn, detach := f.attach(fd)
+			conn.visit(&p)
+			waittest.Until(t, "the replies have left", func() bool {
+				conn.mu.Lock()
+				defer conn.unlock()
+				return conn.streams.count == 0 && conn.out == nil
+			})
+			detach()
+			for i, want := range c.want {
+				if got := client.awaitStatus(); got != want || !f.idle() {
+					t.Errorf("%+v: call %d got status %s, and the server is idle: %t", c, i, got, f.idle())
+				}
+			}
 		}
+	}
+}
+
+func TestAFloodLeavesOtherConnectionsRoomForCalls(t *testing.T) {
+	const limit = 4 * fewCalls
+	taken := make(chan *Stream, 2*limit)
+	f := start(t, setup{Options: Options{MaxCalls: limit}, inline: func(call *Stream, _ []byte) bool {
+		taken <- call
+		return true
+	}})
+	flood, bystander := f.raw(), f.raw()
+	for range limit {
+		flood.call(unaryPath, asking(0))
+	}
+	flood.sync()
+	bystander.call(unaryPath, asking(0))
+	bystander.sync()
+	for len(taken) > 0 {
+		answerWith(<-taken)(&testpb.SimpleResponse{}, nil)
+	}
+	if code := bystander.awaitStatus(); code != "0" {
+		t.Errorf("got status %s", code)
 	}
 }
 

@@ -25,51 +25,52 @@ var (
 	quietPing      = [8]byte{'q', 'u', 'i', 'e', 't'}
 )
 
-type pingState struct {
+// A pinger answers a connection's pings, and pings a client that has fallen silent. Its methods need conn.mu.
+type pinger struct {
 	heldSince time.Time // zero unless the answer to a probe is held
 	sent      int       // data bytes since the last answer to a probe
 	askedAt   time.Time // when we last pinged a silent client
 }
 
-func (c *conn) onPing(f *http2.PingFrame) {
+func (p *pinger) onPing(c *conn, f *http2.PingFrame) {
 	switch {
 	case f.IsAck():
 		if f.Data == drainPing {
 			c.startDraining()
 		}
-	case f.Data != bandwidthProbe || !c.ping.heldSince.IsZero():
+	case f.Data != bandwidthProbe || !p.heldSince.IsZero():
 		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
-	case c.ping.sent >= probeBytes:
-		c.answerProbe()
+	case p.sent >= probeBytes:
+		p.answerProbe(c)
 	default:
-		c.ping.heldSince = c.parser.now
+		p.heldSince = c.parser.now
 		c.sock.fd.acknowledge()
 	}
 }
 
 // answerProbeIfDue is called before each frame of data. With the answer first,
 // the client's next probe and its window update share a packet.
-func (c *conn) answerProbeIfDue(data int) {
-	if !c.ping.heldSince.IsZero() && (c.ping.sent+data >= probeBytes || c.lastRead.Sub(c.ping.heldSince) > probeRide) {
-		c.answerProbe()
+func (p *pinger) answerProbeIfDue(c *conn, data int) {
+	if !p.heldSince.IsZero() && (p.sent+data >= probeBytes || c.lastRead.Sub(p.heldSince) > probeRide) {
+		p.answerProbe(c)
 	}
 }
 
-func (c *conn) answerProbe() {
-	c.ping.heldSince, c.ping.sent = time.Time{}, 0
+func (p *pinger) answerProbe(c *conn) {
+	p.heldSince, p.sent = time.Time{}, 0
 	c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthProbe[:])
 }
 
-func (c *conn) tickPings(now time.Time) {
-	if !c.ping.heldSince.IsZero() && now.Sub(c.ping.heldSince) > probeHold {
-		c.answerProbe()
+func (p *pinger) tick(c *conn, now time.Time) {
+	if !p.heldSince.IsZero() && now.Sub(p.heldSince) > probeHold {
+		p.answerProbe(c)
 	}
-	if c.ping.askedAt.After(c.lastRead) {
-		if now.Sub(c.ping.askedAt) > pingTimeout {
+	if p.askedAt.After(c.lastRead) {
+		if now.Sub(p.askedAt) > pingTimeout {
 			c.close()
 		}
 	} else if now.Sub(c.lastRead) > quietTime {
-		c.ping.askedAt = now
+		p.askedAt = now
 		c.writeFrame(http2.FramePing, 0, 0, quietPing[:])
 	}
 }

@@ -50,6 +50,7 @@ func (l Listener) withProtocols(config *tls.Config) *tls.Config {
 func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
 	secure := tls.Server(accepted, from.TLS)
 	if err := s.handshake(accepted, secure); err != nil {
+		s.noteFailedHandshake(accepted.RemoteAddr(), err)
 		return err
 	}
 	if secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
@@ -80,7 +81,7 @@ func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
 type handshakeConn struct {
 	net.Conn
 	slots *handshakeSlots
-	slot  *cores.Turn
+	slot  *cores.Yielder
 }
 
 func (c *handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }

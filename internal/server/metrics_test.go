@@ -39,7 +39,17 @@ process_resident_memory_bytes
 `
 
 func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
-	c, ctx := clustertest.Start(t, cluster.Options{Size: 3}), testContext(t)
+	const voters = 3
+	archive := t.TempDir()
+	c, ctx := clustertest.Start(t, cluster.Options{Size: voters, NodeFlags: func(i int) []string {
+		if i < voters {
+			return nil
+		}
+		return []string{"--archive", archive}
+	}}), testContext(t)
+	archiver, err := c.AddReadReplica()
+	check(t, err)
+	check(t, archiver.WaitHealthy(ctx))
 	rules, err := os.ReadFile("../../packaging/alerts.yaml")
 	check(t, err)
 	wanted := append(strings.Fields(etcdSeries), regexp.MustCompile(`\b(etcd|grpc_server|swapline|process)_\w+`).FindAllString(string(rules), -1)...)
@@ -49,7 +59,7 @@ func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
 		text, err := node.Get(ctx, "/metrics")
 		check(t, err)
 		for _, series := range wanted {
-			if !strings.Contains(string(text), "\n"+series) {
+			if strings.HasPrefix(series, "swapline_archive_") == (node == archiver) && !strings.Contains(string(text), "\n"+series) {
 				t.Errorf("%s has no %s", node.Name, series)
 			}
 		}

@@ -137,9 +137,11 @@ func (a *Audit) Run(ctx context.Context) {
 
 // hash releases the view, and returns nil if it could not be hashed.
 func (a *Audit) hash(ctx context.Context, view *backend.View) *round {
-	defer view.Release()
-	index := view.Mark().Index
-	hash, err := state.Hash(ctx, view)
+	pass := view.Traversal()
+	defer pass.Release()
+	view.Release()
+	index := pass.Mark().Index
+	hash, err := state.Hash(ctx, pass)
 	if skipped := a.skipped.Swap(0); skipped > 0 {
 		a.drop(skipped, "an earlier one was still being hashed", "count", skipped)
 	}

@@ -117,7 +117,7 @@ func TestWatchersOutliveTheirReplicasTroubles(t *testing.T) {
 					s.requireNobodyHangs()
 				}
 				w.level(w.local)
-				s.model.passEveryStart()
+				s.model.stepEveryStart()
 				s.requireNobodyHangs()
 			})
 		})
@@ -224,7 +224,7 @@ func (s *story) requireNobodyHangs() {
 			s.t.Fatal("a watcher was left hanging")
 		}
 		s.resume()
-		s.model.passEveryStart()
+		s.model.stepEveryStart()
 		s.level(s.following...)
 		for _, c := range s.model.clients {
 			c.askProgress()

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -43,8 +42,8 @@ type Options struct {
 	Authorities *certs.Boundary
 	// ElectionTimeout lengthens the time limits if it is over a second. Optional.
 	ElectionTimeout time.Duration
-	// Lookup finds a host name's addresses. If it is nil, the system does.
-	Lookup  func(ctx context.Context, host string) ([]netip.Addr, error)
+	// Sockets is the network. If it is nil, the system's is used.
+	Sockets Sockets
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -57,8 +56,9 @@ type Network struct {
 	options    Options
 	metrics    *metrics
 	complaints rate.Sometimes
+	rivals     *rivals
 	services   map[Service]func(context.Context, *Conn)
-	methods    map[Method]callHandler
+	methods    map[Method]*offering
 	roundTrips roundTrips
 	resolver   resolver
 	callbacks  callbacks
@@ -76,8 +76,8 @@ func New(options Options) *Network {
 	if options.Version == nil {
 		options.Version = func() compat.Version { return compat.First }
 	}
-	if options.Lookup == nil {
-		options.Lookup = lookUpInSystem
+	if options.Sockets == nil {
+		options.Sockets = tcp{}
 	}
 	n := &Network{
 		Directory:  Directory{members: map[uint64]*ways{}},
@@ -85,12 +85,13 @@ func New(options Options) *Network {
 		callbacks:  callbacks{waiting: map[string]callback{}},
 		options:    options,
 		complaints: rate.Sometimes{Interval: complaintGap},
-		methods:    map[Method]callHandler{},
+		rivals:     newRivals(options.Logger, options.Metrics),
+		methods:    map[Method]*offering{},
 		links:      map[linkKey]*link{},
 	}
 	n.services = map[Service]func(context.Context, *Conn){Calls: n.serveCalls}
 	n.metrics = newMetrics(options.Metrics, &n.Directory)
-	n.resolver = resolver{lookup: options.Lookup, spawn: n.spawn, names: map[string]*name{}}
+	n.resolver = resolver{lookup: options.Sockets.Lookup, spawn: n.spawn, names: map[string]*name{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }
@@ -142,11 +143,14 @@ func (n *Network) Listen(peerURL string) (net.Listener, error) {
 	if u.Scheme == "https" && n.options.ServerTLS == nil {
 		return nil, fmt.Errorf("cannot listen on %s without a peer certificate", peerURL)
 	}
-	listener, err := net.Listen("tcp", u.Host)
-	if err == nil && u.Scheme == "https" {
+	listener, err := n.options.Sockets.Listen(u.Host)
+	if err != nil {
+		return nil, err
+	}
+	if listener = (quietListener{listener}); u.Scheme == "https" {
 		listener = tls.NewListener(listener, n.options.ServerTLS)
 	}
-	return listener, err
+	return listener, nil
 }
 
 // Serve accepts connections until ctx ends or Close is called. It closes the
@@ -213,6 +217,7 @@ func (n *Network) answer(socket net.Conn) (hello, error) {
 	reply := hello{From: n.options.Identity(), To: opening.From.Member}
 	if err == nil {
 		err = opening.admit(reply.From)
+		n.rivals.notice(err, opening.Service, socket)
 	}
 	if err == nil && n.services[opening.Service] == nil && opening.Service != callingBack {
 		err = ErrNoService

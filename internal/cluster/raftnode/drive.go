@@ -17,7 +17,7 @@ import (
 func (n *Node) drive(event func()) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.raft == nil || n.ctx.Err() != nil { // a disk in doubt must not vote while the node winds down
+	if !n.running() {
 		return false
 	}
 	defer n.stopIfUnreadable()
@@ -25,6 +25,9 @@ func (n *Node) drive(event func()) bool {
 	n.settle()
 	return true
 }
+
+// running needs mu. It is false from the first fatal error: a disk in doubt must not vote while the node winds down.
+func (n *Node) running() bool { return n.raft != nil && n.ctx.Err() == nil }
 
 func (n *Node) stopIfUnreadable() {
 	switch cause := recover().(type) {
@@ -50,8 +53,10 @@ func (n *Node) settle() {
 		n.storage.applying = false
 		n.handle(ready)
 	}
-	if n.refillsDue {
-		n.steerRefills()
+	n.standby.release()
+	n.writer.wakeIfDue()
+	if n.refills.due {
+		n.refills.steer()
 	}
 }
 
@@ -62,11 +67,13 @@ func (n *Node) handle(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			n.append(m)
 		case raftpb.MsgStorageApply:
-			n.apply(m)
+			n.proposals.apply(m)
+		case raftpb.MsgApp:
+			n.standby.take(m)
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, m)
 		case raftpb.MsgSnap:
-			n.offerFile(m)
+			n.offers.make(m)
 		default:
 			n.send(m)
 		}
@@ -86,15 +93,15 @@ func (n *Node) handle(ready raft.Ready) {
 // messages that count towards a majority wait for the sync.
 func (n *Node) append(m *raftpb.Message) {
 	switch {
-	case n.transfer.swapping:
-		n.deferred = append(n.deferred, m)
+	case n.transfers.holdsAppends():
+		n.transfers.deferred = append(n.transfers.deferred, m)
 		return
 	case m.GetSnapshot() != nil:
-		n.beginSwap(m)
+		n.transfers.beginSwap(m)
 		return
 	}
 	n.writer.append(m.GetEntries(), hardState(m))
-	var promises []*raftpb.Message
+	promises := make([]*raftpb.Message, 0, 4) // on the stack
 	for _, response := range m.GetResponses() {
 		switch {
 		case response.GetType() == raftpb.MsgStorageAppendResp:
@@ -107,6 +114,9 @@ func (n *Node) append(m *raftpb.Message) {
 			promises = append(promises, response)
 		}
 	}
+	if len(promises) > 0 && len(m.GetEntries()) == 0 {
+		n.writer.hurry() // somebody has asked
+	}
 	n.writer.afterSync(promises)
 }
 
@@ -118,13 +128,15 @@ func hardState(m *raftpb.Message) *raftpb.HardState {
 	return &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 }
 
-// send delivers a message to its addressee, which may be this node.
-func (n *Node) send(m *raftpb.Message) {
+// send delivers a message to its addressee, which may be this node, and reports whether it left.
+func (n *Node) send(m *raftpb.Message) bool {
 	if m.GetTo() == n.id {
 		n.step(m)
-	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).worthPacking()) {
+	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, len(m.GetEntries()) > 0 && n.inboundLink(m.GetTo()).worthPacking()) {
 		n.raft.ReportUnreachable(m.GetTo())
+		return false
 	}
+	return true
 }
 
 // step hands raft a message. Raft refuses only replies from members that it
@@ -143,8 +155,8 @@ func (n *Node) receive(m *raftpb.Message) {
 	}
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
-		n.takeOffer(m)
-	case m.GetType() == raftpb.MsgApp && n.transfer.swapping:
+		n.transfers.takeOffer(m)
+	case m.GetType() == raftpb.MsgApp && n.transfers.holdsAppends():
 		// It would pile up behind a slow disk. The leader sends it again.
 	case n.onlyCommits(m):
 		n.needlessAck = true
@@ -153,16 +165,22 @@ func (n *Node) receive(m *raftpb.Message) {
 		n.needlessAck = false
 	case m.GetType() == raftpb.MsgVoteResp && m.GetReject():
 		n.step(m)
-		n.voteRefused(m.GetTerm())
+		n.elections.voteRefused(m.GetTerm())
+	case m.GetType() == raftpb.MsgPreVote:
+		n.step(m)
+		n.elections.outdo(m)
 	case m.GetType() == raftpb.MsgHeartbeat:
 		n.step(m)
 		if n.raft.BasicStatus().Lead == m.GetFrom() {
-			n.tickWithLeader()
+			n.clock.tickWithLeader()
 		}
 	default:
+		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+			n.standby.acknowledged(m.GetFrom(), m.GetIndex())
+		}
 		skipCommitted(m, n.raft.BasicStatus().GetCommit())
 		n.step(m)
-		n.refillsDue = n.refillsDue || n.refills[m.GetFrom()] != nil
+		n.refills.due = n.refills.due || n.refills.byID[m.GetFrom()] != nil
 	}
 }
 
@@ -189,7 +207,7 @@ func (n *Node) publishRoute() {
 	}
 	if now.Leading != before.Leading || now.Term != before.Term {
 		n.termStart = n.Store.LastIndex()
-		clear(n.offers)
+		clear(n.offers.byID)
 	}
 	if now.Leader != raft.None && now.Term != n.ledTerm {
 		n.ledTerm, n.silence.ledSince = now.Term, time.Now()

@@ -21,6 +21,14 @@ var (
 	errUnknown = rpctypes.ErrGRPCTimeout
 )
 
+// proposals pairs the leader's requests with the entries that commit. It is used inside drive, but for propose.
+type proposals struct {
+	node    *Node
+	byIndex map[uint64]proposal
+	// committedTerm is that of the last entry handed to the applier.
+	committedTerm uint64
+}
+
 // proposal is a request that waits for the entry at its index.
 type proposal struct {
 	term uint64
@@ -34,11 +42,19 @@ func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.R
 	for i, command := range commands {
 		entries[i] = &raftpb.Entry{Data: command}
 	}
-	return n.propose(ctx, entries, n.changes.admitWrites)
+	return n.proposals.propose(ctx, entries, func(status raft.BasicStatus) error {
+		for _, command := range commands {
+			if !command.ProposableIn(status.GetTerm()) { // its sender may have sent it again
+				return ErrNotLeader
+			}
+		}
+		return n.changes.admitWrites(status)
+	})
 }
 
 // propose lets vet refuse the entries, in the very state in which the leader would take them.
-func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
+func (ps *proposals) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
+	n := ps.node
 	var (
 		results  = make([]state.Result, len(entries))
 		finished = make(chan struct{})
@@ -59,7 +75,7 @@ func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(ra
 			return
 		}
 		for i := range entries {
-			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
+			ps.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
 				results[i] = r
 				if missing.Add(-1) == 0 {
 					close(finished)
@@ -80,38 +96,40 @@ func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(ra
 	return nil, errUnknown
 }
 
-func (n *Node) await(index uint64, p proposal) {
+func (ps *proposals) await(index uint64, p proposal) {
 	// An entry that was overwritten here may survive on a peer, and win yet.
-	if earlier, ok := n.proposals[index]; ok {
+	if earlier, ok := ps.byIndex[index]; ok {
 		earlier.done(state.Result{Err: errUnknown})
 	}
-	n.proposals[index] = p
+	ps.byIndex[index] = p
 }
 
 // apply hands committed entries to the applier, in runs that end at each change of
 // members. Raft holds no election until it hears that a change is applied, and a long
 // command after the change may be waiting for one (see barrier.go).
-func (n *Node) apply(m *raftpb.Message) {
+func (ps *proposals) apply(m *raftpb.Message) {
+	n := ps.node
 	n.changes.committed(m.GetEntries())
 	for rest := m.GetEntries(); len(rest) > 0; {
 		end := slices.IndexFunc(rest[:len(rest)-1], isChange) + 1
 		if end == 0 {
 			end = len(rest)
 		}
-		n.applyRun(rest[:end])
+		ps.applyRun(rest[:end])
 		rest = rest[end:]
 	}
 }
 
-func (n *Node) applyRun(run []*raftpb.Entry) {
+func (ps *proposals) applyRun(run []*raftpb.Entry) {
+	n := ps.node
 	entries := make([]apply.Entry, len(run))
 	for i, e := range run {
 		entries[i] = apply.FromLog(e)
-		p, ok := n.proposals[e.GetIndex()]
+		p, ok := ps.byIndex[e.GetIndex()]
 		if !ok {
 			continue
 		}
-		delete(n.proposals, e.GetIndex())
+		delete(ps.byIndex, e.GetIndex())
 		// Another leader's entry took the index, or raft blanked a second
 		// membership change: the proposal can never be applied.
 		if p.term != e.GetTerm() || len(e.GetData()) == 0 {
@@ -120,7 +138,7 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 			entries[i].Done = p.done
 		}
 	}
-	n.refuseProposalsBefore(entries[len(entries)-1].Term)
+	ps.refuseBefore(entries[len(entries)-1].Term)
 	last := entries[len(entries)-1].Index
 	n.storage.handed.Store(last)
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
@@ -138,16 +156,16 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 	})
 }
 
-// refuseProposalsBefore ends the proposals that an entry of this term has shut
+// refuseBefore ends the proposals that an entry of this term has shut
 // out by committing ahead of them: terms never fall along a log.
-func (n *Node) refuseProposalsBefore(term uint64) {
-	if term == n.committedTerm {
+func (ps *proposals) refuseBefore(term uint64) {
+	if term == ps.committedTerm {
 		return
 	}
-	n.committedTerm = term
-	for index, p := range n.proposals {
+	ps.committedTerm = term
+	for index, p := range ps.byIndex {
 		if p.term < term {
-			delete(n.proposals, index)
+			delete(ps.byIndex, index)
 			p.done(state.Result{Err: ErrNotLeader})
 		}
 	}
@@ -156,8 +174,8 @@ func (n *Node) refuseProposalsBefore(term uint64) {
 // abandonRequests gives up on all that waits for raft.
 func (n *Node) abandonRequests() {
 	n.polls.abandon()
-	for _, p := range n.proposals {
+	for _, p := range n.proposals.byIndex {
 		p.done(state.Result{Err: errUnknown})
 	}
-	clear(n.proposals)
+	clear(n.proposals.byIndex)
 }

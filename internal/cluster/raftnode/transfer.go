@@ -37,41 +37,48 @@ const (
 	helperPauses = 6
 )
 
+// offers is when the leader last told each follower that it needs a file. It is used inside drive.
+type offers struct {
+	node *Node
+	byID map[uint64]offer
+}
+
 // offer is the leader's note that it told a follower to fetch a file.
 type offer struct {
 	index uint64
 	at    time.Time
 }
 
-func (n *Node) offerFile(m *raftpb.Message) {
+func (o *offers) make(m *raftpb.Message) {
+	n := o.node
 	if n.links.sendMessage(m) {
-		n.offers[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
+		o.byID[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
 	} else {
 		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	}
 }
 
-func (n *Node) expireOffers() {
-	for to, o := range n.offers {
-		if time.Since(o.at) > offerLifetime {
-			delete(n.offers, to)
+func (o *offers) expire() {
+	n := o.node
+	for to, made := range o.byID {
+		if time.Since(made.at) > offerLifetime {
+			delete(o.byID, to)
 			n.raft.ReportSnapshot(to, raft.SnapshotFailure)
 		}
 	}
 }
 
-// transfer is the follower's side. At most one file is on its way at a time.
-type transfer struct {
-	// needs is the oldest index that a file may have, or zero if none is needed.
+// transfers is the follower's side. It is used inside drive, but for fetching.
+type transfers struct {
+	node  *Node
+	phase phase // see transfer_phase.go
+	// needs is the oldest index that the file may have.
 	needs uint64
-	// cancel is set while a file is being fetched.
+	// cancel ends the fetching.
 	cancel context.CancelFunc
-	// staged waits for raft's answer, and accepted for the writer.
-	staged, accepted *fetchedFile
-	// swapping is set from raft's acceptance until the file is published.
-	swapping bool
-	// replaying is set from then until the log has caught up with the peers'.
-	replaying bool
+	file   *fetchedFile
+	// deferred holds the appends that wait behind a swap.
+	deferred []*raftpb.Message
 }
 
 type fetchedFile struct {
@@ -83,26 +90,27 @@ type fetchedFile struct {
 	append *raftpb.Message
 }
 
-func (t *transfer) busy() bool { return t.cancel != nil || t.staged != nil || t.swapping }
-
-func (t *transfer) takeAccepted() *fetchedFile {
-	file := t.accepted
-	t.accepted = nil
-	return file
+// takeAccepted gives the writer a file to swap in, or nil.
+func (ts *transfers) takeAccepted() *fetchedFile {
+	if ts.phase != accepted {
+		return nil
+	}
+	ts.enter(swapping, ts.file)
+	return ts.file
 }
 
-func (t *transfer) discard() {
-	for _, file := range []*fetchedFile{t.staged, t.accepted} {
-		if file != nil {
-			file.Discard()
-		}
+// discard is for a node that has stopped. A file that the writer has taken is the store's.
+func (ts *transfers) discard() {
+	if ts.phase == staged || ts.phase == accepted {
+		ts.file.Discard()
 	}
 }
 
 // takeOffer handles the leader's MsgSnap, which raft itself never sees.
-func (n *Node) takeOffer(m *raftpb.Message) {
+func (ts *transfers) takeOffer(m *raftpb.Message) {
+	n := ts.node
 	status, oldest := n.raft.BasicStatus(), m.GetSnapshot().GetMetadata()
-	if m.GetTerm() < status.GetTerm() || n.transfer.swapping {
+	if m.GetTerm() < status.GetTerm() || ts.holdsAppends() {
 		return
 	}
 	term, err := n.Store.Log.Term(oldest.GetIndex())
@@ -115,35 +123,43 @@ func (n *Node) takeOffer(m *raftpb.Message) {
 		})
 		return
 	}
-	if n.transfer.busy() {
+	if ts.busy() {
 		return
 	}
 	// Raft only takes a file whose membership lists this node.
 	needs := max(oldest.GetIndex(), n.Store.Identity().Since)
 	ctx, cancel := context.WithCancel(n.ctx)
-	n.transfer.needs, n.transfer.cancel = needs, cancel
+	ts.enter(fetching, nil)
+	ts.needs, ts.cancel = needs, cancel
 	n.Logger.Info("behind the trimmed log: fetching a file", "have", status.GetCommit(), "need", needs)
-	n.announce()
+	n.reporter.announce()
 	n.tasks.Go(func() {
 		defer cancel()
-		file := n.fetch(ctx, needs)
-		running := n.drive(func() {
-			n.transfer.cancel, n.transfer.staged = nil, file
-			n.steerTransfer(n.raft.BasicStatus())
-		})
-		if !running && file != nil {
+		file := ts.fetch(ctx, needs)
+		if running := n.drive(func() { ts.endFetch(file) }); !running && file != nil {
 			file.Discard()
 		}
 	})
 }
 
+// endFetch takes the file, or nil if the fetch was cancelled.
+func (ts *transfers) endFetch(file *fetchedFile) {
+	if file == nil {
+		ts.enter(idle, nil)
+		return
+	}
+	ts.enter(staged, file)
+	ts.showFile(ts.node.raft.BasicStatus())
+}
+
 // fetch tries one donor after another. It returns nil only if ctx ends.
-func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
-	n.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
+func (ts *transfers) fetch(ctx context.Context, needs uint64) *fetchedFile {
+	n := ts.node
+	ts.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
 	start := rand.IntN(1 << 16)
 	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
-		if donor, ok := n.pickDonor(start, attempt); ok {
-			file, err := n.fetchFrom(ctx, donor, needs)
+		if donor, ok := ts.pickDonor(start, attempt); ok {
+			file, err := ts.fetchFrom(ctx, donor, needs)
 			if err == nil {
 				return file
 			}
@@ -162,7 +178,8 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 
 // awaitHelper pauses a few times for a follower to report. After a partition,
 // the leader's link may be back a few redials before the followers'.
-func (n *Node) awaitHelper(pause func() bool) {
+func (ts *transfers) awaitHelper(pause func() bool) {
+	n := ts.node
 	for pauses := 0; pauses < helperPauses && len(n.Health.Helpers()) == 0 && pause(); {
 		pauses++
 	}
@@ -171,7 +188,8 @@ func (n *Node) awaitHelper(pause func() bool) {
 // pickDonor goes through the followers that are fit, and then the
 // leader, whose disk and link every write depends on. Before them all comes
 // one that has sent part of a file, unless the trouble was at its end.
-func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
+func (ts *transfers) pickDonor(start, attempt int) (peer.Address, bool) {
+	n := ts.node
 	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
 		return donor, true
 	}
@@ -183,7 +201,8 @@ func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
 	return way.Upstream, way.Upstream.URL != ""
 }
 
-func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
+func (ts *transfers) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
+	n := ts.node
 	n.Health.SetDonor(donor.Member)
 	defer n.Health.SetDonor(raft.None)
 	ctx, stop := health.WatchDonor(ctx, n.Store.Receiver.Progress, func() bool { return n.Health.HasBetterThan(donor.Member) })
@@ -200,23 +219,24 @@ func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) 
 	return &fetchedFile{File: file, members: members, origin: n.peers.originOf(donor.Member)}, nil
 }
 
-// steerTransfer moves the transfer on, as far as raft's state allows.
-func (n *Node) steerTransfer(status raft.BasicStatus) {
-	t := &n.transfer
+// steer moves the transfer on, as far as raft's state allows.
+func (ts *transfers) steer(status raft.BasicStatus) {
+	n := ts.node
 	switch {
-	case t.cancel != nil && status.GetCommit() >= t.needs:
-		t.cancel() // a new leader had the entries after all
-	case t.staged != nil:
-		n.showFile(status)
-	case t.replaying && n.Store.LastIndex() >= n.Health.Newest():
-		t.replaying = false
+	case ts.phase == fetching && status.GetCommit() >= ts.needs:
+		ts.cancel() // a new leader had the entries after all
+	case ts.phase == staged:
+		ts.showFile(status)
+	case ts.phase == replaying && n.Store.LastIndex() >= n.Health.Newest():
+		ts.enter(idle, nil)
 		n.Logger.Info("caught up after the swap", "index", n.Store.LastIndex())
 	}
 }
 
 // showFile lets raft decide on the staged file.
-func (n *Node) showFile(status raft.BasicStatus) {
-	file, mark := n.transfer.staged, n.transfer.staged.Mark()
+func (ts *transfers) showFile(status raft.BasicStatus) {
+	n := ts.node
+	file, mark := ts.file, ts.file.Mark()
 	// The leader takes the acknowledgement on trust. One from a term older than
 	// the donor's might lack entries that the file has.
 	if status.Lead == raft.None || status.GetTerm() < file.DonorTerm {
@@ -231,23 +251,23 @@ func (n *Node) showFile(status raft.BasicStatus) {
 		})
 		n.settle()
 	}
-	if n.transfer.staged != nil {
+	if ts.phase == staged {
 		n.Logger.Info("the fetched file is no longer needed", "index", mark.Index)
-		n.transfer.staged = nil
+		ts.enter(idle, nil)
 		n.tasks.Go(func() { file.Discard() })
 	}
 }
 
 // beginSwap takes raft's order to store the staged file. Later appends wait.
-func (n *Node) beginSwap(m *raftpb.Message) {
-	t := &n.transfer
-	if index := m.GetSnapshot().GetMetadata().GetIndex(); t.staged == nil || t.staged.Mark().Index != index {
+func (ts *transfers) beginSwap(m *raftpb.Message) {
+	n := ts.node
+	if index := m.GetSnapshot().GetMetadata().GetIndex(); ts.phase != staged || ts.file.Mark().Index != index {
 		panic(fmt.Sprintf("raft accepted a snapshot at index %d that is not staged", index))
 	}
-	t.staged.append = m
-	t.accepted, t.staged, t.swapping = t.staged, nil, true
-	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
-	n.storage.handed.Store(t.accepted.Mark().Index)
+	ts.file.append = m
+	ts.enter(accepted, ts.file)
+	n.adoptMembers(ts.file.members, ts.file.Mark().Index)
+	n.storage.handed.Store(ts.file.Mark().Index)
 	n.abandonRequests()
 	// The new commit index must not reach the disk beside the old log, whose
 	// last entries may be ones that lost.
@@ -259,11 +279,12 @@ func (n *Node) beginSwap(m *raftpb.Message) {
 }
 
 // endSwap runs once the file is durable and published.
-func (n *Node) endSwap(file *fetchedFile) {
-	n.transfer = transfer{replaying: true}
+func (ts *transfers) endSwap(file *fetchedFile) {
+	n := ts.node
+	ts.enter(replaying, nil)
 	file.append.Snapshot = nil
-	waiting := append([]*raftpb.Message{file.append}, n.deferred...)
-	n.deferred = nil
+	waiting := append([]*raftpb.Message{file.append}, ts.deferred...)
+	ts.deferred = nil
 	for _, m := range waiting {
 		n.append(m)
 	}
@@ -271,11 +292,12 @@ func (n *Node) endSwap(file *fetchedFile) {
 
 // needsLogAfter returns the index after which peers should keep their logs
 // for this node, or zero.
-func (n *Node) needsLogAfter() uint64 {
-	switch t := &n.transfer; {
-	case t.busy():
-		return t.needs
-	case t.replaying:
+func (ts *transfers) needsLogAfter() uint64 {
+	n := ts.node
+	switch {
+	case ts.busy():
+		return ts.needs
+	case ts.phase == replaying:
 		return n.writer.synced.Load()
 	}
 	return 0

@@ -20,7 +20,7 @@ type greeting struct {
 	PeerURLs []string
 	// Refill marks a second link, which carries old entries for a while. Its end says nothing about the sender.
 	Refill bool `json:"Feed,omitempty"`
-	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
+	// Unpacks is always set, since the first release packs no entries for a peer without it.
 	Unpacks bool `json:",omitempty"`
 }
 
@@ -33,7 +33,7 @@ const (
 	verdictRolledBack verdict = "rolled back"
 	verdictReplaced   verdict = "replaced"
 	verdictRemoved    verdict = "removed"
-	verdictTwin       verdict = "twin"
+	verdictDuplicate  verdict = "twin"
 	// verdictFell is verdictRolledBack, unless the sender's log has grown since its greeting.
 	verdictFell verdict = "fell"
 )
@@ -47,7 +47,7 @@ func (v verdict) err(by uint64) error {
 		return ErrRemoved
 	case verdictReplaced:
 		return &store.Doubt{Reason: "another disk has taken this member's place"}
-	case verdictTwin:
+	case verdictDuplicate:
 		return &store.Doubt{Reason: fmt.Sprintf("peer %x hears from another process with this member's ID: one disk is a copy of the other", by)}
 	default:
 		return join.RolledBack(by)
@@ -65,12 +65,17 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 	return verdictRemoved
 }
 
-func (n *Node) greeting() greeting {
+// vetting exchanges greetings and verdicts.
+type vetting struct{ node *Node }
+
+func (v *vetting) greeting() greeting {
+	n := v.node
 	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
-func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
+func (v *vetting) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
+	n := v.node
 	conn, err := n.Network.Dial(ctx, to, peer.Raft)
 	if err != nil {
 		return nil, err
@@ -86,7 +91,9 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 		err = errors.New("the greeting was out of date")
 	}
 	if err == nil {
-		if err = answer.err(to.Member); err != nil {
+		if err = answer.err(to.Member); answer == verdictRemoved {
+			n.leave(err)
+		} else if err != nil {
 			n.stop(err)
 		}
 	}
@@ -100,7 +107,8 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 }
 
 // hearGreeting answers a greeting, and reports whether its sender is welcome.
-func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, bool) {
+func (v *vetting) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, bool) {
+	n := v.node
 	select {
 	case <-n.joined:
 	default:
@@ -116,15 +124,15 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 		n.stop(err)
 		return greeting{}, false
 	}
-	answer := n.listed(from, hello)
+	answer := v.listed(from, hello)
 	switch {
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):
 		answer = verdictRolledBack
 	case !hello.Refill && n.witness.Fell(from, hello.Testimony): // reports on the main link overtake a refill's greeting
 		answer = verdictFell
-	case n.inlets.hasTwin(ctx, from, hello):
-		answer = verdictTwin
+	case n.inboundLinks.hasDuplicate(ctx, from, hello):
+		answer = verdictDuplicate
 	}
 	err = peer.WriteJSON(conn, answer)
 	_ = conn.SetDeadline(time.Time{})
@@ -132,7 +140,8 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 }
 
 // listed checks a peer against the applied membership, if that is new enough to tell.
-func (n *Node) listed(id uint64, hello greeting) verdict {
+func (v *vetting) listed(id uint64, hello greeting) verdict {
+	n := v.node
 	known := n.peers.membership.Load()
 	if known == nil || known.index < hello.Since {
 		return verdictWelcome
@@ -140,8 +149,9 @@ func (n *Node) listed(id uint64, hello greeting) verdict {
 	return membership(known.members, id, hello.PeerURLs)
 }
 
-// awaitVetting opens the links, and returns once enough peers have welcomed them.
-func (n *Node) awaitVetting() error {
+// await opens the links, and returns once enough peers have welcomed them.
+func (v *vetting) await() error {
+	n := v.node
 	return n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
 		if known.Index != 0 {
 			n.peers.membership.Store(&roster{known.Members, known.Index})
@@ -151,7 +161,8 @@ func (n *Node) awaitVetting() error {
 }
 
 // saveEvidence hands the log what has been heard of the peers' disks.
-func (n *Node) saveEvidence() {
+func (v *vetting) saveEvidence() {
+	n := v.node
 	isMember := func(id uint64) bool {
 		_, listed := findMember(n.members, id)
 		return listed

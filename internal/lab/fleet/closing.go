@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/record"
 )
@@ -12,10 +13,17 @@ import (
 // progressInterval spaces the requests for progress from a watcher that is still owed events.
 const progressInterval = 500 * time.Millisecond
 
+// A closingCheck finds out, once the traffic has ended, whether a shard has lost leases or missed events.
+type closingCheck struct {
+	shard         *shard
+	lastBroadcast int64 // the revision of the last write to the shared key
+}
+
 // stop ends the traffic, waits for what is in flight, makes the closing
 // checks and hands the record over.
 func (s *shard) stop() *record.Record {
 	s.ending.Store(true)
+	check := closingCheck{shard: s}
 	s.do(func() {
 		s.sources, s.plan.Pace = nil, Pace{}
 		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
@@ -23,25 +31,26 @@ func (s *shard) stop() *record.Record {
 	s.await(func() int { return s.inFlight })
 
 	s.do(func() {
-		s.checkLeases()
-		s.findLastBroadcast()
+		check.checkLeases()
+		check.findLastBroadcast()
 	})
 	unanswered := s.await(func() int { return s.inFlight })
 	if unanswered == 0 {
-		s.awaitEvents()
+		check.awaitEvents()
 	}
 
 	finished := record.New()
 	s.do(func() {
 		s.record.Unchecked = unanswered > 0
-		s.judgeWatchers()
+		check.judgeWatchers()
 		finished, s.record = s.record, finished
 	})
 	return finished
 }
 
-// closingRead makes one of the reads that end a run.
-func (s *shard) closingRead(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
+// read makes one of the reads that end a run.
+func (c *closingCheck) read(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
+	s := c.shard
 	reply := &pb.RangeResponse{}
 	s.inFlight++
 	s.machines[0].insist(pb.KV_Range_FullMethodName, request, reply, func() {
@@ -51,11 +60,12 @@ func (s *shard) closingRead(request *pb.RangeRequest, then func(*pb.RangeRespons
 }
 
 // findLastBroadcast reads the revision at which the broadcast key last changed.
-func (s *shard) findLastBroadcast() {
+func (c *closingCheck) findLastBroadcast() {
+	s := c.shard
 	if s.Broadcast {
-		s.closingRead(&pb.RangeRequest{Key: broadcastKey}, func(reply *pb.RangeResponse) {
+		c.read(&pb.RangeRequest{Key: broadcastKey}, func(reply *pb.RangeResponse) {
 			if len(reply.Kvs) > 0 {
-				s.lastBroadcast = reply.Kvs[0].ModRevision
+				c.lastBroadcast = reply.Kvs[0].ModRevision
 			}
 		})
 	}
@@ -72,7 +82,8 @@ type debt struct {
 // skipped reports whether the store has gone past the write. If not, the event is merely late.
 func (d debt) skipped() bool { return d.told >= d.revision }
 
-func (s *shard) debts(yield func(debt) bool) {
+func (c *closingCheck) debts(yield func(debt) bool) {
+	s := c.shard
 	for _, m := range s.machines {
 		for slot := range s.Data.KeysPerMachine {
 			id := m.number*s.Data.KeysPerMachine + slot
@@ -81,7 +92,7 @@ func (s *shard) debts(yield func(debt) bool) {
 			}
 		}
 		for _, w := range m.keyWatches {
-			latest := s.lastBroadcast
+			latest := c.lastBroadcast
 			if w.key != broadcastID {
 				latest = s.key(w.key).latest.revision
 			}
@@ -94,10 +105,11 @@ func (s *shard) debts(yield func(debt) bool) {
 
 // awaitEvents waits for the late events. It asks their watchers for progress,
 // so that a store which thinks that it has delivered them says so.
-func (s *shard) awaitEvents() {
+func (c *closingCheck) awaitEvents() {
+	s := c.shard
 	asked := map[*watchStream]time.Time{}
 	s.await(func() (late int) {
-		for d := range s.debts {
+		for d := range c.debts {
 			if d.skipped() {
 				continue
 			}
@@ -111,8 +123,9 @@ func (s *shard) awaitEvents() {
 	})
 }
 
-func (s *shard) judgeWatchers() {
-	for d := range s.debts {
+func (c *closingCheck) judgeWatchers() {
+	s := c.shard
+	for d := range c.debts {
 		switch stream := d.machine.watches; {
 		case d.skipped():
 			s.record.WrongAnswer(fmt.Errorf("the watcher of %s was told that it had everything through revision %d, but skipped the write at %d", d.key, d.told, d.revision))
@@ -123,4 +136,15 @@ func (s *shard) judgeWatchers() {
 			s.record.LateEvents[stream.endpoint]++
 		}
 	}
+}
+
+// checkLeases counts the leased keys, to find a lease that ended after its
+// last keep-alive.
+func (c *closingCheck) checkLeases() {
+	s := c.shard
+	prefix := s.alivePrefix()
+	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), CountOnly: true}
+	c.read(request, func(reply *pb.RangeResponse) {
+		s.record.LeasesLost = max(s.record.LeasesLost, len(s.machines)-int(reply.Count))
+	})
 }

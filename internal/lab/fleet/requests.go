@@ -147,7 +147,9 @@ func (s *shard) write(key []byte, id int, due time.Time, acknowledged func(write
 	}
 	reply, newest := &pb.PutResponse{}, s.newest
 	l.Call(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key, Value: stamp.Value()}, reply, func(err error) {
-		s.finish(record.Write, due, err)
+		if s.finish(record.Write, due, err); err != nil {
+			s.record.FailedWrites[l.endpoint]++
+		}
 		if revision := reply.Header.GetRevision(); err == nil && s.right(s.checkFresh("write", newest+1, revision)) {
 			acknowledged(write{revision, stamp.Serial})
 		}

@@ -16,17 +16,24 @@ import (
 // scanTimeout is long, because a scan may take as long as its size needs.
 const scanTimeout = time.Minute
 
+// A scanner sends a shard's large range reads, and checks their replies.
+type scanner struct {
+	shard *shard
+	scans int // so far
+}
+
 // sendScan reads the keys of many machines in one linearizable request. The
 // reply runs to many megabytes, so it is fetched and checked away from the loop.
-func (s *shard) sendScan(due time.Time) {
+func (sc *scanner) sendScan(due time.Time) {
+	s := sc.shard
 	machines := s.machinesWith(s.plan.ScanKeys)
 	first, newest := s.random.IntN(s.Data.Machines-machines+1), s.newest
-	endpoints := s.scanOrder()
+	endpoints := sc.scanOrder()
 	s.inFlight++
 	s.workers.Go(func() {
-		reply, err := s.scan(endpoints[0], first, machines)
+		reply, err := sc.scan(endpoints[0], first, machines)
 		for i := 1; i < len(endpoints) && status.Code(err) == codes.Unavailable; i++ {
-			reply, err = s.scan(endpoints[i], first, machines)
+			reply, err = sc.scan(endpoints[i], first, machines)
 		}
 		ended := time.Now()
 		var problem error
@@ -37,7 +44,7 @@ func (s *shard) sendScan(due time.Time) {
 			s.inFlight--
 			s.record.Observe(record.Scan, due, ended, err)
 			if err == nil && s.right(problem) && s.right(s.checkFresh("scan", newest, reply.Header.GetRevision())) {
-				s.right(s.checkOneRevision(first*s.Data.KeysPerMachine, reply))
+				s.right(sc.checkOneRevision(first*s.Data.KeysPerMachine, reply))
 			}
 		})
 	})
@@ -50,17 +57,19 @@ func (s *shard) machinesWith(keys int) int {
 
 // scanOrder lists the endpoints to try. Scans take them in turn, and leave out
 // the avoided one if there is another.
-func (s *shard) scanOrder() []string {
+func (sc *scanner) scanOrder() []string {
+	s := sc.shard
 	all := s.Target.Endpoints
-	turn := (s.index + s.scans*s.count) % len(all)
-	s.scans++
+	turn := (s.index + sc.scans*s.count) % len(all)
+	sc.scans++
 	return slices.DeleteFunc(slices.Concat(all[turn:], all[:turn]), func(endpoint string) bool {
 		return endpoint == s.avoided && len(all) > 1
 	})
 }
 
 // scan makes a stock connection for the occasion, as a reporting job would.
-func (s *shard) scan(endpoint string, first, machines int) (*pb.RangeResponse, error) {
+func (sc *scanner) scan(endpoint string, first, machines int) (*pb.RangeResponse, error) {
+	s := sc.shard
 	ctx, cancel := context.WithTimeout(s.ctx, scanTimeout)
 	defer cancel()
 	stock, err := s.Target.Only(endpoint).Client()
@@ -75,7 +84,8 @@ func (s *shard) scan(endpoint string, first, machines int) (*pb.RangeResponse, e
 
 // checkOneRevision makes sure that none of this shard's keys in a scan is
 // older than the scan's revision. checkSpan has seen that none is newer.
-func (s *shard) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
+func (sc *scanner) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
+	s := sc.shard
 	for i, kv := range reply.Kvs {
 		if id := firstID + i; s.machine(id/s.Data.KeysPerMachine) != nil {
 			if err := s.key(id).checkRead(write{}, kv, reply.Header.GetRevision()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -32,7 +33,7 @@ type generation struct {
 	flushesBegun, flushesDone uint64
 	swept                     int64 // the floor that compaction has finished
 	queuedDefrag              *defragmentation
-	loan                      *loan // asked for by the applier, and not yet begun
+	handoff                   *handoff // asked for by the applier, and not yet begun
 
 	// The flusher's own.
 	base         *base // the file's last commit
@@ -90,8 +91,8 @@ func (g *generation) run() {
 	last := g.base
 	last.release()
 	if h.view.Load().generation != g {
-		h.retire(g.file, last.mark.Index, last.usage.File)
-	} else if err := h.closeFile(g.file); err != nil {
+		g.retire(last.mark.Index, last.usage.File)
+	} else if err := h.dir.closeFile(g.file); err != nil {
 		h.opts.Logger.Warn("could not close the state file", "error", err)
 	}
 }
@@ -100,6 +101,7 @@ func (g *generation) run() {
 func (g *generation) work(flush bool) (err error) {
 	g.steps.Begin()
 	defer g.steps.End()
+	defer cores.Borrow()()
 	flushed := 0
 	if flush {
 		if flushed, err = g.flush(); err != nil {

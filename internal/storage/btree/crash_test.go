@@ -183,3 +183,40 @@ func TestLaterFormatIsNotDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A file system such as NFS accepts a write that does not fit, drops it, and refuses a later one.
+func TestCleanerTrustsNoWriteBeforeARefusedOne(t *testing.T) {
+	o := newOverwriter(t, 60)
+	for i, id := range o.ids {
+		if i%2 == 0 {
+			o.records[id] = nil
+		}
+	}
+	o.commit()
+	var accepted []diskChange
+	refusals := 0
+	o.device.before = func(step vfs.Step, c diskChange) error {
+		if step == stepCommit {
+			accepted = nil
+		} else if step == stepClean && len(accepted) < 12 { // which is more than one step writes
+			accepted = append(accepted, c)
+		} else if step == stepClean {
+			for _, dropped := range accepted {
+				clear(o.device.data[dropped.offset:][:len(dropped.data)])
+			}
+			refusals++
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	for more := true; more && refusals < 3; {
+		step, err := o.file.Clean()
+		if more = step.More || err != nil; step.Commit || err != nil {
+			o.commit()
+		}
+	}
+	o.check()
+	if u := o.last.Usage(); refusals == 0 || u.Garbage > u.Live/4 {
+		t.Fatalf("after %d refusals: %+v", refusals, u)
+	}
+}

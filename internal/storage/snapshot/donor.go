@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
@@ -38,10 +39,10 @@ type DonorOptions struct {
 
 // A Donor sends this replica's file to others.
 type Donor struct {
-	opts     DonorOptions
-	patience patience
-	slots    chan struct{}
-	loans    loans
+	opts         DonorOptions
+	patience     patience
+	slots        chan struct{}
+	reservations reservations
 
 	sentBytes prometheus.Counter
 	sends     *prometheus.CounterVec
@@ -50,7 +51,7 @@ type Donor struct {
 // NewDonor returns a Donor.
 func NewDonor(opts DonorOptions) *Donor {
 	d := &Donor{opts: opts, patience: defaultPatience, slots: make(chan struct{}, maxSends)}
-	d.loans.byTicket = map[uint64]*loan{}
+	d.reservations.byTicket = map[uint64]*reservation{}
 	declare := metric.In(opts.Metrics)
 	d.sentBytes = declare.Counter("swapline_snapshot_sent_bytes_total", "Snapshot bytes put on the wire.")
 	d.sends = declare.Counters("swapline_snapshot_sends_total", "Requests for this replica's file that have ended.", "result")
@@ -76,7 +77,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 	if s.asked, err = decodeRequest(first); err != nil {
 		return s.refuse(err)
 	}
-	if !d.loans.interrupt(s.asked.Resume.Ticket, d.patience.beat()) {
+	if !d.reservations.interrupt(s.asked.Resume.Ticket, d.patience.beat()) {
 		return s.refuse(errors.New("the donor is still waiting for its disk"))
 	}
 	select {
@@ -85,6 +86,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 	default:
 		return errors.Join(ErrBusy, s.write(frame{kind: busyFrame}))
 	}
+	defer memory.Surge()()
 	return s.answer(ctx)
 }
 
@@ -116,6 +118,7 @@ type sender struct {
 	conn     net.Conn
 	asked    request
 	finished chan struct{}
+	packer   packer
 
 	mu     sync.Mutex
 	broken error
@@ -128,16 +131,16 @@ func (s *sender) answer(ctx context.Context) error {
 		return s.refuse(err)
 	}
 	heard := make(chan error, 1)
-	go func() { heard <- s.listen() }()
+	go func() { heard <- s.listen(l.image) }()
 	if err = s.send(ctx, l, from); err != nil {
 		err = s.refuse(err)
 	}
 	broken := <-heard
 	if broken == nil {
-		s.loans.end(l)
+		s.reservations.end(l)
 		return err
 	}
-	s.loans.park(l, s.patience.keepAfter(time.Since(l.began)))
+	s.reservations.park(l, s.patience.keepAfter(time.Since(l.began)))
 	if err != nil && errors.Is(broken, ErrStalled) {
 		return broken // which is why the connection was closed under the send
 	}
@@ -145,13 +148,13 @@ func (s *sender) answer(ctx context.Context) error {
 }
 
 // borrow returns the image to send, and the offset to start from.
-func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
+func (s *sender) borrow(ctx context.Context) (l *reservation, from int64, err error) {
 	least := s.asked.MinIndex
-	if l = s.loans.resume(s.asked.Resume.Ticket, s); l != nil {
-		if l.image.Mark().Index >= least {
-			return l, s.asked.Resume.Offset, nil
+	if l = s.reservations.resume(s.asked.Resume.Ticket, s); l != nil {
+		if from = s.asked.Resume.Offset; l.image.Mark().Index >= least && l.image.Has(from) {
+			return l, from, nil
 		}
-		s.loans.end(l)
+		s.reservations.end(l)
 	}
 	ctx, stop := s.reassure(ctx)
 	defer stop()
@@ -166,10 +169,10 @@ func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
 		image.Release()
 		return nil, 0, fmt.Errorf("the donor's file is at index %d, before %d", index, least)
 	}
-	return s.loans.open(image, s), 0, nil
+	return s.reservations.open(image, s), 0, nil
 }
 
-func (s *sender) send(ctx context.Context, l *loan, from int64) error {
+func (s *sender) send(ctx context.Context, l *reservation, from int64) error {
 	offered := offer{
 		Mark: l.image.Mark(), DonorTerm: s.opts.Term(), Size: l.image.Size(),
 		Resume: resumption{Able: true, Ticket: l.ticket, Offset: from},
@@ -179,18 +182,30 @@ func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 	}
 	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
 	read := func(ctx context.Context, pass func(frame) error) error {
-		return l.image.Pieces(ctx, from, func(offset int64, piece []byte) error {
-			return pass(frame{kind: rawFrame, offset: offset, body: piece})
-		})
+		as := func(k kind) backend.PieceFunc {
+			return func(offset int64, body []byte) error { return pass(frame{k, offset, body}) }
+		}
+		return l.image.Difference(ctx, from, s.asked.Resume.Held, as(rawFrame), as(outlineFrame))
 	}
-	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {
+	var idle time.Duration
+	write := func(f frame, starved time.Duration) error {
+		began := time.Now()
+		err := s.write(f)
+		if idle += starved; f.kind == outlineFrame {
+			s.packer.pause()
+		} else {
+			s.packer.note(starved, time.Since(began), time.Now())
+		}
+		return err
+	}
+	if err := (relay{source: read, convert: s.packer.pack, sink: write}).run(ctx); err != nil {
 		return err
 	}
 	if err := s.write(frame{kind: endFrame}); err != nil {
 		return err
 	}
 	s.opts.Logger.Info("swap: send", "index", offered.Mark.Index, "bytes", offered.Size,
-		"duration", time.Since(l.began), "wire_bytes", s.bytes)
+		"duration", time.Since(l.began), "wire_bytes", s.bytes, "link_idle", idle)
 	return nil
 }
 
@@ -211,15 +226,18 @@ func (s *sender) reassure(ctx context.Context) (_ context.Context, stop func()) 
 
 // listen hears the receiver, until that is silent or gone, and closes
 // the connection. It returns nil if the receiver said that it wants no more.
-func (s *sender) listen() error {
+func (s *sender) listen(image *backend.Checkpoint) error {
 	defer s.conn.Close()
 	for {
 		if err := s.conn.SetReadDeadline(time.Now().Add(s.patience.send)); err != nil {
 			return err
 		}
-		if f, err := readFrame(s.conn, nil); err != nil || f.kind != waitFrame {
+		f, err := readFrame(s.conn, nil)
+		if err != nil || f.kind != waitFrame && f.kind != hungryFrame {
 			return stalledIfLate(err)
 		}
+		image.ReleaseBefore(f.offset)
+		s.packer.hungry.Store(f.kind == hungryFrame)
 		_ = s.conn.SetWriteDeadline(time.Now().Add(s.patience.send)) // the write in progress is getting through
 	}
 }

@@ -1,0 +1,43 @@
+package follow
+
+// The log should enter each zone once, or not at all if the zone has a follower. A read
+// replica that is fed from outside its zone is an inlet, and keeps looking for an upstream
+// inside. Inlets are ordered, and one moves only under an earlier one, so that two
+// never move under each other, and the first is left.
+
+import "cmp"
+
+// An Inlet is the replica through which the log enters a zone: a voter, or a read replica that is fed from outside.
+type Inlet struct {
+	Depth int
+	ID    uint64
+}
+
+func (i Inlet) before(other Inlet) bool {
+	return cmp.Or(cmp.Compare(i.Depth, other.Depth), cmp.Compare(i.ID, other.ID)) < 0
+}
+
+// suits reports whether an upstream is in the zone that a request insists on, if it does.
+func (r request) suits(upstream beat) bool {
+	return r.Within == "" || r.Within == upstream.Zone && (r.Before == Inlet{} || upstream.Inlet.before(r.Before))
+}
+
+// foreign reports whether this replica has a zone, and the upstream is not in it.
+func (f *Follower) foreign(upstream beat) bool { return f.Zone != "" && upstream.Zone != f.Zone }
+
+// inletUnder returns the inlet that this replica has under an upstream.
+func (f *Follower) inletUnder(upstream beat, self uint64) Inlet {
+	if f.Zone == "" {
+		return Inlet{}
+	} else if f.foreign(upstream) {
+		return Inlet{len(upstream.Path) + 1, self}
+	}
+	return upstream.Inlet
+}
+
+// homeward returns a search of this replica's own zone.
+func (f *Follower) homeward() *search {
+	s := f.newSearch()
+	s.request.Within, s.request.Before = f.Zone, f.Position().Inlet
+	return s
+}

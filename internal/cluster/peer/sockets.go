@@ -1,0 +1,30 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// Sockets is the network under the protocol. The simulator has one of its own.
+type Sockets interface {
+	Listen(address string) (net.Listener, error)
+	// Dial gives up after the timeout, or when ctx ends.
+	Dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error)
+	// Lookup finds a host name's addresses.
+	Lookup(ctx context.Context, host string) ([]netip.Addr, error)
+}
+
+// tcp is the operating system's Sockets.
+type tcp struct{}
+
+func (tcp) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+func (tcp) Dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
+	return (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+}
+
+func (tcp) Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+}

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/backup"
+	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A new base is due when the changes since the last are as large as the store, and at least
+	// leastChangesBytes, which bounds a restore's time. It is also due basesPerRetention times
+	// in each retention, since the archive is pruned a base at a time.
+	leastChangesBytes = 256 << 20
+	basesPerRetention = 4
+	// The directory is looked through every reviewInterval, and sooner after a failure.
+	reviewInterval = time.Minute
+	failurePause   = 5 * time.Second
+	// changesPatience is how long a finished base waits for the changes before it.
+	changesPatience = 5 * closeInterval
+	// spareBytes are left free beside a base, for the changes.
+	spareBytes = 2 * fullBytes
+)
+
+// A baseKeeper writes bases, and prunes the archive.
+type baseKeeper struct {
+	*Archiver
+	// counted is set once recordedBytes includes the files from before the start.
+	counted bool
+}
+
+func (k *baseKeeper) run(ctx context.Context) {
+	interval := min(reviewInterval, k.Retention/basesPerRetention)
+	due := time.After(interval)
+	for retry := failurePause; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.restarted:
+		case <-due:
+		}
+		pause := interval
+		if err := k.review(ctx); err != nil && ctx.Err() == nil {
+			k.Logger.Error("cannot give the archive a new base or prune it, and will try again", "dir", k.Dir, "error", err)
+			pause, retry = retry, min(2*retry, reviewInterval)
+		} else {
+			retry = failurePause
+		}
+		due = time.After(pause)
+	}
+}
+
+// review goes by what is in the directory, so it also mends an archive from which a file was taken.
+func (k *baseKeeper) review(ctx context.Context) error {
+	restarts := k.restarts.Load()
+	files, err := list(k.Dir)
+	if err != nil {
+		return err
+	}
+	pruned := k.prune(files) // first, as a base or the recorder may need the room
+	if restarts == 0 {       // the recorder has yet to show where it goes on
+		return pruned
+	}
+	newest, whole := files.cover(files.newest())
+	whole = whole && newest[0].cluster == k.Store.Identity().Cluster
+	if !whole {
+		k.strand()
+	}
+	if !whole || k.doubted || k.stale(newest) {
+		if err := k.writeBase(ctx, files); err != nil {
+			return errors.Join(pruned, err)
+		}
+	}
+	if k.restarts.Load() == restarts {
+		k.stranded.Store(notStranded)
+	}
+	return pruned
+}
+
+func (k *baseKeeper) stale(newest chain) bool {
+	if !k.counted {
+		k.counted = true
+		for _, f := range newest[1:] {
+			size, _ := sizeOf(filepath.Join(k.Dir, f.name())) // only a hint
+			k.recordedBytes.Add(size)
+		}
+	}
+	_, inUse := k.Store.Backend.Size()
+	base := newest[0].end
+	return k.recordedBytes.Load() >= max(inUse, leastChangesBytes) || time.Since(base.Time) >= k.Retention/basesPerRetention
+}
+
+func (k *baseKeeper) writeBase(ctx context.Context, files catalog) error {
+	// A replica that has restarted may be behind its archive, and an older base would not reach the changes after a gap.
+	if err := k.Store.Applier.Await(ctx, k.saved.Load()); err != nil {
+		return err
+	}
+	if !k.Ready() {
+		return errors.New("the replica's file is in doubt")
+	}
+	covered := k.recordedBytes.Load()
+	checkpoint, err := k.Store.Backend.Checkpoint(ctx)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Release()
+	mark := checkpoint.Mark()
+	base := file{kind: kindBase, cluster: k.Store.Identity().Cluster, owner: k.owner, end: Point{now(), mark.Index, mark.Revision}}
+	base.era = files.eraOf(base.owner, base.cluster)
+	d, err := k.newDraft(kindBase)
+	if err != nil {
+		return err
+	}
+	defer d.discard()
+	if need, free := backup.Size(checkpoint)+spareBytes, vfs.Free(k.Dir); free < need {
+		return fmt.Errorf("a base needs %d bytes, and %d are free", need, free)
+	}
+	if err := backup.Write(untilDone{ctx, d}, checkpoint); err != nil {
+		return err
+	}
+	// A base that is ahead of the closed changes would look as if a gap came before it.
+	for giveUp := time.Now().Add(changesPatience); k.saved.Load() < mark.Index && time.Now().Before(giveUp); {
+		if !wait.Sleep(ctx, pointInterval) {
+			return ctx.Err()
+		}
+	}
+	if err := d.finish(base); err != nil {
+		return err
+	}
+	k.doubted, k.counted = false, true
+	k.recordedBytes.Add(-covered)
+	k.Logger.Info("wrote a base to the archive", "file", base.name(), "bytes", d.size, "took", time.Since(base.end.Time))
+	return nil
+}
+
+// untilDone is a writer that fails once its context has ended.
+type untilDone struct {
+	ctx context.Context
+	io.Writer
+}
+
+func (w untilDone) Write(p []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(p)
+}
+
+// prune needs no sync: a file that comes back is deleted again.
+func (k *baseKeeper) prune(files catalog) error {
+	own := files.without(func(f file) bool { return f.owner != k.owner })
+	for _, f := range own.expired(time.Now().Add(-k.Retention)) {
+		if err := removeRegular(filepath.Join(k.Dir, f.name())); err != nil {
+			return err
+		}
+	}
+	return nil
+}

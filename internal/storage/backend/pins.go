@@ -1,0 +1,115 @@
+package backend
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+const (
+	// pinsPeriod is how often Pins are looked over.
+	pinsPeriod = time.Second
+	// lentIdleTime is how long a lent pin is kept for one who asks for no more, and may have died.
+	lentIdleTime = 2 * time.Minute
+)
+
+// Pins holds the view of each long read between its pieces, so that neither compaction nor a swap takes
+// its revision away. A read that loses its pin goes on if the revision is still there. The zero value is empty.
+type Pins struct {
+	mu     sync.Mutex
+	held   map[uint64]*pin // by the read's ID
+	timer  *time.Timer     // runs while there are any
+	closed bool
+}
+
+type pin struct {
+	view     *View
+	revision int64
+	lent     bool
+	used     time.Time
+}
+
+// View returns a read's view, which the caller must release, or nil.
+func (p *Pins) View(id uint64) *View {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	held := p.held[id]
+	if held == nil {
+		return nil
+	}
+	held.used = time.Now()
+	held.view.Retain()
+	return held.view
+}
+
+// Keep retains a view for a read that has none, and that needs history from a revision on.
+// If it is lent, it is let go once nobody has asked for it for a while.
+func (p *Pins) Keep(id uint64, view *View, revision int64, lent bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed || p.held[id] != nil {
+		return
+	}
+	if p.timer == nil {
+		p.held, p.timer = map[uint64]*pin{}, time.AfterFunc(pinsPeriod, p.tend)
+	}
+	view.Retain()
+	p.held[id] = &pin{view, revision, lent, time.Now()}
+}
+
+// Drop lets go of a read's view, if it has one.
+func (p *Pins) Drop(id uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if held := p.held[id]; held != nil {
+		held.view.Release()
+		delete(p.held, id)
+	}
+}
+
+// Close lets go of every view, and keeps no more.
+func (p *Pins) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, held := range p.held {
+		held.view.Release()
+	}
+	p.held, p.closed = nil, true
+}
+
+func (p *Pins) tend() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.held, func(_ uint64, held *pin) bool {
+		if held.useful() {
+			held.shedOverlays()
+			return false
+		}
+		held.view.Release()
+		return true
+	})
+	if len(p.held) > 0 {
+		p.timer.Reset(pinsPeriod)
+	} else {
+		p.timer = nil
+	}
+}
+
+func (p *pin) useful() bool {
+	select {
+	case <-p.view.Expired():
+		return false
+	default:
+		return !p.lent || time.Since(p.used) < lentIdleTime
+	}
+}
+
+// shedOverlays moves to a later commit of the file that still has the revision. That holds next to no memory.
+func (p *pin) shedOverlays() {
+	if spare := p.view.Flushed(); spare != nil {
+		if spare.Mark().Floor <= p.revision {
+			p.view, spare = spare, p.view
+		}
+		spare.Release()
+	}
+}

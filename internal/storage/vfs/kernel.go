@@ -1,0 +1,173 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// kernel is the operating system's FileSystem.
+type kernel struct{}
+
+func (kernel) Create(step Step, path string) (Handle, error) {
+	var f *os.File
+	err := allocate(step, func() (err error) {
+		f, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newKernelFile(f), nil
+}
+
+func (kernel) Open(path string, writable bool) (Handle, error) {
+	flag := os.O_RDONLY
+	if writable {
+		flag = os.O_RDWR
+	}
+	f, err := os.OpenFile(path, flag, 0)
+	if err != nil {
+		return nil, err
+	}
+	return newKernelFile(f), nil
+}
+
+func (kernel) Rename(step Step, from, to string) error {
+	return change(step, func() error { return os.Rename(from, to) })
+}
+
+func (kernel) Remove(step Step, path string) error {
+	return change(step, func() error { return os.Remove(path) })
+}
+
+func (kernel) RemoveAll(step Step, path string) error {
+	return change(step, func() error { return os.RemoveAll(path) })
+}
+
+func (kernel) Mkdir(step Step, dir string) error {
+	return allocate(step, func() error { return os.Mkdir(dir, dirMode) })
+}
+
+func (kernel) SyncDir(step Step, dir string) error {
+	return syncDir(step, dir, func() error {
+		d, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		return errors.Join(d.Sync(), d.Close())
+	})
+}
+
+func (kernel) ReadDir(dir string) ([]fs.DirEntry, error) { return os.ReadDir(dir) }
+
+func (kernel) Type(path string, follow bool) (fs.FileMode, error) {
+	stat := os.Lstat
+	if follow {
+		stat = os.Stat
+	}
+	info, err := stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return info.Mode().Type(), nil
+}
+
+func (kernel) Writable(dir string) bool { return unix.Access(dir, unix.R_OK|unix.W_OK) == nil }
+
+func (kernel) Lock(dir string) (io.Closer, error) {
+	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), f.Close())
+	}
+	return f, nil
+}
+
+// kernelFile is the operating system's Handle.
+type kernelFile struct {
+	f  *os.File
+	fd uintptr
+	// diskless is set if the file system keeps its files in memory.
+	diskless bool
+}
+
+func newKernelFile(f *os.File) *kernelFile { return &kernelFile{f, f.Fd(), diskless(f.Fd())} }
+
+func (f *kernelFile) ReadAt(p []byte, off int64) (int, error) { return f.f.ReadAt(p, off) }
+
+func (f *kernelFile) WriteAt(step Step, p []byte, off int64) error {
+	return write(step, f.f, off, len(p), func() error {
+		_, err := f.f.WriteAt(p, off)
+		return err
+	})
+}
+
+func (f *kernelFile) Truncate(step Step, size int64) error {
+	return truncate(step, f.f, size, func() error { return f.f.Truncate(size) })
+}
+
+func (f *kernelFile) Sync(step Step) error {
+	return syncFile(step, f.f, func() error {
+		if err := unix.Fdatasync(int(f.fd)); err != nil {
+			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+		}
+		return nil
+	})
+}
+
+func (f *kernelFile) Size() (int64, error) {
+	info, err := f.f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *kernelFile) Named() (bool, error) {
+	names, err := f.links()
+	return names > 0, err
+}
+
+func (f *kernelFile) Shared() (bool, error) {
+	names, err := countNames(f.f, f.links)
+	return names > 1, err
+}
+
+func (f *kernelFile) links() (int, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(f.fd), &stat)
+	return int(stat.Nlink), err
+}
+
+func (f *kernelFile) Fd() uintptr  { return f.fd }
+func (f *kernelFile) Name() string { return f.f.Name() }
+func (f *kernelFile) Close() error { return f.f.Close() }
+
+func (f *kernelFile) Identity() (Identity, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	if unsupported(err) {
+		var plain unix.Stat_t
+		err = unix.Fstat(int(f.Fd()), &plain)
+		stat = unix.Statx_t{Ino: plain.Ino}
+	}
+	if err != nil {
+		return Identity{}, &os.PathError{Op: "statx", Path: f.Name(), Err: err}
+	}
+	id := Identity{Inode: stat.Ino}
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		id.Birth = stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+	}
+	return id, nil
+}
