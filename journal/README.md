@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, and what failed. Figures here are from when
-an entry was written. The current ones are in [docs/performance.md](../docs/performance.md). Every review that they mention was made by a model.
+an entry was written. The current ones are in [docs/performance.md](../docs/performance.md).
 
 ## Start here
 
@@ -16,12 +16,9 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 |---|---|
 | [swap-backend](swap-backend.md) | One view and one writer a file, so that the three classic failures cannot arise |
 | [extents](extents.md) | Replacing bbolt with a tree that writes each megabyte once. The entries on deferring, sparing and pacing describe the engine that it replaced |
-| [lookups](lookups.md) | What reading one key from the file costs, and what a mapping would save |
 | [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
 | [transfer](transfer.md) | Compression, skipping free pages, and pacing |
 | [resuming-transfers](resuming-transfers.md) | Limits that ended slow transfers, and going on after a broken link |
-| [sending-the-difference](sending-the-difference.md) | Building the donor's file from the old one and outlines; why not reflinks |
-| [what-limits-a-transfer](what-limits-a-transfer.md) | The serial stage, compressing only when there is time, the swap's memory, and releasing extents on the way |
 | [large-file-swap](large-file-swap.md) | Why the swap failed with a large file: compaction, not the transfer |
 | [deferring-scattered-changes](deferring-scattered-changes.md) | Writing a third of the index's pages, and the flush period |
 | [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file |
@@ -37,7 +34,6 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | Entry | About |
 |---|---|
 | [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage |
-| [reusing-the-log](reusing-the-log.md) | Stamps that make an old segment blank, and summaries that let a start skip it |
 | [applying-before-the-sync](applying-before-the-sync.md) | Keeping one slow disk from stalling its replica's reads |
 | [read-rounds](read-rounds.md) | Four ways to find a read index, and why a one-round-trip poll won |
 | [catching-up-from-the-log](catching-up-from-the-log.md) | Refilling a follower with old entries without holding up anybody else |
@@ -50,9 +46,6 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [audit-witnesses](audit-witnesses.md) | Why a copy and its donor are one vote, and mixed builds only report |
 | [bounded-entries](bounded-entries.md) | Committed entries that would kill every replica, and where each is stopped |
-| [cost-of-a-batch](cost-of-a-batch.md) | Followers that stand by, an asynchronous sync that was taken out again, and where a write's microseconds go |
-| [fate-of-a-write](fate-of-a-write.md) | Learning what became of a write whose leader failed, without ever applying one twice |
-| [huge-revisions](huge-revisions.md) | Streaming and lending a revision that does not fit in memory |
 | [long-commands](long-commands.md) | Deleting millions of keys in bounded memory, while reads go on |
 | [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount |
 | [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip |
@@ -75,44 +68,28 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
 | [waits-follow-the-load](waits-follow-the-load.md) | When reads wait for company, answering on the poller, and where a read's CPU goes |
 | [one-admission-table](one-admission-table.md) | Classes and ages in place of laps and lines, the suite of overloads, and what refusing reads costs |
-| [the-line](the-line.md) | How the poller knows each socket's age, when it refuses, and where one core still misses 500 ms |
-| [crowd-on-many-cores](crowd-on-many-cores.md) | Whose wait a crowd's longest read is, and the pauses that changing the number of processors caused |
-| [lowered-threads](lowered-threads.md) | Bulk work at nice 10, against slots at the usual priority |
-| [listing-again](listing-again.md) | When every watcher lists again: buffers that are borrowed late, and turns on a lagging replica |
 | [one-budget](one-budget.md) | One fair memory budget, and lists that are never whole in memory |
 | [reads-first](reads-first.md) | Why reads waited in Go's run queue on a short processor, and how other work gives way |
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator |
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
-| [second-figures](second-figures.md) | Where the manual's figures come from, and what the ceiling on memory costs reads |
-| [few-processors](few-processors.md) | What idle processors cost, lending them to bulk work, and latency against CPU |
-| [rounds-to-completion](rounds-to-completion.md) | A read round with no goroutine or timer, and what is left of a request's CPU |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
-| [lease-hold](lease-hold.md) | Stopping the lease clock, and telling an outage from machines that die |
-| [archive](archive.md) | Continuous backup: closed files with no index, entries from other logs, and what power cuts found |
-| [balance](balance.md) | Evening out watches with nobody in charge, and one way into each zone |
-| [quotas](quotas.md) | Exact limits by prefix, with no stored counters |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |
 | [peers-and-clients](peers-and-clients.md) | Keeping a client's certificate, and other local users, off the peer port |
 | [auth-tokens](auth-tokens.md) | Tokens as replicated sessions, their clock, and permissions that need nothing rebuilt after a swap |
-| [gateway](gateway.md) | A connection for each JSON call, so that the gateway has no identity; locks in the server |
-| [request-limits](request-limits.md) | Settable limits that cannot make replicas differ |
 | [matching-etcd](matching-etcd.md) | Which of etcd's oddities are copied, and which are not |
 
 ## Operations
 
 | Entry | About |
 |---|---|
-| [configuration](configuration.md) | etcd's settings as they stand, with nothing ignored in silence, and foreseeing the move |
+| [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
 | [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |
 | [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth |
 | [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects |
-| [cold-cluster](cold-cluster.md) | Every replica starts cold: lost leases, logins that queue, and busy keys behind the disk |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
-| [seeing](seeing.md) | A log with an allowance for each topic, and a tally that exists only while someone looks |
-| [going-back](going-back.md) | The export, the revert, and where the times of revisions are kept |
 | [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port |
 
 ## Measuring and checking
@@ -126,12 +103,9 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load |
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd |
 | [checker](checker.md) | Checking a whole history without a search |
-| [simulator](simulator.md) | The whole cluster on a virtual clock: its design, what it found, and the planted bugs |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
-| [types-and-words](types-and-words.md) | Splitting the types that had several jobs, and the words that were replaced |
 | [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
-| [reading-the-manual](reading-the-manual.md) | A model-made review: following a swap, a write and a read as a newcomer |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |
 
 ## Bugs

@@ -101,16 +101,3 @@ We first took logins to be rare. etcd's Go client authenticates again for every 
 with a watch and a keep-alive stream would cost 80,000 bcrypt runs on reconnecting: over an hour of one core, at an
 assumed 50 ms each. A replica now remembers a keyed digest of each pair of hash and password that matched. The first
 login of each user on each replica still pays, which is why the docs recommend certificates for a fleet.
-
-## Forging in the hour after an upgrade
-
-A token of the first release is a function of the backup's contents and of its expiry. So one that is forged is the same in every byte as one that was issued, and no check of the token can part them.
-
-| Option | Verdict |
-|---|---|
-| End them all when the version is raised | The whole fleet logs in again in one moment, at a bcrypt each, while its keep-alive streams are down |
-| Honour those that a replica has seen in use | An hour has only 3,600 expiries to try |
-| **Honour them only on connections that were open at the upgrade** | Chosen. Whoever was connected then could already have made itself a user. Go's client logs in again after it reconnects |
-
-The check is where requests enter, on top of the one in `Apply`, since a connection is not replicated. It has 10 s of slack for the clients of the replica that was restarted last. Two ways remain within
-that hour: a proxy's pooled connection, and a replica with an empty disk, which cannot know the version yet. Refusing there would fail every client of a replica that is healing before the upgrade.

@@ -58,22 +58,23 @@ Under load, five replicas and the load generator shared seven cores of that mach
 Ten seeds of torture, 15 s each, passed with 71 kills, 74 partitions and 66 pauses. The tests of slow and hung disks passed unchanged, but I did not count the elections in them.
 The full load, an hour of load and a real power cut were not run, so rare needless elections are not ruled out.
 
-Reads that wait move when the leader is forgotten, and so do writes that have not left. A write that was sent to the silent leader
-[learns its fate](fate-of-a-write.md) from the next one's log.
+Reads that wait move when the leader is forgotten, and so do writes that have not left. A write that was sent to the silent leader, or is waiting for a connection to it,
+waits until that call's link is given up, about a second. The first kind then has an unknown outcome.
 
-### Needless elections
+### The fate of a forwarded write: not built
 
-Counted from the replicas' logs, on six cores of a shared machine. The first election of each cluster is left out.
+This is the design that I would build. It needs a new kind of call and of log entry, so it waits for cluster version 2.
 
-| Trouble | Times that a voter gave the leader up | Elections |
-|---|---|---|
-| Five voters on two cores for 20 s, offered 30,000 writes a second, of which three quarters failed | 0 | 0 |
-| The same with 90,000 reads and 3,600 writes a second; the longest read took 941 ms | 0 | 0 |
-| The same with 20,000 readers; 1.06 s | 0 | 0 |
-| `torture --faults slow-disks`, four runs of 30 s with syncs up to 1.5 s slower | 0 | 4, each a hand-over from a stalled flusher |
-| The same seeds with an election timeout given, which turns quick detection off | 0 | 4, likewise |
+1. The forwarder gives each batch an ID, made of its boot number and a counter, and names the term of the leader that it sends it to. A leader proposes it only in that term, checked under raft's lock,
+   and the ID goes into the entries. A read replica's batch keeps its ID through every hop.
+2. The forwarder registers the ID with its own applier before it sends. Results are deterministic, so if it applies those entries it has them without the leader's reply.
+3. Once it applies an entry of a later term without having met the ID, the batch can never commit, since terms only rise along the log. Then, and only then, it is sent again under a new ID.
+   A batch is several entries and a prefix of them may survive, so the fate is decided for each command.
+4. The proof needs every entry since the send. A replica that installs a file meanwhile has a gap, and asks a peer, which keeps the last few seconds' IDs and results and the index
+   from which that record is whole. If no peer's record covers the gap, the outcome stays unknown. A read index is no substitute: it can be below the commit index.
+5. The leader's own clients need the same, since a deposed leader's proposals may be committed by the next.
 
-So quick detection caused none. These runs add up to three minutes with it on, so they rule out only a common fault.
+Steps 1 to 3 would do for every replica that is not swapping. It was left out because a mistake applies a write twice, and there was no time for the torture runs that it needs.
 
 ## A leader with a dead disk
 

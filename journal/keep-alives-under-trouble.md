@@ -81,45 +81,3 @@ of a busy shared machine, at d31af4a and its parent. Two runs each:
 | After, with authentication | 27.1, 26.1 | 8.7, 7.6 | 304, 252 |
 
 A keep-alive takes about 8 ms longer, since it is now batched at the leader too. The rest is within the noise.
-
-## The holder's own rights, its logins, and a mixed cluster
-
-Three cases were left in which Go's client heard nothing during a long write.
-
-**Its own rights change.** The backlog only noted which users and roles might lose something, and which ticks might end a token. Granting the holder's role one more key
-was enough to stop its answers, and so was any voter's restart, whose vote on the token clock might end every token.
-
-| Option | Verdict |
-|---|---|
-| Note more exactly what each kind of change can take away | A second account of the rules, and it cannot know whether a change will itself be permitted |
-| Judge by the state before the long command, which the barrier keeps as the present | The log would then refuse a keep-alive that had been acknowledged |
-| **Apply those commands to a scratch copy** | Chosen. Users, roles, sessions, members and the version depend on no key, so the same code gives the exact answer |
-
-The engine's own batches could not be that copy, as an overlay has one fork at a time. So package `auth` now writes to an interface, and the copy is a small tree over a view.
-Its writes are dropped as the applier reaches them. The notes on users, roles and ticks are gone.
-
-**It logs in again.** Go's client does so before every stream, and a login was a write. The first idea was to forecast the login too. But the client shares the new token among
-all its calls, and reads are being answered from before the long command, where that session does not exist: they would be denied. Taking the token's signature alone for proof
-would bring back forging from a backup. The client sends its old token with the login, though. So the replica checks the password against its own file, has the log confirm that token by a
-keep-alive for no lease, and hands it back. The token ends with the password, so the answer is current however old the file is. This also saves a session for each stream.
-A client with no valid token still waits: it was renewing nothing, unless authentication is being enabled just then.
-
-**The cluster is at version 1.** There each voter makes its own entries, which carry no credentials, and the leader may be of the first release. Any upgraded voter now forecasts from its own log.
-
-- A follower's log lags, so an equal entry may be an older renewal. Each entry names one more lease, drawn at random, which does not exist.
-- The rights still need a linearizable read. If no applier can answer it, the voter judges by its backlog at or after the read index.
-- An old leader proposes expiries from stale timers. The backlog passes over one that a renewal has overtaken, as `Apply` will.
-
-With an old leader, authentication on and a TTL of 5 s, answers came at most 2.8 s apart through a 13 s write (one run, a shared machine). That test first failed for a wrong reason: it
-listed keys only, and a peer of the first release leaves out their leases. A read replica has no entries that its upstream has not applied, so it asks its upstream to judge. One of the first release cannot.
-
-Rereading the change found three faults before any test did. A follower took raft's commit index, which during a swap is ahead of its log, over entries that may never have been committed. It could read
-a whole log ahead of its applier. And a token was confirmed after authentication had been disabled, when everything passes: an invalid credential now goes along, and must fail.
-
-## Clogged links, past ten TTLs
-
-We first could not make a lease end. With 2.1 s of delay for fifteen TTLs every keep-alive still arrived, late, and one that is in the log is ahead of any expiry. With a one-way delay that grew to 3 s the cluster elected
-another leader. It took queues that grow on every link, to 1.3 s each way: raft's links live on, but no handshake finishes, so the connection for keep-alives never opens. The lease then ended.
-
-Stopping the clock whenever most voters are late would keep abandoned leases for as long as any overload lasts. So a voter also reports whether any of its keep-alives has got through in the last 3 s. If
-most are late and have had none, that counts as an outage. One such voter alone still only halves the clock, or it could keep every lease for ever.

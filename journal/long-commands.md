@@ -30,8 +30,8 @@ Every replica is busy with the same entry, so there is no peer to ask.
 |---|---|
 | Answer reads of keys that the command does not touch | The header's revision would be wrong, and reads of the other keys would still stop |
 | Answer from the state before it | Wrong once any replica has finished. This was the first idea |
-| A second entry that releases the command | Passed over at first for its new kind of command, and [built later](#across-an-election) |
-| **The leader keeps the read index below the command, and a member tells it before publishing** | Chosen first. Read replicas and the read path need no change |
+| A second entry that releases the command | It works, but needs a new kind of command, and a search of the log for it in each read round |
+| **The leader keeps the read index below the command, and a member tells it before publishing** | Chosen. Read replicas and the read path need no change |
 
 For that, all members must agree on which commands are long. So work is counted, not timed, and the count leaves out what differs between
 replicas: whether one builds a reply, and which compacted deletions it has swept. A batch that meets a long command is dropped and begun again,
@@ -104,50 +104,9 @@ and waiting for a later *leader* where a later term might seem enough.
 `TestNoReadLacksALongCommandThatAnyClientHasSeenUnderFaults` sends long commands to three voters and a read replica while voters are killed, paused, slowed and cut off.
 With `-storm 120s` it checked 18,617 reads around 560 commands. Without the followers' call it fails four times of four. It has no learner, watcher or installed file.
 
-## Across an election
-
-A leader could not hold reads back for a command of an earlier term, since the old leader might have let somebody publish it. An election in the middle of one stopped reads until a replica had finished.
-
-| Option | Verdict |
-|---|---|
-| The new leader asks every member what it has published | The dead leader cannot answer, and it may have published. Not built |
-| A majority must hear of the lift, and the new leader asks a majority | It needs fencing by term and must outlast a restart, which is a log over again. Not built |
-| **The lift is an entry in the log** | Chosen |
-
-I had feared a search of the log in each read round. It is one search for each election: a leader knows what it has proposed itself, and gives no read index for the moment in which it reads
-what it inherited. It also holds reads back until the release is *committed*, so a slow sync stops none. The storm test passed with it.
-
-That left one gap: the first member to finish publishes, and dies. So the release now waits for a second member, or until the first has waited as long again as it took.
-
-A model that had not written this rule put it into the exhaustive search. There any member may ask any leader, however old, for a release, and a leader searches only what it has inherited.
-
-| Members, of which three start as voters | Terms | Changes | Long commands | Releases | States | Stale reads |
-|---|---|---|---|---|---|---|
-| 3 | 3 | 1 | 1 | 1 | 21.9 million | None |
-| 4 | 2 | 1 | 1 | 1 | 12.3 million | None |
-| 3 | 2 | 1 | 1 | 2 | 753,000 | None |
-| 3 | 3 | 0 | 1 | 2 | 617,000 | None |
-| 3 | 2 | 0 | 2 | 2 | 150,000 | None |
-
-It found a stale read with each of six rules taken out: lifting at the leader's own release, at its own change, at an inherited release, at an inherited change,
-and below a later command that a member names; and publishing only once the release is committed.
-
-One run each, on a shared machine, of the tests in `long_commands_election_test.go` with 200,000 keys:
-
-| The longest time without a read | Before | With the entry | And a second member |
-|---|---|---|---|
-| The leader is killed in the command | 4.6 s | 24 ms | |
-| It goes silent | 5.6 s | 290 ms | 299 and 510 ms, with 100,000 keys |
-| It finishes first, shows the command and is killed | | 1.85 s | 53 ms |
-
-Ten deletions of 10,000 keys on three voters took 189-258 ms without the entry and 256-323 ms with both changes, in three pairs. Now a command of under 200 ms waits for no second member, and the pause between two looks
-at the log follows the command's age. Four more pairs gave 185-302 ms and 199-280 ms, which this machine cannot tell apart.
-
-While a member runs the first release, nothing of this is on. That build publishes unannounced, so a read index below the command could be stale. The leader could withhold the commit index from it,
-but learns that a command is long only by applying it, after the commit. The changelog tells operators to avoid such commands during the upgrade.
-
 ## Still open
 
 - Writes wait for a long command.
-- If every replica that had finished a released command fails or restarts, reads stop until another has finished.
+- A leader cannot hold reads back for a command of an earlier term. After an election in the middle of one, or a restart of every replica,
+  reads stop until a replica has finished. Asking every member what it has published would mend that when all are up.
 - A read replica applies the command after its upstream, and passes reads up meanwhile. One that follows another read replica has no peer to ask until that one has finished.

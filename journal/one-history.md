@@ -82,27 +82,3 @@ decides, and only if its log has not grown since it spoke.
 The storage file is up to a second behind the log, so a restart could wait for voters that had left. Applying the committed changes first was not enough: a member that was
 away during the removals has none of them, and its vote may be the one that is needed. With only that remedy, `TestMajorityOfAShrunkClusterResumes` failed. A replica that lacks a majority
 for half a second now also takes the newest membership that a peer has applied.
-
-## A machine cloned with its memory
-
-A peer probed the old link only if a greeting had another number for its run, and such a clone has the same. Chaining each link to the one before was the first idea, but the clone's first greeting continues the
-chain as well as the original's would, so it would speak before anyone saw the fork. A process always closes its link before it greets again. So the old link is now probed at every greeting, and an answer on it
-is another process's. If the clone has taken the address, the probe misses the original, whose link is then closed: it greets again, and is the one that is turned away. The cost is 300 ms more for a reconnection whose old
-link is half open.
-
-## What cannot be known
-
-**A rollback that no reachable peer has seen.** Take five voters. In one run, X is stopped at some moment, and L and A lose power. In another, X is first cut off from B and C, saves a write with L and A,
-and is then reverted to that moment, inodes and all. X, B and C have the same bytes in both runs, and hear the same messages. The first run must go on, since any three intact disks resume alone. So the second goes on too.
-A clone that only B and C hear is the same case. The ways out each give up something that is required, or need more than a disk:
-
-| Way out | Price |
-|---|---|
-| Acknowledge only once three others have heard of X's sync | Four of five for each write, so two failures stop the cluster |
-| Wait for every voter after a restart | Three of five no longer resume |
-| A counter in hardware, or a witness outside the cluster | Not there on most machines, and reverted with a virtual one |
-| Peers pass on what they have heard of each other | Not built. It helps only if B hears of X's sync from L without getting the write, and leaves the two runs above alike |
-
-**Founders that are all wiped and cut off.** They are in the state of their first start, and must found. Growth is refused where they would be a minority, so they are a majority of the voters, and the old cluster has lost
-its quorum: the two never both serve. What could be mended is the meeting. It was a warning among others that a peer could not be reached, and is now an error at both ends, with an alert. Reading the rule for read replicas found
-a real fault: with most of the voters' names and addresses, the empty cluster passed for a restore, so a read replica would have left the survivors for it. A cluster that was founded with no data must now have all the addresses.

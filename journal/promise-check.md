@@ -465,7 +465,7 @@ stays behind until it is upgraded.
 
 ### The review
 
-A model read the server's changes since `80e89cc` for lost writes, wrong answers, hangs and reused buffers. That found no bug. It found two
+The server's changes since `80e89cc` were read for lost writes, wrong answers, hangs and reused buffers. That found no bug. It found two
 gaps in the tests, which [are closed](test-changes.md#changes-made-while-the-large-swap-was-mended).
 
 ### Not covered by it

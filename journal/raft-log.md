@@ -37,8 +37,8 @@ next segment is not ready, the writer appends past the end of the present one. T
 covers a burst, a shortage of descriptors, and a disk with room for a batch but not for a segment.
 Segments double from 256 KB to 16 MB, so an idle replica holds 256 KB.
 
-Reusing old segments avoids the zeros, once the log is being trimmed. That [came later](reusing-the-log.md):
-recovery relies on unwritten space being blank.
+Reusing old segments would avoid the zeros. We did not build it: recovery relies on unwritten space
+being zero, and reuse starts only after the first 512 MB.
 
 `BenchmarkSync`, which syncs flat out and so competes with the filling (load average 8):
 
@@ -82,7 +82,7 @@ Three details came from asking what a second crash would find:
 `Open` reads and checks all of the log. For 512 MB that takes 128-140 ms warm, and 360-404 ms with
 the guest's page cache dropped (`BenchmarkOpen512MB`). An index in each finished segment would skip
 this, but damage would then be found later, in the middle of feeding a follower. On a disk that reads
-250 MB/s, a cold start pays 2 s for this choice. It was [later reversed](reusing-the-log.md#starting-without-the-old-segments).
+250 MB/s, a cold start pays 2 s for this choice.
 
 Memory holds the start of each term, one 32-byte span for every 32 KB of log (0.5 MB for 512 MB), and
 the newest 4 MB of committed entries, with all later ones. An offset for each entry would take 40 MB with 100-byte entries.

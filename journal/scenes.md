@@ -23,7 +23,7 @@ from 300 MiB to 5.6 GiB, and default log settings on ordinary disks gave reads o
 - **Small runs showed the loading.** Under 200 MB the replicas were not restarted, and each had about 260 MB of anonymous memory whatever the scene. After a restart it is 50 to 90 MB.
 - **The default log follows the file,** which grows with history during the outage. Sizing the outage at its start gave a run with no install. Following it gave one install in each of two runs, after 25 s and 78 s away at 6,000 writes a second.
 - **A refusal is not a failed scan.** 38 of 88 streams "failed" with `Unavailable` before their first piece, which a client takes elsewhere.
-- **Ageing has not been seen to settle.** Overwriting 180 MB once gave a 355 MB file. Waiting for the cleaner after each round hardly helped: 300 MB gave 571 MB. Larger files were not tried. [The file does settle](extents.md#wrong-guesses).
+- **Ageing has not been seen to settle.** Overwriting 180 MB once gave a 355 MB file. Waiting for the cleaner after each round hardly helped: 300 MB gave 571 MB. Larger files were not tried.
 - **`/proc` cannot split the file's writes from the log's.** It showed 6 to 13 MB/s a replica for 0.2 to 0.5 MB/s of log, probably because each sync is charged a whole folio. The report gives a bound.
 
 ## Each scene, scaled down

@@ -126,19 +126,3 @@ The two that were cut off could still reach other read replicas. But a search st
 In the broadcast's profile, delivering events was 2.4% of a server that used 14% of its core, and flushing and sweeping were 46%. An
 ordinary write reached its one watcher in 15 ms at the median, and 68 ms at p99. So the tail is that of the hops. The other 30 ms go in sending and
 receiving 40,000 packets through the tunnels, 2,500 of them on each load machine; that part was not profiled.
-
-## The verdict on each goal
-
-The last two rows are from [the earlier server on 984 machines](a-thousand-machines.md). On the read curve, the five replicas of the first point were slow ones:
-against the rate on 25, the runs on 100 are 83% and 78% of linear. Of those 100, 54 to 64 were one hop from a voter. The run on 200 has not been repeated with two cores each.
-
-| Measure | Goal | Measured | Verdict |
-|---|---|---|---|
-| Linearizable reads, from 5 to 100 read replicas | 80% of linear, and over 1,000,000/s | 1,341,000 and 1,420,000/s, at 91% and 96% | Met |
-| The leader's CPU, 200 read replicas against none | Within 20% | 1.58 against 1.46 cores, at 6,000 writes/s; 1.30 against 0.95 in a pair whose files differed | Met in one pair of two |
-| Write p99, the same | Within 20% | 23.0 against 24.1 ms; 25.1 against 21.0 ms | Met |
-| One write reaching 40,000 watchers, p99 | 100 ms | 104 and 123 ms (median 47 ms), on 200 read replicas at a tenth of the rates | Missed |
-| Five inner read replicas killed together: those below serve again | 1 s, no lease lost | 0.89 s at the longest, and no lease lost. With two frozen, 0.75 s | Met at half the Tidewater rates |
-| 100 empty read replicas joining, against one | 6 times | 13.6 s against 2.7 to 4.0 s, with 200 MB of values | Met |
-| An idle replica | 30 MB, 0.5% of a core | Voters: at most 17 MB; 0.50% at the median of 125, and at most 0.94%. Read replicas that feed none: 0.34-0.47% | Memory met; CPU missed by about half of the voters |
-| 1,000 machines, 3,000 replicas | | 984 machines and 3,215 replicas | [Every history passed](a-thousand-machines.md#984-machines-under-faults) |

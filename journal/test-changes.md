@@ -324,176 +324,3 @@ in either case, and every forecast is still compared with applying. Seven cases 
 Three quarters of its CPU was the fixture's own compaction, which began each step of 50 removals at the first record, and so passed over all that the same sweep had removed.
 The real one keeps a cursor. The fixture now goes on from its last removal. It removes the same records in the same steps, and the test's load and limit are unchanged.
 Another model read the change, and found every test that uses the fixture as strict as before.
-
-## Exact forecasts
-
-| Change | Why |
-|---|---|
-| The backlog's test expects an answer where a pending change leaves the keep-alive permitted: for a lease that does not exist, past `AuthDisable`, and past one voter's vote on the token clock | The forecast is now exact. Each is still compared with applying. `TestForecastIsExactPastAnyChangesOfRights` is new |
-| Its expiry, and the forecaster's, name the lease's last renewal | They named index 0, which `Apply` ignores, and now the forecast does too. That case is kept beside them |
-| A holder's check of its leases reads values | A peer of the first release leaves the lease out of a keys-only read |
-
-## The first release's fault tests today
-
-Every test of `scenarios`, `crashtest` and `torture`, and the tests of `replica`'s upkeep and of `api`'s authentication, were compared with `16c61bb`. Two had been replaced though they pass, and are back beside their
-successors: `TestOverloadSparesRaftAndKeepAlives` with its own flags, and `TestAReplicaThatDiffersFromTheMajorityIsReplaced` on the scenarios' helpers. These cannot come back, by reading:
-
-| The first release's test | It requires | Which contradicts |
-|---|---|---|
-| `TestMajorityInDoubtWaitsForAnOperator` | Replicas that are all in doubt keep running | They exit, and name `accept` |
-| The crash scenario "founding from an older backup" | Of unequal restores, the later wins and the other is deleted | No command discards data that was chosen |
-| `TestTheSpaceAlarmComesAndGoesByItself` | History raises the alarm under the defaults | History never stops the store |
-| `TestAutoCompactionKeepsWhatWasAskedFor` | A retention by count compacts within seconds | Paged lists can finish |
-| `TestEtcdctl` | `endpoint health` passes on a replica that is fetching a file | It passes only on one that has caught up |
-| `TestAuthChangesReachOpenWatchesAndSurviveASwap`, `TestRevokedPermissionEndsItsWatcherBeforeTheNextEvent` | A forbidden watch ends in silence | Its client gets an error |
-| `TestASearchCutShortAtASilentVoterConcludesNothing`, `TestASearchThatAvoidsAVoterConcludesNothing` | Exceptions to a rule that counted silence | The rule is gone |
-| `TestReadersThatStopReadingAreBounded` | One stalled backup is cut off | A pin is limited by the space that it costs |
-| `TestPromisesHoldWithDeferredEntriesAndSparedGarbage`, and the crash steps `defrag.*` | Parts of bbolt's file | Format 3 has others. The load and the faults are the same |
-
-## Transfers that must last
-
-A replica is no longer sent the values that it holds, so tests that filled the store and then cut a replica off had a transfer of a few kilobytes.
-Their links, limits and assertions are unchanged.
-
-| Tests | Change |
-|---|---|
-| All that use `beginTransfer` | 24 MiB more are written while the replica is away. The transfer counts as under way by the bytes that were not reused |
-| All that use `startFetching`, `TestForwardedReadsAvoidAHungPeer`, `TestLaggingReplicaRenewsThousandsOfLeasesOnOneStream` | The filler is written while it is away, not before |
-| `TestStreamedScansThroughASwapTakeLittleMemory` | Its keys are written again while it is away |
-| `TestWatchesOnAFetchingReplicaFollowChangesOfRights`, `TestWatchOpensOnAFetchingReplicaAfterALogin`, `TestReplicaThatIsBehindKeepsItsWatchersCurrent` | The same bytes are in keys, which the index always sends. Missed values would have had to reach the watchers over the same slow link |
-| The `failure` scene | Its link has 50 MB/s, not 500. The miniature keeps its 1.5 MB/s |
-
-## Offsets in the log's tests
-
-Log format 2 puts a stamp in each sector, so a frame's offset is no longer its place in the file. `TestTornBatchIsDroppedWhole`, `TestEveryFlippedByteIsDamage`, `TestLossesAreDamage` and
-`TestMemoryAndPreallocationAreBounded` now convert one to the other, and tear, flip and erase the same parts as before. `FuzzFrames` writes its frames through the segment.
-`TestLogMatchesModel` uses segments of 256 KiB, so that it also reuses and skips them. No load, limit or expected result changed. [The review of storage's tests](#the-review-of-storages-tests) read these.
-
-## Torture on any rig
-
-The nemesis now reaches its nodes through an interface, so that the simulator can use it. Its faults, weights, draws and limits are the same.
-It writes its damage through `vfs`, under a step of its own, so `TestEveryStepIsAttacked` now skips the packages under `lab`. None of them had a step before.
-
-## The status table's version column
-
-`TestTable` (status) expects one more column, `VERSION`. Nothing else in it changed. [The fourth review](#the-fourth-review) read it.
-
-## The archive's metrics are on an archiving replica only
-
-`TestEveryMetricOfTheDashboardAndAlertsIsExported` (server) required every series in the alerts of every voter. Two new alerts use `swapline_archive_*`, which
-only a read replica with `--archive` exports: a lag of zero on the others would say that they have a current archive. The test now starts such a replica and
-requires those series of it, and all the others of every voter as before.
-
-`covered` in `lab/crashtest` also counts the points of `TestCrashPointsOfAnArchive`, which has its own rig because its victim is a read replica.
-
-## The third review
-
-A model that had written none of them read every change after `1a11b0e`, up to `bc0528e`, to an existing test of `cluster`, `serve/read`, `serve/write`, `batch`, `replica`, `lease`, `token`, `watch`, `api` and `lab`,
-and those of `state`'s forecasts. It did not read the other packages' tests.
-
-| Change | Verdict |
-|---|---|
-| [Exact forecasts](#exact-forecasts): the token clock's case | Weaker, and restored. It expected an answer where it had expected none, and unlike the others was not compared with applying. Now it is |
-| The rest of those | As strict. An expiry that names no renewal is ignored by `Apply` too, and that case is still there |
-| [Transfers that must last](#transfers-that-must-last) | As strict. At least as many bytes cross the same links, under the same limits. The `failure` scene's slower link makes its figures incomparable with earlier ones |
-| [Torture on any rig](#torture-on-any-rig) | As strict. Its weights are the same, and no duration or draw is gone. Holds on leases, which would hide a race with an expiry, are off unless asked for |
-| `TestEveryStepIsAttacked` counts the archive's points | As strict: no scenario lost a point |
-| `TestOverloadSparesRaftAndKeepAlives` has its first flags again | Stricter. The check of compaction moved to its twin |
-| `TestSurvivorsKeepApartFromFoundersThatWereWipedWhileCutOff` waits for its read replica | As strict. The wait comes before the fault |
-| The nginx test calls another unknown method, since Lock is now served | As strict |
-| Renamed methods, moved helpers and hooks, and new arguments of fixtures | No load, limit, seed or assertion changed |
-
-`TestAHugeRevisionIsNotQueuedWhole` often failed under the race detector, when four streams each held a piece of 256 KiB. Its limit is unchanged, and a piece is now 128 KiB.
-
-That reviewer changed one test itself, which [the fourth review](#the-fourth-review) read. `TestAResponseThatACompactionChangesIsNeverCompleted` first lets go of the tails' new pins, since with them the response is rightly completed.
-
-## Processors stay while requests queue
-
-Two unit tests of `cores` changed with [that rule](crowd-on-many-cores.md#what-was-changed). No fault test did. They have not been reviewed.
-
-| Test | Change |
-|---|---|
-| `TestALoweredThreadTakesNoProcessorFromRequestsAndHoldsUpNoOtherKind` | It ends the queueing before it expects the processor back. `TestTheCountDoesNotFallWhileRequestsQueue` holds the new rule |
-| `TestBulkWorkBorrowsAProcessor` | Skipped on under five cores. It expects five processors, and so timed out on two |
-
-## Laps became a line
-
-These unit tests held rules that [the line](the-line.md) replaced. No fault test changed. [The fourth review](#the-fourth-review) read them.
-
-| Tests | Change |
-|---|---|
-| `TestOnlyLastingOverloadIsRefusedInTheSockets`, `TestABurstIsOneQueueAndLastingOverloadIsMany` | Gone with the laps. `admit/line_test.go` plays crowds, floods and a pause |
-| `TestReadsOfOneKeyAreRefusedLast`, and the 200 ms rows of `TestEachClassGetsWhatTheTableSays` | Other calls have no earlier limit now. `TestALatePassRefusesAllButEachConnectionsSparedCalls` has the new rule |
-| `TestALongPassGivesWayAfterEachStretch` | Gone, since a pass now takes about 1 ms. No test holds the yield between passes |
-| `TestAReplyThatAwaitsItsWindowDoesNotWaitForALap` | The same 768 clients. The window must be read within 192 calls, not 512 |
-| The three tests of a turn's length, rests and onset | `TestWorkRestsLongerAsRequestsWaitLonger` |
-| `TestRefusalsAreKeptBackOnlySoonAfterTheSocketsWereSlow` | The pause now counts the wait in the socket |
-
-## The review of storage's tests
-
-A model that had written none of them read every change after `1a11b0e`, up to `ba3f0e2`, to an existing test of `storage`, `state`, `upkeep` and `lab/crashtest`, and the last three rows below.
-No limit, timing or seed of a fault test was loosened, and none was deleted.
-
-| Change | Verdict |
-|---|---|
-| `FuzzFrames` writes through the segment | Weaker, and restored. Zeros always followed its frames, so none ended with the file |
-| The other [offsets in the log's tests](#offsets-in-the-logs-tests) | As strict. The same parts are torn, flipped and erased, and now the stamps too |
-| `TestLogMatchesModel` has small segments | It now meets reuse and summaries, but no longer segments that double. The recovery tests still have those |
-| `lab/crashtest` has more points and two more scenarios, and skips the steps of `lab` | Stricter. No scenario lost a point, and the archive's points are really attacked |
-| `backup`'s tests of `Inspect`, and two more recorded directories | Stricter |
-| `state`'s forecasts | As [the third review](#the-third-review) found |
-| `BenchmarkAged` counts the file's writes, not the process's, and scans in pieces | Not a test. Its `disk-B/write` and `scan/10000` cannot be compared with earlier ones |
-| Renamed methods and fields, and added tests | No load, limit, seed or assertion changed |
-| [Transfers that must last](#transfers-that-must-last) | As strict, as the third review found |
-| `TestLargeDeletionIsHeldOnceAndGivenBack` (watch) ends its streams through the outbox | As strict: the same two steps, and the same assertions |
-| Every fourth seed of the simulator adds quotas and holds | Their faults are drawn as before. A hold keeps leases from racing their expiry, so those seeds try that less. The simulator is newer than `1a11b0e`, and this was left |
-
-The same reviewer read the code of log format 2, the difference, the cleaner, quotas and the archive. It found one fault: only raft acted on damage in an old log segment, so a read
-replica asked its upstream for a damaged entry without end. The log now reports damage itself (`TestLogDamageThatOnlyAFeedMeetsIsReported`).
-It also gave `16c61bb` and this build the same three rounds of puts, deletions, a compaction and puts of a deleted key. `HashKV` and the keys agreed after each, and after the old one was killed and its disk opened by this build.
-
-## The fourth review
-
-A model that had written none of them read the entries above that had no verdict, and every change after `1a11b0e`, up to `2f75db9`, to an existing test of `rpc`, `admit`, `cores`, `config`, `server`, `status` and `raftlog`.
-No limit, timing, workload or seed of a fault test was loosened.
-
-| Change | Verdict |
-|---|---|
-| `TestOneClientsFloodGetsNoOtherRefused` (admit), which no entry named | Weaker, and restored. Its bystander had to start within the 200 ms of lasting overload, and with that rule gone it had 1 s. The test now holds it to 200 ms itself |
-| `TestALongPassGivesWayAfterEachStretch` is gone | Weaker, and left. The poller still yields between passes, and no unit test holds that |
-| The rest of [laps became a line](#laps-became-a-line) | As strict for the new rules: a pause refuses nothing, and a flood gets no other refused. The window's limit is stricter. Nothing replaces the test of upkeep's share after an onset, as that rule is gone |
-| `TestLingeringFollowsTheRateOfRequests` has higher rates | It follows a changed constant (`1bc5ff4`), and is as exact |
-| The tests of fitting processors moved from `server` to `cores` | As strict, with the new rule's steps. The crowd of goroutines is the same |
-| `config` and `TestMistakesOnTheCommandLine` no longer expect etcd's tuning flags and `ETCD_*` variables to be refused | They follow the product. `TestTuningIsNoticedAndDangerIsRefused` holds what is still refused. No test now gives one of those flags as a `SWAPLINE_*` variable |
-| [The status table](#the-status-tables-version-column) | As strict, but every cell of the new column was empty. Two now have a version |
-| [The archive's metrics](#the-archives-metrics-are-on-an-archiving-replica-only) | As strict. Each voter must have all that it had, and the archiver the rest |
-| [Torture on any rig](#torture-on-any-rig) | As strict. The weights are the same, and `adfc57e` has every number, duration and draw as often as before |
-| `TestEveryStepIsAttacked` skips `lab` | As strict. The only step there is `torture.spoil`, which no replica takes |
-| [Offsets in the log's tests](#offsets-in-the-logs-tests), and `FuzzFrames` as restored | As strict. Its frames end with the file again |
-| `TestAResponseThatACompactionChangesIsNeverCompleted` closes the pins | As strict. That is the one way left to reach the case, its assertions are the same, and its twin holds the pinned case |
-| Renamed methods and constants in `rpc` and `admit` | No load or assertion changed |
-
-It also read `raftnode/membership.go`, `follow`, `balance`, `apply/ledger.go`, `backend/pins.go` and `rest.go`, `snapshot/patience.go` and `admit`, and found one fault.
-If the caller of a change of voters gave up, the next change could follow it before it committed, and pass for its marker (`TestNoChangePassesForTheMarkerOfOneThatWasGivenUp`).
-
-It mended four that earlier reviews had left. Each new test failed without its fix.
-
-| Fault | Mended by | Test |
-|---|---|---|
-| `accept` erased a log that was damaged where a start does not read | It reads every segment | `TestAcceptKeepsALogWithDamageThatAStartWouldSkip` |
-| Reusing a log segment overwrote a hard link to it | Such a file is not reused. Simulated power cuts keep links too, which are not counted | `TestHardLinkToASegmentKeepsItsContents` |
-| Files dated in the future made an old cluster the archive's newest | [Eras](archive.md#which-cluster-is-the-newest) | `TestArchiveRestoresTheLaterClusterThoughTheEarlierIsDatedInTheFuture` |
-| A member list from a peer did not wait for the marker | The peer waits for it, or refuses | `TestAPeerGetsAMemberListOnlyAfterTheMarker` |
-
-## After two full runs
-
-| Test | Change | Why |
-|---|---|---|
-| `TestReadReplicaWhoseSeedsAreRetiredFollowsARestore` | The read replica catches up before its voter moves | It failed once under the race detector. Its upstream can answer for it, and then it has never heard of the new URL. That cause is inferred: its log was cut short |
-| `TestReadingOneKeyFromTheFileAllocatesOnlyForTheCache` | Skipped under the race detector | That empties pools at random |
-| `watch` and `lab/sim` under the race detector | One processor | The detector itself crashed in `watch`, as it is known to when two threads run a virtual clock's timers |
-| The simulator | Its mount point is under `/tmp` | Without root, a restore found that it could not write in `/` |
-
-`TestOnlyAReplicaThatHasCaughtUpAndVotesIsHealthy` failed on two cores, and the server was mended. Two failures are unexplained, and their tests are unchanged.
-`TestASharedPassKeepsConnectionsApart` failed once on two cores, when a new connection got no answer for 20 s, which may be a lost wake-up.
-`TestAMinorityThatHearsNoLeaderCausesNoElection` failed once on a busy machine, when three followers heard nothing for 300 ms.

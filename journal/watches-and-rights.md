@@ -51,20 +51,8 @@ The index of streams is 22 MB of that memory, before the collector's doubling. T
 against its parent. 400,000 reads took 10.7 and 11.7 s against 11.0 and 10.4 s, and 37 and 42 us of the server's CPU each against 37 and 40. So sessions cost the slower
 logins and about 40 MiB, and little of the reads' time. We did not find the rest of that. The machine was overloaded throughout.
 
-We measured again later, with the same users and no watches, and with authentication off as well. Three runs of each build in turn, 200,000 reads with 200 in flight, on six cores of a shared machine with the client:
-
-| | `16c61bb` | Now |
-|---|---|---|
-| Authentication off | 3.0, 3.5, 3.8 s; 12.2, 14.7, 15.8 us of CPU a read | 4.2, 4.2, 5.0 s; 15.1, 15.6, 17.1 us |
-| On, each token's first five uses or so | 3.5, 4.2, 5.3 s; 18.9, 28.3, 27.6 us | 4.9, 4.4, 6.6 s; 31.6, 32.7, 33.6 us |
-| On, the next five | 3.6, 4.3, 5.1 s; 18.6, 24.9, 23.4 us | 5.1, 4.1, 6.9 s; 26.2, 25.4, 23.9 us |
-
-So the longer time is not authentication's: it is there with that off, by 20 to 40%. Once warm, authentication adds 6 to 10 us to the old build and 7 to 11 to the new. Early uses add 7 to 14 and 16.5 to 17: in a profile,
-a fifth of the CPU is then the first look-up of each user and role in the file. Why a closed loop of 200 readers takes longer without authentication belongs to the read path, and was not traced here.
-
 A command now names the users that it changed and the roles that it narrowed, and the hub finds streams by both. A new permission on a
-shared role rechecks nobody. A revocation from one names the keys that were lost, and rechecks only the streams that watch any of them. With 40,000 streams that hold the role, and none
-that watches the key, the hub spends 56 ms where it spent 552 (`BenchmarkNarrow`, one run each on a shared machine). A swap across a change still checks everyone.
+shared role rechecks nobody. A revocation from one, or a swap across a change, still checks everyone concerned.
 
 Merging permissions once for each user, not each token, was the obvious fix. But 40,000 users who each hold their own role and one large
 shared role would still copy the large one 40,000 times. So sets belong to roles, and a check walks the union.

@@ -6,8 +6,6 @@ load ([wake-ups](wake-ups.md)). ZooKeeper, which never waits, had less than half
 All figures are from a shared 32-core machine at load averages of 30 to 50, with the replicas on five cores and the load on two.
 Variants took turns. The tails mostly show the neighbours.
 
-The rule has changed since: see [the cost of a batch](cost-of-a-batch.md).
-
 ## The floor
 
 A follower's write crosses six sockets in turn: client, follower, leader, other followers, and back. One sync lies between, which took

@@ -23,11 +23,6 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has seen more leaders than a rolling restart explains."}
-      - alert: SwaplineTwoClusters
-        expr: increase(swapline_other_cluster_links_total[5m]) > 0
-        for: 5m
-        labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} shares an address with a member of another cluster, so clients may reach either."}
       - alert: SwaplineRefusingReads
         expr: rate(swapline_refused_reads_total[5m]) > 1
         for: 10m
@@ -38,10 +33,6 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears that keep-alives are late, so abandoned leases outlast their TTL."}
-      - alert: SwaplineLeasesHeld
-        expr: max by (job) (swapline_lease_hold_seconds) > 0
-        labels: {severity: critical}
-        annotations: {summary: "No lease expires for {{ $value | humanizeDuration }} more: an operator asked, or most machines have fallen silent."}
       - alert: SwaplineTransferStuck
         expr: min_over_time(swapline_snapshot_transfer_size_bytes[30m]) > 0
         labels: {severity: warning}
@@ -84,15 +75,6 @@ groups:
         expr: swapline_kept_directories > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps files that only an operator may delete."}
-      - alert: SwaplineArchiveBehind
-        expr: swapline_archive_lag_seconds > 60
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has an archive from which the last minutes' writes cannot be restored."}
-      - alert: SwaplineArchiveGap
-        expr: increase(swapline_archive_gaps_total[1h]) > 0
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} had to leave a gap in its archive."}
       - alert: SwaplineUpgradeUnfinished
         expr: swapline_cluster_version < swapline_newest_cluster_version
         for: 6h
@@ -113,7 +95,3 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will refuse new clients when its file descriptors run out."}
-      - alert: SwaplineCertificateExpiring
-        expr: swapline_certificate_expiry_timestamp_seconds - time() < 14 * 86400
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has a {{ $labels.port }} certificate with under two weeks left."}

@@ -22,9 +22,7 @@ tests:
       - {series: 'etcd_server_leader_changes_seen_total{job="swapline"}', values: 0+1x60}
       - {series: swapline_refused_reads_total, values: 0+600x60}
       - {series: swapline_lease_slowdown, values: 2+0x60}
-      - {series: swapline_lease_hold_seconds, values: 3600-30x60}
       - {series: swapline_stalled, values: 1+0x60}
-      - {series: swapline_other_cluster_links_total, values: 0+600x60}
       - {series: swapline_snapshot_transfer_size_bytes, values: 9+0x60}
       - {series: swapline_snapshot_installs_total, values: 0+1x60}
       - {series: swapline_backend_open_generations, values: 2+0x60}
@@ -41,7 +39,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 19}]
+        exp_samples: [{labels: "{}", value: 17}]
   # 6,000 writes a second take 3.7% of the default quota a minute.
   - name: a store that keeps all history is warned of ten minutes ahead, and one that compacts is not
     interval: 15s
@@ -57,15 +55,6 @@ tests:
         eval_time: 9m30s
         exp_samples: [{labels: '{instance="keeps"}', value: 1}]
       - {expr: 'count(max_over_time(ALERTS{alertstate="firing",instance="compacts"}[20m]))', eval_time: 20m, exp_samples: []}
-  - name: an archive that falls behind, and then has a gap
-    interval: 1m
-    input_series:
-      - {series: swapline_archive_lag_seconds, values: 2+0x10 62+60x10 2+0x20}
-      - {series: swapline_archive_gaps_total, values: 0+0x20 1+0x20}
-    promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineArchiveBehind"})', eval_time: 18m, exp_samples: [{labels: "{}", value: 1}]}
-      - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineArchiveGap"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}
   - name: an upgrade that is left unfinished
     interval: 1m
     input_series:

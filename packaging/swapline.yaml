@@ -10,10 +10,6 @@ quota-backend-bytes: 25769803776 # 24 GiB
 auto-compaction-mode: periodic
 auto-compaction-retention: 5m
 
-# If most machines stop renewing their leases at once, as when a firewall or a certificate
-# keeps them out, let none expire for this long. docs/quotas.md has the rule.
-lease-hold: 15m
-
 # For a cluster, use this machine's address and https in the URL above, and add:
 #
 # listen-peer-urls: https://10.0.0.1:2380

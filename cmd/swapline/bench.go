@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/swapline/swapline/internal/lab/bench"
 	"github.com/swapline/swapline/internal/lab/fleet"
 	"github.com/swapline/swapline/internal/lab/plot"
@@ -24,17 +22,6 @@ type benchCommand struct {
 	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
 	Plot   benchPlotCommand   `cmd:"" help:"Plot results side by side."`
 	Worker benchWorkerCommand `cmd:"" hidden:""`
-	Serve  benchServeCommand  `cmd:"" hidden:""`
-}
-
-// benchServeCommand is the server that --whole-files starts.
-type benchServeCommand struct {
-	Serve serveCommand `embed:""`
-}
-
-func (c *benchServeCommand) Run(ctx context.Context, command *kong.Context) error {
-	c.Serve.wholeFiles = true
-	return c.Serve.Run(ctx, command)
 }
 
 var errGateFailed = errors.New("a gate failed")

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/signal"
@@ -19,12 +20,8 @@ import (
 type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
-	Status   statusCommand   `cmd:"" help:"Show each replica's role, version, lag, file size and swap."`
-	Quota    quotaCommand    `cmd:"" help:"Limit the data under prefixes, and users' leases and watches."`
-	Leases   leasesCommand   `cmd:"" help:"Keep leases from expiring, or let them again."`
-	Top      topCommand      `cmd:"" help:"Show the busiest users, addresses and key prefixes."`
-	Revert   revertCommand   `cmd:"" help:"Put the keys under a prefix back as they were."`
-	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
+	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
+	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
 	Demo     demoCommand     `cmd:"" help:"Watch a replica swap in a snapshot under load, with every answer checked."`
@@ -47,10 +44,11 @@ func main() {
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
-	} else if arguments[0] == "--version" || arguments[0] == "-version" {
-		arguments[0] = "version"
 	}
-	command, err := parser.Parse(config.Respell(parser.Model, arguments))
+	command, err := parser.Parse(arguments)
+	if err != nil && arguments[0] == "serve" {
+		err = cmp.Or(config.RefuseEtcdFlags(arguments), err)
+	}
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(command.Run())
 }

@@ -17,11 +17,9 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"os"
 	"os/signal"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,22 +28,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// leaseSeconds outlasts the time that it takes to give up on a silent replica, and to renew at another.
-const leaseSeconds = 30
-
-// retryPause is the mean wait after a failure, which spreads a fleet's retries.
-const retryPause = time.Second
-
-// settings are those that docs/clients.md explains.
-func settings(endpoints []string) clientv3.Config {
-	return clientv3.Config{
-		Endpoints:            endpoints,
-		DialTimeout:          5 * time.Second,
-		DialKeepAliveTime:    10 * time.Second, // the least that gRPC allows
-		DialKeepAliveTimeout: 3 * time.Second,
-		PermitWithoutStream:  true,
-	}
-}
+const leaseSeconds = 10
 
 var errFenced = errors.New("this agent no longer owns its name")
 
@@ -56,7 +39,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 
-	client, err := clientv3.New(settings(strings.Split(*endpoints, ",")))
+	client, err := clientv3.New(clientv3.Config{Endpoints: strings.Split(*endpoints, ",")})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -91,12 +74,8 @@ func run(ctx context.Context, client *clientv3.Client, name string) error {
 	// A watch ends if its history is compacted, and a report can fail while
 	// replicas do. Either way, start again from the present.
 	for ctx.Err() == nil {
-		if err := a.follow(ctx); err != nil && ctx.Err() == nil && !mayPass(err) {
+		if err := a.follow(ctx); err != nil && ctx.Err() == nil && !unavailable(err) {
 			return err
-		}
-		select {
-		case <-time.After(rand.N(2 * retryPause)):
-		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
@@ -126,8 +105,7 @@ func (a agent) follow(ctx context.Context) error {
 	if err := a.apply(ctx, config); err != nil {
 		return err
 	}
-	// Requiring a leader ends the watch if its replica is cut off from the others.
-	for change := range a.client.Watch(clientv3.WithRequireLeader(ctx), key, clientv3.WithRev(current.Header.Revision+1)) {
+	for change := range a.client.Watch(ctx, key, clientv3.WithRev(current.Header.Revision+1)) {
 		for _, event := range change.Events {
 			if err := a.apply(ctx, event.Kv.Value); err != nil {
 				return err
@@ -158,8 +136,7 @@ func (a agent) apply(ctx context.Context, config []byte) error {
 	return nil
 }
 
-// mayPass reports whether an error came from a failure or an overload of the store.
-func mayPass(err error) bool {
+func unavailable(err error) bool {
 	known, ok := errors.AsType[rpctypes.EtcdError](err)
-	return status.Code(err) == codes.Unavailable || ok && known.Code() == codes.Unavailable || errors.Is(err, rpctypes.ErrTooManyRequests)
+	return status.Code(err) == codes.Unavailable || (ok && known.Code() == codes.Unavailable)
 }

@@ -16,7 +16,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +26,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/activity"
-	"github.com/swapline/swapline/internal/api/gateway"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
@@ -41,10 +38,12 @@ import (
 )
 
 const (
+	// maxWriteBytes is etcd's limit on one request that goes through the log.
+	maxWriteBytes = 1536 << 10
 	// drainTimeout bounds the wait for calls in flight when the server stops.
 	drainTimeout = 5 * time.Second
-	// messageSlack is how much larger than a write any one message from a client may be, as in etcd.
-	messageSlack = 512 << 10
+	// maxMessageBytes is etcd's limit on any one message from a client.
+	maxMessageBytes = maxWriteBytes + 512<<10
 )
 
 // Options describes the client side of one replica.
@@ -55,11 +54,7 @@ type Options struct {
 	ClientCertAuth bool
 	// TokenTTL is how long a token from Authenticate may be idle; zero means DefaultTokenTTL.
 	TokenTTL time.Duration
-	// MaxRequestBytes and MaxTxnOps limit this replica's own clients; zero means etcd's default.
-	MaxRequestBytes, MaxTxnOps int
-	// Gateway, if set, serves the JSON gateway.
-	Gateway *gateway.Access
-	// HTTP serves every path but those of the gateway, /health, /livez, /readyz and /version.
+	// HTTP serves every path but /health, /livez, /readyz and /version.
 	HTTP    http.Handler
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -70,30 +65,18 @@ type Options struct {
 func Serve(ctx context.Context, opts Options) error {
 	opts.TokenTTL = cmp.Or(opts.TokenTTL, DefaultTokenTTL)
 	s := newServer(opts)
-	pages := s.httpHandler(opts.HTTP)
 	front, err := rpc.NewServer(rpc.Options{
-		HTTP: pages, Check: s.check, Observer: s.observer, MaxRequest: s.maxMessageBytes(),
+		HTTP: s.httpHandler(opts.HTTP), Check: s.check, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(),
-		Burst: s.gather, Admission: s.replica.Admission(), Logger: opts.Logger, Metrics: opts.Metrics,
+		Burst: s.reads.Gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.register(front, opts)
-	if opts.Gateway != nil {
-		s.mountGateway(pages, front, *opts.Gateway)
-	}
 	reportTraffic(front, opts.Metrics)
-	logging, stopLogging := context.WithCancel(context.WithoutCancel(ctx)) // for as long as calls may end
-	var logger sync.WaitGroup
-	defer logger.Wait()
-	defer stopLogging()
-	logger.Go(func() { s.observer.log.Run(logging) })
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range opts.Listeners {
-		if listener.HTTPOnly {
-			listener.Listener = pagesListener{listener.Listener}
-		}
 		group.Go(func() error { return front.Serve(listener) })
 	}
 	group.Go(func() error { s.tokens.Run(ctx); return nil })
@@ -123,11 +106,8 @@ type server struct {
 	reads          *read.Reader
 	tokens         *token.Keeper
 	clientCertAuth bool
-	maxWriteBytes  int
-	maxTxnOps      int
 	streams        *streams
 	stopping       atomic.Bool
-	observer       observer
 	log            *slog.Logger
 }
 
@@ -137,23 +117,17 @@ func newServer(opts Options) *server {
 		reads:          opts.Replica.Reads(),
 		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
 		clientCertAuth: opts.ClientCertAuth,
-		maxWriteBytes:  cmp.Or(opts.MaxRequestBytes, state.DefaultRequestBytes),
-		maxTxnOps:      cmp.Or(opts.MaxTxnOps, state.DefaultTxnOps),
-		streams:        newStreams(opts.Replica.Reporter().LeaderlessFor),
-		observer:       observer{activity.NewLog(opts.Logger), opts.ClientCertAuth, opts.Replica.PinLocal},
+		streams:        newStreams(opts.Replica.LeaderlessFor),
 		log:            opts.Logger,
 	}
 }
-
-func (s *server) maxMessageBytes() int { return s.maxWriteBytes + messageSlack }
 
 func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
 	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
 	registrar.KeyReads(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
 	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
-	registrar.Screen(pb.KV_Txn_FullMethodName, func(b []byte) error { return state.ScreenTxn(b, s.maxTxnOps) })
-	s.takeWritesInline(registrar)
+	registrar.Screen(pb.KV_Txn_FullMethodName, state.ScreenTxn)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
 	registrar.Renewals(pb.Lease_LeaseKeepAlive_FullMethodName)
@@ -161,13 +135,8 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s, opts.TokenTTL))
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
-	s.registerLocks(registrar)
-	adminService{s}.register(registrar)
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s})
 }
-
-// gather has the requests that add reads share one read round and one batch of writes.
-func (s *server) gather(add func()) { s.reads.Gather(func() { s.replica.Writes().Gather(add) }) }
 
 // A response is a reply of the state machine, whose header has only its revision.
 type response interface {
@@ -176,7 +145,7 @@ type response interface {
 }
 
 func query[R response](ctx context.Context, s *server, request proto.Message, consistency read.Consistency) (none R, _ error) {
-	if err := state.ValidateWithin(request, s.maxTxnOps); err != nil {
+	if err := state.Validate(request); err != nil {
 		return none, err
 	}
 	reply, err := s.reads.Read(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), request, consistency)
@@ -184,23 +153,14 @@ func query[R response](ctx context.Context, s *server, request proto.Message, co
 }
 
 func write[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
-	if err := s.checkWrite(request, proto.Size(request)); err != nil {
+	if err := state.Validate(request); err != nil {
 		return none, err
 	}
-	reply, err := s.replica.Writes().Write(batch.WithPace(ctx, paceOf(rpc.StreamOf(ctx))), s.credential(ctx), request)
-	s.observer.wrote(rpc.StreamOf(ctx), request, reply, err)
+	if proto.Size(request) > maxWriteBytes {
+		return none, rpctypes.ErrGRPCRequestTooLarge
+	}
+	reply, err := s.replica.Write(batch.WithPace(ctx, paceOf(rpc.StreamOf(ctx))), s.credential(ctx), request)
 	return signed[R](s, reply, err)
-}
-
-// checkWrite refuses a write that is invalid, or whose encoded size is over the limit.
-func (s *server) checkWrite(request proto.Message, size int) error {
-	if err := state.ValidateWithin(request, s.maxTxnOps); err != nil {
-		return err
-	}
-	if size > s.maxWriteBytes {
-		return rpctypes.ErrGRPCRequestTooLarge
-	}
-	return nil
 }
 
 func signed[R response](s *server, reply proto.Message, err error) (none R, _ error) {
@@ -215,7 +175,7 @@ func signed[R response](s *server, reply proto.Message, err error) (none R, _ er
 // sign names this replica in a header, even if a peer gave the answer. Every reply
 // passes through it, so it is also where its revision becomes part of the present.
 func (s *server) sign(header *pb.ResponseHeader) {
-	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Reporter().Identity()
+	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Identity()
 	s.reads.ShowRevision(header.Revision)
 }
 

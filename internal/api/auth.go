@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // DefaultTokenTTL is how long a token may be idle.
@@ -29,6 +30,32 @@ type authService struct {
 func newAuthService(s *server, tokenTTL time.Duration) authService {
 	slots := max(1, cores.Most()/2)
 	return authService{server: s, tokenTTL: tokenTTL, hashing: semaphore.NewWeighted(int64(slots))}
+}
+
+func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	reply, err := s.checkPassword(ctx, request)
+	if err == nil {
+		reply.Token, err = s.tokens.Issue(ctx, reply.Token)
+	}
+	if refused(err) {
+		return nil, postponeLogin(err)
+	}
+	return reply, err
+}
+
+func (s authService) checkPassword(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	if err := s.hashing.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer s.hashing.Release(1)
+	return query[*pb.AuthenticateResponse](ctx, s.server, auth.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
+}
+
+// postponeLogin returns the error for a login that may work later. etcd's Go client
+// logs in again to resume a watch. It gives the watch up on any of etcd's own errors,
+// such as "no leader" or "too many requests", and retries on this one.
+func postponeLogin(why error) error {
+	return status.Error(codes.Unavailable, "swapline: cannot log in now: "+status.Convert(why).Message())
 }
 
 // refused reports whether a small read failed for want of a leader, a current replica or capacity.

@@ -131,8 +131,8 @@ func TestReplicaThatIsBehindKeepsItsWatchersCurrent(t *testing.T) {
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
 	h.enableAuth(h.client(leader))
 	root, machine := h.login("root", leader), h.login("machine", lagging)
-	for range 1024 { // in the keys, since values that the replica has are not sent again
-		must(root.Put(h.ctx, "bulk"+string(must(io.ReadAll(io.LimitReader(rand.Reader, 30<<10)))), ""))
+	for i := range 60 {
+		must(root.Put(h.ctx, fmt.Sprint("bulk", i), string(must(io.ReadAll(io.LimitReader(rand.Reader, 512<<10))))))
 	}
 	must(machine.Get(h.ctx, "mine/a"))
 	responses := h.watch(machine, "mine/a")

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
@@ -22,7 +21,7 @@ type clusterService struct {
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	list, err := query[*pb.MemberListResponse](ctx, s.server, request, consistencyOf(!request.Linearizable))
 	if err == nil {
-		s.replica.Members().Settle(ctx)
+		s.replica.SettleMembers(ctx)
 	}
 	return list, err
 }
@@ -75,11 +74,10 @@ func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPro
 func (s clusterService) change(ctx context.Context, change state.MemberChange) ([]*pb.Member, error) {
 	// The log has the last word. But the leader vets a change before that, and a stranger must learn nothing from its refusals.
 	credential := s.credential(ctx)
-	if err := s.reads.Authorizer().MayAdminister(ctx, credential); read.Provisional(err) {
+	if err := s.reads.MayAdminister(ctx, credential); read.Provisional(err) {
 		return nil, err
 	}
-	members, err := s.replica.Members().Change(ctx, credential, change)
-	s.observer.changedMember(rpc.StreamOf(ctx), change, err)
+	members, err := s.replica.ChangeMembers(ctx, credential, change)
 	return wireMembers(members), err
 }
 

@@ -52,7 +52,7 @@ func (h healthService) status(service string) *grpc_health_v1.HealthCheckRespons
 	switch {
 	case service != "":
 		reply.Status = grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
-	case h.stopping.Load() || h.replica.Reporter().Healthy(read.Serializable) != nil:
+	case h.stopping.Load() || h.replica.Healthy(read.Serializable) != nil:
 		reply.Status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
 	return reply
@@ -92,7 +92,7 @@ type check struct {
 	run  func() error
 }
 
-func (s *server) httpHandler(others http.Handler) *http.ServeMux {
+func (s *server) httpHandler(others http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", others)
 	route := func(path string, handler http.HandlerFunc) { mux.Handle(path, onlyGet(handler)) }
@@ -151,11 +151,11 @@ func (s *server) whyUnhealthy(excusedAlarms []string, serializable bool) string 
 			return "ALARM " + name
 		}
 	}
-	if !serializable && !s.replica.Reporter().HasLeader() {
+	if !serializable && !s.replica.HasLeader() {
 		return "RAFT NO LEADER"
 	}
 	if err == nil {
-		err = s.replica.Reporter().Healthy(consistencyOf(serializable))
+		err = s.replica.Healthy(consistencyOf(serializable))
 	}
 	if err != nil {
 		return "RANGE ERROR:" + rpctypes.ErrorDesc(err)
@@ -207,7 +207,7 @@ func (s *server) checkNotCorrupt() error {
 }
 
 func (s *server) checkNotLearner() error {
-	if s.replica.Reporter().Status().Learner {
+	if s.replica.Status().Learner {
 		return errors.New("not supported for learner")
 	}
 	return nil

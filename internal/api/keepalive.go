@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
-	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -85,7 +83,7 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 	if k.standing.Load() == unseen {
 		k.standing.Store(k.firstImpression(id))
 	}
-	one, authMode := &keepAlive{id: id, ttl: state.Unsettled}, state.Presented
+	one, warrant := &keepAlive{id: id, ttl: state.Unsettled}, state.Presented
 	var credential state.Credential
 	switch standing, upgraded := k.standing.Load(), k.logAuthorises(); {
 	case standing == vouched && upgraded:
@@ -93,10 +91,10 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 	case standing != anonymous:
 		return one
 	case !upgraded:
-		authMode = state.AuthOff
+		warrant = state.AuthOff
 	}
 	one.done.Add(1)
-	k.replica.Renewer().Renew(paceOf(k.call), authMode, []state.KeepAlive{{ID: id, Credential: credential, Client: k.client()}}, func(ttls []int64, revision int64, err error) {
+	k.replica.Renewer().Renew(paceOf(k.call), warrant, []state.KeepAlive{{ID: id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
 		if err == nil {
 			one.ttl, one.revision = ttls[0], revision
 		} else if !errors.Is(err, state.ErrAuthIsOn) {
@@ -105,11 +103,6 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 		one.done.Done()
 	})
 	return one
-}
-
-// client tells this connection from others, on any replica, by the nanosecond at which it opened. It takes four bytes in the log.
-func (k *keepAliveStream) client() uint32 {
-	return 1 + uint32(uint64(k.call.Connected().UnixNano())%(1<<28-1))
 }
 
 // logAuthorises reports whether keep-alives can carry their credentials.
@@ -162,10 +155,10 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 		one.done.Wait()
 		return one.ttl != state.Unsettled || one.err != nil
 	})
-	authMode, checked := state.Presented, asked[:1]
+	warrant, checked := state.Presented, asked[:1]
 	if !k.logAuthorises() {
 		asked = asked[:min(len(asked), checkedTogether)]
-		authMode, checked = state.Authorised, asked
+		warrant, checked = state.Authorised, asked
 	}
 	credential := k.credentialOf(k.call)
 	if k.check(credential, checked); asked[0].err != nil {
@@ -177,9 +170,9 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 	}
 	all := make([]state.KeepAlive, len(asked))
 	for i, one := range asked {
-		all[i] = state.KeepAlive{ID: one.id, Credential: credential, Client: k.client()}
+		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
 	}
-	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), authMode, all)
+	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), warrant, all)
 	if err != nil || ttls[0] == state.Unsettled {
 		return lease.ErrCannotRenew
 	}
@@ -199,19 +192,10 @@ func (k *keepAliveStream) check(credential state.Credential, asked []*keepAlive)
 	var reads sync.WaitGroup
 	for _, one := range asked {
 		reads.Go(func() {
-			if _, one.err = k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: one.id}); !refused(one.err) {
-				return
-			}
-			if one.err = nil; !k.foreseesConsent(k.stream.Context(), round, state.KeepAlive{ID: one.id, Credential: credential}) {
+			if _, one.err = k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: one.id}); refused(one.err) {
 				one.err = lease.ErrCannotRenew
 			}
 		})
 	}
 	reads.Wait()
-}
-
-// foreseesConsent stands in for a linearizable read that no applier is far enough to
-// answer. It reports whether the log, up to the round's index or further, allows a keep-alive.
-func (s *server) foreseesConsent(ctx context.Context, round read.Round, k state.KeepAlive) bool {
-	return round.Err == nil && s.replica.Leases().ForeseesConsent(ctx, round.Index, k)
 }

@@ -5,7 +5,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 )
 
@@ -19,16 +18,11 @@ func (s leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequ
 }
 
 func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	large := s.observer.isLarge(request.ID)
-	reply, err := write[*pb.LeaseRevokeResponse](ctx, s.server, request)
-	if large && err == nil {
-		s.observer.revokedLarge(rpc.StreamOf(ctx), request.ID, reply.Header.Revision)
-	}
-	return reply, err
+	return write[*pb.LeaseRevokeResponse](ctx, s.server, request)
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	reply, err := s.replica.Leases().TimeToLive(ctx, s.credential(ctx), request)
+	reply, err := s.replica.TimeToLive(ctx, s.credential(ctx), request)
 	return signed[*pb.LeaseTimeToLiveResponse](s.server, reply, err)
 }
 

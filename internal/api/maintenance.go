@@ -10,9 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/replica"
-	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/storage/backup"
 )
@@ -24,7 +22,7 @@ type maintenanceService struct {
 
 // authorizeRoot guards a call that concerns this replica alone.
 func (s *server) authorizeRoot(ctx context.Context) error {
-	return replica.AsStatus(s.reads.Authorizer().MayAdminister(ctx, s.credential(ctx)))
+	return replica.AsStatus(s.reads.MayAdminister(ctx, s.credential(ctx)))
 }
 
 func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
@@ -35,14 +33,14 @@ func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest)
 }
 
 func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	if err := s.reads.Authorizer().MayObserve(ctx, s.credential(ctx)); err != nil {
+	if err := s.reads.MayObserve(ctx, s.credential(ctx)); err != nil {
 		return nil, replica.AsStatus(err)
 	}
 	alarms, err := s.localAlarms()
 	if err != nil {
 		return nil, err
 	}
-	now := s.replica.Reporter().Status()
+	now := s.replica.Status()
 	reply := &pb.StatusResponse{
 		Header:  s.header(now.Revision),
 		Version: etcdVersion, StorageVersion: etcdClusterVersion, DowngradeInfo: &pb.DowngradeInfo{},
@@ -83,10 +81,9 @@ func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.Maintenance().Defragment(ctx); err != nil {
+	if err := s.replica.Defragment(ctx); err != nil {
 		return nil, err
 	}
-	s.observer.changed(activity.Maintenance, rpc.StreamOf(ctx), nil)
 	return &pb.DefragmentResponse{Header: s.header(0)}, nil
 }
 
@@ -94,10 +91,9 @@ func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLead
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.Members().MoveLeader(ctx, request.TargetID); err != nil {
+	if err := s.replica.MoveLeader(ctx, request.TargetID); err != nil {
 		return nil, err
 	}
-	s.observer.changed(activity.Members, rpc.StreamOf(ctx), nil, hexID("member", request.TargetID))
 	return &pb.MoveLeaderResponse{Header: s.header(0)}, nil
 }
 
@@ -114,7 +110,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if err := s.authorizeRoot(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := s.replica.Maintenance().Checkpoint(ctx)
+	checkpoint, err := s.replica.Checkpoint(ctx)
 	if err != nil {
 		return err
 	}

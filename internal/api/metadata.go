@@ -26,9 +26,6 @@ func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 		name = commonName(call)
 	}
 	c := auth.Present(tokenOf(call), name, time.Now())
-	if c.Token != "" && !c.HasSession() && !s.tokens.TakesBareClaim(call.Connected()) {
-		return auth.Invalid
-	}
 	s.tokens.Use(c)
 	return c
 }
@@ -46,11 +43,8 @@ func (s *server) check(call *rpc.Stream) error {
 }
 
 func commonName(call *rpc.Stream) string {
-	secure, direct := call.TLS()
-	if client := call.Proxied(); !direct && client != nil {
-		secure = client.TLS // our own gateway passes on its caller's certificate, and has none
-	}
-	// Another JSON gateway in front of us presents its own certificate for all its callers.
+	secure, _ := call.TLS()
+	// A JSON gateway in front of us presents its own certificate for all its callers.
 	if len(secure.VerifiedChains) == 0 || call.Metadata("grpcgateway-accept") != "" {
 		return ""
 	}
@@ -64,7 +58,7 @@ func requiresLeader(call *rpc.Stream) bool {
 // checkLeader refuses a call that asked for a leader once there has been none for an
 // election timeout. The clients of a leader that has stopped arrive in the middle of the election.
 func (s *server) checkLeader(call *rpc.Stream) error {
-	if requiresLeader(call) && s.replica.Reporter().LeaderlessFor(1) {
+	if requiresLeader(call) && s.replica.LeaderlessFor(1) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil

@@ -74,14 +74,14 @@ type watchSink struct {
 }
 
 func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
+	s.server.sign(response.Header)
 	size := 0
 	for _, run := range events {
 		size += len(run)
 	}
 	if size > copiedEvents {
-		return s.SendInParts(response, size, func(send func([][]byte) error) error { return send(events) })
+		return s.sendInParts(response, events, size)
 	}
-	s.server.sign(response.Header)
 	if len(events) == 1 {
 		response.ProtoReflect().SetUnknown(events[0]) // which is marshalled as it is
 	} else {
@@ -90,8 +90,8 @@ func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
 	return s.call.SendMsg(response)
 }
 
-func (s watchSink) SendInParts(response *pb.WatchResponse, size int, write func(func([][]byte) error) error) error {
-	s.server.sign(response.Header)
+// sendInParts lends long runs to the connection, and gathers short ones so that they share a write.
+func (s watchSink) sendInParts(response *pb.WatchResponse, events [][]byte, size int) error {
 	head, err := proto.Marshal(response)
 	if err != nil {
 		return err
@@ -102,11 +102,6 @@ func (s watchSink) SendInParts(response *pb.WatchResponse, size int, write func(
 	if err := s.call.BeginMessage(len(head)+size, head); err != nil {
 		return err
 	}
-	return write(s.sendParts)
-}
-
-// sendParts lends long runs to the connection, and gathers short ones so that they share a write.
-func (s watchSink) sendParts(events [][]byte) error {
 	var gathered []byte
 	for len(events) > 0 {
 		part, n := events[0], 1
@@ -135,17 +130,11 @@ func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }
 // Resumes recognises etcd's Go client. Others, such as python-etcd3, lose their watches with the stream.
 func (s watchSink) Resumes() bool { return s.call.Metadata(rpctypes.MetadataClientAPIVersionKey) != "" }
 
-func (s watchSink) Connected() time.Time { return s.call.Connected() }
-
 // HearsRefusals is false for Python and Node. python-etcd3 takes a refused watch
 // for an open one, and after a refusal npm's etcd3 never sends its next create.
 func (s watchSink) HearsRefusals() bool {
 	agent := s.call.Metadata("user-agent")
 	return !strings.Contains(agent, "grpc-python") && !strings.Contains(agent, "grpc-node")
-}
-
-func (s watchSink) Refused(key, end []byte, why error) {
-	s.server.observer.refusedWatch(s.call, key, end, why)
 }
 
 func (s watchSink) Credential() state.Credential { return s.server.credentialOf(s.call) }

@@ -25,12 +25,6 @@ const crowd = 8
 // With one, a request would wait for a whole trip here, and again at the next stop.
 const passingDepth = 2
 
-// sparseDepth is that number at any stop, while items are too few to have much company.
-const sparseDepth = 4
-
-// ratePeriod is the least time over which items are counted.
-const ratePeriod = 50 * time.Millisecond
-
 // overlap is how many batches may be in flight before the spacing widens in
 // proportion. Batches that take long are probably queuing, and more of them would
 // lengthen the queue. The spacing so grows as the square root of the round trip.
@@ -38,10 +32,6 @@ const overlap = 3
 
 // widest is the most times its usual length that a spacing grows to.
 const widest = 10
-
-// backstop is how long items wait for a batch that was expected to be quick, unless more come.
-// A timer for each batch would wake a thread each time, and hardly ever ring.
-const backstop = 5 * time.Millisecond
 
 // Spacing is the time from the start of one batch to the next, for each pace.
 type Spacing struct {
@@ -51,8 +41,6 @@ type Spacing struct {
 	Last func() bool
 	// Linger, if set, returns the least spacing of Relaxed batches just now.
 	Linger func() time.Duration
-	// SparseRate is the number of items a second below which sparseDepth batches may be in flight without a wait.
-	SparseRate float64
 }
 
 // Info describes a batch.
@@ -64,9 +52,7 @@ type Info struct {
 // Batcher runs one function over each batch of items.
 type Batcher[T any] struct {
 	spacing Spacing
-	begin   func([]T, Info)
-	// inline is set if begin does not block.
-	inline  bool
+	run     func([]T, Info)
 	workers *workers.Pool
 
 	mu        sync.Mutex
@@ -74,51 +60,17 @@ type Batcher[T any] struct {
 	next      Info // of items
 	lastStart time.Time
 	lastSize  int
-	leaving   bool // a batch is about to take the items, or an inline one is being begun
+	leaving   bool // a goroutine is on its way to take items
 	gathering int  // calls of Gather in progress
 	inFlight  int
-	arrivals  arrivals
-	// quick is set if the last batch to return did so within the spacing.
-	quick    bool
-	timer    *time.Timer
-	armedFor time.Time // zero if the timer is not running
-	idle     sync.Cond
-}
-
-// arrivals measures how many items come in a second.
-type arrivals struct {
-	since time.Time
-	count int
-	rate  float64 // in the period before
-}
-
-func (a *arrivals) note(items int, now time.Time) {
-	a.count += items
-	if period := now.Sub(a.since); period >= ratePeriod {
-		*a = arrivals{since: now, rate: float64(a.count) / period.Seconds()}
-	}
+	timer     *time.Timer
+	armedFor  time.Time // zero if the timer is not running
+	idle      sync.Cond
 }
 
 // New returns a Batcher that calls run with each batch, on a goroutine of its own.
 func New[T any](spacing Spacing, run func([]T, Info)) *Batcher[T] {
-	b := newBatcher[T](spacing)
-	b.begin = func(items []T, info Info) {
-		run(items, info)
-		b.Returned()
-	}
-	return b
-}
-
-// NewInline returns a Batcher that calls begin with each batch, on whichever goroutine
-// makes it due. begin must not block. The batch is in flight until [Batcher.Returned] is called.
-func NewInline[T any](spacing Spacing, begin func([]T, Info)) *Batcher[T] {
-	b := newBatcher[T](spacing)
-	b.begin, b.inline = begin, true
-	return b
-}
-
-func newBatcher[T any](spacing Spacing) *Batcher[T] {
-	b := &Batcher[T]{spacing: spacing, workers: workers.NewPool()}
+	b := &Batcher[T]{spacing: spacing, run: run, workers: workers.NewPool()}
 	b.idle.L = &b.mu
 	b.timer = time.AfterFunc(time.Hour, b.due)
 	b.timer.Stop()
@@ -131,20 +83,20 @@ func (b *Batcher[T]) Add(pace Pace, items ...T) {
 	defer b.mu.Unlock()
 	first := len(b.items) == 0
 	b.items = append(b.items, items...)
-	hastened := pace == Prompt && b.next.Pace == Relaxed
-	if first {
+	switch {
+	case first:
 		b.next = Info{time.Now(), pace}
-	} else if hastened {
+		if pace == Prompt || b.gathering == 0 {
+			b.startIfDue(b.next.Opened)
+		}
+	case pace == Prompt && b.next.Pace == Relaxed:
 		b.next.Pace = Prompt
-	}
-	// A batch on a goroutine takes its items only when that runs, so the rest of a burst goes with it anyway.
-	if (first || hastened) && (b.gathering == 0 || pace == Prompt && !b.inline) {
-		b.startIfDue()
+		b.startIfDue(time.Now())
 	}
 }
 
-// Gather calls add, whose items then leave together. Otherwise the first of
-// a burst would leave alone, and the rest would wait out the spacing.
+// Gather calls add, during which Relaxed items start no batch. Otherwise the
+// first of a burst would leave alone, and the rest would wait out the spacing.
 func (b *Batcher[T]) Gather(add func()) {
 	b.mu.Lock()
 	b.gathering++
@@ -153,7 +105,7 @@ func (b *Batcher[T]) Gather(add func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.gathering--
-	b.startIfDue()
+	b.startIfDue(time.Now())
 }
 
 // Wait returns once every item added so far has been run. It is for shutting
@@ -171,59 +123,23 @@ func (b *Batcher[T]) due() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.armedFor = time.Time{}
-	b.startIfDue()
+	b.startIfDue(time.Now())
 }
 
-// startIfDue needs mu, and lets go of it while an inline batch is begun.
-func (b *Batcher[T]) startIfDue() {
-	if !b.claimStart() {
+func (b *Batcher[T]) startIfDue(now time.Time) {
+	if len(b.items) == 0 || b.leaving {
 		return
 	}
-	if b.inline {
-		b.depart()
-		if !b.claimStart() { // the caller has done its share
-			return
+	if due := b.nextStart(); due.After(now) {
+		if !due.Equal(b.armedFor) {
+			b.armedFor = due
+			b.timer.Reset(due.Sub(now))
 		}
+		return
 	}
+	b.leaving, b.lastStart = true, now
+	b.inFlight++
 	b.workers.Start((*departure[T])(b))
-}
-
-// claimStart reports whether the next batch may leave now. If not, it will be looked at again.
-func (b *Batcher[T]) claimStart() bool {
-	if len(b.items) == 0 || b.leaving {
-		return false
-	}
-	now := time.Now()
-	due, behind := b.nextStart()
-	if !due.After(now) {
-		b.leaving, b.lastStart = true, now
-		b.inFlight++
-		return true
-	}
-	if behind && b.quick && b.inline { // the batch in flight will most likely return first
-		if !b.armedFor.IsZero() {
-			return false
-		}
-		due = now.Add(backstop)
-	}
-	if !due.Equal(b.armedFor) {
-		b.armedFor = due
-		b.timer.Reset(due.Sub(now))
-	}
-	return false
-}
-
-// depart begins the batch that has been claimed. It needs mu, and lets go of it meanwhile.
-func (b *Batcher[T]) depart() {
-	items, info := b.items, b.next
-	b.arrivals.note(len(items), b.lastStart)
-	b.items, b.lastSize, b.leaving = make([]T, 0, len(items)), len(items), b.inline
-	b.mu.Unlock()
-	b.begin(items, info)
-	b.mu.Lock()
-	if b.inline {
-		b.leaving = false
-	}
 }
 
 // departure is the task of running the next batch. It takes the items only when
@@ -233,41 +149,35 @@ type departure[T any] Batcher[T]
 func (d *departure[T]) Run() {
 	b := (*Batcher[T])(d)
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.depart()
-	b.startIfDue()
+	items, info := b.items, b.next
+	b.items, b.lastSize, b.leaving = make([]T, 0, len(items)), len(items), false
+	b.mu.Unlock()
+	b.run(items, info)
+	b.finished()
 }
 
-// nextStart also reports whether only the batches in flight keep the next one back.
-func (b *Batcher[T]) nextStart() (due time.Time, behind bool) {
+func (b *Batcher[T]) nextStart() time.Time {
 	depth := passingDepth
-	if b.arrivals.rate < b.spacing.SparseRate {
-		depth = sparseDepth
-	} else if b.spacing.Last == nil || b.spacing.Last() {
+	if b.spacing.Last == nil || b.spacing.Last() {
 		depth = 1
 	}
 	var spacing time.Duration
-	if b.lastSize >= crowd && b.next.Pace == Prompt {
+	if b.inFlight >= depth || b.lastSize >= crowd && b.next.Pace == Prompt {
 		spacing = b.spacing.Prompt
 	}
 	if b.next.Pace == Relaxed {
-		spacing = b.spacing.Relaxed
+		spacing = max(spacing, b.spacing.Relaxed)
 		if b.spacing.Linger != nil {
 			spacing = max(spacing, b.spacing.Linger())
 		}
 	}
-	if behind = b.inFlight >= depth && spacing < b.spacing.Prompt; behind {
-		spacing = b.spacing.Prompt
-	}
-	return b.lastStart.Add(spacing * time.Duration(min(max(b.inFlight, overlap), widest*overlap)) / overlap), behind
+	return b.lastStart.Add(spacing * time.Duration(min(max(b.inFlight, overlap), widest*overlap)) / overlap)
 }
 
-// Returned ends the flight of a batch that was begun inline.
-func (b *Batcher[T]) Returned() {
+func (b *Batcher[T]) finished() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.quick = b.inFlight == 1 && time.Since(b.lastStart) < b.spacing.Prompt
 	b.inFlight--
-	b.startIfDue()
+	b.startIfDue(time.Now())
 	b.idle.Broadcast()
 }

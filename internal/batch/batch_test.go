@@ -148,19 +148,3 @@ func TestBatchesFormBehindThoseInFlightAndLingerUnderLoad(t *testing.T) {
 		})
 	}
 }
-
-func TestItemsWaitBehindABatchInFlightOnlyWhileTheyAreFrequent(t *testing.T) {
-	for gap, waits := range map[time.Duration]bool{800 * time.Microsecond: false, 200 * time.Microsecond: true} {
-		synctest.Test(t, func(t *testing.T) {
-			r := &recorder{trip: 2 * time.Millisecond}
-			b := New(Spacing{Prompt: time.Millisecond, SparseRate: 2000}, r.run)
-			for began := time.Now(); time.Since(began) < 3*ratePeriod; time.Sleep(gap) {
-				b.Add(Relaxed, 0)
-			}
-			b.Wait()
-			if late := r.batches[len(r.batches)-10:]; len(slices.Concat(late...)) > len(late) != waits {
-				t.Errorf("items %v apart ended in the batches %v", gap, late)
-			}
-		})
-	}
-}

@@ -31,8 +31,7 @@ func parse(t *testing.T, flags, yaml string) (*Settings, *kong.Context, error) {
 			Settings `embed:""`
 		} `cmd:""`
 	}
-	parser := kong.Must(&commands)
-	command, err := parser.Parse(Respell(parser.Model, arguments))
+	command, err := kong.Must(&commands).Parse(arguments)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -132,15 +131,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{flags: "--listen-client-urls https://localhost:1", want: "needs --cert-file and --key-file"},
 		{flags: "--cert-file c --key-file k", want: "needs an https URL in --listen-client-urls"},
 		{flags: "--peer-client-cert-auth", want: "needs --peer-trusted-ca-file"},
-		{flags: "--cipher-suites TLS_RSA_WITH_RC4_128_SHA", want: "are insecure"},
-		{flags: "--cipher-suites TLS_NOTHING", want: "is unknown"},
-		{flags: "--listen-peer-urls unix://peer:1", want: "only over TCP"},
-		{flags: "--initial-cluster default=http://0.0.0.0:1,b=http://b:1", want: "nobody can dial"},
-		{flags: "--max-request-bytes 33554432", want: "from 1 to 10485760"},
-		{flags: "-max-txn-ops -1", want: "--max-txn-ops is -1"},
-		{flags: "-names a", want: "unknown flag --names"},
-		{flags: "--wal-dir", want: "--wal-dir"},
-		{flags: "--name --data-dir d", want: "--name"},
+		{flags: "--cipher-suites TLS_RSA_WITH_RC4_128_SHA", want: "unknown or insecure"},
 		{flags: "--config-file /no/such/file", want: "--config-file: open /no/such/file"},
 		{yaml: "name: a\ndatadir: b", want: `s.yaml:2: there is no setting "datadir"`},
 		{yaml: "name: a\nname: b", want: "s.yaml:2: name is already set on line 1"},
@@ -148,7 +139,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{yaml: "quota-backend-bytes: 8GB", want: "s.yaml:1: --quota-backend-bytes"},
 		{yaml: "log-level: loud", want: "s.yaml:1: --log-level"},
 		{yaml: "corrupt-check-time: 5", want: "with its unit"},
-		{yaml: "discovery-srv: example", want: "s.yaml:1: etcd's --discovery-srv cannot be ignored"},
+		{yaml: "wal-dir: /wal", want: "s.yaml:1: etcd's --wal-dir has no meaning here"},
 		{yaml: "peer-transport-security:\n  auto-tls: true", want: "s.yaml:2: etcd's --peer-auto-tls"},
 		{yaml: "name:\n  data-dir: x", want: "check the indentation"},
 		{yaml: "# nothing", want: "holds no settings"},
@@ -169,14 +160,13 @@ func TestNoVariableIsIgnoredInSilence(t *testing.T) {
 	if got := IgnoredVariables(command); err != nil || !slices.Equal(got, []string{"SWAPLINE_DATADIR"}) {
 		t.Errorf("got %q, %v", got, err)
 	}
-	t.Setenv("ETCD_ON_K8S", "yes")
-	t.Setenv("ETCD_CHECK", "true")
-	if got := IgnoredVariables(command); !slices.Equal(got, []string{"SWAPLINE_DATADIR", "ETCD_ON_K8S", "ETCD_CHECK"}) {
-		t.Errorf("got %q", got)
-	}
+	t.Setenv("SWAPLINE_UNSAFE_NO_FSYNC", "true")
 	t.Setenv("ETCD_CLIENT_CERT_AUTH", "true")
-	if _, _, err = parse(t, "", ""); err == nil || !strings.Contains(err.Error(), "--client-cert-auth needs") {
-		t.Errorf("got %v", err)
+	_, _, err = parse(t, "", "")
+	for _, want := range []string{"SWAPLINE_UNSAFE_NO_FSYNC: etcd's --unsafe-no-fsync", "rename it to SWAPLINE_CLIENT_CERT_AUTH"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

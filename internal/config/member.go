@@ -1,11 +1,10 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -13,20 +12,16 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-var zoneName = regexp.MustCompile(`^[\w./-]{0,63}$`)
-
 // Member says who this replica is and where it can be reached.
 type Member struct {
 	Name                        string        `default:"default" help:"This replica's name."`
 	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
 	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
-	ListenClientHTTPURLs        URLs          `name:"listen-client-http-urls" placeholder:"URLS" help:"More places to listen for clients, which are not advertised."`
 	AdvertiseClientURLs         URLs          `name:"advertise-client-urls" placeholder:"URLS" help:"Where clients can reach it (default: where it listens)."`
 	ListenPeerURLs              URLs          `name:"listen-peer-urls" placeholder:"URLS" help:"Where to listen for other replicas (default: http://localhost:2380)."`
 	InitialAdvertisePeerURLs    URLs          `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"Where other replicas can reach it (default: its entry in --initial-cluster, or where it listens)."`
 	ListenMetricsURLs           URLs          `name:"listen-metrics-urls" placeholder:"URLS" help:"More places to serve metrics, health checks and the status page, without the store."`
 	WatchProgressNotifyInterval time.Duration `default:"10m" help:"How often an idle watch that asked for it is told the revision."`
-	BalanceWatches              bool          `default:"true" help:"Slowly move watch streams from this replica while it has more than its share. Turn it off with =false."`
 
 	PeerPortUnnamed bool `kong:"-"` // ListenPeerURLs is the default
 }
@@ -38,7 +33,6 @@ type Membership struct {
 	InitialClusterToken string `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
 	Follow              URLs   `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
 	FanOut              uint8  `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
-	Zone                string `placeholder:"NAME" help:"Where this replica is. A read replica prefers an upstream in its own zone."`
 	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
 	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
 
@@ -50,12 +44,7 @@ func (m *Member) complete() error {
 	if m.Name == "" || strings.ContainsAny(m.Name, "=,/") {
 		return fmt.Errorf("--name %q cannot be used: give a name without '=', ',' or '/'", m.Name)
 	}
-	if m.DataDir == "" {
-		m.DataDir = m.Name + ".swapline"
-		if exists(m.Name+".etcd") && !exists(m.DataDir) {
-			return fmt.Errorf("--data-dir is not set, so the store would start empty beside etcd's %s.etcd: import a snapshot of that, or set --data-dir", m.Name)
-		}
-	}
+	m.DataDir = cmp.Or(m.DataDir, m.Name+".swapline")
 	if len(m.ListenPeerURLs) == 0 {
 		u, _ := parseURL("http://localhost:2380")
 		m.ListenPeerURLs, m.PeerPortUnnamed = URLs{u}, true
@@ -64,21 +53,13 @@ func (m *Member) complete() error {
 		return errors.New("--listen-client-urls cannot be empty: give it a URL, or leave it out")
 	}
 	if len(m.AdvertiseClientURLs) == 0 {
-		if err := m.ListenClientURLs.checkReachable("advertise-client-urls"); err != nil {
-			return err
-		}
 		m.AdvertiseClientURLs = m.ListenClientURLs
 	}
-	return errors.Join(m.ListenPeerURLs.checkTCP("listen-peer-urls"), completeInterval("watch-progress-notify-interval", &m.WatchProgressNotifyInterval))
+	return errors.Join(
+		m.AdvertiseClientURLs.checkReachable("advertise-client-urls"),
+		checkInterval("watch-progress-notify-interval", m.WatchProgressNotifyInterval),
+	)
 }
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
-}
-
-// ClientURLs returns every place at which the store is served.
-func (m *Member) ClientURLs() URLs { return slices.Concat(m.ListenClientURLs, m.ListenClientHTTPURLs) }
 
 func (c *Membership) complete(m *Member) error {
 	if c.HeartbeatInterval == 0 || c.ElectionTimeout/minHeartbeats < c.HeartbeatInterval {
@@ -87,9 +68,6 @@ func (c *Membership) complete(m *Member) error {
 	}
 	if c.HeartbeatInterval > maxHeartbeatInterval {
 		return fmt.Errorf("--heartbeat-interval is %d: make it at most %d", c.HeartbeatInterval, maxHeartbeatInterval)
-	}
-	if !zoneName.MatchString(c.Zone) {
-		return fmt.Errorf("--zone %q cannot be used: give up to 63 letters, digits and any of . _ - /", c.Zone)
 	}
 	if len(c.Follow) > 0 && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
@@ -108,24 +86,17 @@ func (c *Membership) complete(m *Member) error {
 	if len(m.InitialAdvertisePeerURLs) == 0 {
 		m.InitialAdvertisePeerURLs = own
 	}
-	if listed && !own.samePlaces(m.InitialAdvertisePeerURLs) {
+	if listed && !own.equal(m.InitialAdvertisePeerURLs) {
 		return fmt.Errorf("--initial-advertise-peer-urls is %s but --initial-cluster puts %q at %s: make them the same", m.InitialAdvertisePeerURLs, m.Name, own)
 	}
-	if listed {
-		m.InitialAdvertisePeerURLs = own
-	} else if len(c.Follow) == 0 {
+	if !listed && len(c.Follow) == 0 {
 		voters[m.Name] = m.InitialAdvertisePeerURLs
-	}
-	mistakes := []error{m.InitialAdvertisePeerURLs.checkTCP("initial-advertise-peer-urls"), c.Follow.checkTCP("follow"), c.Follow.checkReachable("follow")}
-	if len(voters) != 1 || c.InitialClusterState == "existing" { // nobody dials a replica that is alone
-		mistakes = append(mistakes, m.InitialAdvertisePeerURLs.checkReachable("initial-advertise-peer-urls"))
 	}
 	c.Voters = map[string][]string{}
 	for name, urls := range voters {
 		c.Voters[name] = urls.Strings()
-		mistakes = append(mistakes, urls.checkTCP("initial-cluster"))
 	}
-	return errors.Join(mistakes...)
+	return errors.Join(m.InitialAdvertisePeerURLs.checkReachable("initial-advertise-peer-urls"), c.Follow.checkReachable("follow"))
 }
 
 // parseVoters reads NAME=URL entries. A name appears once for each of its URLs.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"github.com/swapline/swapline/internal/certs"
 )
@@ -41,7 +40,7 @@ var tlsVersions = map[string]uint16{"TLS1.2": tls.VersionTLS12, "TLS1.3": tls.Ve
 
 // checkTLS refuses any setting that would have no effect, since whoever set it expects protection.
 func (s *Security) checkTLS(m *Member) error {
-	clientTLS, peerTLS := m.ClientURLs().anyTLS() || m.ListenMetricsURLs.anyTLS(), m.ListenPeerURLs.anyTLS()
+	clientTLS, peerTLS := m.ListenClientURLs.anyTLS() || m.ListenMetricsURLs.anyTLS(), m.ListenPeerURLs.anyTLS()
 	const clientURL, peerURL = "an https URL in --listen-client-urls", "an https URL in --listen-peer-urls"
 	clientCA, peerCA := s.TrustedCAFile != "", s.PeerTrustedCAFile != ""
 	var mistakes []error
@@ -68,7 +67,7 @@ func (s *Security) checkTLS(m *Member) error {
 	need(len(s.PeerCertAllowedHostname) > 0, "--peer-cert-allowed-hostname", peerCA, "--peer-trusted-ca-file")
 	need(s.TLSMinVersion == "TLS1.3", "--tls-min-version TLS1.3", s.TLSMaxVersion == "TLS1.3", "--tls-max-version TLS1.3")
 
-	_, _, err := s.cipherSuites()
+	_, err := s.cipherSuites()
 	return errors.Join(append(mistakes, err)...)
 }
 
@@ -89,27 +88,16 @@ func (s *Settings) AfterApply(named mentions) error {
 	return errors.Join(mistakes...)
 }
 
-// cipherSuites returns the suites to offer, and the names of those left out because they are insecure.
-func (s *Security) cipherSuites() (ids []uint16, insecure []string, err error) {
-	const advice = "use names such as TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"
-	known, forTLS12 := slices.Concat(tls.CipherSuites(), tls.InsecureCipherSuites()), false
-	for _, name := range splitList(strings.Join(s.CipherSuites, ",")) {
-		if name = strings.TrimSpace(name); strings.HasSuffix(name, "_CHACHA20_POLY1305") {
-			name += "_SHA256" // which Go's first names for these lacked
+func (s *Security) cipherSuites() (ids []uint16, err error) {
+	known := tls.CipherSuites()
+	for _, name := range s.CipherSuites {
+		i := slices.IndexFunc(known, func(suite *tls.CipherSuite) bool { return suite.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("--cipher-suites: %q is unknown or insecure: use names such as TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", name)
 		}
-		switch i := slices.IndexFunc(known, func(suite *tls.CipherSuite) bool { return suite.Name == name }); {
-		case i < 0:
-			return nil, nil, fmt.Errorf("--cipher-suites: %q is unknown: %s", name, advice)
-		case known[i].Insecure:
-			insecure = append(insecure, name)
-		default:
-			ids, forTLS12 = append(ids, known[i].ID), forTLS12 || slices.Contains(known[i].SupportedVersions, tls.VersionTLS12)
-		}
+		ids = append(ids, known[i].ID)
 	}
-	if len(insecure) > 0 && !forTLS12 {
-		return nil, nil, fmt.Errorf("--cipher-suites: all its suites for TLS 1.2 are insecure: %s", advice)
-	}
-	return ids, insecure, nil
+	return ids, nil
 }
 
 // Certificates holds each side's certificates, or nil for a side without TLS.
@@ -120,19 +108,14 @@ type Certificates struct {
 
 // OpenCertificates loads the files that valid settings name.
 func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err error) {
-	suites, insecure, err := s.cipherSuites()
-	if err != nil {
-		return c, err
-	}
-	if len(insecure) > 0 {
-		logger.Warn("leaving insecure suites out of --cipher-suites", "suites", strings.Join(insecure, ","))
-	}
 	open := func(files certs.Files) (*certs.Store, error) {
 		if files.Cert == "" {
 			return nil, nil
 		}
 		files.MinVersion, files.MaxVersion = tlsVersions[s.TLSMinVersion], tlsVersions[s.TLSMaxVersion]
-		files.CipherSuites = suites
+		if files.CipherSuites, err = s.cipherSuites(); err != nil {
+			return nil, err
+		}
 		return certs.Open(files, logger)
 	}
 	if c.Client, err = open(certs.Files{
@@ -166,7 +149,7 @@ func (s *Settings) GuardsLoopback() bool {
 
 // PlainOffLoopback returns the client and peer URLs at which other machines can connect without TLS.
 func (s *Settings) PlainOffLoopback() URLs {
-	return slices.DeleteFunc(slices.Concat(s.ClientURLs(), s.ListenPeerURLs), func(u URL) bool { return u.TLS || u.Unix || u.ip().IsLoopback() })
+	return slices.DeleteFunc(slices.Concat(s.ListenClientURLs, s.ListenPeerURLs), func(u URL) bool { return u.TLS || u.ip().IsLoopback() })
 }
 
 // PeerExposure explains how someone other than a replica could use the peer

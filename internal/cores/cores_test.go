@@ -2,10 +2,7 @@ package cores
 
 import (
 	"runtime"
-	"sync/atomic"
 	"testing"
-
-	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestMostOutlastsUsingFewer(t *testing.T) {
@@ -28,13 +25,4 @@ func TestMostOutlastsUsingMore(t *testing.T) {
 	if Use(2); Most() != 1 || runtime.GOMAXPROCS(0) != 2 {
 		t.Errorf("using %d of %d, want 2 of 1", runtime.GOMAXPROCS(0), Most())
 	}
-}
-
-// A change waits for a collection to end. The poller, which calls Most, once waited with it.
-func TestMostDoesNotWaitForAChange(t *testing.T) {
-	changing.Lock()
-	defer changing.Unlock()
-	var answered atomic.Bool
-	go func() { answered.Store(Most() > 0) }()
-	waittest.Until(t, "Most has answered", answered.Load)
 }

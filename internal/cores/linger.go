@@ -15,7 +15,7 @@ const (
 	MostLinger = time.Millisecond
 	// Lingering starts at lightRate requests a second for each processor, and is longest from heavyRate.
 	lightRate = 1000
-	heavyRate = 7000
+	heavyRate = 3000
 	// Processors past ampleProcessors do not count: they are probably shared with other replicas.
 	ampleProcessors = 4
 	// ratePeriod is how often the rate is measured.

@@ -10,8 +10,8 @@ func TestLingeringFollowsTheRateOfRequests(t *testing.T) {
 		processors, rate int
 		want             time.Duration
 	}{
-		{20, 3000, 0}, {20, 16000, MostLinger / 2}, {20, 28000, MostLinger}, {20, 200000, MostLinger},
-		{1, 1000, 0}, {1, 7000, MostLinger},
+		{20, 3000, 0}, {20, 8000, MostLinger / 2}, {20, 14000, MostLinger}, {20, 200000, MostLinger},
+		{1, 1000, 0}, {1, 3000, MostLinger},
 	} {
 		var m rateMeter
 		now := time.Now()

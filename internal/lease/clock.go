@@ -19,7 +19,6 @@ type clock struct {
 	hasLeader func() bool
 	slowdown  func() int
 	blindness time.Duration
-	stopped   bool // by a hold
 	lastRead  time.Time
 	elapsed   time.Duration
 	doubtful  time.Duration // the last part of elapsed, which may have been an outage
@@ -28,12 +27,9 @@ type clock struct {
 func (c *clock) now() time.Duration {
 	read := time.Now()
 	step := min(read.Sub(c.lastRead), longestStep)
-	switch {
-	case c.stopped:
-		step, c.doubtful = 0, 0
-	case c.hasLeader():
+	if c.hasLeader() {
 		step /= time.Duration(c.slowdown())
-	default:
+	} else {
 		step = -min(step, c.doubtful)
 	}
 	c.lastRead, c.elapsed, c.doubtful = read, c.elapsed+step, min(c.doubtful+step, c.blindness)

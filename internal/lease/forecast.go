@@ -3,7 +3,6 @@ package lease
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -19,10 +17,6 @@ import (
 // applyPatience is how long keep-alives wait for the applier before their answers
 // are forecast, and the time between forecasts. Two fit in a lease's slack.
 const applyPatience = 200 * time.Millisecond
-
-// followersBacklog is the most entries that a follower reads ahead of its applier.
-// A leader's backlog is bounded by its window of writes.
-const followersBacklog = 1 << 16
 
 // ForecastOptions connects a Forecaster to its replica.
 type ForecastOptions struct {
@@ -36,7 +30,7 @@ type ForecastOptions struct {
 	Renewed func(id, ttl int64)
 }
 
-// A Forecaster answers keep-alives that are committed while this member's applier
+// A Forecaster answers keep-alives that are committed while the leader's applier
 // is busy with something before them, such as a huge delete. Their leases are safe
 // already, but a client that hears nothing for a TTL gives its lease up.
 type Forecaster struct {
@@ -46,10 +40,9 @@ type Forecaster struct {
 	mu      sync.Mutex
 	waiting []*forecast // oldest first
 
-	// scanning guards the backlog, which has the entries after trimmed, up to scanned.
-	scanning         sync.Mutex
-	backlog          state.Backlog
-	trimmed, scanned uint64
+	// These belong to Run. The backlog has the entries up to scanned.
+	backlog state.Backlog
+	scanned uint64
 }
 
 // A forecast waits for a command to be committed after an index, and in one term.
@@ -57,7 +50,6 @@ type Forecaster struct {
 type forecast struct {
 	command     state.Command
 	after, term uint64
-	unique      bool // no other command is equal, so any index and term will do
 	since       time.Time
 	answer      chan<- state.Result
 }
@@ -70,36 +62,9 @@ func NewForecaster(opts ForecastOptions) *Forecaster {
 // Commit puts a command made by [state.KeepAlives] through the log with commit.
 // It returns commit's result, or a forecast of it if that comes first.
 func (f *Forecaster) Commit(command state.Command, commit func() state.Result) state.Result {
-	mine := &forecast{command: command}
-	mine.after, mine.term = f.opts.LogEnd()
-	return f.race(mine, commit)
-}
-
-// Renew is Commit for cluster version 1, where a follower makes entries too. Its log
-// may be behind, so it adds a lease that does not exist, to know its entry from all others.
-func (f *Forecaster) Renew(w state.AuthMode, ids []int64, commit func(state.Command) state.Result) state.Result {
-	command := state.Renew(w, append(slices.Clip(ids), ^rand.Int64()))
-	result := f.race(&forecast{command: command, unique: true}, func() state.Result { return commit(command) })
-	result.TTLs = result.TTLs[:min(len(result.TTLs), len(ids))]
-	return result
-}
-
-// Permits reports whether a keep-alive is sure to be allowed in some committed state at or after an index.
-func (f *Forecaster) Permits(index uint64, k state.KeepAlive) bool {
-	f.scanning.Lock()
-	defer f.scanning.Unlock()
-	view := f.opts.Pin()
-	defer view.Release()
-	if f.scanPast(view); f.scanned < index {
-		return false
-	}
-	ttls, _ := f.backlog.Foresee(view, []state.KeepAlive{k})
-	return ttls != nil && ttls[0] != state.Unsettled
-}
-
-func (f *Forecaster) race(mine *forecast, commit func() state.Result) state.Result {
 	answer := make(chan state.Result, 2)
-	mine.since, mine.answer = time.Now(), answer
+	mine := &forecast{command: command, since: time.Now(), answer: answer}
+	mine.after, mine.term = f.opts.LogEnd()
 	f.mu.Lock()
 	f.waiting = append(f.waiting, mine)
 	f.mu.Unlock()
@@ -154,47 +119,39 @@ func (f *Forecaster) oldest() (since time.Time, found bool) {
 	return f.waiting[0].since, true
 }
 
+// scan reads the entries that have been committed since the last scan and are not
+// applied. After an error the keep-alives wait for the applier, which meets it too.
 func (f *Forecaster) scan() {
-	f.scanning.Lock()
-	defer f.scanning.Unlock()
 	view := f.opts.Pin()
 	defer view.Release()
-	f.scanPast(view)
-}
-
-// scanPast reads the entries that have been committed since the last scan and are not
-// in the view. After an error the keep-alives wait for the applier, which meets it too.
-func (f *Forecaster) scanPast(view *backend.View) {
-	applied := view.Mark().Index
-	if applied != f.trimmed {
-		f.backlog.Trim(applied)
-	}
-	_, term := f.opts.LogEnd()
-	for f.trimmed, f.scanned = applied, max(f.scanned, applied); term != 0 || f.scanned < applied+followersBacklog; {
+	f.backlog.Trim(view.Mark().Index)
+	for f.scanned = max(f.scanned, view.Mark().Index); ; {
 		entries, err := f.opts.Committed(f.scanned + 1)
 		if err != nil || len(entries) == 0 {
 			return
 		}
 		for _, e := range entries {
 			f.scanned = e.GetIndex()
-			if f.backlog.Add(view, f.scanned, apply.FromLog(e).Command) != nil {
-				f.backlog, f.scanned = state.Backlog{}, 0
-				return
+			if e.GetType() == raftpb.EntryNormal {
+				f.backlog.Add(f.scanned, e.GetData())
+				f.answer(view, e)
 			}
-			f.answer(view, e)
 		}
 	}
 }
 
 // answer gives a forecast to whoever waits for this entry.
 func (f *Forecaster) answer(view *backend.View, e *raftpb.Entry) {
+	all, err := state.Command(e.GetData()).KeepAlives()
+	if err != nil {
+		return
+	}
 	w := f.take(func(w *forecast) bool {
-		return (w.unique || e.GetIndex() > w.after && e.GetTerm() == w.term) && bytes.Equal(e.GetData(), w.command)
+		return e.GetIndex() > w.after && e.GetTerm() == w.term && bytes.Equal(e.GetData(), w.command)
 	})
 	if w == nil {
 		return
 	}
-	all, _ := w.command.KeepAlives() // it was made here
 	if ttls, _ := f.backlog.Foresee(view, all); ttls != nil {
 		for i, ttl := range ttls {
 			if ttl > 0 {

@@ -69,7 +69,7 @@ func TestOnlyAKeepAlivesOwnCommittedEntryIsForecast(t *testing.T) {
 		"an equal one came earlier": {func(l *stuckLeader) { l.commit(1, keepAlive) }, nothing, appliedTTL},
 		"another leader has one":    {nothing, func(l *stuckLeader) { l.commit(2, keepAlive) }, appliedTTL},
 		"an expiry is ahead of it": {
-			func(l *stuckLeader) { l.commit(1, state.Expire([]state.LeaseStamp{{ID: 1, Renewed: l.applied}})) },
+			func(l *stuckLeader) { l.commit(1, state.Expire([]state.LeaseStamp{{ID: 1}})) },
 			func(l *stuckLeader) { l.commit(1, keepAlive) }, state.Unsettled,
 		},
 	} {

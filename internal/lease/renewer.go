@@ -40,7 +40,7 @@ var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica can
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
 	// Commit puts one renewal of these leases through the log.
-	Commit func(ctx context.Context, w state.AuthMode, all []state.KeepAlive) (state.Result, error)
+	Commit func(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error)
 	// SlowElsewhere reports whether a client would fare no better at another replica.
 	SlowElsewhere func() bool
 	// CommitTime returns how long the voters' disks and the distance to them make any commit take.
@@ -54,7 +54,7 @@ type RenewerOptions struct {
 // into few log entries.
 type Renewer struct {
 	opts       RenewerOptions
-	batches    [state.Presented + 1]*batch.Batcher[renewal] // by auth mode
+	batches    [state.Presented + 1]*batch.Batcher[renewal] // by warrant
 	running    context.Context
 	stop       context.CancelFunc
 	unanswered atomic.Int64 // the weight of the keep-alives
@@ -86,7 +86,7 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 	r.running, r.stop = context.WithCancel(context.Background())
 	for w := range r.batches {
 		r.batches[w] = batch.New(opts.Spacing,
-			func(renewals []renewal, info batch.Info) { r.commit(state.AuthMode(w), renewals, info) })
+			func(renewals []renewal, info batch.Info) { r.commit(state.Warrant(w), renewals, info) })
 	}
 	return r
 }
@@ -94,7 +94,7 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 // Renew adds keep-alives to the next batch. It calls done exactly once, with each
 // lease's TTL in seconds (0 if the lease is gone, or state.Unsettled) or with
 // ErrCannotRenew or state.ErrAuthIsOn. done must not block.
-func (r *Renewer) Renew(pace batch.Pace, w state.AuthMode, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
+func (r *Renewer) Renew(pace batch.Pace, w state.Warrant, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
 	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
 		r.fail(ErrCannotRenew, renewal{all, done})
 		return
@@ -104,7 +104,7 @@ func (r *Renewer) Renew(pace batch.Pace, w state.AuthMode, all []state.KeepAlive
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
-func (r *Renewer) Await(pace batch.Pace, w state.AuthMode, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
+func (r *Renewer) Await(pace batch.Pace, w state.Warrant, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
 	finished := make(chan struct{})
 	r.Renew(pace, w, all, func(gotTTLs []int64, gotRevision int64, gotErr error) {
 		ttls, revision, err = gotTTLs, gotRevision, gotErr
@@ -123,7 +123,7 @@ func (r *Renewer) Run(ctx context.Context) {
 	}
 }
 
-func (r *Renewer) commit(w state.AuthMode, renewals []renewal, info batch.Info) {
+func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
 	var all []state.KeepAlive
 	for _, one := range renewals {
 		all = append(all, one.all...)
@@ -150,7 +150,7 @@ func (r *Renewer) commit(w state.AuthMode, renewals []renewal, info batch.Info) 
 }
 
 // commitWithRetries may commit twice, which only lengthens the leases.
-func (r *Renewer) commitWithRetries(ctx context.Context, w state.AuthMode, all []state.KeepAlive) (state.Result, error) {
+func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
 	defer cancel()
 	began := time.Now()

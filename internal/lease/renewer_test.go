@@ -24,7 +24,7 @@ const batchSpacing = 10 * time.Millisecond
 func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRenewer(RenewerOptions{
-			Commit: func(ctx context.Context, _ state.AuthMode, all []state.KeepAlive) (state.Result, error) {
+			Commit: func(ctx context.Context, _ state.Warrant, all []state.KeepAlive) (state.Result, error) {
 				return state.Result{TTLs: state.LeaseIDs(all), Revision: 7}, gate(ctx)
 			},
 			Spacing:       batch.Spacing{Prompt: batchSpacing},

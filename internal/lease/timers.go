@@ -9,7 +9,6 @@
 //     drops it if there has been a later one, so a stale timer is harmless.
 //  3. Every lease in the file has a timer, or a rebuild is under way that will
 //     give it one.
-//  4. During a hold the clock stands still. The state machine drops expiries then too.
 package lease
 
 import (
@@ -35,8 +34,9 @@ const (
 	slack = 500 * time.Millisecond
 	// checkInterval is how often due leases are looked for while any exist.
 	checkInterval = 200 * time.Millisecond
-	// An entry ends up to expiryBatch leases, and they start at least expiryPause apart. So 40,000
-	// leases take 157 entries and about a second, and renewals and writes pass between them.
+	// expiryBatch and expiryPause spread a mass expiry over the log: 40,000
+	// leases take 157 entries and about two seconds, and renewals and writes
+	// pass between them.
 	expiryBatch = 256
 	expiryPause = 5 * time.Millisecond
 	// expiryTimeout bounds the wait for one entry; what is still due is proposed again.
@@ -59,13 +59,9 @@ type TimerOptions struct {
 	// now: at least 1. It must not wait either.
 	Slowdown func() int
 	// Expire proposes the end of these leases and waits until that is applied.
-	Expire func(context.Context, []state.LeaseStamp) error
-	// Propose does the same for a change of the hold.
-	Propose func(context.Context, state.Command) error
-	// AutoHold, unless it is zero, is how long this replica as leader holds the leases when most machines fall silent.
-	AutoHold time.Duration
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	Expire  func(context.Context, []state.LeaseStamp) error
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
@@ -80,14 +76,11 @@ type Timers struct {
 	byID       map[int64]timer
 	byDeadline *btree.BTreeG[timer]
 	rebuild    *rebuild // nil unless one is under way
-	hold       hold
-	machines   census // nil without AutoHold
 }
 
 type timer struct {
 	state.LeaseStamp
-	started, deadline time.Duration // on the lease clock
-	client            uint32
+	deadline time.Duration // on the lease clock
 }
 
 // A rebuild reads leases from a view while the applier moves on. Whatever the
@@ -108,11 +101,6 @@ func NewTimers(opts TimerOptions) *Timers {
 		}, btree.Options{NoLocks: true}),
 		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
 	}
-	if t.hold.log = opts.Logger; opts.AutoHold > 0 {
-		t.machines = census{}
-	}
-	declare.GaugeFunc("swapline_lease_hold_seconds", "What is left of the hold that keeps leases from expiring, or 0.",
-		func() float64 { _, left := t.Hold(); return left.Seconds() })
 	t.clock = clock{hasLeader: opts.HasLeader, slowdown: t.slowdown, blindness: opts.Blindness, lastRead: time.Now()}
 	declare.GaugeFunc("swapline_leases", "Leases being timed.",
 		func() float64 { return float64(t.count()) })
@@ -145,23 +133,6 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 	}
 }
 
-// ObserveHold takes a change of the hold that the applier has just published.
-func (t *Timers) ObserveHold(h state.Hold) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.clock.now() // the time up to here passed under the old one
-	t.hold.observe(h)
-	t.clock.stopped = t.hold.Held()
-	t.wake.Raise()
-}
-
-// Hold returns the last hold, and how much of it is left.
-func (t *Timers) Hold() (state.Hold, time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.hold.Hold, t.hold.remaining()
-}
-
 // Prolong takes a renewal that is committed and answered but not yet applied, so
 // that Remaining shows it. The applier may be ahead by now, so this makes no timer,
 // shortens none, and leaves the stamp alone.
@@ -170,7 +141,7 @@ func (t *Timers) Prolong(id, ttl int64) {
 	defer t.mu.Unlock()
 	now := t.clock.now()
 	if running, ok := t.byID[id]; ok && running.deadline < deadline(ttl, now) {
-		t.restart(state.LeaseChange{LeaseStamp: running.LeaseStamp, TTL: ttl, Client: running.client}, now)
+		t.restart(state.LeaseChange{LeaseStamp: running.LeaseStamp, TTL: ttl}, now)
 	}
 }
 
@@ -181,7 +152,6 @@ func (t *Timers) Rebuild() {
 	defer t.mu.Unlock()
 	t.byID = map[int64]timer{}
 	t.byDeadline.Clear()
-	clear(t.machines)
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
 	t.wake.Raise()
 }
@@ -199,15 +169,14 @@ func (t *Timers) Remaining(id int64) (time.Duration, bool) {
 func (t *Timers) Run(ctx context.Context) {
 	for {
 		err := t.finishRebuild()
-		began := time.Now()
 		var next <-chan time.Time
 		switch {
 		case err != nil:
 			t.opts.Logger.Warn("cannot read the leases; trying again", "error", err)
 			next = time.After(checkInterval)
 		case t.expireDue(ctx):
-			next = time.After(expiryPause - time.Since(began))
-		case t.busy():
+			next = time.After(expiryPause)
+		case t.count() > 0:
 			next = time.After(checkInterval)
 		}
 		select {
@@ -221,16 +190,14 @@ func (t *Timers) Run(ctx context.Context) {
 
 // restart needs t.mu.
 func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
-	old, ok := t.byID[change.ID]
-	if ok {
+	if old, ok := t.byID[change.ID]; ok {
 		t.byDeadline.Delete(old)
 	}
-	t.machines.renew(old, change, now)
 	if change.TTL == 0 {
 		delete(t.byID, change.ID)
 		return
 	}
-	fresh := timer{LeaseStamp: change.LeaseStamp, started: now, deadline: deadline(change.TTL, now), client: change.Client}
+	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: deadline(change.TTL, now)}
 	t.byID[change.ID] = fresh
 	t.byDeadline.Set(fresh)
 }
@@ -249,12 +216,7 @@ func (t *Timers) finishRebuild() error {
 	}
 	view := t.opts.Pin()
 	defer view.Release()
-	held, err := state.LeaseHold(view)
-	if err != nil {
-		return err
-	}
-	t.ObserveHold(held)
-	err = state.Leases(view, func(stored state.LeaseChange) {
+	err := state.Leases(view, func(stored state.LeaseChange) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.rebuild == mine && !mine.observed[stored.ID] {
@@ -269,21 +231,15 @@ func (t *Timers) finishRebuild() error {
 	return err
 }
 
-// expireDue proposes one batch of expiries, or a change of the hold in its place, and reports whether more may be due.
+// expireDue proposes one batch of expiries and reports whether more may be due.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	t.applier.look(t.opts.Progress())
-	due, change := t.due(!t.applier.stuck.Load() && t.opts.IsLeader())
-	if len(due) == 0 && change == nil {
+	due := t.due()
+	if len(due) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
-	if change != nil {
-		if err := t.opts.Propose(ctx, change); err != nil {
-			t.opts.Logger.Debug("a change of the lease hold will be retried", "error", err)
-		}
-		return false
-	}
 	if err := t.opts.Expire(ctx, due); err != nil {
 		t.opts.Logger.Debug("lease expiry will be retried", "leases", len(due), "error", err)
 		return false
@@ -292,17 +248,10 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	return len(due) == expiryBatch
 }
 
-// due reads the clock and, if this replica decides, returns either expiries or a change of the hold.
-func (t *Timers) due(decides bool) (due []state.LeaseStamp, change state.Command) {
+func (t *Timers) due() (due []state.LeaseStamp) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.clock.now()
-	if !decides {
-		return nil, nil
-	}
-	if t.hold.Held() {
-		return nil, t.hold.countDown()
-	}
 	t.byDeadline.Scan(func(running timer) bool {
 		if running.deadline > now {
 			return false
@@ -310,19 +259,7 @@ func (t *Timers) due(decides bool) (due []state.LeaseStamp, change state.Command
 		due = append(due, running.LeaseStamp)
 		return len(due) < expiryBatch
 	})
-	if len(due) > 0 {
-		if silent := t.machines.outage(now, t.hold.Changed); silent > 0 {
-			return nil, state.Brake(t.hold.Hold, t.opts.AutoHold, silent)
-		}
-	}
-	return due, nil
-}
-
-// busy reports whether there is anything to time.
-func (t *Timers) busy() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.byID) > 0 || t.hold.Held()
+	return due
 }
 
 func (t *Timers) count() int {

@@ -17,9 +17,9 @@ const (
 	Allowance = 16 << 10
 	// passingBytes is the most that may be taken ahead of those who wait.
 	passingBytes = 64 << 10
-	// dispatchPeriod is how often the pool is tried for those who wait. Giving
+	// usherPeriod is how often the pool is tried for those who wait. Giving
 	// bytes back wakes nobody, so it costs one atomic addition.
-	dispatchPeriod = time.Millisecond
+	usherPeriod = time.Millisecond
 )
 
 // ErrShort means that the pool had no room in time.
@@ -40,7 +40,7 @@ type Pool struct {
 	oversizeWanted atomic.Int32
 
 	mu      sync.Mutex
-	waiting []*waiter // in order of arrival; a dispatcher runs while there are any
+	waiting []*waiter // in order of arrival; an usher runs while there are any
 }
 
 // NewPool returns a pool of that many bytes.
@@ -118,7 +118,7 @@ func (a *Account) Wait(ctx context.Context, n int64) error {
 	}
 	w := &waiter{account: a, bytes: n, granted: make(chan struct{})}
 	if p.waiting = append(p.waiting, w); len(p.waiting) == 1 {
-		go p.dispatch()
+		go p.usher()
 	}
 	p.mu.Unlock()
 	select {
@@ -137,10 +137,10 @@ func (a *Account) Wait(ctx context.Context, n int64) error {
 	}
 }
 
-// dispatch serves those who wait, the oldest first among those that fit.
-func (p *Pool) dispatch() {
+// usher serves those who wait, the oldest first among those that fit.
+func (p *Pool) usher() {
 	for more := true; more; {
-		time.Sleep(dispatchPeriod)
+		time.Sleep(usherPeriod)
 		p.mu.Lock()
 		p.waiting = slices.DeleteFunc(p.waiting, func(w *waiter) bool {
 			if !w.left && w.account.tryWithin(w.bytes, p.bulkSize()) {

@@ -3,10 +3,7 @@
 // goroutine for each would cost more memory than the streams themselves.
 package pump
 
-import (
-	"runtime"
-	"sync"
-)
+import "sync"
 
 // A Queue hands what is pushed to its drain function: in order, in batches and
 // one batch at a time. It must not be copied after Init.
@@ -48,23 +45,9 @@ func (q *Queue[T]) WaitBelow(n int) {
 // Wait returns once everything has been drained.
 func (q *Queue[T]) Wait() { q.WaitBelow(1) }
 
-// drainStack is about what sending a message takes.
-const drainStack = 6 << 10
-
-// growStack gives a new goroutine its stack in one step, while there is little to copy.
-//
-//go:noinline
-func growStack(use bool) byte {
-	if !use {
-		return 0
-	}
-	var room [drainStack]byte
-	return room[runtime.NumCPU()]
-}
-
 func (q *Queue[T]) run() {
-	growStack(false)
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	for q.held > 0 {
 		batch := q.waiting
 		q.waiting = nil
@@ -74,7 +57,6 @@ func (q *Queue[T]) run() {
 		q.held -= len(batch)
 		q.finished.Broadcast()
 	}
-	q.mu.Unlock() // deferred, it would hide a panic in drain behind a fatal error
 }
 
 // Len returns how many items are waiting or being drained.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/certs"
-	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
 // Config describes one replica. Every field is required unless it says otherwise.
@@ -19,8 +18,6 @@ type Config struct {
 	// ListenPeerURLs are where the replica listens for peers. PeerURLs and
 	// ClientURLs are what it tells others.
 	ListenPeerURLs, PeerURLs, ClientURLs []string
-	// PeerSockets replaces TCP between replicas. Optional.
-	PeerSockets peer.Sockets
 	// PeerServerTLS and PeerClientTLS serve and dial https peer URLs. Optional.
 	PeerServerTLS *tls.Config
 	PeerClientTLS func() *tls.Config
@@ -47,13 +44,6 @@ type Config struct {
 	Follow []string
 	// FanOut is the most read replicas to feed. Zero goes by the cores.
 	FanOut int
-	// Zone names where the replica is, so that read replicas can follow one near them. Optional.
-	Zone string
-	// BalanceWatches moves watch streams from a replica that has more than its share. Optional.
-	BalanceWatches bool
-	// Archive, on a read replica, is a directory for a continuous backup that reaches back ArchiveRetention. Optional.
-	Archive          string
-	ArchiveRetention time.Duration
 
 	HeartbeatInterval, ElectionTimeout time.Duration
 	// QuickElections replaces a silent leader before the election timeout.
@@ -63,8 +53,6 @@ type Config struct {
 	// SnapshotCatchupEntries every SnapshotCount entries. With zero, it is
 	// kept by size.
 	SnapshotCount, SnapshotCatchupEntries uint64
-	// WholeFiles is that of [snapshot.ReceiverOptions].
-	WholeFiles bool
 
 	// Quota bounds the bytes in use in the storage file.
 	Quota int64
@@ -76,18 +64,10 @@ type Config struct {
 	// KeepAllHistory forbids compacting to stay within the quota. Optional.
 	KeepAllHistory bool
 
-	// LeaseHold is how long to hold the leases when most machines fall silent. Zero never does.
-	LeaseHold time.Duration
-
 	// AuditInterval is how often replicas compare hashes of their state.
 	AuditInterval time.Duration
 	// WatchProgressInterval is how often an idle watch that asked for it is told the revision.
 	WatchProgressInterval time.Duration
-
-	// AfterApply runs on the applier after each batch, so that the simulator can slow it. Optional.
-	AfterApply func()
-	// Boot replaces the random number of this run, so that the simulator can revert a machine with its memory. Optional.
-	Boot uint64
 
 	Logger *slog.Logger
 	// Metrics must be fresh for each Open.

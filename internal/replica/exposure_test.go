@@ -30,7 +30,7 @@ func TestAuthenticationClosesAPeerPortThatNobodyAskedFor(t *testing.T) {
 	defer func() { stop(); storetest.Must(t, <-stopped) }()
 	write := func(requests ...proto.Message) {
 		for _, request := range requests {
-			_, err := r.Writes().Write(ctx, state.Server, request)
+			_, err := r.Write(ctx, state.Server, request)
 			storetest.Must(t, err)
 		}
 	}

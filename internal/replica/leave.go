@@ -4,8 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/wait"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 // handOverTimeout and settleTimeout bound what a replica adds to its own shutdown.
@@ -28,20 +27,22 @@ func (r *Replica) HandOver() {
 	}
 }
 
+// settling marks a call that cannot be repeated, so that settle waits for it.
+func (r *Replica) settling(handler callHandler) callHandler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		if !r.unsettled.TryRLock() {
+			return nil, raftnode.ErrNotLeader
+		}
+		defer r.unsettled.RUnlock()
+		return handler(ctx, body)
+	}
+}
+
 // settle refuses further writes from other replicas, and waits for those that
 // it has taken. What a leader proposed just before it handed over is committed
 // by its successor, and only this replica can tell the clients so.
 func (r *Replica) settle() {
 	giveUp := time.AfterFunc(settleTimeout+handOverTrips*r.routes.Distance(), func() { r.stop(nil) })
 	defer giveUp.Stop()
-	r.peers.unsettled.Close()
-}
-
-// resign stops a replica whose state is wrong, so that it rejoins with the majority's.
-// It raises no alarm: the others' state is right, and they must go on without it.
-func (r *Replica) resign(doubt *store.Doubt) {
-	r.outvoted.Store(true)
-	r.HandOver()
-	wait.Sleep(r.life, 3*r.config.HeartbeatInterval) // for its ballot to go out, so that the others report it too
-	r.stop(doubt)
+	r.unsettled.Lock() // for good
 }

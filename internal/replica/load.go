@@ -4,23 +4,21 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/admit"
 )
 
-// clusterLoad implements [admit.Cluster], with the reports that replicas exchange.
-type clusterLoad struct {
-	health    *health.Judge
-	routes    *route.Table
-	heartbeat time.Duration
+// Throttle bounds the writes of this replica's clients. The front end tells it of its delays.
+func (r *Replica) Throttle() *admit.Throttle { return &r.throttle }
+
+// readLoad implements [read.Load], with the throttle and the signs of congestion.
+type readLoad struct{ *Replica }
+
+func (r readLoad) Congested() bool { return r.congested(health.LateRounds) }
+
+func (r readLoad) NoteDelay(delay time.Duration) {
+	r.throttle.Note(admit.AfterIndex, delay, time.Now())
 }
 
-func (c clusterLoad) Congested() bool { return c.health.Late(health.LateRounds) == health.AtMost }
-
-func (c clusterLoad) Leader() (id uint64, inTouch bool) {
-	way, _ := c.routes.Get()
-	return way.Leader, c.health.InTouch()
+func (r readLoad) RefusalPause(arrived time.Time) time.Duration {
+	return r.throttle.RefusalPause(arrived, time.Now())
 }
-
-func (c clusterLoad) Heartbeat() time.Duration { return c.heartbeat }
-func (c clusterLoad) ReportLateRounds()        { c.health.NoteLate(health.LateRounds) }
-func (c clusterLoad) ReportLateRenewals()      { c.health.NoteLate(health.LateRenewals) }

@@ -3,33 +3,16 @@ package replica
 import (
 	"context"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/upkeep"
-	"github.com/swapline/swapline/internal/watch"
 )
 
 // observer passes what the applier does on to the parts that follow the state.
-type observer struct {
-	watches    *watch.Hub
-	audit      *upkeep.Audit
-	guard      *authGuard
-	stop       context.CancelCauseFunc
-	afterApply func()
-	// node and timers are nil on a read replica.
-	node   *raftnode.Node
-	timers *lease.Timers
-	ends   *leaseEndLog
-}
+type observer struct{ *Replica }
 
-func (o *observer) Applied(view *backend.View, effects state.Effects) {
+func (o observer) Applied(view *backend.View, effects state.Effects) {
 	if o.timers != nil {
-		if o.timers.Observe(effects.Leases); effects.Hold != nil {
-			o.timers.ObserveHold(*effects.Hold)
-		}
-		o.ends.note(effects.LeaseEnds)
+		o.timers.Observe(effects.Leases)
 	}
 	if effects.EventsOmitted {
 		o.watches.Swapped() // which has the watchers read them from the file
@@ -39,27 +22,24 @@ func (o *observer) Applied(view *backend.View, effects state.Effects) {
 	if effects.AuthChanged {
 		o.recheckAuth()
 	}
-	if o.afterApply != nil {
-		o.afterApply()
-	}
 }
 
-func (o *observer) BeginsLong(index uint64) {
+func (o observer) BeginsLong(index, term uint64) {
 	if o.node != nil {
-		o.node.Barrier.Raise(index)
+		o.node.Barrier.Raise(index, term)
 	}
 }
 
-func (o *observer) MayPublish(ctx context.Context, index uint64) error {
+func (o observer) MayPublish(ctx context.Context, index, term uint64) error {
 	if o.node == nil {
 		return nil
 	}
-	return o.node.Barrier.Lift(ctx, index)
+	return o.node.Barrier.Lift(ctx, index, term)
 }
 
-func (o *observer) Audited(view *backend.View) { o.audit.Offer(view) }
+func (o observer) Audited(view *backend.View) { o.audit.Offer(view) }
 
-func (o *observer) Swapped() {
+func (o observer) Swapped() {
 	if o.timers != nil {
 		o.timers.Rebuild()
 	}
@@ -67,8 +47,8 @@ func (o *observer) Swapped() {
 	o.recheckAuth()
 }
 
-func (o *observer) recheckAuth() {
-	if err := o.guard.check(); err != nil {
+func (o observer) recheckAuth() {
+	if err := o.guardAuth(); err != nil {
 		o.stop(err)
 	}
 }

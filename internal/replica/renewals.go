@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,7 +14,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -33,25 +31,46 @@ const (
 	backlogPiece = 1 << 20
 )
 
+// renewals connects package lease to the rest of the replica.
+type renewals struct{ *Replica }
+
+func (r renewals) wireRenewer() {
+	r.renewer = lease.NewRenewer(lease.RenewerOptions{
+		Commit: r.carry, Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		CommitTime: func() time.Duration { return 2*r.routes.Distance() + syncsInACommit*r.health.SyncTime() },
+	})
+}
+
+// wireMember adds what only a member has.
+func (r renewals) wireMember() {
+	r.timers = lease.NewTimers(lease.TimerOptions{
+		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.slowdown,
+		Blindness: blindBeats * r.config.HeartbeatInterval,
+		Progress:  func() (uint64, uint64) { return r.store.Applier.Applied(), r.node.Status().Committed },
+		Expire:    r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
+	})
+	r.timers.Rebuild()
+	r.forecaster = lease.NewForecaster(lease.ForecastOptions{Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed, Renewed: r.timers.Prolong})
+}
+
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
 // it to the next hop's renewer, so batches merge on the way up.
-func (l *Leases) carry(ctx context.Context, w state.AuthMode, all []state.KeepAlive) (result state.Result, err error) {
-	if l.node != nil {
-		ended := l.watchLateness()
-		defer func() { ended(err) }()
+func (r renewals) carry(ctx context.Context, w state.Warrant, all []state.KeepAlive) (result state.Result, err error) {
+	if r.node != nil {
+		defer r.watchLateness()()
 	}
 	if w != state.Presented {
-		return l.carryIDs(ctx, w, state.LeaseIDs(all))
+		return r.carryIDs(ctx, w, state.LeaseIDs(all))
 	}
 	command := state.KeepAlives(all)
-	err = l.upstream.courier.Run(ctx, route.LeaderRequest{
+	err = r.courier.Run(ctx, route.Errand{
 		Repeatable: true,
 		Here: func(ctx context.Context) error {
-			result = l.forecaster.Commit(command, func() state.Result { return l.writes.Commit(ctx, command) })
+			result = r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
 			return result.Err
 		},
 		There: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = l.upstream.call(ctx, to, peer.CallKeepAlives, append(l.upstream.callHeader(batch.PaceOf(ctx)), command...))
+			result, err = r.call(ctx, to, peer.CallKeepAlives, append(r.callHeader(batch.PaceOf(ctx)), command...))
 			return err
 		},
 	})
@@ -59,111 +78,94 @@ func (l *Leases) carry(ctx context.Context, w state.AuthMode, all []state.KeepAl
 }
 
 // carryIDs is carry at cluster version 1, where each voter makes entries of its own.
-func (l *Leases) carryIDs(ctx context.Context, w state.AuthMode, ids []int64) (result state.Result, err error) {
-	if l.node != nil {
-		result = l.forecaster.Renew(w, ids, func(command state.Command) state.Result { return l.writes.Commit(ctx, command) })
+func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
+	if r.node != nil {
+		result = r.writes.Commit(ctx, state.Renew(w, ids))
 		return result, result.Err
 	}
-	body, err := binary.Append(l.upstream.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
+	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
 	if err != nil {
 		return result, err
 	}
 	if w == state.AuthOff {
 		body = append(body, byte(w)) // see serveIDs
 	}
-	err = l.upstream.courier.Run(ctx, route.LeaderRequest{Repeatable: true, There: func(ctx context.Context, to peer.Address) (err error) {
-		result, err = l.upstream.call(ctx, to, peer.CallRenew, body)
+	err = r.courier.Run(ctx, route.Errand{Repeatable: true, There: func(ctx context.Context, to peer.Address) (err error) {
+		result, err = r.call(ctx, to, peer.CallRenew, body)
 		return err
 	}})
 	return result, err
 }
 
-func (l *Leases) serveKeepAlives(ctx context.Context, body []byte, answer peer.Answer) {
-	if all, err := state.Command(body).KeepAlives(); err != nil {
-		answer(nil, err)
-	} else {
-		l.relay(ctx, state.Presented, all, answer)
+func (r renewals) serveKeepAlives(ctx context.Context, body []byte) ([]byte, error) {
+	all, err := state.Command(body).KeepAlives()
+	if err != nil {
+		return nil, err
 	}
+	return r.relay(ctx, state.Presented, all)
 }
 
 // serveIDs takes lease IDs of 8 bytes each, and one byte more if nobody has authorised them.
-func (l *Leases) serveIDs(ctx context.Context, body []byte, answer peer.Answer) {
-	all, w := make([]state.KeepAlive, len(body)/8), state.Authorised
+func (r renewals) serveIDs(ctx context.Context, body []byte) ([]byte, error) {
+	all := make([]state.KeepAlive, len(body)/8)
 	for i := range all {
 		all[i].ID = int64(binary.BigEndian.Uint64(body[8*i:]))
 	}
 	if len(body)%8 != 0 {
-		w = state.AuthOff
+		return r.relay(ctx, state.AuthOff, all)
 	}
-	l.relay(ctx, w, all, answer)
+	return r.relay(ctx, state.Authorised, all)
 }
 
-func (l *Leases) relay(ctx context.Context, w state.AuthMode, all []state.KeepAlive, answer peer.Answer) {
-	l.renewer.Renew(batch.PaceOf(ctx), w, all, func(ttls []int64, revision int64, err error) {
-		switch {
-		case err != nil && !errors.Is(err, state.ErrAuthIsOn):
-			answer(nil, err)
-		case w != state.Presented && slices.Contains(ttls, state.Unsettled):
-			answer(nil, lease.ErrCannotRenew) // the first release would take that for the end of the lease
-		default:
-			answer(state.Result{TTLs: ttls, Revision: revision, Err: err}.AppendBinary(nil))
-		}
+func (r renewals) relay(ctx context.Context, w state.Warrant, all []state.KeepAlive) ([]byte, error) {
+	outcome := make(chan state.Result, 1)
+	r.renewer.Renew(batch.PaceOf(ctx), w, all, func(ttls []int64, revision int64, err error) {
+		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
 	})
+	select {
+	case result := <-outcome:
+		if result.Err != nil && !errors.Is(result.Err, state.ErrAuthIsOn) {
+			return nil, result.Err
+		}
+		return result.AppendBinary(nil)
+	case <-ctx.Done():
+		return nil, route.ErrUnknown
+	}
 }
 
-func (l *Leases) logEnd() (index, term uint64) {
-	if way, _ := l.upstream.routes.Get(); way.Leading {
+func (r renewals) logEnd() (index, term uint64) {
+	if way, _ := r.routes.Get(); way.Leading {
 		term = way.Term
 	}
-	return l.store.LastIndex(), term
+	return r.store.LastIndex(), term
 }
 
-// committed goes by the log's own commit index. During a swap raft's is ahead, over entries that were never committed.
-func (l *Leases) committed(from uint64) ([]*raftpb.Entry, error) {
-	return l.store.Log.Entries(from, max(from, l.store.Log.HardState().GetCommit()+1), backlogPiece)
+func (r renewals) committed(from uint64) ([]*raftpb.Entry, error) {
+	return r.store.Log.Entries(from, max(from, r.node.Status().Committed+1), backlogPiece)
 }
 
-func (l *Leases) slowElsewhere() bool {
-	return l.health.Late(health.LateRenewals) == health.AtMost || l.upstream.follower != nil && l.upstream.follower.Leaderless()
+func (r renewals) slowElsewhere() bool {
+	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
 }
 
-// watchLateness reports a renewal for as long as it is slow to end, for other reasons than distance.
-func (l *Leases) watchLateness() (ended func(error)) {
-	waiting, end := context.WithCancel(context.Background())
-	timer := time.AfterFunc(lateRenewal+l.upstream.routes.Distance(), func() {
-		l.health.NoteLate(health.LateRenewals)
-		for waiting.Err() == nil {
-			wait.Sleep(waiting, time.Second)
-			l.health.NoteLate(health.LateRenewals)
+// watchLateness reports a renewal that is slow to end, for other reasons than distance.
+func (r renewals) watchLateness() (ended func()) {
+	late := func() { r.health.NoteLate(health.LateRenewals) }
+	timer := time.AfterFunc(lateRenewal+r.routes.Distance(), late)
+	return func() {
+		if !timer.Stop() {
+			late()
 		}
-	})
-	return func(err error) {
-		if err == nil {
-			l.health.NoteRenewed()
-		}
-		timer.Stop()
-		end()
 	}
 }
 
-// slowdown is how many times slower than real time leases age.
-func slowdown(judge *health.Judge) int {
-	switch judge.Late(health.LateRenewals) {
+func (r renewals) slowdown() int {
+	switch r.health.Late(health.LateRenewals) {
 	case health.AtMost:
 		return lease.MostSlowdown
 	case health.AtSome:
 		return slowdownForSome
 	default:
 		return 1
-	}
-}
-
-// NoteLogin takes how long a right password waited to be checked. A client renews nothing until it has
-// logged in, and after a start each password must be hashed again. So a late login counts as a late renewal
-// that got through: leases age slowly, but do not stop. A wrong password is anyone's, and counts for nothing.
-func (l *Leases) NoteLogin(queued time.Duration) {
-	if queued > lateRenewal {
-		l.health.NoteRenewed()
-		l.health.NoteLate(health.LateRenewals)
 	}
 }

@@ -11,17 +11,22 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/swapline/swapline/internal/cluster/follow"
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/write"
-	"github.com/swapline/swapline/internal/storage/archive"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/upkeep"
@@ -39,43 +44,30 @@ type source interface {
 	Ballots(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
 }
 
-// Replica builds the parts of one replica, runs them and stops them.
+// Replica is one running replica.
 type Replica struct {
 	config    Config
 	store     *store.Store
-	memory    *memory.Pool
-	admission admit.Control
-
 	network   *peer.Network
 	listeners []net.Listener
-	peers     *peerService
-	roster    roster
 	routes    *route.Table
-	upstream  *upstream
+	courier   route.Courier
 	health    *health.Judge
-	feeds     *follow.Server
-	// The source is the node on a member, and the follower on a read replica. The other is nil.
-	source   source
-	node     *raftnode.Node
+	source    source
+	// follower is nil on a member.
 	follower *follow.Follower
-
-	reads        *read.Reader
-	writes       *write.Requests
-	leases       *Leases
-	members      *Members
-	maintenance  *Maintenance
-	reporter     *Reporter
-	guard        *authGuard
-	watches      *watch.Hub
-	watchCluster *watchCluster
-	balancer     *streamBalancer
-
-	housekeeper *housekeeper
-	audit       *upkeep.Audit
-	quota       *upkeep.Quota
-	times       *upkeep.Timekeeper
-	// archiver is nil unless a read replica keeps an archive.
-	archiver *archive.Archiver
+	// node, timers and forecaster are nil on a read replica.
+	node       *raftnode.Node
+	timers     *lease.Timers
+	forecaster *lease.Forecaster
+	renewer    *lease.Renewer
+	watches    *watch.Hub
+	feeds      *follow.Server
+	audit      *upkeep.Audit
+	quota      *upkeep.Quota
+	chores     []chore
+	metrics    metrics
+	memory     *memory.Pool
 
 	// life ends when the replica stops, and its cause says why.
 	life context.Context
@@ -84,6 +76,13 @@ type Replica struct {
 	peerPort      context.Context
 	closePeerPort context.CancelFunc
 
+	reads      *read.Reader
+	writes     *write.Path
+	throttle   admit.Throttle
+	shortcut   shortcut
+	roundTimes roundTimes
+	// unsettled is read-locked by each write that another replica waits for.
+	unsettled sync.RWMutex
 	// outvoted is set once an audit has found this replica's state wrong.
 	outvoted atomic.Bool
 }
@@ -99,7 +98,7 @@ func Open(config Config) (_ *Replica, err error) {
 		return nil, err
 	}
 	r.store, err = store.Open(store.Options{
-		Dir: dir, ReadReplica: len(config.Follow) > 0, Quota: config.Quota, WholeFiles: config.WholeFiles,
+		Dir: dir, ReadReplica: len(config.Follow) > 0, Quota: config.Quota,
 		Retention: store.Retention{Every: config.SnapshotCount, Keep: config.SnapshotCatchupEntries},
 		Fail:      r.stop, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -112,6 +111,95 @@ func Open(config Config) (_ *Replica, err error) {
 	return r, nil
 }
 
+func (r *Replica) wire() error {
+	c := r.config
+	r.metrics = newMetrics(r)
+	r.health = newJudge(c, r.store, r.routes)
+	r.courier = route.Courier{Routes: r.routes, Life: r.life, ElectionTimeout: c.ElectionTimeout}
+	renewals{r}.wireRenewer()
+	r.network = peer.New(peer.Options{
+		Identity: func() peer.Identity {
+			id := r.store.Identity()
+			return peer.Identity{Cluster: id.Cluster, Member: id.Member}
+		},
+		Version:         r.store.Version,
+		ElectionTimeout: c.ElectionTimeout,
+		ServerTLS:       c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Certificates: c.PeerCertificates,
+		LocalUser: c.PeerLocalUser, Authorities: c.Authorities, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.wireUpkeep()
+	r.reads = read.New(r.life, read.Options{
+		Store: r.store, Sound: r.sound, Network: r.network, Upstream: upstream{r}, Load: readLoad{r}, Memory: r.memory,
+		ReadReplica: len(c.Follow) > 0, ElectionTimeout: c.ElectionTimeout, Thrift: r.thrift(), Forwarded: r.metrics.forwardedReads, Metrics: c.Metrics,
+	})
+	r.wireWrites()
+	r.watches = watch.NewHub(watch.Options{
+		Pin: r.PinLocal, Ready: r.reads.CaughtUp, Revision: r.reads.Revision, Index: r.reads.Index, MayRead: r.reads.MayRead,
+		ProgressInterval: c.WatchProgressInterval, Memory: r.memory, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.servePeers()
+	if len(c.Follow) > 0 {
+		r.wireReadReplica()
+	} else if err := r.wireMember(); err != nil {
+		return err
+	}
+	for _, url := range c.ListenPeerURLs {
+		listener, err := r.network.Listen(url)
+		if err != nil {
+			return fmt.Errorf("listen for peers: %w", err)
+		}
+		r.listeners = append(r.listeners, listener)
+	}
+	return r.guardAuth()
+}
+
+// thrift is how many times further apart a small read replica sends its relaxed batches.
+// One that feeds others would spend a seventh of a core on the packets.
+func (r *Replica) thrift() time.Duration {
+	const ampleCores = 4
+	if len(r.config.Follow) == 0 {
+		return 1
+	}
+	return time.Duration(max(ampleCores/cores.Most(), 1))
+}
+
+func (r *Replica) wireFeeds(position func() follow.Position) {
+	r.feeds = follow.NewServer(follow.ServerOptions{
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
+	})
+}
+
+func (r *Replica) wireReadReplica() {
+	c := r.config
+	follower := follow.New(follow.Options{
+		Seeds: c.Follow, URL: c.PeerURLs[0],
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.source, r.follower = follower, follower
+	r.wireFeeds(follower.Position)
+	follower.Below = r.feeds
+}
+
+func (r *Replica) wireMember() (err error) {
+	c := r.config
+	r.wireFeeds(func() follow.Position {
+		return follow.Position{Path: []uint64{r.store.Identity().Member}, Current: r.health.Fit(), Audit: r.audit.Agreed()}
+	})
+	r.node, err = raftnode.New(raftnode.Options{
+		Settings: join.Settings{
+			Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token,
+		},
+		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, QuickElections: c.QuickElections, Hold: r.feeds.Hold,
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	r.source = r.node
+	renewals{r}.wireMember()
+	return nil
+}
+
 // Run serves until ctx ends or the replica cannot go on, and then closes it.
 // A leader hands over before it stops.
 func (r *Replica) Run(ctx context.Context) error {
@@ -120,11 +208,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	vital := func(task func(context.Context) error) {
 		start(func(ctx context.Context) { r.stop(task(ctx)) })
 	}
-	observer := &observer{
-		watches: r.watches, audit: r.audit, guard: r.guard, stop: r.stop, afterApply: r.config.AfterApply, node: r.node, timers: r.leases.timers,
-		ends: &leaseEndLog{leading: r.upstream.leading, logger: r.config.Logger},
-	}
-	vital(func(ctx context.Context) error { return r.store.Applier.Run(ctx, observer) })
+	vital(func(ctx context.Context) error { return r.store.Applier.Run(ctx, observer{r}) })
 	vital(r.source.Run)
 	for _, listener := range r.listeners {
 		tasks.Go(func() {
@@ -133,20 +217,16 @@ func (r *Replica) Run(ctx context.Context) error {
 			}
 		})
 	}
-	start(r.leases.renewer.Run)
+	start(r.renewer.Run)
 	start(r.watches.Run)
-	start(func(ctx context.Context) { r.watches.Tend(ctx, r.watchCluster, r.config.ElectionTimeout) })
-	start(r.balancer.run)
+	start(r.tendWatchers)
 	start(r.audit.Run)
-	start(r.housekeeper.catchUp)
-	start(r.housekeeper.run)
+	start(r.catchUp)
+	start(r.keepHouse)
 	start(r.quota.Run)
 	if r.node != nil {
-		start(r.leases.timers.Run)
-		start(r.leases.forecaster.Run)
-	}
-	if r.archiver != nil {
-		start(r.archiver.Run)
+		start(r.timers.Run)
+		start(r.forecaster.Run)
 	}
 
 	select {
@@ -159,7 +239,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	tasks.Wait()
 	r.audit.Close()
 	r.reads.Drain()
-	r.writes.Path.Drain()
+	r.writes.Drain()
 	if cause := context.Cause(r.life); !errors.Is(cause, context.Canceled) {
 		return r.close(cause)
 	}
@@ -172,9 +252,6 @@ func (r *Replica) close(cause error) error {
 		_ = listener.Close()
 	}
 	r.network.Close()
-	if r.archiver != nil {
-		_ = r.archiver.Close()
-	}
 	if err := r.store.Close(); cause == nil {
 		cause = err
 	}
@@ -194,7 +271,25 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 	return ErrRejoin
 }
 
+// Reads decides the calls that change nothing.
+func (r *Replica) Reads() *read.Reader { return r.reads }
+
+// Memory is charged with all that the replica holds for its clients.
+func (r *Replica) Memory() *memory.Pool { return r.memory }
+
 // sound reports whether this replica's file may be used.
 func (r *Replica) sound() bool {
 	return !r.outvoted.Load() && r.life.Err() == nil
 }
+
+// Renewer takes this replica's keep-alives.
+func (r *Replica) Renewer() *lease.Renewer { return r.renewer }
+
+// Version returns a version that the cluster has reached.
+func (r *Replica) Version() compat.Version { return r.store.Version() }
+
+// Watches holds this replica's watchers.
+func (r *Replica) Watches() *watch.Hub { return r.watches }
+
+// PinLocal pins whatever state is here, however old.
+func (r *Replica) PinLocal() *backend.View { return r.store.Backend.Pin() }

@@ -46,7 +46,7 @@ func (s *shortcut) rest(now time.Time) {
 }
 
 // tryShortcut finds the index for a round of so many reads, if that may ask the voter and it answers.
-func (u *upstream) tryShortcut(ctx context.Context, reads int, pace batch.Pace) (uint64, bool) {
+func (u upstream) tryShortcut(ctx context.Context, reads int, pace batch.Pace) (uint64, bool) {
 	way, _ := u.routes.Get()
 	if way.Voter.URL == "" || reads < shortcutCrowd {
 		return 0, false
@@ -62,6 +62,6 @@ func (u *upstream) tryShortcut(ctx context.Context, reads int, pace batch.Pace) 
 		u.shortcut.rest(time.Now())
 		return 0, false
 	}
-	u.shortcuts.Inc()
+	u.metrics.shortcuts.Inc()
 	return index, true
 }

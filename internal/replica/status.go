@@ -4,17 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/follow"
-	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/snapshot"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/upkeep"
 )
 
 // Status is a replica's account of itself. Applied and Revision come from one view.
@@ -36,24 +29,9 @@ type Status struct {
 	Swaps    []backend.Event
 }
 
-// A Reporter tells how this replica is, and asks the others how they are.
-type Reporter struct {
-	config  *Config
-	store   *store.Store
-	routes  *route.Table
-	network *peer.Network
-	roster  roster
-	reads   *read.Reader
-	quota   *upkeep.Quota
-	feeds   *follow.Server
-	// node and timers are nil on a read replica.
-	node   *raftnode.Node
-	timers *lease.Timers
-}
-
 // Status needs no other replica.
-func (r *Reporter) Status() Status {
-	id, mark := r.store.Identity(), markOf(r.store)
+func (r *Replica) Status() Status {
+	id, mark := r.store.Identity(), r.mark()
 	way, _ := r.routes.Get()
 	s := Status{
 		Name: r.config.Name, Cluster: id.Cluster, Member: id.Member, Leader: way.Leader, Term: way.Term,
@@ -70,47 +48,40 @@ func (r *Reporter) Status() Status {
 	return s
 }
 
-// markOf returns the position of the newest view.
-func markOf(s *store.Store) backend.Mark {
-	view := s.Backend.Pin()
+func (r *Replica) mark() backend.Mark {
+	view := r.PinLocal()
 	defer view.Release()
 	return view.Mark()
 }
 
 // Healthy returns nil if tools may count on this replica: it can answer from its own
 // file, and it votes if it is meant to. It takes no longer than a read of one key.
-func (r *Reporter) Healthy(consistency read.Consistency) error {
+func (r *Replica) Healthy(consistency read.Consistency) error {
 	if err := r.reads.Current(consistency); err != nil || r.node == nil {
 		return err
 	}
 	members, _, err := r.store.Members()
 	id := r.store.Identity().Member
-	// A promotion is in the file a moment before it is reported, which the node knows.
-	asMeant := func(m state.Member) bool {
-		return m.ID == id && (m.Learner && !m.WantsVote || !m.Learner && !r.node.Status().Learner)
-	}
-	if err == nil && !slices.ContainsFunc(members, asMeant) {
+	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == id && (!m.Learner || !m.WantsVote) }) {
 		return errNoVote
 	}
 	return AsStatus(err)
 }
 
 // Identity returns what goes into every response's header.
-func (r *Reporter) Identity() (cluster, member, term uint64) {
+func (r *Replica) Identity() (cluster, member, term uint64) {
 	id := r.store.Identity()
 	way, _ := r.routes.Get()
 	return id.Cluster, id.Member, way.Term
 }
 
 // LeaderlessFor reports whether this replica has known of no leader for so many election timeouts.
-func (r *Reporter) LeaderlessFor(timeouts int) bool {
+func (r *Replica) LeaderlessFor(timeouts int) bool {
 	return r.routes.LeaderlessFor() > time.Duration(timeouts)*r.config.ElectionTimeout
 }
 
 // HasLeader reports whether this replica knows of a leader.
-func (r *Reporter) HasLeader() bool { return hasLeader(r.routes) }
-
-func hasLeader(routes *route.Table) bool {
-	way, _ := routes.Get()
+func (r *Replica) HasLeader() bool {
+	way, _ := r.routes.Get()
 	return way.Leader != 0
 }

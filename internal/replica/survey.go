@@ -5,22 +5,31 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/status"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+// A member counts as unreachable after surveyLimit, and the round trips of a call on a new connection.
+const (
+	surveyLimit = 750 * time.Millisecond
+	surveyTrips = 4
+)
+
 // Survey asks every member for its account of itself. It needs no leader.
-func (r *Reporter) Survey(ctx context.Context) status.Cluster {
+func (r *Replica) Survey(ctx context.Context) status.Cluster {
 	var cluster status.Cluster
 	if id := r.store.Identity().Cluster; id != 0 {
 		cluster.ID = strconv.FormatUint(id, 16)
 	}
-	for _, a := range r.roster.askOthers(ctx, peer.CallReport) {
+	for _, a := range r.askOthers(ctx, peer.CallReport) {
 		var report status.Replica
 		if a.err != nil || json.Unmarshal(a.reply, &report) != nil {
 			report = status.Replica{ID: strconv.FormatUint(a.from.ID, 16), Name: a.from.Name, Role: status.Unreachable}
@@ -31,22 +40,43 @@ func (r *Reporter) Survey(ctx context.Context) status.Cluster {
 	return cluster
 }
 
-func (r *Reporter) serveReport(context.Context, []byte) ([]byte, error) {
+type answer struct {
+	from  state.Member
+	reply []byte
+	err   error
+}
+
+// askOthers makes the same call to all the other members that this replica knows of.
+func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []*answer) {
+	var calls sync.WaitGroup
+	for _, m := range r.knownMembers() {
+		if m.ID == r.store.Identity().Member || len(m.PeerURLs) == 0 {
+			continue
+		}
+		a := &answer{from: m}
+		answers = append(answers, a)
+		calls.Go(func() {
+			to := peer.Address{URL: m.PeerURLs[0], Member: m.ID}
+			ctx, cancel := context.WithTimeout(ctx, surveyLimit+surveyTrips*r.network.RoundTrip(to))
+			defer cancel()
+			a.reply, a.err = r.network.Call(ctx, to, method, nil)
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+func (r *Replica) serveReport(context.Context, []byte) ([]byte, error) {
 	return json.Marshal(r.report())
 }
 
-func (r *Reporter) report() status.Replica {
+func (r *Replica) report() status.Replica {
 	s := r.Status()
 	report := status.Replica{
 		ID: strconv.FormatUint(s.Member, 16), Name: s.Name, Role: s.role(), Version: r.config.Version,
 		ClusterVersion: r.store.Version(), NewestClusterVersion: compat.Newest,
 		Term: s.Term, Applied: s.Applied, Revision: s.Revision,
-		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: r.problems(s), Feeds: r.fed(),
-	}
-	if r.timers != nil {
-		if hold, left := r.timers.Hold(); hold.Held() {
-			report.ShowHold(status.LeaseHold{SecondsLeft: left.Seconds(), SilentMachines: hold.Silent})
-		}
+		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: r.problems(s),
 	}
 	if r.config.Gatherer != nil {
 		report.Traffic = status.Measure(r.config.Gatherer)
@@ -78,7 +108,7 @@ func (s Status) role() status.Role {
 	return status.Follower
 }
 
-func (r *Reporter) problems(s Status) (problems []string) {
+func (r *Replica) problems(s Status) (problems []string) {
 	if s.Leader == 0 {
 		problems = append(problems, "knows of no leader")
 	}

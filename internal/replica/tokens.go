@@ -10,9 +10,8 @@ import (
 // NewTokenKeeper returns a keeper that reports through this replica. The caller runs it.
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	return token.NewKeeper(token.Options{
-		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Path.Commit, Wall: time.Now,
-		Upgraded:     func() error { return AsStatus(r.store.NoteVersion(auth.SessionsSince)) },
-		FirstVersion: func() bool { return r.store.Version() < auth.SessionsSince },
-		Member:       func() uint64 { return r.store.Identity().Member },
+		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: time.Now,
+		Upgraded: func() error { return AsStatus(r.store.NoteVersion(auth.SessionsSince)) },
+		Member:   func() uint64 { return r.store.Identity().Member },
 	})
 }

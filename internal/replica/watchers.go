@@ -8,63 +8,71 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/serve/read"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/watch"
 )
 
-// watchCluster implements [watch.Cluster].
-type watchCluster struct {
-	life     context.Context
-	store    *store.Store
-	network  *peer.Network
-	reads    *read.Reader
-	upstream *upstream
-	sound    func() bool
-	conns    *watch.PeerConns
+// excerptLimit allows a whole excerpt to share a slow link with the file.
+const excerptLimit = 5 * time.Second
+
+func (r *Replica) tendWatchers(ctx context.Context) {
+	r.watches.Tend(ctx, watchCluster{r, newEventLines(r.network)}, r.config.ElectionTimeout)
 }
 
-func (c *watchCluster) Committed() (uint64, error) { return c.reads.AwaitIndex(batch.Prompt) }
+// watchCluster implements [watch.Cluster].
+type watchCluster struct {
+	*Replica
+	lines *eventLines
+}
 
-func (c *watchCluster) Applied(ctx context.Context, index uint64, limit time.Duration) bool {
+func (c watchCluster) Committed() (uint64, error) { return c.reads.AwaitIndex(batch.Prompt) }
+
+func (c watchCluster) Applied(ctx context.Context, index uint64, limit time.Duration) bool {
 	return c.reads.Reaches(ctx, index, limit)
 }
 
-func (c *watchCluster) Transferring() bool { return c.store.Receiver.Progress().Active }
+func (c watchCluster) Transferring() bool { return c.store.Receiver.Progress().Active }
 
-func (c *watchCluster) lender(from watch.Peer) (peer.Address, bool) {
+func (c watchCluster) lender(from watch.Peer) (peer.Address, bool) {
 	hop := 0
 	if from.Upstream {
 		hop = read.MaxHops - 1
 	}
-	helper, ok := c.upstream.Helper(from.Rotation, hop)
+	helper, ok := upstream{c.Replica}.Helper(from.Turn, hop)
 	return helper, ok && c.sound() // watchers that borrow also read the file
 }
 
-func (c *watchCluster) UseEventConn(ctx context.Context, to watch.Peer, exchange func(watch.EventConn) error) error {
+func (c watchCluster) UseLine(ctx context.Context, to watch.Peer, exchange func(watch.Line) error) error {
 	helper, ok := c.lender(to)
 	if !ok {
 		return read.ErrBehind
 	}
-	return c.conns.Use(ctx, helper, exchange)
+	return c.lines.use(ctx, helper, exchange)
 }
 
-func (c *watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
+func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
 	helper, ok := c.lender(from)
 	body, err := binary.Append(nil, binary.BigEndian, want)
 	if err != nil || !ok {
 		return nil, read.ErrBehind
 	}
-	ctx, cancel := context.WithTimeout(ctx, watch.ExcerptLimit)
+	ctx, cancel := context.WithTimeout(ctx, excerptLimit)
 	defer cancel()
 	return c.network.Call(ctx, helper, peer.CallEvents, body)
 }
 
-func (c *watchCluster) fetchPiece(from watch.Peer, want []byte) ([]byte, error) {
-	helper, ok := c.lender(from)
-	if !ok {
+func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
+	var want watch.Want
+	if _, err := binary.Decode(body, binary.BigEndian, &want); err != nil {
+		return nil, err
+	}
+	view := r.PinLocal()
+	defer view.Release()
+	excerpt, err := watch.Excerpt(view, want)
+	if err != nil {
+		return nil, AsStatus(err)
+	}
+	if !r.reads.CaughtUp() {
 		return nil, read.ErrBehind
 	}
-	ctx, cancel := context.WithTimeout(c.life, watch.ExcerptLimit)
-	defer cancel()
-	return c.network.Call(ctx, helper, peer.CallEventPiece, want)
+	return excerpt, nil
 }

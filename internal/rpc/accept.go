@@ -32,15 +32,6 @@ type Listener struct {
 	Tracker  Tracker     // of the TLS connections; optional
 }
 
-// reserve is how many connections a listener may have beyond the limit, so that
-// probes and scrapes are answered while clients hold all the rest.
-func (l Listener) reserve() int64 {
-	if l.HTTPOnly {
-		return 32
-	}
-	return 0
-}
-
 // Serve accepts connections. It returns nil after Drain, which closes the
 // listener, and an error if something else closed it. No other failure ends it.
 func (s *Server) Serve(listener Listener) error {
@@ -54,10 +45,10 @@ func (s *Server) Serve(listener Listener) error {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	// A gRPC client makes no call until it has been greeted, so those already
 	// connected go first. A new connection is the start of several requests.
-	for yielder := (cores.Yielder{Rank: cores.Deferrable}); ; yielder.Stride() {
+	for turn := (cores.Turn{Rank: cores.Deferrable}); ; turn.Stride() {
 		accepted, err := listener.Accept()
 		switch {
-		case err == nil && s.conns.acquireWithin(s.connLimit()+listener.reserve()):
+		case err == nil && s.conns.acquireWithin(s.connLimit()):
 			s.accepting.Go(func() { s.greet(&countedConn{Conn: accepted, count: &s.conns}, listener) })
 		case err == nil:
 			accepted.Close()
@@ -132,11 +123,6 @@ func (s *Server) greetPlain(accepted *countedConn) error {
 
 // adopt moves an HTTP/2 connection from the runtime's poller to ours.
 func (s *Server) adopt(accepted *countedConn, secure *tls.Conn, tracker Tracker) error {
-	if socket, ok := accepted.Conn.(MemoryConn); ok && secure == nil {
-		s.adoptMemory(socket)
-		return nil
-	}
-	s.startPolling()
 	p := s.poller
 	remote, local := accepted.RemoteAddr(), accepted.LocalAddr()
 	fd, err := detach(accepted.Conn)

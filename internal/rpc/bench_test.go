@@ -55,7 +55,7 @@ func BenchmarkQuietConnections(b *testing.B) {
 			b.ResetTimer()
 		}
 		fd.input = calls[(i+20*conns)/conns]
-		all[order[(i+20*conns)%conns]].visit(&p)
+		all[order[(i+20*conns)%conns]].takeTurn(&p)
 		fd.output.Reset()
 	}
 	b.StopTimer()

@@ -5,14 +5,12 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/memory"
-	"github.com/swapline/swapline/internal/serve/admit"
 )
 
 // phase is where a connection is in its life. It only moves forward.
@@ -31,13 +29,8 @@ const (
 type conn struct {
 	server  *Server
 	account *memory.Account
-	opened  time.Time
 	tls     *tls.Conn // over sock, or nil
 	tracker Tracker   // of tls, or nil
-
-	place admit.Place // in the poller's queue
-	// endReported is set once the kernel has reported the end of the input, which it does only once.
-	endReported atomic.Bool
 
 	mu         sync.Mutex
 	sock       socket
@@ -46,20 +39,21 @@ type conn struct {
 	phaseStart time.Time
 
 	// Input.
-	parser     *parser // lent for a visit
+	parser     *parser // lent for a turn
 	preface    string  // what is still to come of it
 	greeted    bool    // the client's first SETTINGS has arrived
-	unread     bool    // the last visit may have left input in the socket
 	partial    []byte  // the start of a frame
-	headers    headerReader
-	owed       int // received, and not yet returned to the client's window
+	block      *headerBlock
+	headers    headerTable
+	metadata   *metadataSet // of the last call, for the next to share
+	owed       int          // received, and not yet returned to the client's window
 	idleFrames int
 	lastRead   time.Time
 	lastData   time.Time
 	streak     uint8 // see eagerStreak
 
 	// Streams.
-	streams streamTable
+	streams map[uint32]*Stream
 	lastID  uint32 // the highest that the client has used
 	// lastReset is the highest stream that this end has reset. Frames for it, or for
 	// an older one that is over, may have crossed a reset, and so are ignored.
@@ -72,10 +66,10 @@ type conn struct {
 	waiting      []*Stream // have data and stream window, in turn order
 	window       int
 	streamWindow int
-	inVisit      bool // the poller will flush when its visit ends
+	inTurn       bool // the poller will flush when its turn ends
 	flushDue     bool // a worker, or whoever holds a reply, will flush
 	lastWrite    time.Time
-	ping         pinger
+	ping         pingState
 
 	// Memory.
 	streamBytes int  // the sum of the streams' charges
@@ -89,14 +83,15 @@ func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 	c := &conn{
 		server: s, account: s.opts.Memory.NewAccount(),
 		sock: socket{fd: fd, remote: remote, local: local},
-		// A new socket is writable, which earns it a first visit to send the
+		// A new socket is writable, which earns it a first turn to send the
 		// settings and to read whatever TLS has already buffered.
-		awaited: unix.EPOLLIN | unix.EPOLLOUT,
-		opened:  now, phaseStart: now, lastRead: now,
+		awaited:    unix.EPOLLIN | unix.EPOLLOUT,
+		phaseStart: now, lastRead: now,
 		preface: http2.ClientPreface,
+		streams: map[uint32]*Stream{},
 		window:  defaultWindow, streamWindow: defaultWindow,
 		flushDue: true,
-		headers:  headerReader{table: headerTable{limit: defaultTableSize}},
+		headers:  headerTable{limit: defaultTableSize},
 	}
 	c.writeFrame(http2.FrameSettings, 0, 0, ourSettings)
 	c.writeWindowUpdate(0, connWindow-defaultWindow)
@@ -120,7 +115,7 @@ var ourSettings = func() (payload []byte) {
 // unlock sends or schedules whatever was written under the lock, settles the
 // connection's account with the budget, and releases mu.
 func (c *conn) unlock() {
-	if c.out != nil && !c.inVisit && !c.flushDue {
+	if c.out != nil && !c.inTurn && !c.flushDue {
 		c.flushNowOrSoon()
 	}
 	c.settle()
@@ -136,8 +131,8 @@ func (c *conn) settle() {
 
 func (c *conn) queued() int {
 	n := c.streamBytes + cap(c.partial) + cap(c.sock.unsent)
-	if c.headers.block != nil {
-		n += cap(c.headers.block.encoded)
+	if c.block != nil {
+		n += cap(c.block.encoded)
 	}
 	return n
 }
@@ -163,7 +158,7 @@ func (c *conn) tick(now time.Time) {
 			c.close()
 		}
 	default:
-		c.ping.tick(c, now)
+		c.tickPings(now)
 	}
 }
 
@@ -201,7 +196,7 @@ func (c *conn) fail(code http2.ErrCode) {
 // finishIfDone hangs up once a closing or drained connection has sent
 // everything. Closing outright could reset it and discard those last bytes.
 func (c *conn) finishIfDone() {
-	done := c.phase == closing || c.phase == draining && c.streams.count == 0
+	done := c.phase == closing || c.phase == draining && len(c.streams) == 0
 	if done && c.out == nil && len(c.sock.unsent) == 0 {
 		c.enter(halfShut)
 		c.sock.fd.closeWrite()
@@ -221,7 +216,7 @@ func (c *conn) close() {
 	}
 	c.phase = closed
 	c.dropStreams()
-	c.out, c.partial, c.headers.block, c.sock.unsent = nil, nil, nil, nil
+	c.out, c.partial, c.block, c.sock.unsent = nil, nil, nil, nil
 	c.sock.err = net.ErrClosed
 	c.sock.fd.close()
 	if c.tracker != nil {
@@ -232,7 +227,7 @@ func (c *conn) close() {
 }
 
 func (c *conn) dropStreams() {
-	for s := range c.streams.all {
+	for _, s := range c.streams {
 		s.drop()
 	}
 	c.waiting = nil

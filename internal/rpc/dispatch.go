@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,19 +16,18 @@ import (
 
 // method is one registered RPC. It has either unary or stream.
 type method struct {
-	name       string // "/package.Service/Method"
-	service    any
-	unary      grpc.MethodHandler
-	inline     InlineHandler
-	stream     *grpc.StreamDesc
-	running    *gauge
-	queue      *admit.Queue // one each, so that no method's crowd holds up another's calls
-	class      admit.Class
-	isKeyRead  func(request []byte) bool
-	screen     func(request []byte) error
-	refusal    error
-	ownRefusal bool // it is not the server's
-	stats      *methodStats
+	name      string // "/package.Service/Method"
+	service   any
+	unary     grpc.MethodHandler
+	inline    InlineHandler
+	stream    *grpc.StreamDesc
+	running   *gauge
+	queue     *admit.Queue // one each, so that no method's crowd holds up another's calls
+	class     admit.Class
+	isKeyRead func(request []byte) bool
+	screen    func(request []byte) error
+	refusal   error
+	stats     *methodStats
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -60,7 +62,7 @@ const maxInlineRequest = 4 << 10
 const mostUnhurried = 64
 
 // Unhurried reports whether the InlineHandler that asks has some microseconds to answer the call itself.
-func (s *Stream) Unhurried() bool { return s.run.unhurried }
+func (s *Stream) Unhurried() bool { return s.unhurried }
 
 // Inline gives handler the first offer of each small call to a registered
 // unary method.
@@ -75,13 +77,15 @@ func (s *Server) KeyReads(fullMethod string, is func(request []byte) bool) {
 }
 
 // RefuseWith replaces Options.Refusal for a registered unary method.
-func (s *Server) RefuseWith(fullMethod string, err error) {
-	m := s.unaryMethod(fullMethod)
-	m.refusal, m.ownRefusal = err, true
-}
+func (s *Server) RefuseWith(fullMethod string, err error) { s.unaryMethod(fullMethod).refusal = err }
 
 // Renewals puts a registered streaming method in the class [admit.Renewal].
 func (s *Server) Renewals(fullMethod string) { s.methods[fullMethod].class = admit.Renewal }
+
+// schedule hands one of the stream's tasks to its method's queue. It has waited for age so far.
+func (s *Stream) schedule(task admit.Task, class admit.Class, age time.Duration) {
+	s.method.queue.Join(admit.Arrival{Task: task, Class: class, Client: s.conn.sock.remote, At: time.Now().Add(-age)})
+}
 
 func (s *Server) unaryMethod(fullMethod string) *method {
 	m := s.methods[fullMethod]
@@ -93,12 +97,102 @@ func (s *Server) unaryMethod(fullMethod string) *method {
 
 var errNotOneMessage = status.Error(codes.Internal, "rpc: a unary call takes exactly one whole message")
 
-// limitFor keeps the last quarter for connections that have few calls, so that a few floods refuse nobody else.
-func (g *gauge) limitFor(calls int) int64 {
-	if calls < fewCalls {
-		return g.limit
+// startUnary hands a complete request, which is only lent, to its handler.
+// It needs conn.mu, and lets go of it while an inline handler runs.
+func (s *Stream) startUnary(request []byte) {
+	c := s.conn
+	if limit := c.server.opts.MaxRequest; messageSize(request)-prefixSize > limit {
+		s.end(errTooLarge(messageSize(request)-prefixSize, limit))
+		return
 	}
-	return g.limit - g.limit/4
+	if len(request) != messageSize(request) {
+		s.end(errNotOneMessage)
+		return
+	}
+	lent := s.input == nil
+	s.input = nil
+	if !s.admit(len(request)) {
+		return
+	}
+	s.countReceived(request)
+	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
+	if m.inline != nil && small {
+		c.parser.offered++
+		s.inline, s.unhurried = true, c.parser.offered <= mostUnhurried
+		c.mu.Unlock()
+		taken := m.inline(s, request[prefixSize:])
+		c.mu.Lock()
+		if taken {
+			return
+		}
+		s.inline = false
+	}
+	class, wait := m.class, c.parser.wait
+	// Finding the class costs a second decoding, so it is left until it matters.
+	if m.isKeyRead != nil && small && (wait.Lasting || m.queue.Crowded()) && m.isKeyRead(request[prefixSize:]) {
+		class = admit.KeyRead
+	}
+	if class.Refuses(wait) {
+		s.refuse()
+		return
+	}
+	if s.request = request; lent {
+		s.request = bytes.Clone(request)
+	}
+	s.schedule((*handlerTask)(s), class, wait.Age)
+}
+
+// refuse ends a unary call that was admitted, and not started. It needs conn.mu.
+func (s *Stream) refuse() {
+	s.conn.server.metrics.shed.Inc()
+	s.release()
+	s.end(s.method.refusal)
+}
+
+// admit counts the call against the limits until release, or ends it. A
+// request of this size stays in memory meanwhile. It needs conn.mu.
+func (s *Stream) admit(requestSize int) bool {
+	c := s.conn
+	unary := s.method != nil && !s.streaming()
+	if unary && admit.KeyRead.Refuses(c.parser.wait) || c.handlers >= maxConnStreams || !s.gauge().acquire() {
+		c.server.metrics.shed.Inc()
+		s.end(s.refusal())
+		return false
+	}
+	c.handlers++
+	if !s.streaming() {
+		c.unary++
+	}
+	if requestSize > maxInlineRequest { // MaxCalls bounds the small ones
+		s.requestSize = requestSize
+		c.account.Add(int64(requestSize))
+	}
+	s.admitted = true
+	s.recharge()
+	return true
+}
+
+// release undoes admit. It needs conn.mu.
+func (s *Stream) release() {
+	c := s.conn
+	s.gauge().release()
+	c.handlers--
+	if !s.streaming() {
+		c.unary--
+	}
+	if s.requestSize > 0 {
+		c.account.Add(-int64(s.requestSize))
+	}
+	s.claim.Release()
+	s.admitted = false
+	s.recharge()
+}
+
+func (s *Stream) gauge() *gauge {
+	if s.plain != nil {
+		return &s.conn.server.plainCalls
+	}
+	return s.method.running
 }
 
 // handlerTask is the task of running a stream's generated handler.
@@ -107,11 +201,11 @@ type handlerTask Stream
 func (t *handlerTask) Run() {
 	s := (*Stream)(t)
 	if s.method.queue.Began(); s.streaming() {
-		s.run.runStream(s)
+		s.runStream()
 		return
 	}
-	request := s.run.request
-	s.run.request = nil
+	request := s.request
+	s.request = nil
 	decode := func(value any) error { return s.decode(request, value) }
 	reply, err := s.method.unary(s.method.service, s.Context(), decode, nil)
 	s.reply(reply, err, false)
@@ -122,8 +216,24 @@ func (t *handlerTask) Refuse() {
 	s := (*Stream)(t)
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
-	s.run.request = nil
-	s.run.refuse(s)
+	s.request = nil
+	s.refuse()
+}
+
+func (s *Stream) runStream() {
+	m := s.method
+	if !s.deadline.IsZero() {
+		// Wakes a handler that is waiting to send or receive.
+		ctx := s.Context()
+		context.AfterFunc(ctx, func() { s.End(ctx.Err()) })
+	}
+	err := m.stream.Handler(m.service, s)
+	if s.parking != nil && errors.Is(err, errParked) {
+		err = nil
+	} else if err == nil {
+		s.End(nil)
+	}
+	s.resume(err)
 }
 
 // parking is what stands in for a parked stream's goroutine.
@@ -142,15 +252,54 @@ var errParked = errors.New("rpc: stream is parked")
 // stream ends when step returns an error, End is called or the client leaves.
 // Then done is called, once.
 func (s *Stream) Park(step func() error, done func()) error {
-	s.run.parking = &parking{step, done}
+	s.parking = &parking{step, done}
 	return errParked
+}
+
+// resume runs a stream's steps until it has to wait or is over. err is the
+// result of whatever ran last.
+func (s *Stream) resume(err error) {
+	c := s.conn
+	for {
+		c.mu.Lock()
+		if err != nil {
+			s.end(err)
+		}
+		if s.ended {
+			break
+		}
+		if !s.stepReady() {
+			s.parked = true
+			c.unlock()
+			return
+		}
+		c.unlock()
+		err = s.parking.step()
+	}
+	s.release()
+	c.unlock()
+	if s.parking != nil {
+		s.parking.done()
+	}
+}
+
+func (s *Stream) stepReady() bool { return s.receivable() && !s.sawEOF }
+
+// notify wakes the handler, parked or waiting, if it has something to do. It
+// needs conn.mu.
+func (s *Stream) notify() {
+	s.changed.Broadcast()
+	if s.parked && (s.ended || s.stepReady()) {
+		s.parked = false
+		s.schedule((*resumeTask)(s), s.method.class, 0)
+	}
 }
 
 type resumeTask Stream
 
 func (t *resumeTask) Run() {
 	t.method.queue.Began()
-	t.run.resume((*Stream)(t), nil)
+	(*Stream)(t).resume(nil)
 }
 
 // Refuse is never called, since no class of stream is refused.

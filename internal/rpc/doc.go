@@ -11,7 +11,7 @@
 //  1. An idle connection holds no goroutine and no buffer.
 //  2. conn.mu guards a connection, its streams and its descriptor. Nothing
 //     waits for the network, and no handler runs, while it is held.
-//  3. Only the poller's readers read from a connection, in one visit at a time.
+//  3. Only the poller reads from a connection, in one turn at a time.
 //  4. A stream queues at most one unsent message, or part of one. Every queued
 //     byte, in or out, is charged to its connection's account with the memory budget.
 //  5. A call counts against the limits until its handler is done, even if the

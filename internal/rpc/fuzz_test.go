@@ -95,7 +95,7 @@ func FuzzConn(f *testing.F) {
 		server.conns.used.Add(1)
 		c := newConn(server.Server, fd, &net.TCPAddr{}, &net.TCPAddr{})
 		for range len(input)/fd.perRead + 10 {
-			c.visit(&p)
+			c.takeTurn(&p)
 		}
 		c.mu.Lock()
 		c.close()

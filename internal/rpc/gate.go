@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -21,18 +20,20 @@ import (
 // for want of work look at the network, but not at timers.
 type gate struct {
 	set, sockets, alarm int
-	file                *os.File // owns set
-	waiter              syscall.RawConn
-	muted               bool
-	interrupted         atomic.Bool
+	// favoured is a second set, of sockets whose next input should not wait for its turn.
+	favoured int
+	file     *os.File // owns set
+	waiter   syscall.RawConn
+	muted    bool
 }
 
 func newGate() (g *gate, err error) {
 	g = &gate{}
-	var errs [3]error
+	var errs [4]error
 	g.set, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	g.sockets, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	g.alarm, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	g.favoured, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	// A descriptor that could not be made is -1, on which all of this fails harmlessly.
 	err = errors.Join(errors.Join(errs[:]...), unix.SetNonblock(g.set, true),
 		epollControl(g.set, unix.EPOLL_CTL_ADD, g.sockets, unix.EPOLLIN),
@@ -83,15 +84,18 @@ func (g *gate) setAlarm(d time.Duration) {
 	mustSucceed(failure(errno))
 }
 
-// watch has collect report a socket each time that it becomes ready for these events, and once if it is so now.
-func (g *gate) watch(op, fd int, events uint32) error {
-	return epollControl(g.sockets, op, fd, events|unix.EPOLLRDHUP|unix.EPOLLET)
+// favour has collect report a socket once from the favoured set, when it next has input.
+func (g *gate) favour(fd int) {
+	const once = unix.EPOLLIN | unix.EPOLLONESHOT
+	if epollControl(g.favoured, unix.EPOLL_CTL_MOD, fd, once) != nil {
+		_ = epollControl(g.favoured, unix.EPOLL_CTL_ADD, fd, once) // on failure it waits for its turn
+	}
 }
 
-// collect fills events with the sockets that have become ready, and counts them.
-func (g *gate) collect(events []unix.EpollEvent) int {
+// collect fills events with the sockets of a set that are ready now, and counts them.
+func collect(set int, events []unix.EpollEvent) int {
 	for {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(g.sockets), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 		if errno == 0 {
 			return int(n)
 		}
@@ -107,13 +111,11 @@ func mustSucceed(err error) {
 }
 
 // interrupt ends every wait. newGate has checked that deadlines work.
-func (g *gate) interrupt() {
-	g.interrupted.Store(true)
-	_ = g.file.SetReadDeadline(time.Unix(1, 0))
-}
+func (g *gate) interrupt() { _ = g.file.SetReadDeadline(time.Unix(1, 0)) }
 
 func (g *gate) close() {
 	g.file.Close()
 	unix.Close(g.sockets)
 	unix.Close(g.alarm)
+	unix.Close(g.favoured)
 }

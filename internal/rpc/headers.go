@@ -25,26 +25,19 @@ type headerBlock struct {
 	encoded   []byte
 }
 
-// A headerReader assembles and decodes a connection's header blocks. Its methods need conn.mu.
-type headerReader struct {
-	block    *headerBlock // awaits a continuation
-	table    headerTable
-	metadata *metadataSet // of the last call, for the next to share
-}
-
-func (h *headerReader) onHeaders(c *conn, f *http2.HeadersFrame) error {
+func (c *conn) onHeaders(f *http2.HeadersFrame) error {
 	if f.StreamID%2 == 0 || f.HasPriority() && f.Priority.StreamDep == f.StreamID {
 		return errProtocol
 	}
 	if f.HeadersEnded() {
-		return h.onHeaderBlock(c, headerBlock{f.StreamID, f.StreamEnded(), f.HeaderBlockFragment()})
+		return c.onHeaderBlock(headerBlock{f.StreamID, f.StreamEnded(), f.HeaderBlockFragment()})
 	}
-	h.block = &headerBlock{f.StreamID, f.StreamEnded(), slices.Clone(f.HeaderBlockFragment())}
+	c.block = &headerBlock{f.StreamID, f.StreamEnded(), slices.Clone(f.HeaderBlockFragment())}
 	return nil
 }
 
-func (h *headerReader) onContinuation(c *conn, f *http2.ContinuationFrame) error {
-	block := h.block
+func (c *conn) onContinuation(f *http2.ContinuationFrame) error {
+	block := c.block
 	if f.StreamID != block.stream {
 		return errProtocol
 	}
@@ -55,8 +48,8 @@ func (h *headerReader) onContinuation(c *conn, f *http2.ContinuationFrame) error
 	if !f.HeadersEnded() {
 		return nil
 	}
-	h.block = nil
-	return h.onHeaderBlock(c, *block)
+	c.block = nil
+	return c.onHeaderBlock(*block)
 }
 
 func (p *parser) addField(field hpack.HeaderField) {
@@ -66,28 +59,38 @@ func (p *parser) addField(field hpack.HeaderField) {
 	}
 }
 
-func (h *headerReader) onHeaderBlock(c *conn, block headerBlock) error {
+func (c *conn) onHeaderBlock(block headerBlock) error {
 	p := c.parser
 	p.fields, p.fieldBytes = p.fields[:0], 0
-	if h.table.decode(block.encoded, p) != nil {
+	if c.headers.decode(block.encoded, p) != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if p.fieldBytes > maxHeaderSize {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	switch s := c.streams.get(block.stream); {
+	switch s := c.streams[block.stream]; {
 	case s != nil:
-		s.in.onTrailers(s, p.fields, block.endStream)
+		s.onTrailers(p.fields, block.endStream)
 	case block.stream <= c.lastReset:
 		c.idleFrames++
 	case block.stream <= c.lastID:
 		return errProtocol
 	case c.phase < draining:
-		if c.lastID = block.stream; !c.refuseUnopened(block.stream, p.fields) {
-			c.open(block, p.fields)
-		}
+		c.lastID = block.stream
+		c.open(block, p.fields)
 	}
 	return nil
+}
+
+func (s *Stream) onTrailers(fields []hpack.HeaderField, endStream bool) {
+	switch {
+	case s.inputEnded:
+		s.reset(http2.ErrCodeStreamClosed)
+	case !endStream || slices.ContainsFunc(fields, hpack.HeaderField.IsPseudo):
+		s.reset(http2.ErrCodeProtocol)
+	default:
+		s.onInput(nil, true)
+	}
 }
 
 // request is the headers that differ from call to call.
@@ -153,21 +156,21 @@ type metadataSet struct {
 }
 
 // metadataFor returns the set for these fields, or nil if they are malformed.
-func (h *headerReader) metadataFor(p *parser, fields []hpack.HeaderField) *metadataSet {
-	if h.metadata != nil && slices.Equal(h.metadata.fields, fields) {
-		return h.metadata
+func (c *conn) metadataFor(fields []hpack.HeaderField) *metadataSet {
+	if c.metadata != nil && slices.Equal(c.metadata.fields, fields) {
+		return c.metadata
 	}
 	for i, f := range fields {
 		if !validField(f, i == 0) {
 			return nil
 		}
 	}
-	m := &metadataSet{fields: p.keep(fields)}
+	m := &metadataSet{fields: c.parser.keep(fields)}
 	subtype, isGRPC := strings.CutPrefix(m.get("content-type"), "application/grpc")
 	m.grpc = isGRPC && (subtype == "" || subtype[0] == '+' || subtype[0] == ';')
 	m.encoding = m.get("grpc-encoding")
 	if m.size() <= sharedMetadataSize {
-		h.metadata = m
+		c.metadata = m
 	}
 	return m
 }

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxPlainCalls bounds plain HTTP/2 requests in progress. The JSON gateway's streams can take only half.
-	maxPlainCalls = 4096
+	// maxPlainCalls bounds plain HTTP/2 requests in progress: probes and scrapes are few.
+	maxPlainCalls = 1024
 	// httpIdleTimeout frees an HTTP/1 connection's place under the connection limit.
 	httpIdleTimeout = 2 * time.Minute
 )
@@ -96,12 +96,12 @@ type plainCall struct {
 // start needs conn.mu.
 func (p *plainCall) start() {
 	s := p.stream
-	p.body, s.in.bytes = s.in.bytes, nil
+	p.body, s.input = s.input, nil
 	var err error
 	p.url, err = url.ParseRequestURI(p.path)
 	if length := s.metadata.get("content-length"); err != nil || length != "" && length != strconv.Itoa(len(p.body)) {
 		s.reset(http2.ErrCodeProtocol)
-	} else if s.run.admit(s, len(p.body)) {
+	} else if s.admit(len(p.body)) {
 		s.conn.server.workers.Start(p)
 	}
 }
@@ -118,7 +118,7 @@ func (p *plainCall) Run() {
 			s.reset(http2.ErrCodeInternal)
 		}
 		s.end(nil)
-		s.run.release(s)
+		s.release()
 	}()
 	p.header = http.Header{}
 	s.conn.server.opts.HTTP.ServeHTTP(p, p.request())
@@ -178,7 +178,7 @@ func (p *plainCall) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, writeSize) {
 		b := newBuffer()
 		b.bytes = append(b.bytes, piece...)
-		if err := p.stream.out.awaitAndSend(p.stream, b); err != nil {
+		if err := p.stream.awaitAndSend(b); err != nil {
 			return written, err
 		}
 		written += len(piece)

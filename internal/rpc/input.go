@@ -12,28 +12,19 @@ import (
 	"github.com/swapline/swapline/internal/serve/admit"
 )
 
-// readSize is the most that one connection reads before others get a visit.
+// readSize is the most that one connection reads before others get a turn.
 const readSize = 64 << 10
 
-// A pass is one trip round the sockets that are ready.
+// pass is one visit to the sockets that are ready.
 type pass struct {
-	now          time.Time   // when it began
-	terms        admit.Terms // for the calls that it finds
-	calls        int         // unary ones, so far
-	earlierCalls int         // those of them from earlier connections
-	sawEager     bool        // it has found a client that cannot afford pacing
-	offered      int         // calls that inline handlers have been offered
-}
-
-// wait returns what the call that was counted last has been through.
-func (p *pass) wait() admit.Wait {
-	w := p.terms.Wait
-	w.Late = w.Late && p.calls-p.earlierCalls > p.terms.Spared
-	return w
+	now      time.Time  // when it began
+	wait     admit.Wait // of the calls that it finds
+	sawEager bool       // it has found a client that cannot afford pacing
+	offered  int        // calls that inline handlers have been offered
 }
 
 // parser is the working memory for input. The poller lends one to each
-// connection for its visit, so that none needs its own.
+// connection for its turn, so that none needs its own.
 type parser struct {
 	pass
 
@@ -41,7 +32,6 @@ type parser struct {
 	ciphertext []byte
 	frame      bytes.Reader
 	framer     *http2.Framer // reads frame
-	following  []byte        // what has been read beyond that frame
 
 	fields     []hpack.HeaderField // of the header block being decoded
 	fieldBytes uint32
@@ -57,16 +47,16 @@ func (p *parser) init() {
 	p.framer.AllowIllegalReads = true // frame order is per connection: onFrame checks it
 }
 
-// visit reads what has arrived and writes what it can. It takes the lock.
-func (c *conn) visit(p *parser) {
+// takeTurn reads what has arrived and writes what it can. It takes the lock.
+func (c *conn) takeTurn(p *parser) {
 	c.mu.Lock()
 	defer c.unlock()
 	if c.phase == closed {
 		return
 	}
-	c.parser, c.inVisit, p.earlierCalls = p, true, p.calls
+	c.parser, c.inTurn = p, true
 	err := c.read()
-	c.inVisit = false
+	c.inTurn = false
 	if err != nil {
 		c.close()
 		return
@@ -80,9 +70,9 @@ func (c *conn) visit(p *parser) {
 func (c *conn) read() error {
 	p := c.parser
 	if c.tls == nil {
-		return c.readFrames(c.receive)
+		return c.readFrames(c.sock.fd.receive)
 	}
-	n, err := c.receive(p.ciphertext)
+	n, err := c.sock.fd.receive(p.ciphertext)
 	c.sock.incoming = p.ciphertext[:n]
 	for err == nil && c.phase < closing {
 		err = c.readFrames(c.tls.Read)
@@ -92,12 +82,6 @@ func (c *conn) read() error {
 		return nil
 	}
 	return err
-}
-
-func (c *conn) receive(into []byte) (int, error) {
-	n, err := c.sock.fd.receive(into)
-	c.unread = n == len(into) || n > 0 && c.endReported.Load()
-	return n, err
 }
 
 // readFrames reads once, and handles every frame that is then complete.
@@ -115,7 +99,6 @@ func (c *conn) readFrames(read func([]byte) (int, error)) error {
 		if size > frameHeaderSize+maxFrameSize {
 			c.fail(http2.ErrCodeFrameSize)
 		} else if size <= len(input) {
-			p.following = input[size:]
 			c.parseFrame(input[:size])
 			input = input[size:]
 		} else {
@@ -167,7 +150,7 @@ var (
 // onFrame handles one frame. An error ends the connection.
 func (c *conn) onFrame(frame http2.Frame) error {
 	header := frame.Header()
-	if (c.headers.block != nil) != (header.Type == http2.FrameContinuation) || !c.greeted && header.Type != http2.FrameSettings {
+	if (c.block != nil) != (header.Type == http2.FrameContinuation) || !c.greeted && header.Type != http2.FrameSettings {
 		return errProtocol
 	}
 	if header.Length == 0 || header.Type != http2.FrameData && header.Type != http2.FrameHeaders {
@@ -175,9 +158,9 @@ func (c *conn) onFrame(frame http2.Frame) error {
 	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
-		return c.headers.onHeaders(c, f)
+		return c.onHeaders(f)
 	case *http2.ContinuationFrame:
-		return c.headers.onContinuation(c, f)
+		return c.onContinuation(f)
 	case *http2.DataFrame:
 		return c.onData(f)
 	case *http2.WindowUpdateFrame:
@@ -187,7 +170,7 @@ func (c *conn) onFrame(frame http2.Frame) error {
 	case *http2.SettingsFrame:
 		return c.onSettings(f)
 	case *http2.PingFrame:
-		c.ping.onPing(c, f)
+		c.onPing(f)
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {
 			return errProtocol
@@ -205,7 +188,7 @@ func (c *conn) stream(id uint32) (*Stream, error) {
 	if id%2 == 0 || id > c.lastID && c.phase < draining {
 		return nil, errProtocol
 	}
-	return c.streams.get(id), nil
+	return c.streams[id], nil
 }
 
 func (c *conn) onData(f *http2.DataFrame) error {
@@ -213,7 +196,7 @@ func (c *conn) onData(f *http2.DataFrame) error {
 	if err != nil {
 		return err
 	}
-	if len(f.Data()) > 0 && (s == nil || len(s.in.bytes) == 0) { // the start of a message
+	if len(f.Data()) > 0 && (s == nil || len(s.input) == 0) { // the start of a message
 		c.noteData(s)
 	}
 	if c.owed += int(f.Length); c.owed >= connWindow/4 {
@@ -225,14 +208,14 @@ func (c *conn) onData(f *http2.DataFrame) error {
 		if f.StreamID > c.lastReset && f.StreamID <= c.lastID {
 			c.writeReset(f.StreamID, http2.ErrCodeStreamClosed)
 		}
-	case s.in.ended:
+	case s.inputEnded:
 		s.reset(http2.ErrCodeStreamClosed)
-	case s.in.owed+int(f.Length) > streamWindow:
+	case s.owed+int(f.Length) > streamWindow:
 		s.reset(http2.ErrCodeFlowControl)
 	default:
-		s.in.owed += int(f.Length)
+		s.owed += int(f.Length)
 		c.moved += len(f.Data())
-		s.in.onInput(s, f.Data(), f.StreamEnded())
+		s.onInput(f.Data(), f.StreamEnded())
 	}
 	return nil
 }
@@ -265,7 +248,7 @@ func (c *conn) onWindowUpdate(f *http2.WindowUpdateFrame) error {
 		return nil
 	}
 	s, err := c.stream(f.StreamID)
-	if s != nil && !s.out.growWindow(s, int(f.Increment)) {
+	if s != nil && !s.growWindow(int(f.Increment)) {
 		s.reset(http2.ErrCodeFlowControl)
 	}
 	return err
@@ -297,9 +280,9 @@ func (c *conn) onSettings(f *http2.SettingsFrame) error {
 	}
 	if change := window - c.streamWindow; change != 0 {
 		c.streamWindow = window
-		c.idleFrames += c.streams.count / 16 // this frame is dearer than most
-		for s := range c.streams.all {
-			if !s.out.growWindow(s, change) {
+		c.idleFrames += len(c.streams) / 16 // this frame is dearer than most
+		for _, s := range c.streams {
+			if !s.growWindow(change) {
 				return errFlowControl
 			}
 		}

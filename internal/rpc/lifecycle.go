@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // This file is a stream as the connection sees it. Everything here needs conn.mu.
@@ -18,34 +21,34 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	r, rest, ok := splitRequest(fields)
 	var md *metadataSet
 	if ok {
-		md = c.headers.metadataFor(c.parser, rest)
+		md = c.metadataFor(rest)
 	}
 	if md == nil {
 		c.writeReset(block.stream, http2.ErrCodeProtocol)
 		return
 	}
-	if c.streams.count >= maxConnStreams || !c.affords(0) {
+	if len(c.streams) >= maxConnStreams || !c.affords(0) {
 		c.server.metrics.shed.Inc()
 		c.writeReset(block.stream, http2.ErrCodeRefusedStream)
 		return
 	}
-	s := &Stream{conn: c, id: block.stream, metadata: md, out: sender{window: c.streamWindow}, started: c.parser.now, claim: c.account.Claim()}
+	s := &Stream{conn: c, id: block.stream, metadata: md, window: c.streamWindow, started: c.parser.now, claim: c.account.Claim()}
 	s.changed.L = &c.mu
-	if md != c.headers.metadata {
+	if md != c.metadata {
 		s.headerSize = md.size()
 	}
-	c.streams.add(s)
+	c.streams[s.id] = s
 	if !md.grpc {
 		s.plain = &plainCall{stream: s, verb: r.verb, path: r.path}
 		s.headerSize += len(r.verb) + len(r.path)
 	} else if err := s.route(r); err != nil {
-		s.in.ended = block.endStream
+		s.inputEnded = block.endStream
 		s.end(err)
 		return
 	}
-	s.in.onInput(s, nil, block.endStream)
-	if s.streaming() && !s.ended && s.run.admit(s, 0) {
-		s.run.schedule(s, (*handlerTask)(s), s.method.class, 0)
+	s.onInput(nil, block.endStream)
+	if s.streaming() && !s.ended && s.admit(0) {
+		s.schedule((*handlerTask)(s), s.method.class, 0)
 	}
 }
 
@@ -78,6 +81,63 @@ func (s *Stream) route(r request) error {
 
 func (s *Stream) streaming() bool { return s.method != nil && s.method.stream != nil }
 
+// onInput takes request bytes, which are only lent.
+func (s *Stream) onInput(data []byte, last bool) {
+	s.inputEnded = last
+	if s.ended {
+		return
+	}
+	if last && len(s.input) == 0 && s.method != nil && !s.streaming() {
+		s.startUnary(data) // the usual case: no need to copy
+		return
+	}
+	s.keepInput(data)
+	s.recharge()
+	if err := s.checkInput(); err != nil {
+		s.end(err)
+		return
+	}
+	s.refillWindow()
+	switch {
+	case s.streaming():
+		s.notify()
+	case last && s.plain != nil:
+		s.plain.start()
+	case last:
+		s.startUnary(s.input)
+	}
+}
+
+// keepInput appends data. It makes room for the rest of a large message, but
+// trusts the stated size only a few times as far as what has arrived.
+func (s *Stream) keepInput(data []byte) {
+	if need := len(s.input) + len(data); need > cap(s.input) && s.plain == nil {
+		start := s.input
+		if len(start) == 0 {
+			start = data
+		}
+		s.input = slices.Grow(s.input, max(need, min(messageSize(start), 4*need))-len(s.input))
+	}
+	s.input = append(s.input, data...)
+}
+
+func (s *Stream) checkInput() error {
+	size := len(s.input)
+	if s.plain == nil {
+		size = messageSize(s.input) - prefixSize
+	}
+	switch limit := s.conn.server.opts.MaxRequest; {
+	case size > limit:
+		return errTooLarge(size, limit)
+	case s.plain == nil && !s.streaming() && len(s.input) > prefixSize+size:
+		return errNotOneMessage
+	case len(s.input) > memory.Allowance && !s.conn.affords(0):
+		s.conn.server.metrics.shed.Inc()
+		return s.refusal()
+	}
+	return nil
+}
+
 // refusal returns the error for a call that is turned away for overload. That of a unary call says that it had no effect.
 func (s *Stream) refusal() error {
 	if s.method == nil || s.streaming() {
@@ -86,12 +146,37 @@ func (s *Stream) refusal() error {
 	return s.method.refusal
 }
 
+// refillWindow lets the client send more, unless the handler has a message to
+// get on with.
+func (s *Stream) refillWindow() {
+	if s.owed >= streamWindow/4 && !s.inputEnded && (s.plain != nil || !hasMessage(s.input)) {
+		s.conn.writeWindowUpdate(s.id, s.owed)
+		s.owed = 0
+	}
+}
+
+// takeMessage removes the whole message that the input starts with.
+func (s *Stream) takeMessage() []byte {
+	size := messageSize(s.input)
+	message, rest := s.input[:size], s.input[size:]
+	switch {
+	case len(rest) == 0:
+		rest = nil
+	case !hasMessage(rest):
+		rest = bytes.Clone(rest) // or a few bytes could pin a large array
+	}
+	s.input = rest
+	s.recharge()
+	s.refillWindow()
+	return message
+}
+
 // recharge brings the stream's share of the budget up to date.
 func (s *Stream) recharge() {
 	charge := 0
 	if !s.gone {
-		charge = cap(s.in.bytes) + s.out.unsentSize + s.headerSize
-		if !s.run.admitted {
+		charge = cap(s.input) + s.unsentSize + s.headerSize
+		if !s.admitted {
 			charge += streamCost
 		}
 	}
@@ -119,34 +204,45 @@ func (s *Stream) end(err error) {
 	}
 	s.outcome = statusOf(err)
 	s.stop()
-	if len(s.out.unsent) == 0 {
+	if len(s.unsent) == 0 {
 		s.writeEnd()
 	}
 }
 
 // stop tells the handler that the call is over.
 func (s *Stream) stop() {
-	s.ended, s.in.bytes = true, nil
+	s.ended, s.input = true, nil
 	s.recharge()
 	if s.method != nil {
-		s.noteEnd()
+		s.method.stats.onEnd(s.outcome.Code(), time.Since(s.started))
 	}
 	if s.cancel != nil {
 		s.cancel()
 	}
-	s.run.notify(s)
+	s.notify()
+}
+
+// onSent is called when the queued message has all been written.
+func (s *Stream) onSent() {
+	s.unsent, s.unsentSize = nil, 0
+	s.unsentClaim.Release()
+	s.recharge()
+	s.changed.Broadcast()
+	if s.ended {
+		s.writeEnd()
+	}
 }
 
 func (s *Stream) writeEnd() {
 	c := s.conn
 	switch {
-	case s.out.partsDue > 0:
+	case s.partsDue > 0:
 		// Clients take a status inside a message for a broken reply. They report this as Unavailable, and may ask again.
 		s.reset(http2.ErrCodeRefusedStream)
 		return
 	case s.plain != nil:
 		s.plain.writeEnd()
-	case !s.run.admitted && s.outcome == c.server.refusal.status && !s.headersSent:
+	case !s.admitted && s.outcome == c.server.refusal.status && !s.headersSent:
 		c.writeHeaders(s.id, c.server.refusal.block, http2.FlagHeadersEndStream)
 	case !s.headersSent && s.header == nil:
 		c.writeHeaders(s.id, encodeFields(grpcResponse, statusFields(s.outcome), metadataFields(s.trailer)), http2.FlagHeadersEndStream)
@@ -157,7 +253,7 @@ func (s *Stream) writeEnd() {
 		s.writeResponseHeaders()
 		c.writeHeaders(s.id, encodeFields(statusFields(s.outcome), metadataFields(s.trailer)), http2.FlagHeadersEndStream)
 	}
-	if !s.in.ended {
+	if !s.inputEnded {
 		c.writeReset(s.id, http2.ErrCodeNo)
 	}
 	s.drop()
@@ -174,14 +270,12 @@ var cancelled = statusOf(errStreamGone)
 // drop removes the stream from its connection. Its handler may still be running.
 func (s *Stream) drop() {
 	c := s.conn
-	if !s.gone {
-		c.streams.remove(s)
-	}
-	if s.out.inQueue && c.phase < closing {
+	delete(c.streams, s.id)
+	if s.inQueue && c.phase < closing {
 		c.waiting = slices.DeleteFunc(c.waiting, func(other *Stream) bool { return other == s })
 	}
-	s.gone, s.out.inQueue, s.out.unsent = true, false, nil
-	s.out.unsentClaim.Release()
+	s.gone, s.inQueue, s.unsent = true, false, nil
+	s.unsentClaim.Release()
 	s.recharge()
 	if !s.ended {
 		s.outcome = cancelled

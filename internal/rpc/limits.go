@@ -24,8 +24,6 @@ const (
 	// maxConnStreams is high because a client queues calls behind it, and its
 	// long-lived streams count too.
 	maxConnStreams = 16384
-	// fewCalls is more than a connection has in progress unless its client floods.
-	fewCalls = 64
 	// maxMethodStreams bounds each streaming method apart, so that neither
 	// calls nor other streams can crowd out lease renewals.
 	maxMethodStreams = 1 << 18
@@ -51,8 +49,8 @@ const (
 	writeSize = 64 << 10
 	// nearlySent is the rest of a message that other streams wait for.
 	nearlySent = 48 << 10
-	// visitSize is how much one connection writes before others get a visit.
-	visitSize = 256 << 10
+	// turnSize is how much one connection writes before others get a turn.
+	turnSize = 256 << 10
 	// maxUnsent is the backlog at which we stop reading a client's requests.
 	maxUnsent = 256 << 10
 	// kernelBacklog is how much the kernel may hold that it has not begun to send. Left

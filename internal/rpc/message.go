@@ -49,7 +49,7 @@ func (s *Stream) encode(value any) (*buffer, error) {
 	}
 	if size > writeSize {
 		s.conn.mu.Lock()
-		err = s.out.payToQueue(s, prefixSize+size)
+		err = s.payToQueue(prefixSize + size)
 		if s.conn.unlock(); err != nil {
 			return nil, err
 		}

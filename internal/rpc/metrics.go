@@ -15,7 +15,7 @@ import (
 type metrics struct {
 	started, handled, received, sent *prometheus.CounterVec
 	seconds                          *prometheus.HistogramVec
-	passTimes                        prometheus.Observer
+	laps                             prometheus.Observer
 	shed, refusedConns, stalledConns prometheus.Counter
 }
 
@@ -34,7 +34,7 @@ func newMetrics(s *Server) *metrics {
 		received:     perMethod("grpc_server_msg_received_total", "Messages received."),
 		sent:         perMethod("grpc_server_msg_sent_total", "Messages sent."),
 		seconds:      declare.Histograms("grpc_server_handling_seconds", "Time from a call's arrival to its end.", 0.00025, 16, labels...),
-		passTimes:    declare.Histogram("grpc_server_lap_seconds", "Time to get round the ready sockets, which is how long a request waits to be read.", 0.00025, 16),
+		laps:         declare.Histogram("grpc_server_lap_seconds", "Time to get round the ready sockets, which is how long a request waits to be read.", 0.00025, 16),
 		shed:         declare.Counter("grpc_server_shed_total", "Calls refused or ended because of overload."),
 		refusedConns: declare.Counter("grpc_server_connections_refused_total", "Connections refused at the connection limit."),
 		stalledConns: declare.Counter("grpc_server_connections_stalled_total", "Stalled connections closed to free memory."),

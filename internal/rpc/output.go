@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"runtime"
 	"sync"
@@ -78,23 +79,84 @@ func (c *conn) hasRoom() bool {
 	return c.window > 0 && len(c.sock.unsent) == 0 && (c.out == nil || len(c.out.bytes) < writeSize)
 }
 
+// writeData writes one frame's worth of data, and returns how much that was.
+func (s *Stream) writeData(data []byte) int {
+	c := s.conn
+	n := min(len(data), maxFrameSize, s.window, c.window)
+	c.answerProbeIfDue(n)
+	c.writeFrame(http2.FrameData, 0, s.id, data[:n])
+	s.window -= n
+	c.window -= n
+	c.ping.sent += n
+	c.moved += n
+	c.idleFrames = 0
+	return n
+}
+
+// write sends what it can of a message and queues the rest. It takes over b.
+// The stream must have nothing queued.
+func (s *Stream) write(b *buffer) {
+	rest := s.writeSome(b.bytes)
+	if len(rest) > 0 && b.pooled() {
+		rest = bytes.Clone(rest)
+	}
+	s.queue(rest)
+	b.release()
+}
+
+// writeSome adds what it can of data to the next write, and returns the rest.
+func (s *Stream) writeSome(data []byte) []byte {
+	s.writeResponseHeaders()
+	for c := s.conn; len(data) > 0 && s.window > 0 && len(c.waiting) == 0 && c.hasRoom(); {
+		data = data[s.writeData(data):]
+	}
+	return data
+}
+
+// queue keeps data until it has been written.
+func (s *Stream) queue(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	s.unsent, s.unsentSize = data, cap(data)
+	s.recharge()
+	s.joinQueue()
+	if !s.conn.inTurn {
+		s.conn.flush()
+	}
+}
+
+// growWindow changes what the stream may send. It reports false on overflow.
+func (s *Stream) growWindow(n int) bool {
+	s.window += n
+	s.joinQueue()
+	return s.window <= maxWindow
+}
+
+func (s *Stream) joinQueue() {
+	if !s.inQueue && len(s.unsent) > 0 && s.window > 0 {
+		s.inQueue = true
+		s.conn.waiting = append(s.conn.waiting, s)
+	}
+}
+
 // fill adds queued data to the next write, a frame from each stream in turn. A
-// message that is nearly sent keeps its place: when the client's window is the
+// message that is nearly sent keeps its turn: when the client's window is the
 // limit, sharing it would only make every such message late.
 func (c *conn) fill() {
 	for len(c.waiting) > 0 && c.hasRoom() {
 		s := c.waiting[0]
-		if s.out.window > 0 {
-			s.out.unsent = s.out.unsent[s.out.writeData(s, s.out.unsent):]
+		if s.window > 0 {
+			s.unsent = s.unsent[s.writeData(s.unsent):]
 		}
-		if left := len(s.out.unsent); left > 0 && left <= nearlySent && s.out.window > 0 {
+		if left := len(s.unsent); left > 0 && left <= nearlySent && s.window > 0 {
 			continue
 		}
 		c.waiting[0], c.waiting = nil, c.waiting[1:]
-		if s.out.inQueue = false; len(s.out.unsent) > 0 {
-			s.out.joinQueue(s)
+		if s.inQueue = false; len(s.unsent) > 0 {
+			s.joinQueue()
 		} else {
-			s.out.onSent(s)
+			s.onSent()
 		}
 	}
 	if len(c.waiting) == 0 {
@@ -125,7 +187,7 @@ func (f *lateFlush) Run() {
 	c.flush()
 }
 
-// flush writes until the output, the socket's room or this visit runs out, and
+// flush writes until the output, the socket's room or this turn runs out, and
 // asks the poller to come back for the rest.
 func (c *conn) flush() {
 	c.flushDue = false
@@ -133,14 +195,14 @@ func (c *conn) flush() {
 		return
 	}
 	c.sock.retry()
-	for written := 0; written < visitSize; {
+	for written := 0; written < turnSize; {
 		if c.fill(); c.out == nil {
 			break
 		}
 		written += len(c.out.bytes)
 		c.writeOut()
 	}
-	if c.awaitsWindow() {
+	if c.holdsUpInlineReply() {
 		c.sock.fd.favour()
 	}
 	c.finishIfDone()
@@ -149,9 +211,12 @@ func (c *conn) flush() {
 	}
 }
 
-// awaitsWindow reports whether output waits for the client to open its window. If that news waited
-// behind every other socket's input, a reply would go through the queue for each window that it needs.
-func (c *conn) awaitsWindow() bool { return c.window <= 0 && len(c.waiting) > 0 }
+// holdsUpInlineReply reports whether the reply to an inline call is next to be sent, once
+// the client opens its window. If that news took its turn behind every other socket's
+// input, the reply would wait a further lap for each window that it needs.
+func (c *conn) holdsUpInlineReply() bool {
+	return c.window <= 0 && len(c.waiting) > 0 && c.waiting[0].inline
+}
 
 func (c *conn) writeOut() {
 	if c.tls == nil {
@@ -168,14 +233,12 @@ func (c *conn) updateAwaited() error {
 	if len(c.sock.unsent) < maxUnsent {
 		events |= unix.EPOLLIN
 	}
-	owedVisit := len(c.waiting) > 0 && c.window > 0
-	if len(c.sock.unsent) > 0 || owedVisit {
+	if len(c.sock.unsent) > 0 || len(c.waiting) > 0 && c.window > 0 {
 		events |= unix.EPOLLOUT
 	}
-	// The kernel reports only changes, so it must be asked again about what a visit has left.
-	if events == c.awaited && !c.unread && (!owedVisit || len(c.sock.unsent) > 0) {
+	if events == c.awaited {
 		return nil
 	}
-	c.awaited, c.unread = events, false
+	c.awaited = events
 	return c.sock.fd.await(events)
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"net"
 	"testing"
 	"time"
 
@@ -11,71 +12,43 @@ import (
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
-func TestALatePassRefusesAllButEachConnectionsSparedCalls(t *testing.T) {
+func TestReadsOfOneKeyAreRefusedLast(t *testing.T) {
 	const answered, refused = "0", "8"
 	for _, c := range []struct {
-		terms  admit.Terms
-		inline bool
-		want   []string
+		age             time.Duration
+		inline, keyRead bool
+		want            string
 	}{
-		{admit.Terms{Wait: admit.Wait{Age: admit.SocketLimit}}, true, []string{answered, answered}},
-		{admit.Terms{Wait: admit.Wait{Age: admit.SocketLimit}}, false, []string{answered, answered}},
-		{admit.Terms{Wait: admit.Wait{Late: true}}, true, []string{refused, refused}},
-		{admit.Terms{Wait: admit.Wait{Late: true}}, false, []string{refused, refused}},
-		{admit.Terms{Wait: admit.Wait{Late: true}, Spared: 1}, true, []string{answered, refused}},
+		{250 * time.Millisecond, true, false, answered}, {250 * time.Millisecond, false, true, answered},
+		{250 * time.Millisecond, false, false, refused}, {300 * time.Millisecond, true, false, refused},
 	} {
 		f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
 			if c.inline {
 				answerWith(call)(&testpb.SimpleResponse{}, nil)
 			}
 			return c.inline
-		}})
-		p := parser{pass: pass{terms: c.terms}}
+		}, prepare: func(s *Server) { s.KeyReads(unaryPath, func([]byte) bool { return c.keyRead }) }})
+		var input bytes.Buffer
+		fd := &memoryFD{perRead: readSize, perSend: writeSize}
+		client := newRawClient(t, &input, &fd.output)
+		client.call(unaryPath, asking(0))
+		fd.input = input.Bytes()
+		p := parser{pass: pass{wait: admit.Wait{Age: c.age, Lasting: true}}}
 		p.init()
-		for range 2 { // connections in the pass
-			var input bytes.Buffer
-			fd := &memoryFD{perRead: readSize, perSend: writeSize}
-			client := newRawClient(t, &input, &fd.output)
-			for range c.want {
-				client.call(unaryPath, asking(0))
-			}
-			fd.input = input.Bytes()
-			conn, detach := f.attach(fd)
-			conn.visit(&p)
-			waittest.Until(t, "the replies have left", func() bool {
-				conn.mu.Lock()
-				defer conn.unlock()
-				return conn.streams.count == 0 && conn.out == nil
-			})
-			detach()
-			for i, want := range c.want {
-				if got := client.awaitStatus(); got != want || !f.idle() {
-					t.Errorf("%+v: call %d got status %s, and the server is idle: %t", c, i, got, f.idle())
-				}
-			}
+		f.conns.used.Add(1)
+		conn := newConn(f.Server, fd, &net.TCPAddr{}, &net.TCPAddr{})
+		conn.takeTurn(&p)
+		waittest.Until(t, "the reply has left", func() bool {
+			conn.mu.Lock()
+			defer conn.unlock()
+			return len(conn.streams) == 0 && conn.out == nil
+		})
+		conn.mu.Lock()
+		conn.close()
+		conn.unlock()
+		if got := client.awaitStatus(); got != c.want || !f.idle() {
+			t.Errorf("%+v: got status %s, and the server is idle: %t", c, got, f.idle())
 		}
-	}
-}
-
-func TestAFloodLeavesOtherConnectionsRoomForCalls(t *testing.T) {
-	const limit = 4 * fewCalls
-	taken := make(chan *Stream, 2*limit)
-	f := start(t, setup{Options: Options{MaxCalls: limit}, inline: func(call *Stream, _ []byte) bool {
-		taken <- call
-		return true
-	}})
-	flood, bystander := f.raw(), f.raw()
-	for range limit {
-		flood.call(unaryPath, asking(0))
-	}
-	flood.sync()
-	bystander.call(unaryPath, asking(0))
-	bystander.sync()
-	for len(taken) > 0 {
-		answerWith(<-taken)(&testpb.SimpleResponse{}, nil)
-	}
-	if code := bystander.awaitStatus(); code != "0" {
-		t.Errorf("got status %s", code)
 	}
 }
 

@@ -27,13 +27,13 @@ func (s *Stream) BeginMessage(size int, head []byte) error {
 	b.bytes = append(binary.BigEndian.AppendUint32(append(b.bytes, 0), uint32(size)), head...)
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
-	if s.out.awaitSent(s); s.ended {
+	if s.awaitSent(); s.ended {
 		b.release()
 		return s.endError()
 	}
-	s.out.partsDue = size - len(head)
+	s.partsDue = size - len(head)
 	s.countSent(size)
-	s.out.write(s, b)
+	s.write(b)
 	return nil
 }
 
@@ -42,18 +42,37 @@ func (s *Stream) BeginMessage(size int, head []byte) error {
 func (s *Stream) SendPart(part []byte) error {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
-	if s.out.awaitSent(s); len(part) > s.out.partsDue {
+	if s.awaitSent(); len(part) > s.partsDue {
 		s.end(errWrongSize)
 	}
 	if s.ended {
 		return s.endError()
 	}
-	s.out.partsDue -= len(part)
-	s.out.queue(s, s.out.writeSome(s, part))
-	s.out.settleClaim(s)
+	s.partsDue -= len(part)
+	s.queue(s.writeSome(part))
+	s.settleClaim()
 	s.conn.settle() // waiting lets go of the lock without that
-	if s.out.awaitSent(s); s.ended {
+	if s.awaitSent(); s.ended {
 		return s.endError()
 	}
 	return nil
+}
+
+// awaitSent needs conn.mu.
+func (s *Stream) awaitSent() {
+	for len(s.unsent) > 0 && !s.ended {
+		s.changed.Wait()
+	}
+}
+
+// settleClaim follows the queueing of a message that the claim paid for. Its
+// connection's account has the unsent bytes from then on. It needs conn.mu.
+func (s *Stream) settleClaim() {
+	if s.claim.Oversize() && len(s.unsent) > 0 {
+		s.unsentClaim, s.unsentSize = s.claim.Move(), oversizeToken
+		s.recharge()
+	} else if s.claim.Bytes() > 0 {
+		s.conn.settle()
+		s.claim.Release()
+	}
 }

@@ -25,52 +25,51 @@ var (
 	quietPing      = [8]byte{'q', 'u', 'i', 'e', 't'}
 )
 
-// A pinger answers a connection's pings, and pings a client that has fallen silent. Its methods need conn.mu.
-type pinger struct {
+type pingState struct {
 	heldSince time.Time // zero unless the answer to a probe is held
 	sent      int       // data bytes since the last answer to a probe
 	askedAt   time.Time // when we last pinged a silent client
 }
 
-func (p *pinger) onPing(c *conn, f *http2.PingFrame) {
+func (c *conn) onPing(f *http2.PingFrame) {
 	switch {
 	case f.IsAck():
 		if f.Data == drainPing {
 			c.startDraining()
 		}
-	case f.Data != bandwidthProbe || !p.heldSince.IsZero():
+	case f.Data != bandwidthProbe || !c.ping.heldSince.IsZero():
 		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
-	case p.sent >= probeBytes:
-		p.answerProbe(c)
+	case c.ping.sent >= probeBytes:
+		c.answerProbe()
 	default:
-		p.heldSince = c.parser.now
+		c.ping.heldSince = c.parser.now
 		c.sock.fd.acknowledge()
 	}
 }
 
 // answerProbeIfDue is called before each frame of data. With the answer first,
 // the client's next probe and its window update share a packet.
-func (p *pinger) answerProbeIfDue(c *conn, data int) {
-	if !p.heldSince.IsZero() && (p.sent+data >= probeBytes || c.lastRead.Sub(p.heldSince) > probeRide) {
-		p.answerProbe(c)
+func (c *conn) answerProbeIfDue(data int) {
+	if !c.ping.heldSince.IsZero() && (c.ping.sent+data >= probeBytes || c.lastRead.Sub(c.ping.heldSince) > probeRide) {
+		c.answerProbe()
 	}
 }
 
-func (p *pinger) answerProbe(c *conn) {
-	p.heldSince, p.sent = time.Time{}, 0
+func (c *conn) answerProbe() {
+	c.ping.heldSince, c.ping.sent = time.Time{}, 0
 	c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthProbe[:])
 }
 
-func (p *pinger) tick(c *conn, now time.Time) {
-	if !p.heldSince.IsZero() && now.Sub(p.heldSince) > probeHold {
-		p.answerProbe(c)
+func (c *conn) tickPings(now time.Time) {
+	if !c.ping.heldSince.IsZero() && now.Sub(c.ping.heldSince) > probeHold {
+		c.answerProbe()
 	}
-	if p.askedAt.After(c.lastRead) {
-		if now.Sub(p.askedAt) > pingTimeout {
+	if c.ping.askedAt.After(c.lastRead) {
+		if now.Sub(c.ping.askedAt) > pingTimeout {
 			c.close()
 		}
 	} else if now.Sub(c.lastRead) > quietTime {
-		p.askedAt = now
+		c.ping.askedAt = now
 		c.writeFrame(http2.FramePing, 0, 0, quietPing[:])
 	}
 }

@@ -31,88 +31,108 @@ const (
 )
 
 const (
-	// A pass has as many sockets as are likely to take passTime, and at most mostVisits.
-	passTime   = time.Millisecond
-	mostVisits = 64
-	// It ends early once it has found mostCalls, so that the first pass of a flood is not the whole flood.
-	mostCalls = 512
-	// Between passes the handlers get to run, or they would run out of time behind the
-	// calls that are being taken. While calls are refused they get one every refusingStretch.
-	refusingStretch = 5 * time.Millisecond
-	// A long queue gets more readers: one for each pass that it holds, and each processorsPerReader processors.
-	processorsPerReader = 2
-	maxReaders          = 8
-	// eventsAtOnce is how many sockets one system call may report.
-	eventsAtOnce = 256
+	// After a pass that took longPass, the poller lets the handlers have a turn.
+	longPass = time.Millisecond
+	// Within a pass it does so every longestStretch. Otherwise the reads that it has
+	// taken would run out of time behind those that it is taking, and all come again.
+	longestStretch = 5 * time.Millisecond
 )
 
-// poller reads from every connection. Only one goroutine waits for input, since
-// each pass costs wake-ups and a read round however little it finds.
-//
-// The kernel reports a socket once for each arrival, and the poller keeps the queue
-// of those that are unread. So it knows how long each has waited.
+// A long pass is shared among goroutines: one for each leastShare sockets, or for each
+// shareTime that busy ones are likely to take, and for each processorsPerShare processors.
+const (
+	leastShare         = 64
+	shareTime          = 500 * time.Microsecond
+	processorsPerShare = 2
+	maxShares          = 8
+	mostShare          = 256
+)
+
+// poller reads from every connection. There is only one, since each pass costs
+// wake-ups and a read round however little it finds.
 type poller struct {
-	*gate
-	workers   *workers.Pool
-	admission *admit.Control
-	waits     prometheus.Observer
-	// behind is set while a socket that becomes ready has others before it.
-	behind  atomic.Bool
-	helping sync.WaitGroup
-
-	mu        sync.Mutex
-	conns     map[int]*conn
-	queue     admit.ReadyQueue[*conn]
+	*gate     // its sockets are level-triggered
+	events    []unix.EpollEvent
+	shares    []share
+	sharing   sync.WaitGroup
 	visitTime time.Duration // a moving average, for one socket
-	spare     []*reader     // those that are not helping now
-	lastEager time.Time
+	workers   *workers.Pool
+	laps      admit.Laps
+	// behind is set while a socket that becomes ready may have many before it.
+	behind atomic.Bool
+
+	mu    sync.Mutex
+	conns map[int]*conn
 }
 
-// A reader is one goroutine's means of making passes. Whoever adds to the queue reads until it is empty.
-type reader struct {
+// share is one goroutine's part of a pass.
+type share struct {
 	poller *poller
-	parser parser
 	events []unix.EpollEvent
-	// sockets are those that have become ready, and then those of the pass.
-	sockets []*conn
-	visited int
-	rested  time.Time
+	parser parser
+	took   time.Duration
 }
 
-func newPoller(pool *workers.Pool, admission *admit.Control) (*poller, error) {
+func newPoller(pool *workers.Pool, throttle *admit.Throttle) (*poller, error) {
 	g, err := newGate()
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{gate: g, workers: pool, admission: admission, conns: map[int]*conn{}}
-	for range min(cores.Most()/processorsPerReader, maxReaders) - 1 {
-		p.spare = append(p.spare, &reader{poller: p})
-	}
-	return p, nil
+	shares := min(max(cores.Most()/processorsPerShare, 1), maxShares)
+	return &poller{
+		gate: g, workers: pool, laps: admit.Laps{Throttle: throttle}, conns: map[int]*conn{},
+		events: make([]unix.EpollEvent, shares*mostShare), shares: make([]share, shares),
+	}, nil
 }
 
 // run serves until the gate is interrupted.
-func (p *poller) run(burst func(read func()), waits prometheus.Observer) {
-	p.waits = waits
-	defer p.helping.Wait()
-	var due time.Time
-	r := &reader{poller: p}
+func (p *poller) run(burst func(read func()), laps prometheus.Observer) {
+	var (
+		n              int
+		favoured       [leastShare]unix.EpollEvent
+		terms          pass
+		due, lastEager time.Time
+	)
 	ready := func(uintptr) bool {
 		if p.muted && time.Now().Before(due) {
 			return false
 		}
-		found := r.beginPass()
-		if !found {
+		if n = collect(p.sockets, p.events); n == 0 {
 			p.unmute()
+			p.laps.Idle()
+			p.behind.Store(false)
 		}
-		return found
+		return n > 0
 	}
-	for visit := r.visit; p.await(ready); {
-		burst(visit)
-		more, lastEager := r.endPass()
-		began := r.parser.now
-		due = began.Add(cores.Linger())
-		if !more && began.Sub(lastEager) > paceRest && time.Until(due) > 0 {
+	serve := func() {
+		if p.serve(p.events[:n], terms) {
+			lastEager = terms.now
+		}
+	}
+	defer p.laps.Idle()
+	for p.await(ready) {
+		now := time.Now()
+		more := n == len(p.events)
+		terms = pass{now: now, wait: p.laps.BeginPass(now)}
+		if p.behind.Load() {
+			p.serve(favoured[:collect(p.favoured, favoured[:])], terms)
+		}
+		p.behind.Store(more || p.behind.Load() && p.laps.Queueing())
+		if p.muted {
+			burst(serve)
+		} else {
+			serve()
+		}
+		if !admit.KeyRead.Refuses(terms.wait) && (more || time.Since(now) > longPass) {
+			runtime.Gosched() // let the handlers keep up
+		}
+		if took, over := p.laps.EndPass(time.Now(), n, p.count(), more); over {
+			laps.Observe(took.Seconds())
+		}
+
+		cores.NoteRequests(n, now)
+		due = now.Add(cores.Linger())
+		if !more && now.Sub(lastEager) > paceRest && time.Until(due) > 0 {
 			p.muteFor(time.Until(due))
 		} else {
 			p.unmute()
@@ -120,139 +140,78 @@ func (p *poller) run(burst func(read func()), waits prometheus.Observer) {
 	}
 }
 
-// Run implements workers.Task, for a reader that helps.
-func (r *reader) Run() {
-	p := r.poller
-	defer p.helping.Done()
-	defer cores.Borrow()()
-	for !p.interrupted.Load() && r.beginPass() {
-		r.visit()
-		if more, _ := r.endPass(); !more {
-			break
-		}
-	}
+func (p *poller) count() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.spare = append(p.spare, r)
+	return len(p.conns)
 }
 
-// beginPass adds the sockets that have become ready to the queue, and takes the first. It reports whether there are any.
-func (r *reader) beginPass() bool {
-	p := r.poller
-	r.collect()
-	now := time.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	r.sockets = r.sockets[:0]
-	for _, event := range r.events {
+// serve gives each ready connection a turn, and reports whether any was eager.
+func (p *poller) serve(events []unix.EpollEvent, terms pass) (eager bool) {
+	if len(events) == 0 {
+		return false
+	}
+	wanted := max(len(events)/leastShare, int(time.Duration(len(events))*p.visitTime/shareTime), 1)
+	shares := p.shares[:min(wanted, len(events), len(p.shares))]
+	p.sharing.Add(len(shares))
+	for i := len(shares) - 1; i >= 0; i-- {
+		s := &shares[i]
+		s.poller, s.parser.pass = p, terms
+		s.events = events[i*len(events)/len(shares) : (i+1)*len(events)/len(shares)]
+		if i > 0 {
+			p.workers.Start(s)
+		} else {
+			s.Run()
+		}
+	}
+	p.sharing.Wait()
+	var took time.Duration
+	for i := range shares {
+		eager, took = eager || shares[i].parser.sawEager, took+shares[i].took
+	}
+	p.visitTime += (min(took/time.Duration(len(events)), shareTime) - p.visitTime) / 8
+	return eager
+}
+
+// Run implements workers.Task.
+func (s *share) Run() {
+	p := s.poller
+	defer p.sharing.Done()
+	if s.parser.framer == nil {
+		s.parser.init()
+	}
+	began := time.Now()
+	defer func(first time.Time) { s.took = time.Since(first) }(began)
+	for _, event := range s.events {
+		if time.Since(began) > longestStretch {
+			runtime.Gosched()
+			began = time.Now()
+		}
+		p.mu.Lock()
+		c := p.conns[int(event.Fd)]
+		p.mu.Unlock()
 		// An event may outlive its connection and reach the next one with that
 		// descriptor, which then finds nothing to read.
-		if c := p.conns[int(event.Fd)]; c != nil {
-			if r.sockets = append(r.sockets, c); event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
-				c.endReported.Store(true)
-				p.queue.Postpone(c)
-			}
-		}
-	}
-	p.queue.Look(now, r.sockets)
-	clear(r.sockets)
-	size := min(int(passTime/max(p.visitTime, 1))+1, mostVisits)
-	r.parser.pass = pass{now: now}
-	r.sockets, r.parser.terms = p.queue.Take(r.sockets[:0], size)
-	left := p.queue.Len()
-	if p.behind.Store(left > 0); len(r.sockets) == 0 {
-		p.queue.Idle()
-	}
-	for ; left >= (size+1)/2 && len(p.spare) > 0; left -= size {
-		last := len(p.spare) - 1
-		p.helping.Add(1)
-		p.workers.Start(p.spare[last])
-		p.spare = p.spare[:last]
-	}
-	return len(r.sockets) > 0
-}
-
-func (r *reader) collect() {
-	r.events = r.events[:0]
-	for n := eventsAtOnce; n == eventsAtOnce; {
-		r.events = slices.Grow(r.events, eventsAtOnce)
-		n = r.poller.collect(r.events[len(r.events):][:eventsAtOnce])
-		r.events = r.events[:len(r.events)+n]
-	}
-}
-
-// visit reads from and writes to each connection of the pass.
-func (r *reader) visit() {
-	if r.parser.framer == nil {
-		r.parser.init()
-	}
-	for r.visited = 0; r.visited < len(r.sockets) && r.parser.calls < mostCalls; r.visited++ {
-		r.sockets[r.visited].visit(&r.parser)
-	}
-}
-
-// endPass reports whether sockets are waiting, and when a pass last found an eager client.
-func (r *reader) endPass() (more bool, lastEager time.Time) {
-	p, done, now := r.poller, &r.parser.pass, time.Now()
-	took, visits := now.Sub(done.now), r.visited
-	p.mu.Lock()
-	if visits < len(r.sockets) {
-		p.queue.PutBack(r.sockets[visits:])
-	}
-	p.queue.Done(r.sockets[:visits], done.calls)
-	p.visitTime += (min(took/time.Duration(visits), passTime) - p.visitTime) / 8
-	if done.sawEager {
-		p.lastEager = done.now
-	}
-	more, lastEager = p.queue.Len() > 0, p.lastEager
-	p.mu.Unlock()
-	clear(r.sockets)
-
-	cores.NoteRequests(visits, done.now)
-	p.waits.Observe((done.terms.Age + took).Seconds())
-	p.admission.NotePass(admit.Wait{Age: done.terms.Age + took, Late: done.terms.Late}, now)
-	if (more || took > passTime) && (!done.terms.Late || now.Sub(r.rested) > refusingStretch) {
-		runtime.Gosched()
-		r.rested = time.Now()
-	}
-	return more, lastEager
-}
-
-// hurry has a socket's next input read ahead of the others'.
-func (p *poller) hurry(fd int) {
-	if p.behind.Load() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if c := p.conns[fd]; c != nil {
-			p.queue.Hurry(c)
+		if c != nil {
+			c.takeTurn(&s.parser)
 		}
 	}
 }
-
-// Place implements [admit.Socket]. It needs poller.mu.
-func (c *conn) Place() *admit.Place { return &c.place }
 
 func (p *poller) add(fd int, c *conn) error {
-	p.list(fd, c)
-	return p.watch(unix.EPOLL_CTL_ADD, fd, c.awaited)
+	p.mu.Lock()
+	p.conns[fd] = c
+	p.mu.Unlock()
+	return epollControl(p.sockets, unix.EPOLL_CTL_ADD, fd, c.awaited)
 }
 
 func (p *poller) remove(fd int) {
 	// Closing alone would not do it while a forked child shares the socket.
-	_ = epollControl(p.sockets, unix.EPOLL_CTL_DEL, fd, 0) // fails only if add did
-	p.unlist(fd)
-}
-
-func (p *poller) list(fd int, c *conn) {
+	_ = epollControl(p.sockets, unix.EPOLL_CTL_DEL, fd, 0)  // fails only if add did
+	_ = epollControl(p.favoured, unix.EPOLL_CTL_DEL, fd, 0) // fails unless it has been favoured
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.conns[fd] = c
-}
-
-func (p *poller) unlist(fd int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	delete(p.conns, fd)
+	p.mu.Unlock()
 }
 
 func (p *poller) snapshot() []*conn {

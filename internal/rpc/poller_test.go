@@ -13,11 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cores"
-	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestASharedPassKeepsConnectionsApart(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4 * processorsPerReader))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4 * processorsPerShare))
 	var stalled sync.Mutex // holds the poller up, so that its next pass is large
 	f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
 		stalled.Lock()
@@ -26,7 +25,7 @@ func TestASharedPassKeepsConnectionsApart(t *testing.T) {
 		answerWith(call)(&testpb.SimpleResponse{Username: name}, nil)
 		return true
 	}})
-	clients := make([]*rawClient, 5*mostVisits)
+	clients := make([]*rawClient, 5*leastShare)
 	for i := range clients {
 		clients[i] = f.raw()
 		clients[i].sync()
@@ -44,37 +43,6 @@ func TestASharedPassKeepsConnectionsApart(t *testing.T) {
 			t.Fatalf("client %d got the reply for %q: %v", i, reply.Username, err)
 		}
 	}
-}
-
-// The kernel reports input once, so the poller must itself remember what a turn has left.
-func TestInputThatOneTurnLeavesIsReadWithoutMoreArriving(t *testing.T) {
-	var stalled sync.Mutex
-	reached := make(chan struct{}, 1)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorsPerReader)) // one reader
-	f := start(t, setup{inline: func(call *Stream, _ []byte) bool {
-		reached <- struct{}{}
-		stalled.Lock()
-		defer stalled.Unlock()
-		answerWith(call)(&testpb.SimpleResponse{}, nil)
-		return true
-	}})
-	first, large, leaving := f.raw(), f.raw(), f.raw()
-	large.sync()
-	leaving.sync()
-	stalled.Lock()
-	first.call(unaryPath, asking(0))
-	<-reached
-	for range readSize/maxFrameSize + 1 {
-		_ = large.framer.WriteRawFrame(0x77, 0, 0, make([]byte, maxFrameSize)) // of a type to ignore
-	}
-	large.call(unaryPath, asking(0))
-	_ = leaving.framer.WritePing(true, quietPing) // which gets no answer
-	leaving.conn.Close()
-	stalled.Unlock()
-	if code := large.awaitStatus(); code != "0" {
-		t.Errorf("got status %s", code)
-	}
-	waittest.Until(t, "the connection that ended with its input is closed", func() bool { return len(f.poller.snapshot()) == 2 })
 }
 
 func TestHeldRepliesLeaveWithTheFirstDelivery(t *testing.T) {
@@ -135,16 +103,16 @@ func answerWith(call *Stream) func(proto.Message, error) {
 
 func TestPoolsAreSizedForEveryProcessor(t *testing.T) {
 	defer cores.UseAll()
-	runtime.GOMAXPROCS(4 * processorsPerReader)
+	runtime.GOMAXPROCS(4 * processorsPerShare)
 	cores.Use(2)
 	f := start(t, setup{})
-	if readers, slots := len(f.poller.spare)+1, len(f.handshakes.free); readers != 4 || slots != 2*processorsPerReader {
-		t.Errorf("a server that starts on few processors has %d readers and %d slots for handshakes", readers, slots)
+	if shares, slots := len(f.poller.shares), len(f.handshakes.free); shares != 4 || slots != 2*processorsPerShare {
+		t.Errorf("a server that starts on few processors has %d shares and %d slots for handshakes", shares, slots)
 	}
 }
 
 func TestAReplyThatAwaitsItsWindowDoesNotWaitForALap(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorsPerReader)) // one reader, so calls are taken in order
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorsPerShare)) // one share, so calls are taken in order
 	var (
 		taken   atomic.Int64
 		place   = make(chan int64, 1)
@@ -168,7 +136,7 @@ func TestAReplyThatAwaitsItsWindowDoesNotWaitForALap(t *testing.T) {
 	call := func(c *rawClient, role string) {
 		_ = c.framer.WriteData(c.open(unaryPath, hpack.HeaderField{Name: "role", Value: role}), true, must(encode(asking(0))).bytes)
 	}
-	clients := make([]*rawClient, 12*mostVisits)
+	clients := make([]*rawClient, 3*mostShare)
 	for i := range clients {
 		clients[i] = f.raw()
 		clients[i].sync()
@@ -187,7 +155,7 @@ func TestAReplyThatAwaitsItsWindowDoesNotWaitForALap(t *testing.T) {
 	_ = narrow.framer.WriteWindowUpdate(0, nearlySent)
 	call(narrow, "with the window")
 	close(resume)
-	if n := <-place; n > 3*mostVisits {
-		t.Errorf("the window was opened after %d calls, though a pass takes %d", n, mostVisits)
+	if n := <-place; n > 2*mostShare {
+		t.Errorf("the window was opened after %d calls, though a pass takes %d", n, mostShare)
 	}
 }

@@ -27,13 +27,11 @@ type Options struct {
 	// Check, if set, sees each gRPC call first, and refuses it by returning an
 	// error. It must not block, and may only use the call's Metadata.
 	Check func(*Stream) error
-	// Observer, if set, hears of calls that fail or are slow.
-	Observer Observer
-	// Burst, if set, wraps each pass of the poller over the sockets that are
-	// ready, so that what inline handlers start can be done in one batch.
+	// Burst, if set, wraps the reading of requests that the poller has let
+	// gather, so that what inline handlers start can be done in one batch.
 	Burst func(read func())
-	// Admission, if set, hears how long requests wait to be read.
-	Admission *admit.Control
+	// Throttle, if set, hears how long requests wait to be read.
+	Throttle *admit.Throttle
 	// MaxRequest bounds one received message, in bytes. Default 4 MiB.
 	MaxRequest int
 	// MaxCalls bounds the unary calls in progress. Default 32,768.
@@ -55,15 +53,12 @@ type Options struct {
 type Server struct {
 	opts       Options
 	methods    map[string]*method
-	tap        atomic.Pointer[Tap]
 	metrics    *metrics
 	poller     *poller
 	workers    *workers.Pool
 	http1      *http1Server
 	refusal    encodedStatus
 	handshakes *handshakeSlots
-	// startPolling waits for the first socket, since a wait in the kernel would stop the simulator's clock.
-	startPolling func()
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge
@@ -85,7 +80,7 @@ func NewServer(opts Options) (*Server, error) {
 	s.calls.limit = int64(opts.MaxCalls)
 	s.plainCalls.limit = maxPlainCalls
 	var err error
-	if s.poller, err = newPoller(s.workers, opts.Admission); err != nil {
+	if s.poller, err = newPoller(s.workers, opts.Throttle); err != nil {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	s.handshakes = newHandshakeSlots()
@@ -95,7 +90,7 @@ func NewServer(opts Options) (*Server, error) {
 	s.draining, s.drain = context.WithCancel(context.Background())
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.startPolling = sync.OnceFunc(func() { s.running.Go(func() { s.poller.run(opts.Burst, s.metrics.passTimes) }) })
+	s.running.Go(func() { s.poller.run(opts.Burst, s.metrics.laps) })
 	s.running.Go(func() { s.sweepUntil(ctx) })
 	s.running.Go(s.http1.run)
 	return s, nil
@@ -105,7 +100,7 @@ func (o *Options) setDefaults() {
 	o.MaxRequest = cmp.Or(o.MaxRequest, 4<<20)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.Memory = cmp.Or(o.Memory, memory.NewPool(memory.ClientBytes))
-	o.Admission = cmp.Or(o.Admission, new(admit.Control))
+	o.Throttle = cmp.Or(o.Throttle, new(admit.Throttle))
 	o.Refusal = cmp.Or(o.Refusal, errTooManyCalls)
 	if o.Burst == nil {
 		o.Burst = func(read func()) { read() }
@@ -200,6 +195,8 @@ type gauge struct {
 	used  atomic.Int64
 	limit int64
 }
+
+func (g *gauge) acquire() bool { return g.acquireWithin(g.limit) }
 
 func (g *gauge) acquireWithin(limit int64) bool {
 	if g.used.Add(1) > limit {

@@ -11,30 +11,30 @@ import (
 // crowd, and once that took longer than clients wait, none would ever finish.
 type handshakeSlots struct {
 	mu      sync.Mutex
-	free    []*cores.Yielder
-	waiting []chan *cores.Yielder
+	free    []*cores.Turn
+	waiting []chan *cores.Turn
 }
 
 func newHandshakeSlots() *handshakeSlots {
-	h := &handshakeSlots{free: make([]*cores.Yielder, max(cores.Most()/2, 1))}
+	h := &handshakeSlots{free: make([]*cores.Turn, max(cores.Most()/2, 1))}
 	for i := range h.free {
-		h.free[i] = &cores.Yielder{Rank: cores.Upkeep}
+		h.free[i] = &cores.Turn{Rank: cores.Upkeep}
 	}
 	return h
 }
 
-// take waits for a slot. Each has one cores.Yielder, so the handshakes that pass
+// take waits for a slot. Each has one cores.Turn, so the handshakes that pass
 // it on count as one piece of bulk work.
-func (h *handshakeSlots) take() *cores.Yielder {
+func (h *handshakeSlots) take() *cores.Turn {
 	slot := <-h.ask()
 	slot.Stride()
 	return slot
 }
 
-func (h *handshakeSlots) ask() <-chan *cores.Yielder {
+func (h *handshakeSlots) ask() <-chan *cores.Turn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	granted := make(chan *cores.Yielder, 1)
+	granted := make(chan *cores.Turn, 1)
 	if last := len(h.free) - 1; last >= 0 {
 		granted <- h.free[last]
 		h.free = h.free[:last]
@@ -44,7 +44,7 @@ func (h *handshakeSlots) ask() <-chan *cores.Yielder {
 	return granted
 }
 
-func (h *handshakeSlots) give(slot *cores.Yielder) {
+func (h *handshakeSlots) give(slot *cores.Turn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if last := len(h.waiting) - 1; last >= 0 {

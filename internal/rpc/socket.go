@@ -15,7 +15,7 @@ type descriptor interface {
 	// receive and send return 0 and no error if they would have to wait.
 	receive(p []byte) (int, error)
 	send(p []byte) (int, error)
-	// await says which epoll events should bring the poller back. It comes once for one that holds already.
+	// await says which epoll events should bring the poller back.
 	await(events uint32) error
 	// favour asks that the next input be read ahead of other sockets'.
 	favour()
@@ -32,7 +32,7 @@ type socket struct {
 	fd            descriptor
 	remote, local net.Addr
 	unsent        []byte
-	incoming      []byte // ciphertext lent by the poller for one visit
+	incoming      []byte // ciphertext lent by the poller for one turn
 	err           error  // the first failure to send
 }
 
@@ -132,10 +132,14 @@ func failure(errno syscall.Errno) error {
 }
 
 func (f *polledFD) await(events uint32) error {
-	return f.poller.watch(unix.EPOLL_CTL_MOD, f.fd, events)
+	return epollControl(f.poller.sockets, unix.EPOLL_CTL_MOD, f.fd, events)
 }
 
-func (f *polledFD) favour() { f.poller.hurry(f.fd) }
+func (f *polledFD) favour() {
+	if f.poller.behind.Load() {
+		f.poller.favour(f.fd)
+	}
+}
 
 // acknowledge sends TCP's acknowledgement now. If its timer had to, the kernel
 // would stop waiting for replies to carry them, and spend a packet on the next

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,37 +18,47 @@ import (
 )
 
 // Stream is one call, unary or streaming. It implements grpc.ServerStream.
-// Any number of goroutines may send on it. The order of its fields keeps it within 512 bytes, one of the allocator's sizes.
+// Any number of goroutines may send on it.
 type Stream struct {
 	// Set before the handler starts.
 	conn        *conn
+	id          uint32
 	method      *method    // nil for plain HTTP and unknown methods
 	plain       *plainCall // nil for gRPC
 	metadata    *metadataSet
 	started     time.Time
 	deadline    time.Time
-	id          uint32
+	request     []byte   // of a unary call, on its way to a worker
+	parking     *parking // set by the handler
 	contextOnce sync.Once
 	ctx         context.Context
 	eager       atomic.Bool
+	unhurried   bool
+	inline      bool // an InlineHandler has it
 
 	// Guarded by conn.mu.
-	headersSent     bool
-	ended           bool      // outcome is settled
-	gone            bool      // no longer in conn.streams
 	changed         sync.Cond // input arrived, output left, or the call ended
 	cancel          context.CancelFunc
+	input           []byte // received, and not yet taken by the handler
+	owed            int    // received, and not yet returned to the client's window
+	unsent          []byte // the rest of one message
+	window          int
 	header, trailer metadata.MD
 	outcome         *status.Status // nil is OK
 
-	headerSize, charge int // for the budget
-	claim              memory.Claim
+	headerSize, requestSize, unsentSize int // for the budget
+	charge                              int
+	claim, unsentClaim                  memory.Claim // the second only if the unsent message is oversize
+	partsDue                            int          // bytes of the message that was begun
 
-	head requestHead
-
-	in  receiver
-	out sender
-	run runner
+	admitted    bool // a handler has it
+	parked      bool // and has no goroutine now
+	inputEnded  bool
+	sawEOF      bool // the handler knows that
+	headersSent bool
+	inQueue     bool // in conn.waiting
+	ended       bool // outcome is settled
+	gone        bool // no longer in conn.streams
 }
 
 // StreamOf returns the stream that a handler's context belongs to, or nil.
@@ -84,9 +95,6 @@ func (s *Stream) Metadata(name string) string { return s.metadata.get(name) }
 // delay to one would hold up the rest.
 func (s *Stream) Eager() bool { return s.eager.Load() }
 
-// Connected returns when the call's connection was opened.
-func (s *Stream) Connected() time.Time { return s.conn.opened }
-
 // TLS returns the connection's TLS state, and whether it has any.
 func (s *Stream) TLS() (tls.ConnectionState, bool) {
 	if s.conn.tls == nil {
@@ -105,7 +113,7 @@ func (s *Stream) Deliver() {
 	c := s.conn
 	c.mu.Lock()
 	defer c.unlock()
-	if c.flushDue && !c.inVisit {
+	if c.flushDue && !c.inTurn {
 		c.flush()
 	}
 }
@@ -118,10 +126,10 @@ func (s *Stream) reply(reply any, err error, hold bool) {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	if err == nil {
-		err = s.out.send(s, b)
+		err = s.send(b)
 	}
 	s.end(err)
-	s.run.release(s)
+	s.release()
 	if c := s.conn; hold && c.out != nil && len(c.out.bytes) < writeSize {
 		c.flushDue = true
 	}
@@ -141,14 +149,54 @@ func (s *Stream) SendMsg(message any) error {
 		s.End(err)
 		return err
 	}
-	return s.out.awaitAndSend(s, b)
+	return s.awaitAndSend(b)
+}
+
+func (s *Stream) awaitAndSend(b *buffer) error {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.awaitSent()
+	return s.send(b)
+}
+
+// send needs conn.mu, and takes over b.
+func (s *Stream) send(b *buffer) error {
+	c := s.conn
+	if size := len(b.bytes); !s.ended && (size > s.window || !c.hasRoom()) {
+		if err := s.payToQueue(size); err != nil {
+			s.end(err)
+		}
+	}
+	if s.ended {
+		b.release()
+		return s.endError()
+	}
+	s.countSent(len(b.bytes) - prefixSize)
+	s.write(b)
+	s.settleClaim()
+	return nil
+}
+
+// payToQueue returns an error if the connection may not queue a message. It needs conn.mu. A stream's
+// next message is refused only for what the connection holds already.
+func (s *Stream) payToQueue(size int) (err error) {
+	c := s.conn
+	switch unary := s.method != nil && !s.streaming(); {
+	case unary && !s.claim.TryGrow(int64(size)) && !c.affords(size):
+		err = errReplyDropped
+	case !unary && c.queued() > memory.Allowance && !c.affords(0):
+		err = errOverloaded
+	default:
+		return nil
+	}
+	c.server.metrics.shed.Inc()
+	return err
 }
 
 func (s *Stream) countSent(size int) {
 	if s.method != nil {
 		s.method.stats.sent.Add(1)
 		s.conn.server.sent.Add(uint64(size))
-		s.tell(0, size)
 	}
 }
 
@@ -162,7 +210,7 @@ func (s *Stream) endError() error {
 // RecvMsg waits for the client's next message. It returns io.EOF after the
 // last; any other error ends the call.
 func (s *Stream) RecvMsg(message any) error {
-	input, err := s.in.awaitMessage(s)
+	input, err := s.awaitMessage()
 	if err != nil {
 		return err
 	}
@@ -171,6 +219,32 @@ func (s *Stream) RecvMsg(message any) error {
 		s.End(err)
 	}
 	return err
+}
+
+func (s *Stream) receivable() bool { return s.ended || s.inputEnded || hasMessage(s.input) }
+
+func (s *Stream) awaitMessage() ([]byte, error) {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	for !s.receivable() {
+		s.changed.Wait()
+	}
+	if !s.ended && len(s.input) > 0 && !hasMessage(s.input) {
+		s.end(status.Error(codes.Internal, "rpc: the request ended inside a message"))
+	}
+	if s.ended {
+		return nil, s.endError()
+	}
+	if len(s.input) == 0 {
+		s.sawEOF = true
+		return nil, io.EOF
+	}
+	message := s.takeMessage()
+	if err := s.checkInput(); err != nil {
+		s.end(err)
+		return nil, err
+	}
+	return message, nil
 }
 
 func (s *Stream) countReceived(message []byte) {

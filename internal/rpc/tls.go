@@ -50,7 +50,6 @@ func (l Listener) withProtocols(config *tls.Config) *tls.Config {
 func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
 	secure := tls.Server(accepted, from.TLS)
 	if err := s.handshake(accepted, secure); err != nil {
-		s.noteFailedHandshake(accepted.RemoteAddr(), err)
 		return err
 	}
 	if secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
@@ -81,7 +80,7 @@ func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
 type handshakeConn struct {
 	net.Conn
 	slots *handshakeSlots
-	slot  *cores.Yielder
+	slot  *cores.Turn
 }
 
 func (c *handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // These tests have one processor and a clock that moves only when they sleep.
@@ -42,6 +44,17 @@ func (s *stepper) expectYields(t *testing.T, want int) {
 	}
 }
 
+// slowFD takes one step to find that it has no input.
+type slowFD struct {
+	memoryFD
+	*stepper
+}
+
+func (f *slowFD) receive([]byte) (int, error) {
+	f.step()
+	return 0, nil
+}
+
 // attach gives the server a connection that no poller reads.
 func (f *fixture) attach(fd descriptor) (c *conn, detach func()) {
 	f.conns.used.Add(1)
@@ -51,6 +64,18 @@ func (f *fixture) attach(fd descriptor) (c *conn, detach func()) {
 		defer c.unlock()
 		c.close()
 	}
+}
+
+func TestALongPassGivesWayAfterEachStretch(t *testing.T) {
+	const stretches, visitsEach = 100, 4
+	f, work := newFixture(t, setup{}), &stepper{each: longestStretch/visitsEach + 1}
+	c, detach := f.attach(&slowFD{memoryFD{perSend: writeSize}, work})
+	defer detach()
+	onOneProcessor(t, func(*testing.T) {
+		p := &poller{conns: map[int]*conn{0: c}, shares: make([]share, 1)}
+		p.serve(make([]unix.EpollEvent, stretches*visitsEach), pass{})
+	})
+	work.expectYields(t, stretches)
 }
 
 // crowdedListener always has another client waiting, until it has had so many.

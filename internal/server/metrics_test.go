@@ -39,17 +39,7 @@ process_resident_memory_bytes
 `
 
 func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
-	const voters = 3
-	archive := t.TempDir()
-	c, ctx := clustertest.Start(t, cluster.Options{Size: voters, NodeFlags: func(i int) []string {
-		if i < voters {
-			return nil
-		}
-		return []string{"--archive", archive}
-	}}), testContext(t)
-	archiver, err := c.AddReadReplica()
-	check(t, err)
-	check(t, archiver.WaitHealthy(ctx))
+	c, ctx := clustertest.Start(t, cluster.Options{Size: 3}), testContext(t)
 	rules, err := os.ReadFile("../../packaging/alerts.yaml")
 	check(t, err)
 	wanted := append(strings.Fields(etcdSeries), regexp.MustCompile(`\b(etcd|grpc_server|swapline|process)_\w+`).FindAllString(string(rules), -1)...)
@@ -59,7 +49,7 @@ func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
 		text, err := node.Get(ctx, "/metrics")
 		check(t, err)
 		for _, series := range wanted {
-			if strings.HasPrefix(series, "swapline_archive_") == (node == archiver) && !strings.Contains(string(text), "\n"+series) {
+			if !strings.Contains(string(text), "\n"+series) {
 				t.Errorf("%s has no %s", node.Name, series)
 			}
 		}

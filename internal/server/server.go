@@ -9,7 +9,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +22,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/api"
-	"github.com/swapline/swapline/internal/api/gateway"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/config"
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
 )
 
 // heapShare is the part of a container's memory at which Go starts to collect
@@ -36,8 +38,6 @@ type Server struct {
 	Certificates config.Certificates
 	Logger       *slog.Logger
 	Version      string
-	// WholeFiles is that of [snapshot.ReceiverOptions].
-	WholeFiles bool
 }
 
 // Run serves until ctx ends or the replica fails.
@@ -50,8 +50,7 @@ func (s Server) Run(ctx context.Context) error {
 	defer tuners.Wait()
 	defer stopTuning()
 	paceCollector(tuning)
-	tuners.Go(func() { cores.Fit(tuning) })
-	tuners.Go(func() { collectAhead(tuning) })
+	tuners.Go(func() { fitProcessors(tuning) })
 	tuners.Go(func() {
 		if err := reserveDescriptors(); err != nil {
 			s.Logger.Debug("cannot make room for descriptors", "error", err)
@@ -59,9 +58,6 @@ func (s Server) Run(ctx context.Context) error {
 	})
 	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
 		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
-	if err := s.checkCertificates(); err != nil {
-		s.Logger.Error("others will refuse this replica until its certificate is replaced", "reason", err)
-	}
 	for ctx.Err() == nil {
 		err := s.runOnce(ctx)
 		if !errors.Is(err, replica.ErrRejoin) {
@@ -83,7 +79,6 @@ func (s Server) runOnce(ctx context.Context) error {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	s.declareMetrics(registry)
 	opened := s.extendStart()
 	r, err := replica.Open(s.replicaConfig(registry))
 	if opened(); err != nil {
@@ -96,14 +91,8 @@ func (s Server) runOnce(ctx context.Context) error {
 		stop()
 		return cmp.Or(r.Run(stopped), err) // only Run closes a replica
 	}
-	s.announce(listeners)
 
-	var access *gateway.Access
-	if s.Settings.EnableGRPCGateway {
-		access = &gateway.Access{Origins: s.Settings.CORS, Hosts: s.Settings.HostWhitelist}
-	}
 	return s.serve(ctx, api.Options{
-		MaxRequestBytes: s.Settings.MaxRequestBytes, MaxTxnOps: s.Settings.MaxTxnOps, Gateway: access,
 		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry),
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
 		Logger: s.Logger, Metrics: registry,
@@ -157,10 +146,6 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		Existing:              set.InitialClusterState == "existing",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
-		Archive:               set.Archive,
-		ArchiveRetention:      set.ArchiveRetention,
-		Zone:                  set.Zone,
-		BalanceWatches:        set.BalanceWatches,
 		FanOut:                int(set.FanOut),
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,
@@ -169,14 +154,12 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		CompactRevisions:      set.CompactRevisions,
 		CompactPeriod:         set.CompactPeriod,
 		KeepAllHistory:        set.KeepAllHistory,
-		LeaseHold:             set.LeaseHold,
 		AuditInterval:         set.CorruptCheckTime,
 		WatchProgressInterval: set.WatchProgressNotifyInterval,
 		Logger:                s.Logger,
 		Metrics:               registry,
 		Gatherer:              registry,
 		Version:               s.Version,
-		WholeFiles:            s.WholeFiles,
 		ExpectsNoPeers:        set.ExpectsNoPeers(),
 		PeerExposure:          func() error { return set.PeerExposure(s.Certificates) },
 		Authorities:           s.Certificates.Boundary,
@@ -189,4 +172,29 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		c.PeerServerTLS, c.PeerClientTLS, c.PeerCertificates = peers.Server(), peers.Client, peers
 	}
 	return c
+}
+
+// listen returns the listeners that it opened, even with an error.
+func (s Server) listen() (listeners []rpc.Listener, err error) {
+	clients := s.Settings.ListenClientURLs
+	for i, u := range slices.Concat(clients, s.Settings.ListenMetricsURLs) {
+		listener, flag := rpc.Listener{}, "--listen-client-urls"
+		if i >= len(clients) {
+			listener.HTTPOnly, flag = true, "--listen-metrics-urls" // and so no access to the store
+		}
+		if u.TLS {
+			listener.TLS, listener.Tracker = s.Certificates.Client.Server(), s.Certificates.Client
+		}
+		if listener.Listener, err = net.Listen("tcp", u.Address); err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, nil
+}
+
+func closeAll(listeners []rpc.Listener) {
+	for _, listener := range listeners {
+		listener.Close()
+	}
 }

@@ -43,8 +43,8 @@ func (s Server) tellSystemd(ctx context.Context, r *replica.Replica) {
 // awaitJoin waits until the replica is healthy. It gives up if ctx ends, or if there is no leader for long.
 func (s Server) awaitJoin(ctx context.Context, r *replica.Replica) (joined bool) {
 	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
-	for led := time.Now(); r.Reporter().Healthy(read.Linearizable) != nil; {
-		if r.Reporter().HasLeader() {
+	for led := time.Now(); r.Healthy(read.Linearizable) != nil; {
+		if r.HasLeader() {
 			led = time.Now()
 		}
 		if time.Since(led) > patience || !wait.Sleep(ctx, joinPoll) {

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,21 +50,42 @@ func TestAHighGOGCComesWithAMemoryLimit(t *testing.T) {
 	}
 }
 
-func TestACollectionStartsBeforeTheHeapReachesItsGoal(t *testing.T) {
-	const mb = 1 << 20
-	for _, rate := range []uint64{1 * mb, 90 * mb, 500 * mb} {
-		var growth heapGrowth
-		reading := heapReading{live: 60 * mb, goal: 240 * mb}
-		for due, gap := false, leastLookGap; !due; {
-			reading.allocated += uint64(float64(rate) * gap.Seconds())
-			due, gap = growth.note(reading, gap)
+func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
+	fit := fitter{count: 32, most: 32}
+	for i, step := range []struct {
+		busy          float64
+		periods, want int
+	}{
+		{2, calmPeriods - 1, 32}, {12, 1, 32}, {2, calmPeriods - 1, 32}, {2, 1, 16},
+		{2, 10 * calmPeriods, leastProcessors},
+		{5.5, 1, 12}, {5.5, 10 * calmPeriods, 12},
+		{11, 1, 24}, {23, 1, 32}, {32, 1, 32},
+	} {
+		for range step.periods {
+			fit.note(step.busy, false)
 		}
-		if share := float64(reading.allocated) / (180 * mb); share < aheadShare || share > 0.7 {
-			t.Errorf("at %d MB/s it starts %.2f of the way", rate/mb, share)
+		if fit.count != step.want {
+			t.Errorf("step %d: %d processors, want %d", i, fit.count, step.want)
 		}
 	}
-	if due, _ := new(heapGrowth).note(heapReading{allocated: 9 * mb, live: 100 * mb, goal: 110 * mb}, time.Second); due {
-		t.Error("a heap at its memory limit is collected more often than the runtime chooses")
+}
+
+func TestProcessorsGrowWhenGoroutinesQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	waits.queueing()
+	var crowd sync.WaitGroup
+	for range 400 {
+		crowd.Go(func() {
+			for began := time.Now(); time.Since(began) < longWait/4; {
+				continue
+			}
+		})
+	}
+	crowd.Wait()
+	fit := fitter{count: leastProcessors, most: 32}
+	if !fit.note(1, waits.queueing()) {
+		t.Errorf("still %d processors after %d long waits of %d", fit.count, waits.long, waits.all)
 	}
 }
 

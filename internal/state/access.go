@@ -37,17 +37,17 @@ func VoteLead(r Result) time.Duration {
 }
 
 // keepSessions applies either command, and returns what [VoteLead] reads.
-func keepSessions(w schema.Writer, index uint64, e envelope) ([]int64, error) {
-	voters, err := voterIDs(w)
+func (u *update) keepSessions(e envelope) ([]int64, error) {
+	voters, err := voterIDs(u.r)
 	switch {
 	case err != nil:
 		return nil, err
 	case !e.credential.IsServer():
 		return nil, schema.ErrMalformed
 	case e.kind == kindOpenSession:
-		return nil, auth.ApplyLogin(w, voters, index, e.body)
+		return nil, auth.ApplyLogin(u.batch, voters, u.index, e.body)
 	}
-	lead, err := auth.ApplyReport(w, voters, e.body)
+	lead, err := auth.ApplyReport(u.batch, voters, e.body)
 	return []int64{int64(lead)}, err
 }
 
@@ -70,12 +70,8 @@ func voterIDs(r backend.Reader) (ids []uint64, _ error) {
 	return ids, err
 }
 
-func (e envelope) authCommand() auth.Command {
-	return auth.Command{Kind: byte(e.kind), Secret: e.secret, Body: e.body}
-}
-
 func (u *update) performAuth(req proto.Message, e envelope) (proto.Message, error) {
-	changed, recheck, err := auth.Apply(u.batch, req, e.authCommand())
+	changed, recheck, err := auth.Apply(u.batch, req, auth.Command{Kind: byte(e.kind), Secret: e.secret, Body: e.body})
 	if err != nil {
 		return nil, err
 	}

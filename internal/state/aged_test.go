@@ -77,33 +77,28 @@ func (s *agedStore) writeSteadily(d time.Duration) (writes float64) {
 	return steadyRate * d.Seconds()
 }
 
-func (s *agedStore) usage() (cpu, fileBytes, fileWrites float64) {
+func (s *agedStore) usage() (cpu float64, io procfs.ProcIO) {
 	self, err := procfs.Self()
 	s.check(err)
 	stat, err := self.Stat()
 	s.check(err)
-	families, err := s.metrics.Gather()
+	io, err = self.IO()
 	s.check(err)
-	counters := map[string]float64{}
-	for _, f := range families {
-		counters[f.GetName()] = f.Metric[0].GetCounter().GetValue()
-	}
-	return stat.CPUTime(), counters["swapline_backend_written_bytes_total"], counters["swapline_backend_writes_total"]
+	return stat.CPUTime(), io
 }
 
 func (s *agedStore) benchSteady(b *testing.B) {
-	cpuBefore, bytesBefore, writesBefore := s.usage()
+	cpuBefore, before := s.usage()
 	began := time.Now()
 	writes := s.writeSteadily(*agedFor)
-	cpu, fileBytes, fileWrites := s.usage()
+	cpu, after := s.usage()
 	size, _ := s.Size()
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(writes/time.Since(began).Seconds(), "writes/s")
 	b.ReportMetric((cpu-cpuBefore)*1e6/writes, "cpu-us/write")
-	b.ReportMetric((fileBytes-bytesBefore)/writes, "disk-B/write")
-	b.ReportMetric((fileWrites-writesBefore)/time.Since(began).Seconds(), "file-writes/s")
+	b.ReportMetric(float64(after.WChar-before.WChar)/writes, "disk-B/write")
 	b.ReportMetric(float64(size)/float64(s.live), "file/values")
 	b.ReportMetric(float64(size)/1e6, "file-MB")
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6-float64(4*len(s.sizes))/1e6, "heap-MB")
@@ -137,42 +132,6 @@ func (s *agedStore) benchReads(b *testing.B, fill func(*pb.RangeRequest)) {
 	}
 }
 
-// benchScan reads and encodes 10,000 keys in pieces, as a Range does.
-func (s *agedStore) benchScan(b *testing.B) {
-	v, room := s.Pin(), Room{Keys: make([]byte, 256<<10), Record: make([]byte, 64<<10)}
-	defer v.Release()
-	var querier Querier
-	b.ReportAllocs()
-	for b.Loop() {
-		req := new(pb.RangeRequest)
-		s.some(req, 10_000)
-		for at := (Cursor{Measure: true}); !at.Done; {
-			piece, err := querier.Scan(b.Context(), v, Credential{}, req, at, room)
-			s.check(err)
-			at = piece.Cursor
-		}
-	}
-}
-
-func (s *agedStore) some(r *pb.RangeRequest, count int) {
-	from := s.random.IntN(len(s.sizes) - count)
-	r.Key, r.RangeEnd = agedKey(from), agedKey(from+count)
-}
-
-func (s *agedStore) benchAllReads(b *testing.B) {
-	b.Run("get/skewed", func(b *testing.B) { s.benchReads(b, func(r *pb.RangeRequest) { r.Key = agedKey(s.skewed()) }) })
-	b.Run("get/even", func(b *testing.B) { s.benchReads(b, func(r *pb.RangeRequest) { r.Key = agedKey(s.even()) }) })
-	b.Run("get/past", func(b *testing.B) {
-		s.benchReads(b, func(r *pb.RangeRequest) {
-			r.Key, r.Revision = agedKey(s.skewed()), s.Flushed().Revision-s.random.Int64N(agedHistory/2)
-		})
-	})
-	b.Run("scan/10000", s.benchScan)
-	b.Run("count/half", func(b *testing.B) {
-		s.benchReads(b, func(r *pb.RangeRequest) { s.some(r, len(s.sizes)/2); r.CountOnly = true })
-	})
-}
-
 // BenchmarkAged measures a file that has been overwritten until its size has settled. The
 // parts share that file, in $TMPDIR, and run in order. For 8 GB, give -keys 4200000.
 func BenchmarkAged(b *testing.B) {
@@ -189,12 +148,12 @@ func BenchmarkAged(b *testing.B) {
 		})
 	}
 	once("flat-out", func(b *testing.B) {
-		cpuBefore, _, _ := s.usage()
+		cpuBefore, _ := s.usage()
 		writes := *agedWrites * float64(len(s.sizes))
 		for range int(writes) / steadyRate {
 			s.write(steadyRate)
 		}
-		cpu, _, _ := s.usage()
+		cpu, _ := s.usage()
 		size, _ := s.Size()
 		b.ReportMetric(writes/b.Elapsed().Seconds(), "writes/s")
 		b.ReportMetric((cpu-cpuBefore)*1e6/writes, "cpu-us/write")
@@ -202,7 +161,16 @@ func BenchmarkAged(b *testing.B) {
 	})
 	once("settling", func(*testing.B) { s.writeSteadily(3 * *agedFor) })
 	once("steady", s.benchSteady)
-	s.benchAllReads(b)
+	some := func(r *pb.RangeRequest, count int) {
+		from := s.random.IntN(len(s.sizes) - count)
+		r.Key, r.RangeEnd = agedKey(from), agedKey(from+count)
+	}
+	b.Run("get/skewed", func(b *testing.B) { s.benchReads(b, func(r *pb.RangeRequest) { r.Key = agedKey(s.skewed()) }) })
+	b.Run("get/even", func(b *testing.B) { s.benchReads(b, func(r *pb.RangeRequest) { r.Key = agedKey(s.even()) }) })
+	b.Run("scan/10000", func(b *testing.B) { s.benchReads(b, func(r *pb.RangeRequest) { some(r, 10_000) }) })
+	b.Run("count/half", func(b *testing.B) {
+		s.benchReads(b, func(r *pb.RangeRequest) { some(r, len(s.sizes)/2); r.CountOnly = true })
+	})
 	once("pinned", s.benchPinned)
 	once("image", func(b *testing.B) {
 		image, err := s.Checkpoint(b.Context())

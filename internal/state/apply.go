@@ -12,7 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -23,7 +22,6 @@ type Effects struct {
 	// EventsOmitted is set if they were too many to keep. [History] has them.
 	EventsOmitted  bool
 	Leases         []LeaseChange
-	LeaseEnds      LeaseEnds
 	MembersChanged bool
 	AuthChanged    bool
 	// Recheck names the users who have changed, and the roles that may let their holders read less.
@@ -33,10 +31,6 @@ type Effects struct {
 	// ReplyBytes is about the memory that the commands' replies hold. It is taken
 	// off the room for later ones.
 	ReplyBytes int
-	// Hold, unless it is nil, is the lease hold as it has been changed.
-	Hold *Hold
-	// Quotas is made when it is first needed. Passing it on from batch to batch saves measuring again.
-	Quotas *quota.Ledger
 }
 
 var errReplyDropped = status.Error(codes.ResourceExhausted,
@@ -56,7 +50,6 @@ type update struct {
 	batch   *backend.Batch
 	effects *Effects
 	caller  *auth.Principal
-	guarded bool // see [Command.Guard]
 	index   uint64
 	base    int64  // the revision before the one being written
 	changes uint32 // how many keys that revision has changed so far
@@ -66,9 +59,6 @@ type update struct {
 }
 
 func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) update {
-	if fx.Quotas == nil {
-		fx.Quotas = new(quota.Ledger)
-	}
 	q := query{keyspace: keyspaceOf(b), ctx: context.Background(), replyLimit: max(replyRoom()-fx.ReplyBytes, leastReplyBytes)}
 	return update{query: q, batch: b, effects: fx, index: index, base: q.revision, wantReply: wantReply}
 }
@@ -84,7 +74,6 @@ func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx
 }
 
 func (u *update) run(term uint64, cmd Command) (Result, error) {
-	u.effects.Quotas.Begin(u.index)
 	var result Result
 	if len(cmd) > 0 {
 		if err := u.apply(cmd, &result); isRefusal(err) {
@@ -93,7 +82,6 @@ func (u *update) run(term uint64, cmd Command) (Result, error) {
 			return Result{}, err
 		}
 	}
-	u.effects.Quotas.End()
 	if result.Reply != nil {
 		u.effects.ReplyBytes += u.replyBytes
 	}
@@ -118,25 +106,18 @@ func (u *update) apply(cmd Command, result *Result) error {
 	if err := checkAlarms(u.r, e.kind, cmd.Grows()); err != nil {
 		return err
 	}
-	u.guarded = e.guarded
 	switch e.kind {
-	case kindChangeQuota:
-		err = u.changeQuota(e.body)
-	case kindHoldLeases:
-		err = u.changeHold(e.body)
 	case kindRenew:
 		result.TTLs, err = u.renew(e.body)
 	case kindKeepAlives:
-		result.TTLs, err = u.keepAlive(e)
+		result.TTLs, err = u.keepAlive(e.body)
 	case kindExpire:
 		err = u.expire(e.body)
-	case kindAudit, kindRelease:
+	case kindAudit:
 	case kindRaiseVersion:
-		var reached compat.Version
-		reached, err = raiseVersion(u.batch, e.body)
-		u.effects.Version = max(u.effects.Version, reached)
+		err = u.raiseVersion(e.body)
 	case kindOpenSession, kindExtendSessions:
-		result.TTLs, err = keepSessions(u.batch, u.index, e)
+		result.TTLs, err = u.keepSessions(e)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:
@@ -145,8 +126,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 	return err
 }
 
-// permittedRequest returns the request in a command, if it is well formed and its caller may make it.
-func permittedRequest(r backend.Reader, caller *auth.Principal, e envelope) (proto.Message, error) {
+func (u *update) request(e envelope) (proto.Message, error) {
 	req, err := e.borrowedRequest()
 	if err != nil {
 		return nil, err
@@ -154,12 +134,7 @@ func permittedRequest(r backend.Reader, caller *auth.Principal, e envelope) (pro
 	if err := validateShape(req); err != nil {
 		return nil, err
 	}
-	return req, authorize(r, caller, req)
-}
-
-func (u *update) request(e envelope) (proto.Message, error) {
-	req, err := permittedRequest(u.r, u.caller, e)
-	if err != nil {
+	if err := authorize(u.r, u.caller, req); err != nil {
 		return nil, err
 	}
 	switch reply, err := u.perform(req, e); {
@@ -179,14 +154,14 @@ func (u *update) perform(req proto.Message, e envelope) (proto.Message, error) {
 		if err := u.checkPut(req); err != nil {
 			return nil, err
 		}
-		if err := u.admitPut(req); err != nil {
-			return nil, err
-		}
 		return u.put(req)
 	case *pb.DeleteRangeRequest:
 		return u.deleteRange(req)
 	case *pb.TxnRequest:
-		return u.writeTxn(req, e.bounded)
+		if e.bounded {
+			return u.boundedTxn(req)
+		}
+		return u.txn(req, u.txnOp)
 	case *pb.CompactionRequest:
 		return u.compact(req)
 	case *pb.LeaseGrantRequest:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -17,12 +18,13 @@ import (
 // them can be answered first. Each number in it is the last log index at which
 // something may happen. The zero value is empty.
 type Backlog struct {
-	anything uint64           // a command that is not understood here
+	anything uint64           // a change of everyone's rights, or a command that is not understood here
 	anyGrant uint64           // a grant whose ID is yet to be picked
 	changed  map[int64]uint64 // by lease: its grant or its end
-	renewed  map[int64]uint64 // by lease: a [Renew] that will not be refused
 	attached map[int64][]attachment
-	rights   rehearsed
+	ticks    auth.PendingTicks
+	// users and roles are those that may lose a right or a token.
+	users, roles map[string]uint64
 }
 
 // An attachment is a key that may join a lease, whose holder may then need the right to write it.
@@ -31,62 +33,29 @@ type attachment struct {
 	key   []byte
 }
 
-// Add takes the next command of the log. Every command between r and it must have
-// been added. After an error, which is r's, the Backlog must not be used again.
-func (b *Backlog) Add(r backend.Reader, index uint64, cmd Command) error {
+// Add takes the next command of the log.
+func (b *Backlog) Add(index uint64, cmd Command) {
 	if b.changed == nil {
-		b.changed, b.renewed, b.attached, b.rights = map[int64]uint64{}, map[int64]uint64{}, map[int64][]attachment{}, rehearsed{}
+		b.changed, b.attached = map[int64]uint64{}, map[int64][]attachment{}
+		b.users, b.roles = map[string]uint64{}, map[string]uint64{}
 	}
-	ahead := rehearsal{r, b.rights, index}
 	e, err := cmd.open()
 	switch {
 	case len(cmd) == 0:
-		return nil
 	case err != nil:
 		b.anything = index
-	case e.kind == kindKeepAlives, e.kind == kindAudit, e.kind == kindRelease, e.kind == kindChangeQuota, e.kind == kindHoldLeases:
-	case e.kind.rehearsable():
-		err = ahead.apply(e)
-	case e.kind == kindRenew:
-		err = b.addRenewals(ahead, e)
+	case e.kind == kindRenew, e.kind == kindKeepAlives, e.kind == kindAudit, e.kind == kindMembers:
+	case e.kind == kindOpenSession, e.kind == kindExtendSessions:
+		b.ticks.Add(index, e.body)
 	case e.kind == kindExpire:
-		err = b.addExpiries(ahead, e)
+		pairs, _ := decodeInts(e.body) // a malformed one does nothing
+		for pair := range slices.Chunk(pairs, 2) {
+			b.changed[pair[0]] = index
+		}
 	default:
 		req, _ := e.borrowedRequest()
 		b.addRequest(index, req)
 	}
-	if isRefusal(err) {
-		return nil
-	}
-	return err
-}
-
-func (b *Backlog) addRenewals(ahead rehearsal, e envelope) error {
-	if _, err := auth.Identify(ahead, e.credential); err != nil {
-		return err
-	}
-	ids, err := decodeInts(e.body)
-	for _, id := range ids {
-		b.renewed[id] = ahead.index
-	}
-	return err
-}
-
-// addExpiries passes over those that a renewal has overtaken. A leader of the
-// first release proposes such expiries for as long as its applier is busy.
-func (b *Backlog) addExpiries(ahead rehearsal, e envelope) error {
-	pairs, err := decodeInts(e.body)
-	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		id, stamp := pairs[0], uint64(pairs[1])
-		l, err := findLease(ahead, id)
-		if err != nil {
-			return err
-		}
-		if max(l.Renewed, b.renewed[id]) <= stamp {
-			b.changed[id] = ahead.index
-		}
-	}
-	return err
 }
 
 func (b *Backlog) addRequest(index uint64, req proto.Message) {
@@ -101,27 +70,36 @@ func (b *Backlog) addRequest(index uint64, req proto.Message) {
 			return true
 		})
 	case *pb.LeaseGrantRequest:
-		if req.ID == 0 {
+		if b.changed[req.ID] = index; req.ID == 0 {
 			b.anyGrant = index
-		} else {
-			b.changed[req.ID] = index
 		}
 	case *pb.LeaseRevokeRequest:
 		b.changed[req.ID] = index
 	case *pb.RangeRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.AlarmRequest:
+	case *pb.AuthUserAddRequest, *pb.AuthRoleAddRequest, *pb.AuthUserGrantRoleRequest: // these take no right away
+	case *pb.AuthUserDeleteRequest, *pb.AuthUserChangePasswordRequest, *pb.AuthUserRevokeRoleRequest:
+		b.users[strings.Clone(req.(interface{ GetName() string }).GetName())] = index
+	case *pb.AuthRoleDeleteRequest, *pb.AuthRoleRevokePermissionRequest:
+		b.roles[strings.Clone(req.(interface{ GetRole() string }).GetRole())] = index
+	case *pb.AuthRoleGrantPermissionRequest: // which may replace a wider one
+		b.roles[strings.Clone(req.Name)] = index
 	default:
 		b.anything = index
 	}
 }
 
-// Trim frees what concerns the commands up to an applied index. It must be called
-// whenever the Backlog is to be used with a newer state.
+// Trim frees what concerns the commands up to an applied index.
 func (b *Backlog) Trim(applied uint64) {
-	for _, byLease := range []map[int64]uint64{b.changed, b.renewed} {
-		maps.DeleteFunc(byLease, func(_ int64, index uint64) bool { return index <= applied })
-	}
+	maps.DeleteFunc(b.changed, func(_ int64, index uint64) bool { return index <= applied })
 	maps.DeleteFunc(b.attached, func(_ int64, keys []attachment) bool { return keys[len(keys)-1].index <= applied })
-	b.rights.trim(applied)
+	for _, names := range []map[string]uint64{b.users, b.roles} {
+		maps.DeleteFunc(names, func(_ string, index uint64) bool { return index <= applied })
+	}
+}
+
+// restricts reports whether a command after an applied index may take something from a caller.
+func (b *Backlog) restricts(caller *auth.Principal, applied uint64) bool {
+	return b.users[caller.Name()] > applied || caller.HoldsAny(func(role string) bool { return b.roles[role] > applied })
 }
 
 // Foresee returns the TTLs that applying keep-alives will give, if every command
@@ -132,15 +110,22 @@ func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 	if b.anything > applied {
 		return nil, nil
 	}
-	ttls, ahead := make([]int64, len(all)), rehearsal{Reader: r, writes: b.rights}
+	ttls := make([]int64, len(all))
 	for i, k := range all {
-		l, caller, err := k.judge(ahead)
+		ttl, caller, err := k.judge(r)
 		if err != nil {
 			return nil, err
 		}
-		ttl := l.TTL
+		if ends, err := b.ticks.MayEnd(r, k.Credential); err != nil {
+			return nil, err
+		} else if ends {
+			ttl = Unsettled
+		}
 		forbidden := func(a attachment) bool { return a.index > applied && caller.MayWrite(a.key, nil) != nil }
-		if ttl == Unsettled || k.ID != NoLease && (b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden)) {
+		if ttl == Unsettled || b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {
+			ttl = Unsettled
+		}
+		if ttl != Unsettled && b.restricts(caller, applied) {
 			ttl = Unsettled
 		}
 		ttls[i] = ttl

@@ -64,33 +64,28 @@ func TestForecastIsWhatApplyingGives(t *testing.T) {
 		return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}}
 	}
 	const no = state.Unsettled
-	const grantedAt = 1 << 20 // no earlier than any renewal
-	usual, spared := []int64{10, 20, 0}, []int64{no, 20, 0}
+	usual, spared := []int64{10, 20, 0}, []int64{no, 20, no}
 	for name, c := range map[string]struct {
 		waiting state.Command
 		want    []int64 // for the keep-alives that are permitted to begin with
 	}{
-		"a new leader's entry":          {nil, usual},
-		"a delete of everything":        {request(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), usual},
-		"a new user":                    {request(&pb.AuthUserAddRequest{Name: "new", Options: &authpb.UserAddOptions{NoPassword: true}}), usual},
-		"a permitted key joins":         {request(&pb.PutRequest{Key: []byte("mine/b"), Lease: 1}), usual},
-		"a forbidden key joins":         {request(nested(&pb.PutRequest{Key: []byte("secret"), Lease: 1})), []int64{no, 20, 0}},
-		"a revocation":                  {request(&pb.LeaseRevokeRequest{ID: 2}), []int64{10, no, 0}},
-		"an expiry":                     {state.Expire([]state.LeaseStamp{{ID: 1, Renewed: grantedAt}}), []int64{no, 20, 0}},
-		"a grant":                       {request(&pb.LeaseGrantRequest{ID: 3, TTL: 30}), []int64{10, 20, no}},
-		"a grant that names no ID":      {request(&pb.LeaseGrantRequest{TTL: 30}), []int64{10, 20, no}},
-		"a role is taken away":          {request(&pb.AuthUserRevokeRoleRequest{Name: "user", Role: "role"}), spared},
-		"the user is deleted":           {request(&pb.AuthUserDeleteRequest{Name: "user"}), spared},
-		"the role is deleted":           {request(&pb.AuthRoleDeleteRequest{Role: "role"}), spared},
-		"the role loses a permission":   {request(&pb.AuthRoleRevokePermissionRequest{Role: "role", Key: []byte("mine/"), RangeEnd: []byte("mine0")}), spared},
-		"the role is narrowed":          {request(&pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: &authpb.Permission{Key: []byte("mine/"), RangeEnd: []byte("mine0")}}), spared},
-		"another user is deleted":       {request(&pb.AuthUserDeleteRequest{Name: "other"}), usual},
-		"another role is deleted":       {request(&pb.AuthRoleDeleteRequest{Role: "other"}), usual},
-		"authentication is disabled":    {request(&pb.AuthDisableRequest{}), usual},
-		"the role gains a permission":   {request(&pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: &authpb.Permission{Key: []byte("more")}}), usual},
-		"a role that it lacks is taken": {request(&pb.AuthUserRevokeRoleRequest{Name: "user", Role: "other"}), usual},
-		"an overtaken expiry":           {state.Expire([]state.LeaseStamp{{ID: 1, Renewed: 1}}), usual},
-		"a command that is not listed":  {request(&pb.LeaseLeasesRequest{}), nil},
+		"a new leader's entry":        {nil, usual},
+		"a delete of everything":      {request(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), usual},
+		"a new user":                  {request(&pb.AuthUserAddRequest{Name: "new", Options: &authpb.UserAddOptions{NoPassword: true}}), usual},
+		"a permitted key joins":       {request(&pb.PutRequest{Key: []byte("mine/b"), Lease: 1}), usual},
+		"a forbidden key joins":       {request(nested(&pb.PutRequest{Key: []byte("secret"), Lease: 1})), []int64{no, 20, 0}},
+		"a revocation":                {request(&pb.LeaseRevokeRequest{ID: 2}), []int64{10, no, 0}},
+		"an expiry":                   {state.Expire([]state.LeaseStamp{{ID: 1}}), []int64{no, 20, 0}},
+		"a grant":                     {request(&pb.LeaseGrantRequest{ID: 3, TTL: 30}), []int64{10, 20, no}},
+		"a grant that names no ID":    {request(&pb.LeaseGrantRequest{TTL: 30}), []int64{10, 20, no}},
+		"a role is taken away":        {request(&pb.AuthUserRevokeRoleRequest{Name: "user", Role: "role"}), spared},
+		"the user is deleted":         {request(&pb.AuthUserDeleteRequest{Name: "user"}), spared},
+		"the role is deleted":         {request(&pb.AuthRoleDeleteRequest{Role: "role"}), spared},
+		"the role loses a permission": {request(&pb.AuthRoleRevokePermissionRequest{Role: "role", Key: []byte("mine/"), RangeEnd: []byte("mine0")}), spared},
+		"the role is narrowed":        {request(&pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: &authpb.Permission{Key: []byte("mine/"), RangeEnd: []byte("mine0")}}), spared},
+		"another user is deleted":     {request(&pb.AuthUserDeleteRequest{Name: "other"}), usual},
+		"another role is deleted":     {request(&pb.AuthRoleDeleteRequest{Role: "other"}), usual},
+		"authentication is disabled":  {request(&pb.AuthDisableRequest{}), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, all := leasedStore(t)
@@ -104,17 +99,12 @@ func TestForecastIsWhatApplyingGives(t *testing.T) {
 				}
 				return ttls
 			}
-			index := s.Apply(nil).Index + 1
-			before := s.Pin()
-			defer before.Release()
-			if err := backlog.Add(before, index, c.waiting); err != nil {
-				t.Fatal(err)
-			}
+			backlog.Add(s.Apply(nil).Index+1, c.waiting)
 			early := foresee()
 			if !slices.Equal(early[:min(len(early), len(usual))], c.want) {
 				t.Errorf("the forecast is %v, want it to start with %v", early, c.want)
 			}
-			backlog.Trim(s.Apply(c.waiting).Index)
+			s.Apply(c.waiting)
 			late, applied := foresee(), s.Apply(state.KeepAlives(all)).TTLs
 			if !slices.Equal(late, applied) {
 				t.Errorf("with no backlog the forecast is %v, but applying gives %v", late, applied)

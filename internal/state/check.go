@@ -19,7 +19,7 @@ func (c Command) Check(cluster compat.Version) error {
 		return schema.ErrMalformed
 	}
 	switch k := kind(c[1]); {
-	case !c.known(), k == kindMembers, k == kindRelease: // the leader must know of these as it proposes them
+	case !c.known(), k == kindMembers: // a change of members must come in an entry of its own type
 		return schema.ErrMalformed
 	case k == kindRaiseVersion:
 		e, err := c.open()

@@ -14,7 +14,7 @@ func ClusterID(r backend.Reader) (uint64, error) { return schema.ClusterID(r) }
 func ClusterVersion(r backend.Reader) (compat.Version, error) { return schema.ClusterVersion(r) }
 
 // SetClusterVersion raises the version in b. It never lowers it.
-func SetClusterVersion(b schema.Writer, to compat.Version) error {
+func SetClusterVersion(b *backend.Batch, to compat.Version) error {
 	now, err := ClusterVersion(b)
 	if err != nil || to <= now {
 		return err
@@ -43,18 +43,18 @@ func decodeVersion(body []byte) (compat.Version, error) {
 	return v, nil
 }
 
-// raiseVersion returns the version that the command names.
-func raiseVersion(w schema.Writer, body []byte) (compat.Version, error) {
+func (u *update) raiseVersion(body []byte) error {
 	to, err := decodeVersion(body)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if from, err := ClusterVersion(w); err != nil {
-		return 0, err
+	if from, err := ClusterVersion(u.r); err != nil {
+		return err
 	} else if from == compat.First && to > from {
-		if err := auth.BeginClaimGrace(w); err != nil {
-			return 0, err
+		if err := auth.BeginClaimGrace(u.batch); err != nil {
+			return err
 		}
 	}
-	return to, SetClusterVersion(w, to)
+	u.effects.Version = max(u.effects.Version, to)
+	return SetClusterVersion(u.batch, to)
 }

@@ -9,10 +9,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -20,7 +20,6 @@ import (
 // A Command is one log entry, and the wire form of a forwarded request. It is three
 // bytes (the cluster version that brought its kind, the kind, and flags); the
 // token, the common name and a random secret, each after its length; and the body.
-// A [Stamp] may follow, and the version is then at least [StampsSince].
 type Command []byte
 
 const (
@@ -29,14 +28,6 @@ const (
 	flagGrows   = 1 << 0
 	flagServer  = 1 << 1
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
-	flagWide    = 1 << 5 // likewise: a transaction with more than DefaultTxnOps
-
-	flagStamped   = 1 << 3
-	flagWitnessed = 1 << 4
-
-	// flagGuarded makes a kind into another that needs [GuardsSince]: see [Command.Guard]. On
-	// keep-alives it says that each names its client, whose silence can start a hold.
-	flagGuarded = 1 << 6
 )
 
 // An envelope is a Command taken apart. Its slices point into the command.
@@ -44,9 +35,7 @@ type envelope struct {
 	kind       kind
 	grows      bool
 	expands    bool
-	guarded    bool
-	bounded    bool // a kindTxn that came as kindBoundedTxn or kindWideTxn
-	wide       bool // when sealing, flagWide; when opened, it came as kindWideTxn
+	bounded    bool // a kindTxn that came as kindBoundedTxn
 	credential Credential
 	secret     []byte
 	body       []byte
@@ -63,12 +52,6 @@ func (e envelope) seal(bodySize int) Command {
 	if e.expands {
 		flags |= flagExpands
 	}
-	if e.wide {
-		flags |= flagWide
-	}
-	if e.guarded {
-		flags |= flagGuarded
-	}
 	if c.IsServer() {
 		flags |= flagServer
 	}
@@ -78,18 +61,7 @@ func (e envelope) seal(bodySize int) Command {
 }
 
 // known reports whether this build can apply c, which must have its prefix.
-func (c Command) known() bool {
-	since := kind(c[1]).since()
-	if c[2]&flagGuarded != 0 {
-		since = max(since, GuardsSince)
-	}
-	if _, stamped := c.Stamp(); stamped {
-		since = max(since, StampsSince)
-	} else if c.stamped() {
-		return false
-	}
-	return kind(c[1]).known() && c[0] == byte(since)
-}
+func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c[1]).since()) }
 
 func (c Command) open() (envelope, error) {
 	if len(c) < commandPrefix {
@@ -100,12 +72,9 @@ func (c Command) open() (envelope, error) {
 		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", vfs.ErrVersion, c[0], c[1])
 	}
 	d := schema.Decoder{Rest: c[commandPrefix:]}
-	if c.stamped() {
-		d.Rest = d.Rest[:len(d.Rest)-StampBytes]
-	}
-	e := envelope{kind: kind(c[1]), grows: c.Grows(), guarded: c[2]&flagGuarded != 0}
-	if e.kind == kindBoundedTxn || e.kind == kindWideTxn {
-		e.kind, e.bounded, e.wide = kindTxn, true, e.kind == kindWideTxn
+	e := envelope{kind: kind(c[1]), grows: c.Grows()}
+	if e.kind == kindBoundedTxn {
+		e.kind, e.bounded = kindTxn, true
 	}
 	e.credential = Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())}
 	if c[2]&flagServer != 0 {
@@ -127,17 +96,30 @@ func (e envelope) request() (proto.Message, error) {
 	return req, nil
 }
 
-// borrowedRequest is request for applying it, which keeps no part of the result. A Put's value, which is
-// most of the log, stays where it is in the command. A transaction is held to the limit of its kind.
+// putValueField is the number of PutRequest.Value in etcd's protocol.
+const putValueField = 2
+
+// borrowedRequest is request for a caller that keeps no part of the result. A
+// Put's value, which is most of the log, stays where it is in the command.
 func (e envelope) borrowedRequest() (proto.Message, error) {
 	if e.kind != kindPut {
-		req, err := e.request()
-		if !e.wide && isWide(req) {
-			err = validateTxn(req.(*pb.TxnRequest), DefaultTxnOps)
-		}
-		return req, err
+		return e.request()
 	}
-	return BorrowPut(e.body)
+	put := new(pb.PutRequest)
+	for rest := e.body; len(rest) > 0; {
+		number, form, size := protowire.ConsumeField(rest)
+		switch {
+		case size < 0:
+			return nil, schema.ErrMalformed
+		case number == putValueField && form == protowire.BytesType:
+			_, _, tag := protowire.ConsumeTag(rest)
+			put.Value, _ = protowire.ConsumeBytes(rest[tag:])
+		case proto.UnmarshalOptions{Merge: true}.Unmarshal(rest[:size], put) != nil:
+			return nil, schema.ErrMalformed
+		}
+		rest = rest[size:]
+	}
+	return put, nil
 }
 
 // Request encodes a client's request for [Apply] or, once decoded, [Query].
@@ -145,7 +127,7 @@ func (e envelope) borrowedRequest() (proto.Message, error) {
 // The password of a new user or of a password change is replaced by its bcrypt
 // hash here, which takes tens of milliseconds. req itself is left as it is.
 func Request(c Credential, req proto.Message) (Command, error) {
-	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req), wide: isWide(req)}
+	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req)}
 	if e.kind == kindNone {
 		return nil, schema.ErrUnknownRequest
 	}
@@ -176,13 +158,13 @@ func grows(req proto.Message) bool {
 	return false
 }
 
-// An AuthMode is the reason for which keep-alives may be renewed. In a cluster at
+// A Warrant is the reason for which keep-alives may be renewed. In a cluster at
 // version 1 they enter the log without their clients' credentials.
-type AuthMode uint8
+type Warrant uint8
 
 const (
 	// Authorised keep-alives have each passed a linearizable [Query].
-	Authorised AuthMode = iota
+	Authorised Warrant = iota
 	// AuthOff keep-alives were not checked, as their replica's file has
 	// authentication off. They end in [ErrAuthIsOn] if that file was out of date.
 	AuthOff
@@ -190,11 +172,11 @@ const (
 	Presented
 )
 
-// ErrAuthIsOn refuses keep-alives whose auth mode is [AuthOff].
+// ErrAuthIsOn refuses keep-alives whose warrant is [AuthOff].
 var ErrAuthIsOn = rpctypes.ErrGRPCInvalidAuthToken
 
 // Renew encodes keep-alives that are [Authorised] or [AuthOff].
-func Renew(w AuthMode, ids []int64) Command {
+func Renew(w Warrant, ids []int64) Command {
 	e := envelope{kind: kindRenew, credential: Server}
 	if w == AuthOff {
 		e.credential = auth.Invalid
@@ -222,7 +204,7 @@ func ChangeMembers(c Credential, change MemberChange) Command {
 	return append(envelope{kind: kindMembers, credential: c}.seal(len(body)), body...)
 }
 
-func encodeJSON[T MemberChange | []Member | quota.Change | quota.Report](v T) []byte {
+func encodeJSON[T MemberChange | []Member](v T) []byte {
 	b, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // these types hold only strings, integers and booleans

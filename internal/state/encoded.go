@@ -3,12 +3,8 @@ package state
 // This file reads and writes etcd's messages without building them.
 
 import (
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // kvsField is the number of RangeResponse.Kvs.
@@ -57,41 +53,9 @@ func appendField(b []byte, field protowire.Number, n int64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), uint64(n))
 }
 
-// The usual fields of a PutRequest.
-const (
-	putKeyField = 1 + iota
-	putValueField
-	putLeaseField
-)
-
-// BorrowPut decodes a PutRequest whose key and value point into the encoding.
-func BorrowPut(encoded []byte) (*pb.PutRequest, error) {
-	put := new(pb.PutRequest)
-	for len(encoded) > 0 {
-		number, form, size := protowire.ConsumeField(encoded)
-		if size < 0 {
-			return nil, schema.ErrMalformed
-		}
-		_, _, tag := protowire.ConsumeTag(encoded)
-		switch {
-		case number == putKeyField && form == protowire.BytesType:
-			put.Key, _ = protowire.ConsumeBytes(encoded[tag:])
-		case number == putValueField && form == protowire.BytesType:
-			put.Value, _ = protowire.ConsumeBytes(encoded[tag:])
-		case number == putLeaseField && form == protowire.VarintType:
-			lease, _ := protowire.ConsumeVarint(encoded[tag:])
-			put.Lease = int64(lease)
-		case proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded[:size], put) != nil:
-			return nil, schema.ErrMalformed
-		}
-		encoded = encoded[size:]
-	}
-	return put, nil
-}
-
 // ScreenTxn refuses an encoded TxnRequest that has too many comparisons or
 // operations, which can take fifty times its size once it is decoded.
-func ScreenTxn(encoded []byte, txnOps int) error {
+func ScreenTxn(encoded []byte) error {
 	var counts [4]int // by field: comparisons are 1, and the branches 2 and 3
 	for len(encoded) > 0 {
 		field, form, size := protowire.ConsumeField(encoded)
@@ -99,7 +63,7 @@ func ScreenTxn(encoded []byte, txnOps int) error {
 			return nil // for the decoder to report
 		}
 		if encoded = encoded[size:]; form == protowire.BytesType && int(field) < len(counts) {
-			if counts[field]++; counts[field] > txnOps {
+			if counts[field]++; counts[field] > maxTxnOps {
 				return rpctypes.ErrGRPCTooManyOps
 			}
 		}

@@ -99,15 +99,11 @@ func Expiries(r backend.Reader, stamps []LeaseStamp, limit int64) (commands []Co
 	return commands, nil
 }
 
-// Bound turns a transaction that is wide or expands into the kind whose limits
-// suit it, if a cluster at that version has the kind. It changes c in place.
+// Bound turns a transaction that expands into the kind that is limited in what
+// it copies, if a cluster at that version has the kind. It changes c in place.
 func (c Command) Bound(cluster compat.Version) {
-	to := kindBoundedTxn
-	if c[2]&flagWide != 0 {
-		to = kindWideTxn
-	}
-	if c[2]&(flagWide|flagExpands) != 0 && kind(c[1]) == kindTxn && cluster >= to.since() {
-		c[0], c[1] = byte(to.since()), byte(to)
+	if c.Expands() && kind(c[1]) == kindTxn && cluster >= kindBoundedTxn.since() {
+		c[0], c[1] = byte(kindBoundedTxn.since()), byte(kindBoundedTxn)
 	}
 }
 
@@ -138,4 +134,16 @@ func (k keyspace) checkCopies(b branch, room int) (left int, err error) {
 		}
 	}
 	return room, nil
+}
+
+// boundedTxn is txn, for a kindBoundedTxn.
+func (u *update) boundedTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	b, err := u.choose(t)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := u.checkCopies(b, maxCopiedBytes); err != nil {
+		return nil, err
+	}
+	return u.runBranch(b, u.txnOp)
 }

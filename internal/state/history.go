@@ -37,21 +37,12 @@ func (e *Event) describe(v *version, previous locator) {
 // it returns false. It must copy whatever it keeps of one.
 // A start below the compaction floor gives rpctypes.ErrGRPCCompacted.
 func History(r backend.Reader, from, end int64, visit func(Event) bool) error {
-	return history(r, locator{revision: from}, end, visit)
-}
-
-// Revision is [History] for one revision, without so many of its first events.
-func Revision(r backend.Reader, revision int64, skip uint32, visit func(Event) bool) error {
-	return history(r, locator{revision, skip}, revision+1, visit)
-}
-
-func history(r backend.Reader, from locator, end int64, visit func(Event) bool) error {
 	k := keyspaceOf(r)
-	if from.revision < k.floor {
+	if from < k.floor {
 		return rpctypes.ErrGRPCCompacted
 	}
 	lent := newEvent(&version{}, locator{})
-	return k.records(locator{max(from.revision, 0), from.sub}, func(v *version) (bool, error) {
+	return k.records(locator{revision: max(from, 0)}, func(v *version) (bool, error) {
 		lent.describe(v, v.previous())
 		return v.at.revision < end && visit(lent), nil
 	})

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -15,12 +13,7 @@ var KeepAlivesSince = kindKeepAlives.since()
 type KeepAlive struct {
 	ID         int64
 	Credential Credential
-	// Client tells the connection that it came on from most others. Zero is unknown.
-	Client uint32
 }
-
-// NoLease is an ID that no lease has. A keep-alive for it only has its credential judged.
-const NoLease = 0
 
 // LeaseIDs returns the leases that keep-alives name.
 func LeaseIDs(all []KeepAlive) []int64 {
@@ -38,10 +31,9 @@ const Unsettled = -1
 // KeepAlives encodes keep-alives with their credentials, so that the log decides
 // each, as it does a write. The result has a TTL for each, or [Unsettled].
 //
-// Each is an ID, its client if any is known, and the number of its credential. A credential follows the first use of its number.
+// Each is an ID and the number of its credential. A credential follows the first use of its number.
 func KeepAlives(all []KeepAlive) Command {
-	named := slices.ContainsFunc(all, func(k KeepAlive) bool { return k.Client != 0 })
-	cmd := envelope{kind: kindKeepAlives, credential: Server, guarded: named}.seal(14 * len(all))
+	cmd := envelope{kind: kindKeepAlives, credential: Server}.seal(10 * len(all))
 	numbers := map[Credential]int{}
 	for _, k := range all {
 		number, known := numbers[k.Credential]
@@ -49,79 +41,63 @@ func KeepAlives(all []KeepAlive) Command {
 			number = len(numbers)
 			numbers[k.Credential] = number
 		}
-		if cmd = schema.AppendInt(cmd, k.ID); named {
-			cmd = schema.AppendInt(cmd, int64(k.Client))
-		}
-		if cmd = schema.AppendInt(cmd, int64(number)); !known {
+		if cmd = schema.AppendInt(schema.AppendInt(cmd, k.ID), int64(number)); !known {
 			cmd = schema.AppendBytes(schema.AppendBytes(cmd, k.Credential.Token), k.Credential.CommonName)
 		}
 	}
 	return cmd
 }
 
-// KeepAlives is the inverse of the functions [KeepAlives] and [Renew].
-func (c Command) KeepAlives() (all []KeepAlive, _ error) {
-	switch e, err := c.open(); {
-	case err == nil && e.kind == kindKeepAlives:
-		return decodeKeepAlives(e)
-	case err == nil && e.kind == kindRenew:
-		ids, err := decodeInts(e.body)
-		for _, id := range ids {
-			all = append(all, KeepAlive{ID: id, Credential: e.credential})
-		}
-		return all, err
+// KeepAlives is the inverse of the function [KeepAlives].
+func (c Command) KeepAlives() ([]KeepAlive, error) {
+	e, err := c.open()
+	if err != nil || e.kind != kindKeepAlives {
+		return nil, schema.ErrMalformed
 	}
-	return nil, schema.ErrMalformed
+	return decodeKeepAlives(e.body)
 }
 
-func decodeKeepAlives(e envelope) (all []KeepAlive, err error) {
+func decodeKeepAlives(body []byte) (all []KeepAlive, err error) {
 	var credentials []Credential
-	for d := (schema.Decoder{Rest: e.body}); len(d.Rest) > 0; {
-		k := KeepAlive{ID: d.Int()}
-		if e.guarded {
-			k.Client = uint32(d.Uint())
-		}
-		number := d.Uint()
+	for d := (schema.Decoder{Rest: body}); len(d.Rest) > 0; {
+		id, number := d.Int(), d.Uint()
 		if number == uint64(len(credentials)) {
 			credentials = append(credentials, Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())})
 		}
 		if d.Bad || number >= uint64(len(credentials)) {
 			return nil, schema.ErrMalformed
 		}
-		k.Credential = credentials[number]
-		all = append(all, k)
+		all = append(all, KeepAlive{id, credentials[number]})
 	}
 	return all, nil
 }
 
-// judge returns the lease whose TTL answers k in r, and who sent it.
-func (k KeepAlive) judge(r backend.Reader) (l LeaseChange, caller *auth.Principal, err error) {
+// judge returns the TTL that answers k in r, and who sent it.
+func (k KeepAlive) judge(r backend.Reader) (ttl int64, caller *auth.Principal, err error) {
 	if caller, err = auth.Identify(r, k.Credential); err == nil {
 		err = accessLease(r, caller, caller.Writable, k.ID)
 	}
 	if isRefusal(err) {
-		return LeaseChange{TTL: Unsettled}, nil, nil
+		return Unsettled, nil, nil
 	} else if err != nil {
-		return l, nil, err
+		return 0, nil, err
 	}
-	l, err = findLease(r, k.ID)
-	return l, caller, err
+	l, err := findLease(r, k.ID)
+	return l.TTL, caller, err
 }
 
-func (u *update) keepAlive(e envelope) (ttls []int64, err error) {
-	all, err := decodeKeepAlives(e)
+func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
+	all, err := decodeKeepAlives(body)
 	if err != nil {
 		return nil, err
 	}
 	ttls = make([]int64, len(all))
 	for i, k := range all {
-		l, _, err := k.judge(u.r)
-		if err != nil {
+		if ttls[i], _, err = k.judge(u.r); err != nil {
 			return nil, err
 		}
-		if ttls[i] = l.TTL; l.TTL > 0 {
-			l.Client = k.Client
-			u.stamp(l)
+		if ttls[i] > 0 {
+			u.stamp(k.ID, ttls[i])
 		}
 	}
 	return ttls, nil

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state/schema"
@@ -15,21 +13,7 @@ type keyspace struct {
 	revision int64 // the newest; during a write it includes that write's changes
 	floor    int64 // the oldest that may be read
 	// window, if set, is memory for records. Each one that is read then ends the use of the last.
-	window *window
-}
-
-// A window is the memory for following one key at a time.
-type window struct {
-	backend.Window
-	link [locatorBytes]byte
-}
-
-// borrow reads through the window, if there is one.
-func (k keyspace) borrow(b backend.Bucket, key []byte) ([]byte, error) {
-	if k.window == nil {
-		return k.r.Get(b, key)
-	}
-	return k.r.Borrow(b, key, &k.window.Window)
+	window *backend.Window
 }
 
 func keyspaceOf(r backend.Reader) keyspace {
@@ -64,7 +48,7 @@ func (k keyspace) lastCompaction() (int64, error) {
 // newest returns the last change of key, which may be a deletion, or the zero
 // version.
 func (k keyspace) newest(key []byte) (v version, err error) {
-	entry, err := k.borrow(schema.IndexBucket, key)
+	entry, err := k.r.Get(schema.IndexBucket, key)
 	if entry != nil {
 		err = v.decodeIndexEntry(key, entry)
 	}
@@ -93,11 +77,7 @@ func (k keyspace) rewind(v *version, revision int64) error {
 			}
 			link = v.previous()
 		}
-		var room []byte
-		if k.window != nil {
-			room = k.window.link[:0]
-		}
-		if err := k.read(v, link.append(slices.Grow(room, locatorBytes))); err != nil {
+		if err := k.read(v, link.key()); err != nil {
 			return err
 		}
 	}
@@ -105,7 +85,7 @@ func (k keyspace) rewind(v *version, revision int64) error {
 }
 
 func (k keyspace) read(v *version, recordKey []byte) error {
-	record, err := k.borrow(schema.RecordBucket, recordKey)
+	record, err := k.r.Record(recordKey, k.window)
 	if err != nil {
 		return err
 	}

@@ -26,19 +26,13 @@ const (
 	kindLeaseRevoke kind = 10
 	kindAudit       kind = 14
 	kindAuthEnable  kind = 16
-	kindLastOfAuth  kind = 32
 
 	// From here on the kinds need cluster version 2.
 	kindRaiseVersion   kind = 35
 	kindBoundedTxn     kind = 36 // kindTxn, but it may copy only maxCopiedBytes
-	kindWideTxn        kind = 38 // kindBoundedTxn, but it may have MostTxnOps
 	kindKeepAlives     kind = 40
-	kindRelease        kind = 44
 	kindOpenSession    kind = 48
 	kindExtendSessions kind = 49
-	kindChangeQuota    kind = 52
-	kindListQuotas     kind = 53
-	kindHoldLeases     kind = 54
 )
 
 // since returns the cluster version that brought the kind.
@@ -78,20 +72,15 @@ var messages = [...]struct{ request, reply proto.Message }{
 	29:              {&pb.AuthRoleListRequest{}, &pb.AuthRoleListResponse{}},
 	30:              {&pb.AuthRoleDeleteRequest{}, &pb.AuthRoleDeleteResponse{}},
 	31:              {&pb.AuthRoleGrantPermissionRequest{}, &pb.AuthRoleGrantPermissionResponse{}},
-	kindLastOfAuth:  {&pb.AuthRoleRevokePermissionRequest{}, &pb.AuthRoleRevokePermissionResponse{}},
+	32:              {&pb.AuthRoleRevokePermissionRequest{}, &pb.AuthRoleRevokePermissionResponse{}},
 	33:              {&pb.MemberListRequest{}, &pb.MemberListResponse{}},
 	34:              {&pb.LeaseKeepAliveRequest{}, &pb.LeaseKeepAliveResponse{}},
 
 	kindRaiseVersion:   {},
 	kindKeepAlives:     {},
 	kindBoundedTxn:     {}, // opened as kindTxn
-	kindWideTxn:        {}, // likewise
-	kindRelease:        {},
 	kindOpenSession:    {},
 	kindExtendSessions: {},
-	kindChangeQuota:    {},
-	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
-	kindHoldLeases:     {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -31,47 +30,25 @@ type LeaseStamp struct {
 type LeaseChange struct {
 	LeaseStamp
 	TTL int64 // seconds; 0 if the lease has ended
-	// Client is that of the last [KeepAlive], or zero.
-	Client uint32
-	// Owner stands for the user who was granted it: see ownerOf. It is zero if no cap counts the lease.
-	Owner uint64
 }
 
-// LeaseEnds counts leases that expired or were revoked while they had keys.
-type LeaseEnds struct {
-	Leases, Keys int64
-	Revision     int64 // at which the first lease's keys were deleted
-}
-
-// Add counts in ends that came later.
-func (e *LeaseEnds) Add(later LeaseEnds) {
-	e.Leases, e.Keys, e.Revision = e.Leases+later.Leases, e.Keys+later.Keys, cmp.Or(e.Revision, later.Revision)
-}
-
-// leaseKey is a key of schema.LeaseKeysBucket or, with a nil key, of schema.LeaseBucket.
+// leaseKey is a key of leaseKeysBucket or, with a nil key, of leaseBucket.
 func leaseKey(id int64, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, leaseIDBytes+len(key)), uint64(id)), key...)
 }
 
 func decodeLease(key, value []byte) (LeaseChange, error) {
 	d := schema.Decoder{Rest: value}
-	l := LeaseChange{TTL: d.Int()}
-	if l.Renewed = d.Uint(); len(d.Rest) > 0 {
-		l.Client, l.Owner = uint32(d.Uint()), d.Uint()
-	}
+	ttl, renewed := d.Int(), d.Uint()
 	if d.Bad || len(key) != leaseIDBytes {
 		return LeaseChange{}, schema.Damaged("malformed lease")
 	}
-	l.ID = int64(binary.BigEndian.Uint64(key))
-	return l, nil
+	return LeaseChange{LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, ttl}, nil
 }
 
 func storeLease(b *backend.Batch, l LeaseChange) {
-	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(l.ID))
+	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(l.ID))
 	entry = schema.AppendInt(schema.AppendInt(entry, l.TTL), int64(l.Renewed))
-	if l.Client != 0 || l.Owner != 0 { // only guarded commands set these
-		entry = schema.AppendInt(schema.AppendInt(entry, int64(l.Client)), int64(l.Owner))
-	}
 	b.Put(schema.LeaseBucket, entry[:leaseIDBytes:leaseIDBytes], entry[leaseIDBytes:])
 }
 
@@ -115,12 +92,6 @@ func attachedKeys(r backend.Reader, id int64, from []byte, visit func(key []byte
 	})
 }
 
-// LeaseHasKeys reports whether at least n keys are attached to a lease.
-func LeaseHasKeys(r backend.Reader, id int64, n int) (bool, error) {
-	err := attachedKeys(r, id, nil, func([]byte) (bool, error) { n--; return n > 0, nil })
-	return n <= 0, err
-}
-
 func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	if req.TTL > maxTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
@@ -129,12 +100,8 @@ func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error
 	if err != nil {
 		return nil, err
 	}
-	owner, err := u.admitLease()
-	if err != nil {
-		return nil, err
-	}
 	ttl := max(req.TTL, minTTL)
-	u.stamp(LeaseChange{LeaseStamp: LeaseStamp{ID: id}, TTL: ttl, Owner: owner})
+	u.stamp(id, ttl)
 	return &pb.LeaseGrantResponse{Header: u.header(), ID: id, TTL: ttl}, nil
 }
 
@@ -163,8 +130,8 @@ func (u *update) freeLeaseID(wanted int64) (int64, error) {
 }
 
 // stamp records that a lease was granted or renewed by this command.
-func (u *update) stamp(l LeaseChange) {
-	l.Renewed = u.index
+func (u *update) stamp(id, ttl int64) {
+	l := LeaseChange{LeaseStamp{id, u.index}, ttl}
 	storeLease(u.batch, l)
 	u.effects.Leases = append(u.effects.Leases, l)
 }
@@ -193,7 +160,7 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 			return nil, err
 		}
 		if ttls[i] = l.TTL; l.TTL != 0 {
-			u.stamp(l)
+			u.stamp(id, l.TTL)
 		}
 	}
 	return ttls, nil
@@ -204,15 +171,10 @@ func (u *update) expire(body []byte) error {
 	if err != nil || len(pairs)%2 != 0 {
 		return schema.ErrMalformed
 	}
-	if u.guarded {
-		if hold, err := LeaseHold(u.r); err != nil || hold.Held() {
-			return err
-		}
-	}
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		l, err := findLease(u.r, pairs[0])
 		if err == nil && l.TTL != 0 && l.Renewed == uint64(pairs[1]) {
-			err = u.endLease(l)
+			err = u.endLease(l.ID)
 		}
 		if err != nil {
 			return err
@@ -222,23 +184,21 @@ func (u *update) expire(body []byte) error {
 }
 
 func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	l, err := requireLease(u.r, req.ID)
-	if err != nil {
+	if _, err := requireLease(u.r, req.ID); err != nil {
 		return nil, err
 	}
-	if err := u.endLease(l); err != nil {
+	if err := u.endLease(req.ID); err != nil {
 		return nil, err
 	}
 	return &pb.LeaseRevokeResponse{Header: u.header()}, nil
 }
 
 // endLease removes a lease, and deletes its keys in a revision of their own.
-func (u *update) endLease(l LeaseChange) error {
-	id := l.ID
+func (u *update) endLease(id int64) error {
 	u.base, u.changes = u.revision, 0
-	deleted, err := u.deleteAll(nil, func(from []byte, visit func(*version) (bool, error)) error {
+	_, err := u.deleteAll(nil, func(from []byte, visit func(*version) (bool, error)) error {
 		return attachedKeys(u.r, id, from, func(key []byte) (bool, error) {
-			v, err := u.replaced(key)
+			v, err := u.newest(key)
 			if err != nil {
 				return false, err
 			}
@@ -251,10 +211,6 @@ func (u *update) endLease(l LeaseChange) error {
 	if err != nil {
 		return err
 	}
-	if deleted > 0 {
-		u.effects.LeaseEnds.Add(LeaseEnds{Leases: 1, Keys: deleted, Revision: u.revision})
-	}
-	u.releaseLease(l)
 	u.batch.Delete(schema.LeaseBucket, leaseKey(id, nil))
 	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})
 	return nil

@@ -10,7 +10,6 @@ package state
 import (
 	"bytes"
 	"errors"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -48,17 +47,10 @@ func (e *effort) exert(work int) error {
 
 // ApplyShort is [Apply], but gives up with ErrLong.
 func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
-	u := spareUpdates.Get().(*update)
-	*u = newUpdate(b, index, wantReply, fx)
+	u := newUpdate(b, index, wantReply, fx)
 	u.limited = true
-	result, err := u.run(term, cmd)
-	*u = update{} // or it would keep the batch alive
-	spareUpdates.Put(u)
-	return result, err
+	return u.run(term, cmd)
 }
-
-// spareUpdates saves every replica an allocation for each command.
-var spareUpdates = sync.Pool{New: func() any { return new(update) }}
 
 // exertForReply counts the reading of a whole range, whether or not this replica reads it.
 func (u *update) exertForReply(req *pb.RangeRequest) error {
@@ -102,9 +94,7 @@ func (u *update) deleteAll(from []byte, scan func(from []byte, visit func(*versi
 				from = bytes.Clone(v.key)
 				return false, nil
 			}
-			if err := u.change(v, &version{key: v.key}); err != nil {
-				return false, err
-			}
+			u.change(v, &version{key: v.key})
 			deleted++
 			return true, u.exert(deletionWork + len(v.key)/deletedBytesPerVisit)
 		})

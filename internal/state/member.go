@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -88,7 +87,7 @@ func (m Member) Proto() *pb.Member {
 	return &pb.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, IsLearner: m.Learner && !unstarted}
 }
 
-func storeMembers(b schema.Writer, members []Member) {
+func storeMembers(b *backend.Batch, members []Member) {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	b.Put(schema.MetaBucket, schema.MembersKey, encodeJSON(members))
 }
@@ -117,26 +116,19 @@ func SkipTo(b *backend.Batch, revision int64) {
 	b.SetMark(mark)
 }
 
-// changeRoster stores the members as a command changes them.
-func changeRoster(w schema.Writer, caller *auth.Principal, body []byte) (change MemberChange, members []Member, err error) {
-	if json.Unmarshal(body, &change) != nil {
-		return change, nil, schema.ErrMalformed
-	}
-	if err := caller.MayAdminister(); err != nil {
-		return change, nil, err
-	}
-	if members, err = Members(w); err != nil {
-		return change, nil, err
-	}
-	if members, err = roster(members).changed(change); err == nil {
-		storeMembers(w, members)
-	}
-	return change, members, err
-}
-
 func (u *update) changeMembers(body []byte) ([]Member, error) {
-	change, members, err := changeRoster(u.batch, u.caller, body)
+	var change MemberChange
+	if json.Unmarshal(body, &change) != nil {
+		return nil, schema.ErrMalformed
+	}
+	if err := u.caller.MayAdminister(); err != nil {
+		return nil, err
+	}
+	members, err := Members(u.r)
 	if err != nil {
+		return nil, err
+	}
+	if members, err = roster(members).changed(change); err != nil {
 		return nil, err
 	}
 	if change.Kind == MemberReplace || change.Kind == MemberRemove {
@@ -145,6 +137,7 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 			return nil, err
 		}
 	}
+	storeMembers(u.batch, members)
 	u.effects.MembersChanged = true
 	return members, nil
 }

@@ -33,7 +33,6 @@ type node struct {
 	t       tester
 	dir     string
 	sweep   func(*backend.Sweep) (bool, error)
-	metrics *prometheus.Registry
 	effects Effects // of the last command
 }
 
@@ -59,19 +58,18 @@ func newNodeSweeping(t tester, sweep func(*backend.Sweep) (bool, error)) *node {
 }
 
 func (n *node) check(err error) {
+	n.t.Helper()
 	if err != nil {
-		n.t.Helper() // which is too slow for every call of a benchmark
 		n.t.Fatalf("unexpected error: %v", err)
 	}
 }
 
 func (n *node) open() {
 	var err error
-	n.metrics = prometheus.NewRegistry()
 	n.Handle, err = backend.Open(backend.Options{
 		Dir: n.dir, Quota: 8 << 30, Sweep: n.sweep,
 		Fail:   func(err error) { n.t.Errorf("the backend failed: %v", err) },
-		Logger: slog.New(slog.DiscardHandler), Metrics: n.metrics,
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	n.check(err)
 }
@@ -153,6 +151,7 @@ func (n *node) applyCommand(cmd Command, wantReply bool) Result {
 }
 
 func (n *node) command(c Credential, req proto.Message) Command {
+	n.t.Helper()
 	cmd, err := Request(c, req)
 	n.check(err)
 	return cmd

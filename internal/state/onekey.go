@@ -15,7 +15,7 @@ type KeyReply struct {
 	kv     mvccpb.KeyValue
 	kvs    [1]*mvccpb.KeyValue
 	room   []byte
-	window window
+	window backend.Window
 }
 
 // keyReplyRoom holds all but the rare large value.
@@ -33,7 +33,7 @@ func (a *KeyReply) Query(r backend.Reader, c Credential, req *pb.RangeRequest) (
 		a.room = make([]byte, keyReplyRoom)
 	}
 	k := keyspaceOf(r)
-	a.window.Window = backend.NewWindow(a.room)
+	a.window = backend.NewWindow(a.room)
 	k.window = &a.window
 	return a.fill(k, req)
 }

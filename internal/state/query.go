@@ -102,8 +102,6 @@ func (q *query) answer(req proto.Message) (proto.Message, error) {
 		return q.listAlarms(req)
 	case *pb.MemberListRequest:
 		return q.listMembers()
-	case *quotaListRequest:
-		return q.listQuotas()
 	case *pb.HashKVRequest:
 		return q.hashKV(req)
 	case *pb.HashRequest:

@@ -83,14 +83,14 @@ func TestScanDoesNotGoOnPastACompaction(t *testing.T) {
 }
 
 func TestScreenAgreesWithValidate(t *testing.T) {
-	for count, want := range map[int]error{DefaultTxnOps: nil, DefaultTxnOps + 1: rpctypes.ErrGRPCTooManyOps} {
+	for count, want := range map[int]error{maxTxnOps: nil, maxTxnOps + 1: rpctypes.ErrGRPCTooManyOps} {
 		txn := new(pb.TxnRequest)
 		for range count {
 			txn.Compare = append(txn.Compare, &pb.Compare{Key: []byte("k")})
 			txn.Failure = append(txn.Failure, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: keys("k", "")}})
 		}
 		encoded, _ := proto.Marshal(txn)
-		wantError(t, ScreenTxn(encoded, DefaultTxnOps), want)
+		wantError(t, ScreenTxn(encoded), want)
 		wantError(t, Validate(txn), want)
 	}
 }

@@ -2,8 +2,6 @@ package state
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
 
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -85,8 +83,6 @@ func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 	for _, key := range g.keys {
 		s.Delete(schema.IndexBucket, key)
 	}
-	// In order, each is added next to the last.
-	slices.SortFunc(g.records, func(a, b locator) int { return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.sub, b.sub)) })
 	var key [locatorBytes]byte
 	for _, record := range g.records {
 		s.Delete(schema.RecordBucket, record.append(key[:0]))

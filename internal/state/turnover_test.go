@@ -1,16 +1,17 @@
 package state
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/dataset"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 var (
@@ -18,6 +19,20 @@ var (
 	turnoverRestart = flag.Int("restart", math.MaxInt, "BenchmarkTurnover restarts after every so many writes")
 	turnoverUniform = flag.Bool("uniform", false, "BenchmarkTurnover draws keys evenly, not by Zipf's law")
 )
+
+// transferBytes is what a snapshot of the file takes on the wire.
+func (n *node) transferBytes() (total int) {
+	image, err := n.Checkpoint(context.Background())
+	n.check(err)
+	defer image.Release()
+	var packed []byte
+	n.check(image.Pieces(context.Background(), 0, func(_ int64, piece []byte) error {
+		packed = s2.Encode(packed[:cap(packed)], piece)
+		total += len(packed)
+		return nil
+	}))
+	return total
+}
 
 // BenchmarkTurnover follows one file from its loading, through ever longer
 // stages of writes and compactions, to the steady state. Use -benchtime 1x.
@@ -53,7 +68,7 @@ func BenchmarkTurnover(b *testing.B) {
 			b.ReportMetric(float64((cpu-cpuBefore).Microseconds())/float64(count), "cpu-us/write")
 			b.ReportMetric(float64(disk-diskBefore)/float64(count<<14), "pages/write")
 			b.ReportMetric(float64(inUse>>20), "MiB-in-use")
-			b.ReportMetric(float64(f.wireBytes(b, backend.Held{})>>20), "MiB-sent")
+			b.ReportMetric(float64(f.transferBytes()>>20), "MiB-sent")
 		})
 	}
 	b.Run("hash", func(*testing.B) { f.hash() })

@@ -10,18 +10,19 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
+// maxTxnOps is etcd's default limit on the comparisons and on each branch of a
+// transaction. Nested transactions get what their parents leave.
+const maxTxnOps = 128
+
 // Validate makes the checks that need no state, so that a bad request is
 // refused before it is proposed.
-func Validate(req proto.Message) error { return ValidateWithin(req, DefaultTxnOps) }
-
-// ValidateWithin is Validate with another limit on a transaction's operations, up to MostTxnOps.
-func ValidateWithin(req proto.Message, txnOps int) error {
+func Validate(req proto.Message) error {
+	if err := validateShape(req); err != nil {
+		return err
+	}
 	t, ok := req.(*pb.TxnRequest)
 	if !ok {
-		return validateShape(req)
-	}
-	if err := validateTxn(t, txnOps); err != nil {
-		return err
+		return nil
 	}
 	if _, err := footprintOf(t.Success); err != nil {
 		return err
@@ -41,7 +42,7 @@ func validateShape(req proto.Message) error {
 	case *pb.DeleteRangeRequest:
 		return requireKey(req.GetKey())
 	case *pb.TxnRequest:
-		return validateTxn(req, MostTxnOps)
+		return validateTxn(req, maxTxnOps)
 	}
 	return nil
 }

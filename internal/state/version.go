@@ -57,7 +57,6 @@ type version struct {
 	// value is set once loaded is; until then recordKey says where it is.
 	value     []byte
 	loaded    bool
-	stored    uint32 // its weight in the index, or zero if that was not read
 	recordKey []byte
 }
 
@@ -104,11 +103,8 @@ func (v *version) level() (level int) {
 
 // appendSuccessorLinks encodes the links of the version that follows v at the
 // given revision. Jumps to the floor or below are dropped: no read takes them.
-//
-// A deletion below the floor counts as swept, whether or not this replica's sweep has
-// got to it. So a record has the same bytes on every replica.
 func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
-	if v.at.revision == 0 || !v.live() && v.at.revision < floor {
+	if v.at.revision == 0 {
 		return b
 	}
 	d := schema.Decoder{Rest: v.links}

@@ -8,10 +8,7 @@ import (
 )
 
 // change makes next the version after old, in the command's revision.
-func (u *update) change(old, next *version) error {
-	if err := u.account(old, next); err != nil {
-		return err
-	}
+func (u *update) change(old, next *version) {
 	u.revision = u.base + 1
 	next.at = locator{u.revision, u.changes}
 	u.changes++
@@ -19,7 +16,6 @@ func (u *update) change(old, next *version) error {
 	if !u.effects.EventsOmitted {
 		u.effects.Events = append(u.effects.Events, newEvent(next, old.at))
 	}
-	return nil
 }
 
 func (k keyspace) checkPut(req *pb.PutRequest) error {
@@ -40,7 +36,7 @@ func (k keyspace) checkPut(req *pb.PutRequest) error {
 
 // put performs a request that has passed checkPut.
 func (u *update) put(req *pb.PutRequest) (*pb.PutResponse, error) {
-	old, err := u.replaced(req.Key)
+	old, err := u.newest(req.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -53,8 +49,9 @@ func (u *update) put(req *pb.PutRequest) (*pb.PutResponse, error) {
 			return nil, err
 		}
 	}
-	if err := u.change(&old, &next); err != nil || !u.wantReply {
-		return nil, err
+	u.change(&old, &next)
+	if !u.wantReply {
+		return nil, nil
 	}
 	reply := &pb.PutResponse{Header: u.header()}
 	if req.PrevKv && old.live() {
@@ -104,21 +101,6 @@ func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeRespons
 	})
 	reply.Header, reply.Deleted = u.header(), deleted
 	return reply, err
-}
-
-// writeTxn refuses a transaction before it has changed anything, or else performs it.
-func (u *update) writeTxn(t *pb.TxnRequest, bounded bool) (*pb.TxnResponse, error) {
-	b, err := u.choose(t)
-	if err == nil && bounded {
-		_, err = u.checkCopies(b, maxCopiedBytes)
-	}
-	if err == nil {
-		err = u.admitBranch(b)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return u.runBranch(b, u.txnOp)
 }
 
 func (u *update) txnOp(op *pb.RequestOp) (*pb.ResponseOp, error) {

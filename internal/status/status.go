@@ -6,8 +6,6 @@ package status
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -46,7 +44,7 @@ type Replica struct {
 	Version  string `json:"version,omitempty"`
 	Term     uint64 `json:"term"`
 	Applied  uint64 `json:"applied"`
-	Lag      uint64 `json:"lag"` // entries behind the furthest member
+	Lag      uint64 `json:"lag"` // entries behind the furthest replica
 	Revision int64  `json:"revision"`
 
 	// ClusterVersion is the cluster's version as far as the replica knows, and
@@ -58,53 +56,10 @@ type Replica struct {
 	InUseBytes int64 `json:"inUseBytes"`
 	QuotaBytes int64 `json:"quotaBytes"`
 
-	Feeds     []Fed      `json:"feeds,omitempty"`
-	Problems  []string   `json:"problems,omitempty"`
-	LeaseHold *LeaseHold `json:"leaseHold,omitempty"` // a read replica does not time it
-	Transfer  *Transfer  `json:"transfer,omitempty"`
-	Swaps     []Swap     `json:"swaps,omitempty"` // since the process started, oldest first
-	Traffic   *Traffic   `json:"traffic,omitempty"`
-}
-
-// LeaseHold is a hold that keeps leases from expiring.
-type LeaseHold struct {
-	SecondsLeft float64 `json:"secondsLeft"`
-	// SilentMachines had stopped renewing, if the cluster began the hold by itself.
-	SilentMachines int64 `json:"silentMachines,omitempty"`
-}
-
-// ShowHold adds a hold to the account. The leader, whose timing counts, also lists it as a problem.
-func (r *Replica) ShowHold(h LeaseHold) {
-	if r.LeaseHold = &h; r.Role != Leader {
-		return
-	}
-	why := "as an operator asked"
-	if h.SilentMachines > 0 {
-		why = fmt.Sprintf("since %d machines stopped renewing together", h.SilentMachines)
-	}
-	r.Problems = append(r.Problems, fmt.Sprintf("holds all leases for %v more, %s", time.Duration(math.Ceil(h.SecondsLeft))*time.Second, why))
-}
-
-// Fed is a read replica, as the replica that feeds it knows it.
-type Fed struct {
-	ID  string `json:"id"`
-	URL string `json:"url"` // for peers
-}
-
-// Unlisted returns the read replicas that the listed replicas feed, and that are not listed themselves.
-func (c Cluster) Unlisted() (unlisted []Fed) {
-	known := map[string]bool{}
-	for _, r := range c.Replicas {
-		known[r.ID] = true
-	}
-	for _, r := range c.Replicas {
-		for _, fed := range r.Feeds {
-			if !known[fed.ID] {
-				known[fed.ID], unlisted = true, append(unlisted, fed)
-			}
-		}
-	}
-	return unlisted
+	Problems []string  `json:"problems,omitempty"`
+	Transfer *Transfer `json:"transfer,omitempty"`
+	Swaps    []Swap    `json:"swaps,omitempty"` // since the process started, oldest first
+	Traffic  *Traffic  `json:"traffic,omitempty"`
 }
 
 // Transfer is a swap that is still fetching its file.
@@ -136,17 +91,13 @@ func (c *Cluster) Add(replicas ...Replica) {
 	}
 	slices.SortFunc(c.Replicas, func(a, b Replica) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
 
-	// Read replicas are asked after the members, so under load they would seem to be ahead.
-	var ofMembers, ofAll uint64
+	var furthest uint64
 	for _, r := range c.Replicas {
-		if ofAll = max(ofAll, r.Applied); r.Role != ReadReplica {
-			ofMembers = max(ofMembers, r.Applied)
-		}
+		furthest = max(furthest, r.Applied)
 	}
-	furthest := cmp.Or(ofMembers, ofAll)
 	for i, r := range c.Replicas {
 		if r.Role != Unreachable {
-			c.Replicas[i].Lag = furthest - min(r.Applied, furthest)
+			c.Replicas[i].Lag = furthest - r.Applied
 		}
 	}
 }

@@ -18,10 +18,10 @@ import (
 func sample(now time.Time) Cluster {
 	c := Cluster{Format: Format, ID: "c1", Time: now}
 	c.Add(
-		Replica{ID: "2", Name: "b", Version: "v0.0.0-20270106150405-0123456789ab", Role: Follower, Term: 3, Applied: 400, Revision: 300, FileBytes: 1 << 20, InUseBytes: 1 << 19,
+		Replica{ID: "2", Name: "b", Role: Follower, Term: 3, Applied: 400, Revision: 300, FileBytes: 1 << 20, InUseBytes: 1 << 19,
 			Transfer: &Transfer{Phase: "receiving", Started: now.Add(-4 * time.Second), ReceivedBytes: 1 << 29, TotalBytes: 2 << 30},
 			Problems: []string{"has not caught up"}},
-		Replica{ID: "1", Name: "a", Version: "v1.2.3", Role: Leader, Term: 3, Applied: 1000, Revision: 900, FileBytes: 2 << 30, InUseBytes: 3 << 29,
+		Replica{ID: "1", Name: "a", Role: Leader, Term: 3, Applied: 1000, Revision: 900, FileBytes: 2 << 30, InUseBytes: 3 << 29,
 			Swaps: []Swap{{Index: 77, Bytes: 1 << 30, Started: now.Add(-32 * time.Second), Staged: now.Add(-30020 * time.Millisecond), Published: now.Add(-30 * time.Second)}}},
 		Replica{ID: "3", Name: "<b>\x1b", Role: Unreachable},
 	)
@@ -33,10 +33,10 @@ func TestTable(t *testing.T) {
 	if err := sample(time.Now()).WriteTable(&table); err != nil {
 		t.Fatal(err)
 	}
-	const want = `NAME       ID  ROLE         TERM  APPLIED  LAG  REVISION  FILE     IN USE   VERSION  SWAP
-"<b>\x1b"  3   unreachable  -     -        -    -         -        -        -        -
-a          1   leader       3     1000     0    900       2.0 GiB  1.5 GiB  v1.2.3   done 30s ago, in 2s
-b          2   follower     3     400      600  300       1.0 MiB  512 KiB  0123456  receiving, 25% of 2.0 GiB
+	const want = `NAME       ID  ROLE         TERM  APPLIED  LAG  REVISION  FILE     IN USE   SWAP
+"<b>\x1b"  3   unreachable  -     -        -    -         -        -        -
+a          1   leader       3     1000     0    900       2.0 GiB  1.5 GiB  done 30s ago, in 2s
+b          2   follower     3     400      600  300       1.0 MiB  512 KiB  receiving, 25% of 2.0 GiB
 
 b: has not caught up
 `
@@ -98,13 +98,5 @@ func TestMeasureSortsMethodsIntoReadsAndWrites(t *testing.T) {
 	got := Measure(registry)
 	if diff := cmp.Diff(&Traffic{Time: got.Time, Bounds: []float64{1, 2}, Reads: []uint64{1, 1, 1}, Writes: []uint64{0, 1, 2}}, got); diff != "" {
 		t.Error(diff)
-	}
-}
-
-func TestAReadReplicaThatAnsweredLaterMakesNoMemberLag(t *testing.T) {
-	var c Cluster
-	c.Add(Replica{ID: "1", Role: Leader, Applied: 100}, Replica{ID: "2", Role: ReadReplica, Applied: 150}, Replica{ID: "3", Role: ReadReplica, Applied: 60})
-	if r := c.Replicas; r[0].Lag != 0 || r[1].Lag != 0 || r[2].Lag != 40 {
-		t.Errorf("%+v", r)
 	}
 }

@@ -3,7 +3,6 @@ package status
 import (
 	"fmt"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -15,22 +14,19 @@ import (
 // WriteTable prints a line for each replica, and then any problems.
 func (c Cluster) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tROLE\tTERM\tAPPLIED\tLAG\tREVISION\tFILE\tIN USE\tVERSION\tSWAP")
+	fmt.Fprintln(table, "NAME\tID\tROLE\tTERM\tAPPLIED\tLAG\tREVISION\tFILE\tIN USE\tSWAP")
 	var problems strings.Builder
 	for _, r := range c.Replicas {
 		fmt.Fprintf(table, "%s\t%s\t%s\t", printable(r.Name), printable(r.ID), printable(string(r.Role)))
 		if r.Role == Unreachable {
-			fmt.Fprintln(table, "-\t-\t-\t-\t-\t-\t-\t-")
+			fmt.Fprintln(table, "-\t-\t-\t-\t-\t-\t-")
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n",
-			r.Term, r.Applied, r.Lag, r.Revision, size(r.FileBytes), size(r.InUseBytes), printable(shortVersion(r.Version)), r.describeSwap(c.Time))
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%s\t%s\t%s\n",
+			r.Term, r.Applied, r.Lag, r.Revision, size(r.FileBytes), size(r.InUseBytes), r.describeSwap(c.Time))
 		for _, problem := range r.Problems {
 			fmt.Fprintf(&problems, "%s: %s\n", printable(r.Name), printable(problem))
 		}
-	}
-	if more := len(c.Unlisted()); more > 0 {
-		fmt.Fprintf(&problems, "At least %d more read replicas are not listed. Name them in --endpoints to see them.\n", more)
 	}
 	if problems.Len() > 0 {
 		fmt.Fprint(table, "\n", problems.String())
@@ -51,12 +47,6 @@ func (r Replica) describeSwap(now time.Time) string {
 	}
 	return "-"
 }
-
-// pseudoVersion matches what the go command stamps on a build that has no tag.
-var pseudoVersion = regexp.MustCompile(`^v.*\d{14}-([0-9a-f]{7})[0-9a-f]{5}`)
-
-// shortVersion keeps a tag, and shortens anything else to its commit.
-func shortVersion(version string) string { return pseudoVersion.ReplaceAllString(version, "$1") }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 

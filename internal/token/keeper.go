@@ -52,8 +52,6 @@ type Options struct {
 	Commit   func(context.Context, state.Command) state.Result
 	// Upgraded is told that the cluster has sessions, which a replica with a blank file may not know.
 	Upgraded func() error
-	// FirstVersion reports whether the cluster has no sessions yet, as far as this replica knows.
-	FirstVersion func() bool
 	// Wall is the wall clock.
 	Wall func() time.Time
 }
@@ -67,8 +65,6 @@ type Keeper struct {
 	settled atomic.Bool
 	// asked is set once a token has been held back for that.
 	asked atomic.Bool
-	// firstVersionAt is when the file was last seen at the first cluster version.
-	firstVersionAt atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	now      time.Duration // the token clock, carried forward
@@ -163,9 +159,7 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 func (k *Keeper) Run(ctx context.Context) {
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
-	k.noteVersion()
 	for next := min(pause, startPause); wait.Beat(ctx, next); {
-		k.noteVersion()
 		var used []string
 		if time.Since(usesTaken) >= pause/2 {
 			used, usesTaken = k.uses.take(), time.Now()

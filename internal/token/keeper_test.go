@@ -57,8 +57,8 @@ func newTrio(t *testing.T, ttl time.Duration) *trio {
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return true },
-		Upgraded: func() error { return nil }, FirstVersion: func() bool { return false },
-		Wall: func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
+		Upgraded: func() error { return nil },
+		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
 		Commit: func(_ context.Context, command state.Command) state.Result {
 			if c.closed.Load() {
 				return state.Result{Err: rpctypes.ErrGRPCNoLeader}

@@ -137,11 +137,9 @@ func (a *Audit) Run(ctx context.Context) {
 
 // hash releases the view, and returns nil if it could not be hashed.
 func (a *Audit) hash(ctx context.Context, view *backend.View) *round {
-	pass := view.Traversal()
-	defer pass.Release()
-	view.Release()
-	index := pass.Mark().Index
-	hash, err := state.Hash(ctx, pass)
+	defer view.Release()
+	index := view.Mark().Index
+	hash, err := state.Hash(ctx, view)
 	if skipped := a.skipped.Swap(0); skipped > 0 {
 		a.drop(skipped, "an earlier one was still being hashed", "count", skipped)
 	}

@@ -27,12 +27,12 @@ type Retention struct {
 	// What stays is the last period, and that many revisions before it.
 	period    time.Duration
 	revisions int64
-	// samples are kept on every replica, so that a new leader can carry on at once.
-	samples []sample
+	// sightings are kept on every replica, so that a new leader can carry on at once.
+	sightings []sighting
 }
 
-// sample is the revision that this replica had at some time.
-type sample struct {
+// sighting is the revision that this replica had at some time.
+type sighting struct {
 	at       time.Time
 	revision int64
 }
@@ -52,23 +52,23 @@ func NewRetention(r Replica, period time.Duration, revisions int64) *Retention {
 
 // Tend compacts if that is due. It is called about once a second.
 func (k *Retention) Tend(ctx context.Context) error {
-	floor := k.due(sample{time.Now(), k.replica.mark().Revision})
+	floor := k.due(sighting{time.Now(), k.replica.mark().Revision})
 	if !k.replica.Leading() {
 		return nil
 	}
 	return k.replica.compact(ctx, floor)
 }
 
-// due notes a sample, and returns the floor that has come due since the last. It is not above zero if none has.
-func (k *Retention) due(now sample) (floor int64) {
+// due notes a sighting, and returns the floor that has come due since the last. It is not above zero if none has.
+func (k *Retention) due(now sighting) (floor int64) {
 	if k.period == 0 {
 		return 0
 	}
-	if len(k.samples) == 0 || now.at.Sub(k.samples[len(k.samples)-1].at) >= k.period/retentionSteps {
-		k.samples = append(k.samples, now)
+	if len(k.sightings) == 0 || now.at.Sub(k.sightings[len(k.sightings)-1].at) >= k.period/retentionSteps {
+		k.sightings = append(k.sightings, now)
 	}
-	for len(k.samples) > 0 && now.at.Sub(k.samples[0].at) >= k.period {
-		floor, k.samples = k.samples[0].revision-k.revisions, k.samples[1:]
+	for len(k.sightings) > 0 && now.at.Sub(k.sightings[0].at) >= k.period {
+		floor, k.sightings = k.sightings[0].revision-k.revisions, k.sightings[1:]
 	}
 	return floor
 }

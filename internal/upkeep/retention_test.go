@@ -23,13 +23,13 @@ func TestRetentionKeepsWhatWasAskedForAndATenthMore(t *testing.T) {
 		var floor, revision int64
 		for second := range int64(3600) {
 			revision = second * perSecond
-			floor = max(floor, k.due(sample{time.Unix(second, 0), revision}))
+			floor = max(floor, k.due(sighting{time.Unix(second, 0), revision}))
 			if kept := revision - floor; kept > most || floor > 0 && kept < least {
 				t.Fatalf("%s: %d revisions are kept after %d s, want %d to %d", name, kept, second, least, most)
 			}
 		}
 		for second := range int64(3600) {
-			floor = max(floor, k.due(sample{time.Unix(3600+second, 0), revision}))
+			floor = max(floor, k.due(sighting{time.Unix(3600+second, 0), revision}))
 		}
 		if kept := revision - floor; kept != c.revisions {
 			t.Errorf("%s: an idle store keeps %d revisions, want %d", name, kept, c.revisions)

@@ -18,8 +18,8 @@ import (
 const (
 	// excerptsAhead may be waiting for the hub before the lender has to.
 	excerptsAhead = 4
-	// headPatience is the longest that excerpts for parked watchers keep current ones waiting.
-	headPatience = 50 * time.Millisecond
+	// headTurn is the longest that excerpts for parked watchers keep current ones waiting.
+	headTurn = 50 * time.Millisecond
 )
 
 // A loan is one round of borrowing.
@@ -33,17 +33,17 @@ type loan struct {
 	more bool  // and has more already
 }
 
-// A grace reports whether a revision that a peer has compacted is still worth waiting for from the log.
-type grace func(revision int64) bool
+// A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
+type reprieve func(revision int64) bool
 
 // borrow fetches and delivers what follows the head, and then what the earliest
 // parked watcher needs. If the peer has compacted either, the watchers below its
-// floor are cancelled, unless they have a grace period.
-func (h *Hub) borrow(from source, forHead, forParked grace) (loan, error) {
+// floor are cancelled, unless they have a reprieve.
+func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
 	l := loan{hub: h, from: from}
 	var headServed time.Time
 	serveHead := func() {
-		if time.Since(headServed) < headPatience {
+		if time.Since(headServed) < headTurn {
 			return
 		}
 		// Watchers that wait stay current, so the applier's batches reach them even if the log compacts those too.
@@ -75,7 +75,7 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (from, floor i
 	h.await(func() {
 		if asked.Want.From, wanted = choose(); wanted {
 			h.promised = append(h.promised, asked.Want.From)
-			asked.Want.PrevKV, asked.Want.AuthRevision, asked.Claims = h.wantPrevKV > 0, h.permissions.checked.AuthRevision, h.permissions.claims()
+			asked.Want.PrevKV, asked.Want.AuthRevision, asked.Claims = h.wantPrevKV > 0, h.checked.AuthRevision, h.claims()
 		}
 	})
 	if !wanted {
@@ -84,8 +84,7 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (from, floor i
 	defer h.inbox.post(func() { h.promised = h.promised[:len(h.promised)-1] })
 	next, waiting := asked.Want, make(chan struct{}, excerptsAhead)
 	var useless atomic.Bool
-	var large int64 // the revision that the peer has stopped before, if that is too large for an excerpt
-	rule := func(r ruling) { h.inbox.post(func() { h.permissions.accept(asked.Claims, r) }) }
+	rule := func(r ruling) { h.inbox.post(func() { h.accept(asked.Claims, r) }) }
 	err := l.from(asked, rule, func(excerpt *pb.WatchResponse) bool {
 		want := next
 		waiting <- struct{}{}
@@ -96,17 +95,11 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (from, floor i
 		})
 		l.news = l.news || len(excerpt.Events) > 0
 		wanted, next.From = excerpt.Fragment, excerpt.Header.GetRevision()+1
-		if excerpt.Created {
-			large = next.From
-		}
 		if from, floor = want.From, excerpt.CompactRevision; wanted {
 			between()
 		}
 		return running && !useless.Load() && l.err == nil
 	})
-	if large != 0 && err == nil && l.err == nil {
-		err, l.news, wanted = l.findTails(large, between), true, true
-	}
 	if l.more = l.more || wanted; l.err == nil && !errors.Is(err, errStopped) {
 		l.err = err
 	}
@@ -124,7 +117,7 @@ func (h *Hub) await(task func()) {
 // wantNext skips what no current watcher needs. With none, it learns only how far the peer has got.
 func (h *Hub) wantNext() (from int64, ok bool) {
 	if len(h.streams) == 0 {
-		h.permissions.recheckAll() // the hub has not been following them
+		h.recheckPermissions() // the hub has not been following them
 	}
 	from = math.MaxInt64
 	if int(h.behind.Load()) == h.watchers.size {
@@ -166,7 +159,7 @@ func (h *Hub) take(want Want, excerpt *pb.WatchResponse) bool {
 		}
 		h.skipTo(want.From - 1)
 		h.deliver(nil, events, through)
-		h.step(nil, want.From, through+1, func(d *delivery) int64 {
+		h.pass(nil, want.From, through+1, func(d *delivery) int64 {
 			d.offerAll(events, want.From)
 			return through + 1
 		})

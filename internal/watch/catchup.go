@@ -8,15 +8,15 @@ import (
 )
 
 const (
-	// A step over history ends at stepBytes encoded, at stepTakes events given out, or after
+	// A pass over history ends at passBytes encoded, at passTakes events given out, or after
 	// looking at so many events for each watcher that is behind, within these bounds. That
 	// is a few milliseconds' work, and current watchers get their events before the next.
-	stepBytes                   = 4 << 20
-	stepTakes                   = 1 << 18
-	stepEventsEach              = 4
-	leastStepEvents, stepEvents = 2048, 8192
-	// gatherSteps is the longest that watchers wait for others to draw level.
-	gatherSteps = 256
+	passBytes                   = 4 << 20
+	passTakes                   = 1 << 18
+	passEventsEach              = 4
+	leastPassEvents, passEvents = 2048, 8192
+	// gatherPasses is the longest that watchers wait for others to draw level.
+	gatherPasses = 256
 )
 
 // fallBehind has w read history, starting at revision next.
@@ -29,7 +29,7 @@ func (h *Hub) fallBehind(w *watcher, next int64) {
 // stall is fallBehind for a watcher that must first wait: for room in its outbox, or for its rights to be checked.
 func (h *Hub) stall(w *watcher, next int64) {
 	if w.cohort != nil {
-		w.cohort.remove(w) // that of the step
+		w.cohort.remove(w) // that of the pass
 	}
 	h.setBehind(w, true)
 	if w.next = next; w.stream.stalled == nil {
@@ -40,7 +40,7 @@ func (h *Hub) stall(w *watcher, next int64) {
 
 // resume follows a stall.
 func (h *Hub) resume(s *Stream) {
-	if s.suspended() {
+	if s.doubted() {
 		return
 	}
 	for w := range s.stalled {
@@ -63,7 +63,7 @@ func (h *Hub) setBehind(w *watcher, behind bool) {
 	w.behind = behind
 }
 
-// catchUp takes one step over a window of the file's history, and reports whether
+// catchUp makes one pass over a window of the file's history, and reports whether
 // another is due. Cohorts that are ahead of the file wait for it, or for a peer.
 func (h *Hub) catchUp() (more bool) {
 	if len(h.late) == 0 {
@@ -84,20 +84,20 @@ func (h *Hub) catchUp() (more bool) {
 			return false
 		}
 	}
-	end := min(from+stepEvents, h.head+1, mark.Revision+1)
-	budget := min(max(stepEventsEach*int(h.behind.Load()), leastStepEvents), stepEvents)
-	h.step(view, from, end, func(d *delivery) int64 {
+	end := min(from+passEvents, h.head+1, mark.Revision+1)
+	budget := min(max(passEventsEach*int(h.behind.Load()), leastPassEvents), passEvents)
+	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
-		end, err = readRevisions(view, from, end, budget, d.full, func(event state.Event) bool { d.offer(event); return true })
+		end, err = readRevisions(view, from, end, budget, d.full, d.offer)
 		d.fail(err)
 		return end
 	})
 	// Watchers further on have their turn before these have another, and so do
 	// those further back, which may then join them. But newcomers must not keep them waiting for ever.
-	h.steps++
+	h.passes++
 	if h.sweep = end + 1; end > min(h.head, mark.Revision) {
 		h.sweep = 0
-	} else if h.steps%gatherSteps == 0 {
+	} else if h.passes%gatherPasses == 0 {
 		h.sweep = end
 	}
 	h.metrics.passes.Inc()
@@ -105,10 +105,10 @@ func (h *Hub) catchUp() (more bool) {
 	return more
 }
 
-// step serves the cohorts whose cursors lie in [from, end). Those that it
-// reaches leave as one, so they share every later step. replay offers
+// pass serves the cohorts whose cursors lie in [from, end). Those that it
+// reaches leave as one, so they share every later pass. replay offers
 // the events, and returns the first revision that it left out.
-func (h *Hub) step(reader backend.Reader, from, end int64, replay func(*delivery) int64) {
+func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery) int64) {
 	first, past := h.late.between(from, end)
 	if first == past {
 		return
@@ -128,9 +128,9 @@ func (h *Hub) step(reader backend.Reader, from, end int64, replay func(*delivery
 	}
 }
 
-// readRevisions lends the events of [from, end) to visit, until that returns false. It stops between two revisions
+// readRevisions lends the events of [from, end) to visit. It stops between two revisions
 // once it has read budget events or enough says so, and returns the first revision that it left out.
-func readRevisions(r backend.Reader, from, end int64, budget int, enough func() bool, visit func(state.Event) bool) (int64, error) {
+func readRevisions(r backend.Reader, from, end int64, budget int, enough func() bool, visit func(state.Event)) (int64, error) {
 	var last int64
 	err := state.History(r, from, end, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
@@ -139,7 +139,8 @@ func readRevisions(r backend.Reader, from, end int64, budget int, enough func() 
 			return false
 		}
 		last, budget = revision, budget-1
-		return visit(event)
+		visit(event)
+		return true
 	})
 	return end, err
 }
@@ -152,15 +153,9 @@ func (h *Hub) cancelCompacted(from, floor int64) {
 		ending = append(ending, c.members...)
 	}
 	h.late = slices.Delete(h.late, first, past)
-	if len(ending) == 0 {
-		return
-	}
-	// A loan may still serve others from below the file's floor, but a client that starts again cannot count on one.
-	view := h.opts.Pin()
-	defer view.Release()
 	for _, w := range ending {
 		response := newResponse(w.id, h.head)
-		response.CompactRevision = max(floor, view.Mark().Floor)
+		response.CompactRevision = floor
 		w.cancel(response)
 		h.metrics.compacted.Inc()
 	}

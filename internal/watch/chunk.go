@@ -14,18 +14,18 @@ const (
 	runBytes     = 24
 )
 
-// A usage charges the replica's memory pool for all that is waiting to be sent.
-type usage struct {
+// A ledger charges the replica's memory pool for all that is waiting to be sent.
+type ledger struct {
 	account *memory.Account
 	bytes   atomic.Int64
 }
 
-func (l *usage) add(bytes int) {
+func (l *ledger) add(bytes int) {
 	l.account.Add(int64(bytes))
 	l.bytes.Add(int64(bytes))
 }
 
-func (l *usage) hasRoom() bool { return l.bytes.Load() < sharedBytes && l.account.Affords(0) }
+func (l *ledger) hasRoom() bool { return l.bytes.Load() < sharedBytes && l.account.Affords(0) }
 
 // A chunk holds consecutive encoded events of one revision, for every stream
 // that sends any of them. It is charged once, until the last of those lets go.
@@ -35,7 +35,7 @@ type chunk struct {
 	holders atomic.Int32
 }
 
-func (c *chunk) release(l *usage) {
+func (c *chunk) release(l *ledger) {
 	if c.holders.Add(-1) == 0 {
 		l.add(-c.size)
 	}
@@ -51,7 +51,7 @@ type tape struct {
 
 // reserve returns a chunk with room for an event. A revision's chunks start at
 // the size of its first event and double, so a lone event wastes nothing.
-func (t *tape) reserve(l *usage, revision int64, bytes int) *chunk {
+func (t *tape) reserve(l *ledger, revision int64, bytes int) *chunk {
 	size := bytes
 	if t.chunk != nil && t.revision == revision {
 		if len(t.chunk.bytes)+bytes <= t.chunk.size {

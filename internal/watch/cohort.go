@@ -6,7 +6,7 @@ import (
 )
 
 // A cohort is the watchers that are behind at one revision. They have one
-// cursor, so a step moves any number of them for the cost of its events.
+// cursor, so a pass moves any number of them for the cost of its events.
 type cohort struct {
 	next    int64 // a member's own next may be lower, and then does not count
 	members []*watcher
@@ -46,7 +46,7 @@ func (c *cohort) merge(other *cohort) *cohort {
 
 // indexAmong returns an index that holds the members. A cohort with a good part
 // of all watchers, as after a swap, uses theirs. A small one has its own, or each
-// event would visit crowds that are not due it. The two shares differ so that no cohort flips at every step.
+// event would visit crowds that are not due it. The two shares differ so that no cohort flips at every pass.
 func (c *cohort) indexAmong(all *index) *index {
 	switch {
 	case len(c.members) >= all.size/2:
@@ -107,7 +107,7 @@ func (cs *cohorts) remove(w *watcher) {
 		return
 	}
 	if c.remove(w); len(c.members) == 0 {
-		if place, exact := cs.search(c.next); exact && (*cs)[place] == c { // else a step has it
+		if place, exact := cs.search(c.next); exact && (*cs)[place] == c { // else a pass has it
 			*cs = slices.Delete(*cs, place, place+1)
 		}
 	}

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -46,8 +45,7 @@ func newFixture(t testing.TB, progressInterval time.Duration) *fixture {
 	f := &fixture{Store: statetest.New(t), t: t}
 	f.hub = NewHub(Options{
 		Revision: f.revision, Index: f.index, MayRead: f.mayRead,
-		FetchPiece: func(_ Peer, want []byte) ([]byte, error) { return f.lender.LendPiece(want) },
-		Pin:        f.pin, Ready: func() bool { return !f.notReady.Load() }, ProgressInterval: progressInterval,
+		Pin: f.pin, Ready: func() bool { return !f.notReady.Load() }, ProgressInterval: progressInterval,
 		Memory: memory.NewPool(memory.ClientBytes), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.Published = func(view *backend.View, fx state.Effects) {
@@ -124,11 +122,11 @@ func (f *fixture) swap() {
 
 // borrow gives the hub what a peer of the first release with the whole store would.
 func (f *fixture) borrow() error {
-	_, err := f.hub.borrow(polled(f.excerpt), noGrace, noGrace)
+	_, err := f.hub.borrow(polled(f.excerpt), noReprieve, noReprieve)
 	return err
 }
 
-func noGrace(int64) bool { return false }
+func noReprieve(int64) bool { return false }
 
 func (f *fixture) excerpt(want Want) ([]byte, error) {
 	view := f.Pin()
@@ -157,13 +155,7 @@ type caller struct {
 	simple     bool // neither resumes nor hears refusals, as python-etcd3
 }
 
-func (caller) SendInParts(*pb.WatchResponse, int, func(func([][]byte) error) error) error {
-	return errors.ErrUnsupported
-}
-
-func (c caller) Connected() time.Time         { return time.Time{} }
 func (c caller) Resumes() bool                { return !c.simple }
-func (caller) Refused(_, _ []byte, _ error)   {}
 func (c caller) HearsRefusals() bool          { return !c.simple }
 func (c caller) Credential() state.Credential { return c.credential }
 
@@ -202,20 +194,6 @@ func (c *client) Send(response *pb.WatchResponse, events [][]byte) error {
 	case <-c.ended:
 		return c.reason
 	}
-}
-
-// SendInParts takes the response as soon as it has its size, as a gRPC client would.
-func (c *client) SendInParts(response *pb.WatchResponse, size int, write func(func([][]byte) error) error) error {
-	var all [][]byte
-	return write(func(events [][]byte) error {
-		for _, run := range events {
-			all, size = append(all, run), size-len(run)
-		}
-		if size != 0 {
-			return nil
-		}
-		return c.Send(response, all)
-	})
 }
 
 func (c *client) End(reason error) {

@@ -13,7 +13,7 @@
 //  3. Events, progress and cancellations share the outbox, so none overtakes another.
 //     While a watcher lasts, no header claims a revision whose events are yet to come.
 //  4. The head never passes a change of permissions before every watcher that
-//     it concerns has been checked against it, or is held until it has: see suspend.go.
+//     it concerns has been checked against it, or is held until it has: see doubt.go.
 //  5. The applier never waits for the hub, nor the hub for a client.
 package watch
 
@@ -56,8 +56,6 @@ type Options struct {
 	// MayRead judges a new watcher by the replica's present, which the file may lack.
 	// If decided is false it is asked again, since clients take a refusal as final.
 	MayRead func(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error)
-	// FetchPiece has a peer call [Hub.LendPiece]. It must end in bounded time.
-	FetchPiece func(from Peer, want []byte) ([]byte, error)
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
 	Memory           *memory.Pool
@@ -74,9 +72,7 @@ type Hub struct {
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	behind      atomic.Int64 // watchers
-	resumable   atomic.Int64 // streams
-	usage       usage
-	pieces      pieces
+	ledger      ledger
 
 	changes changeLog
 
@@ -86,16 +82,13 @@ type Hub struct {
 	watchers index
 	late     cohorts // the watchers that are behind, and not known to lack room
 	promised []int64 // where each request to a peer that is under way began
-	sweep    int64   // where the next step over history looks for cursors
-	steps    int
-	born     uint64 // watchers so far
-	admitted uint64 // streams so far
+	sweep    int64   // where the next pass over history looks for cursors
+	passes   int
 
-	sheddings sheddings
-
-	holders     holders
-	permissions permissions
-	wantPrevKV  int // watchers
+	dependents dependents
+	checked    checkpoint // every stream that is not doubted has been checked against it
+	doubted    map[*Stream]struct{}
+	wantPrevKV int // watchers
 }
 
 // NewHub returns a Hub that serves nothing until Run is called.
@@ -105,12 +98,11 @@ func NewHub(opts Options) *Hub {
 		inbox:       newInbox(),
 		firstStream: wait.NewSignal(),
 		streams:     map[*Stream]struct{}{},
-		holders:     holders{},
-		sheddings:   sheddings{},
+		doubted:     map[*Stream]struct{}{},
+		dependents:  dependents{},
 	}
-	h.permissions = permissions{hub: h, dependents: dependents{}, suspended: map[*Stream]struct{}{}}
-	h.usage.account, h.pieces = opts.Memory.NewAccount(), newPieces(&h.opts)
-	h.metrics = newMetrics(opts.Metrics, &h.usage.bytes, &h.behind)
+	h.ledger.account = opts.Memory.NewAccount()
+	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
 	return h
 }
 
@@ -138,7 +130,7 @@ func (h *Hub) Run(ctx context.Context) {
 	progress := time.NewTicker(cmp.Or(h.opts.ProgressInterval, DefaultProgressInterval))
 	defer progress.Stop()
 	h.changes.restart(h.opts.Pin)
-	yielder := cores.Yielder{Rank: cores.Deferrable}
+	turn := cores.Turn{Rank: cores.Deferrable}
 	for {
 		select {
 		case <-ctx.Done():
@@ -150,7 +142,7 @@ func (h *Hub) Run(ctx context.Context) {
 			h.do(h.inbox.take())
 			if h.catchUp() {
 				h.inbox.wake.Raise()
-				yielder.Stride()
+				turn.Stride()
 			}
 		}
 	}
@@ -165,7 +157,7 @@ func (h *Hub) do(w work) {
 		b.view.Release()
 	}
 	if w.jumped || len(w.batches) > 0 {
-		h.permissions.checkSuspended()
+		h.settleDoubts()
 	}
 	for _, task := range w.tasks {
 		task()
@@ -179,13 +171,12 @@ func (h *Hub) stop() {
 		h.evict(s, rpctypes.ErrGRPCStopped)
 		s.out.queue.Wait()
 	}
-	h.pieces.close()
 }
 
 // advance takes one of the applier's batches.
 func (h *Hub) advance(b batch) {
 	if b.authChanged {
-		h.permissions.recheckAfter(b)
+		h.recheckAfter(b)
 	}
 	switch revision := b.view.Mark().Revision; {
 	case revision <= h.head:
@@ -208,7 +199,7 @@ func (h *Hub) deliver(reader backend.Reader, events []state.Event, through int64
 func (h *Hub) jump() {
 	view := h.opts.Pin()
 	defer view.Release()
-	h.permissions.recheckAll()
+	h.recheckPermissions()
 	h.skipTo(view.Mark().Revision)
 }
 
@@ -255,11 +246,7 @@ func (h *Hub) admit(s *Stream) {
 		h.jump()
 		h.firstStream.Raise()
 	}
-	h.admitted++
-	if h.streams[s], s.serial = struct{}{}, h.admitted; s.resumes {
-		h.resumable.Add(1)
-		h.sheddings.noteArrival(s)
-	}
+	h.streams[s] = struct{}{}
 	h.metrics.streams.Set(float64(len(h.streams)))
 }
 
@@ -272,26 +259,21 @@ func (h *Hub) dismiss(s *Stream) {
 	for _, w := range s.watchers {
 		h.remove(w)
 	}
-	if _, open := h.streams[s]; open && s.resumes {
-		h.resumable.Add(-1)
-	}
 	delete(h.streams, s)
-	delete(h.permissions.suspended, s)
-	h.permissions.dependents.set(s, auth.Rights{})
+	delete(h.doubted, s)
+	h.dependents.set(s, auth.Rights{})
 	h.listening.Store(len(h.streams) > 0)
 	h.metrics.streams.Set(float64(len(h.streams)))
 }
 
 func (h *Hub) add(w *watcher) {
 	w.stream.watchers[w.id] = w
-	h.born++
-	w.slot, w.born = h.watchers.add(w), h.born
-	h.holders.count(w, 1)
+	w.slot = h.watchers.add(w)
 	h.metrics.watchers.Inc()
 	if w.prevKV {
 		h.wantPrevKV++
 	}
-	if w.stream.creates++; w.stream.suspended() {
+	if w.stream.creates++; w.stream.doubted() {
 		h.stall(w, w.next)
 	} else if w.next <= h.head {
 		h.fallBehind(w, w.next)
@@ -303,10 +285,9 @@ func (h *Hub) remove(w *watcher) {
 	h.setBehind(w, false)
 	delete(w.stream.stalled, w)
 	if delete(w.stream.watchers, w.id); len(w.stream.watchers) == 0 {
-		delete(h.permissions.suspended, w.stream)
+		delete(h.doubted, w.stream)
 	}
 	h.watchers.remove(w)
-	h.holders.count(w, -1)
 	h.metrics.watchers.Dec()
 	if w.prevKV {
 		h.wantPrevKV--

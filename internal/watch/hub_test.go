@@ -137,7 +137,7 @@ func TestLargeTransactionsEndAPassButAreNotSplit(t *testing.T) {
 		}
 		seen += len(events)
 	}
-	if want := revisions*width/leastStepEvents + 1; responses != want {
+	if want := revisions*width/leastPassEvents + 1; responses != want {
 		t.Errorf("the replay took %d passes, want %d", responses, want)
 	}
 }
@@ -165,14 +165,14 @@ func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
 	for i := range puts {
 		puts[i] = put(fmt.Sprint(i), "v")
 	}
-	for range 2 * leastStepEvents / len(puts) {
+	for range 2 * leastPassEvents / len(puts) {
 		f.Do(txn(puts...))
 	}
 	c := f.connect(nobody)
 	c.watch(key("quiet"))
 	f.hub.await(func() {
 		for passes := 0; passes == 0 || c.watchers[1].behind; passes++ {
-			if passes > gatherSteps {
+			if passes > gatherPasses {
 				t.Error("the first replay got no further")
 				return
 			}
@@ -197,7 +197,7 @@ func TestStreamThatStopsReadingStaysBoundedAndSkipsNothing(t *testing.T) {
 		f.Do(put("a", strings.Repeat("v", valueBytes)))
 	}
 	f.settle()
-	if queued := f.hub.usage.bytes.Load(); queued > streamBytes+3*valueBytes+watchers*(messageBytes+runBytes) {
+	if queued := f.hub.ledger.bytes.Load(); queued > streamBytes+3*valueBytes+watchers*(messageBytes+runBytes) {
 		t.Errorf("%d bytes are queued, want at most one revision over %d", queued, streamBytes)
 	}
 	f.Do(&pb.CompactionRequest{Revision: writes})
@@ -334,7 +334,7 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	_, err := f.hub.borrow(polled(func(want Want) ([]byte, error) {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 		return f.excerpt(want)
-	}), noGrace, noGrace)
+	}), noReprieve, noReprieve)
 	if err := errors.Join(err, f.borrow()); err != nil {
 		t.Fatal(err)
 	}
@@ -351,7 +351,7 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	_, err := f.hub.borrow(polled(func(want Want) ([]byte, error) {
 		create()
 		return f.excerpt(want)
-	}), noGrace, noGrace)
+	}), noReprieve, noReprieve)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -84,12 +84,6 @@ func (in *inbox) take() work {
 	return taken
 }
 
-func (in *inbox) open() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return !in.closed
-}
-
 func (in *inbox) close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
-	"slices"
-	"unsafe"
 
 	"github.com/swapline/swapline/internal/state"
 )
@@ -26,35 +24,11 @@ func (s span) compare(other span) int {
 
 func before(key, end []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
 
-// longestStem bounds how many lookups a key takes.
-const longestStem = 64
-
-// isKey reports whether the span is one key.
-func (s span) isKey() bool {
-	return len(s.end) == len(s.start)+1 && s.end[len(s.start)] == 0 && bytes.HasPrefix(s.end, s.start)
-}
-
-// stem returns a prefix of all the span's keys. It shares the span's memory, which never changes.
-func (s span) stem() string {
-	length := 0
-	for length < min(len(s.start), len(s.end), longestStem) && s.start[length] == s.end[length] {
-		length++
-	}
-	return shared(s.start[:length])
-}
-
-func shared(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
-
 // An index finds the watchers of a key in time that depends on how many there
-// are, and only logarithmically on the rest. It has one node for all the watchers of
-// the same span. Single keys are found by their hash. Ranges with the same stem share an
-// interval tree, which is kept in balance as a treap and is usually tiny.
+// are, and only logarithmically on the rest. It is an interval tree kept in
+// balance as a treap, with one node for all the watchers of the same span.
 type index struct {
-	keys, trees map[string]*node
-	// stems counts the trees whose stem has each length, and lengths lists those that there are.
-	stems   [longestStem + 1]int32
-	lengths []int
-
+	root     *node
 	size     int
 	ofCohort bool // so a watcher's cohortSlot is its place here
 }
@@ -79,7 +53,8 @@ func (x *index) add(w *watcher) (slot int) {
 	n := x.find(w.span)
 	if n == nil {
 		n = &node{span: w.span, reach: w.end, priority: rand.Uint32()}
-		x.insert(n)
+		below, above := split(x.root, w.span)
+		x.root = join(join(below, n), above)
 	}
 	n.watchers = append(n.watchers, w)
 	x.size++
@@ -95,56 +70,13 @@ func (x *index) remove(w *watcher) {
 	x.size--
 	n.watchers[last] = nil
 	if n.watchers = n.watchers[:last]; last == 0 {
-		x.drop(n)
-	}
-}
-
-func (x *index) insert(n *node) {
-	if x.keys == nil {
-		x.keys, x.trees = map[string]*node{}, map[string]*node{}
-	}
-	if n.isKey() {
-		x.keys[shared(n.start)] = n
-		return
-	}
-	stem := n.stem()
-	root := x.trees[stem]
-	if root == nil {
-		if x.stems[len(stem)]++; x.stems[len(stem)] == 1 {
-			x.lengths = append(x.lengths, len(stem))
-		}
-	}
-	below, above := split(root, n.span)
-	x.trees[stem] = join(join(below, n), above)
-}
-
-func (x *index) drop(n *node) {
-	if n.isKey() {
-		delete(x.keys, shared(n.start))
-		return
-	}
-	stem := n.stem()
-	if root := without(x.trees[stem], n); root != nil {
-		x.trees[stem] = root
-		return
-	}
-	delete(x.trees, stem)
-	if x.stems[len(stem)]--; x.stems[len(stem)] == 0 {
-		x.lengths = slices.DeleteFunc(x.lengths, func(length int) bool { return length == len(stem) })
+		x.root = without(x.root, n)
 	}
 }
 
 // match appends to groups the watchers of each span that holds key.
 func (x *index) match(key []byte, groups [][]*watcher) [][]*watcher {
-	if n := x.keys[string(key)]; n != nil {
-		groups = append(groups, n.watchers)
-	}
-	for _, length := range x.lengths {
-		if length <= len(key) {
-			groups = x.trees[string(key[:length])].match(key, groups)
-		}
-	}
-	return groups
+	return x.root.match(key, groups)
 }
 
 func (n *node) match(key []byte, groups [][]*watcher) [][]*watcher {
@@ -161,10 +93,7 @@ func (n *node) match(key []byte, groups [][]*watcher) [][]*watcher {
 }
 
 func (x *index) find(s span) *node {
-	if s.isKey() {
-		return x.keys[shared(s.start)]
-	}
-	for n := x.trees[s.stem()]; n != nil; {
+	for n := x.root; n != nil; {
 		switch order := s.compare(n.span); {
 		case order < 0:
 			n = n.left

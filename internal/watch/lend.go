@@ -14,10 +14,8 @@ import (
 const (
 	// excerptBytes crosses even a slow link that is busy with the file in good time.
 	excerptBytes = 512 << 10
-	// largeRevision is more than one put and its previous value. A larger one is lent in pieces: see tailsearch.go.
-	largeRevision = 4 << 20
-	// largestLone bounds a lone excerpt, whose borrower knows no pieces. Past it, watchers wait for their own file.
-	largestLone = 32 << 20
+	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
+	largestExcerpt = 32 << 20
 	// reportTries of a millisecond each cover the moment between the applier's publishing a view and reporting it.
 	reportTries = 20
 )
@@ -44,13 +42,12 @@ func Excerpt(r backend.Reader, want Want) ([]byte, error) {
 	if now := authRevision(r); now != want.AuthRevision || now == unknownAuth {
 		return nil, ErrOtherPermissions
 	}
-	excerpt, _, err := appendExcerpt(nil, r, want, largestLone, errHugeRevision)
+	excerpt, _, err := appendExcerpt(nil, r, want)
 	return excerpt, err
 }
 
 // appendExcerpt also returns where the next one starts, or zero if this is the last.
-// A revision of over most bytes gives tooLarge. If that is nil the excerpt ends before it, and has Created set.
-func appendExcerpt(b []byte, r backend.Reader, want Want, most int, tooLarge error) (_ []byte, next int64, err error) {
+func appendExcerpt(b []byte, r backend.Reader, want Want) (_ []byte, next int64, err error) {
 	mark := r.Mark()
 	excerpt := newResponse(noWatchID, mark.Revision)
 	switch {
@@ -59,27 +56,19 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, most int, tooLarge err
 		excerpt.CompactRevision = mark.Floor
 	default:
 		e := encoder{reader: r}
-		var revision int64 // the last that was read, which starts in b at start
-		var start int
-		end, err := readRevisions(r, want.From, min(want.From+stepEvents, mark.Revision+1), stepEvents,
+		end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), passEvents,
 			func() bool { return len(b) >= excerptBytes || e.err != nil },
-			func(event state.Event) bool {
-				if event.Kv.ModRevision != revision {
-					revision, start = event.Kv.ModRevision, len(b)
+			func(event state.Event) {
+				if len(b) > largestExcerpt {
+					e.fail(errHugeRevision)
+				} else {
+					b = e.append(b, event, want.PrevKV)
 				}
-				if excerpt.Created = len(b)-start > most; excerpt.Created {
-					e.fail(tooLarge)
-					return false
-				}
-				b = e.append(b, event, want.PrevKV)
-				return true
 			})
 		if err = cmp.Or(err, e.err); err != nil {
 			return nil, 0, err
 		}
-		if excerpt.Created {
-			b, excerpt.Header.Revision = b[:start], revision-1
-		} else if excerpt.Header.Revision = end - 1; end <= mark.Revision {
+		if excerpt.Header.Revision = end - 1; end <= mark.Revision {
 			excerpt.Fragment, next = true, end
 		}
 	}
@@ -87,9 +76,9 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, most int, tooLarge err
 	return b, next, err
 }
 
-// Lend answers one request on a connection: with a ruling, and then with every excerpt up to the
-// present, as fast as the connection takes them. All come from one view, so no compaction overtakes the borrower.
-func (h *Hub) Lend(eventConn EventConn, encoded []byte) error {
+// Lend answers one request on a line: with a ruling, and then with every excerpt up to the
+// present, as fast as the line takes them. All come from one view, so no compaction overtakes the borrower.
+func (h *Hub) Lend(line Line, encoded []byte) error {
 	var asked request
 	if err := decode(encoded, &asked); err != nil {
 		return err
@@ -114,13 +103,13 @@ func (h *Hub) Lend(eventConn EventConn, encoded []byte) error {
 	}
 	var excerpt []byte
 	for want, frames := asked.Want, [][]byte{head}; ; frames = nil {
-		if excerpt, want.From, err = appendExcerpt(excerpt[:0], view, want, largeRevision, nil); err != nil {
+		if excerpt, want.From, err = appendExcerpt(excerpt[:0], view, want); err != nil {
 			return err
 		}
 		if !h.opts.Ready() { // asked last, as reading may have found damage
 			return errNotLending
 		}
-		if err := eventConn.WriteFrames(append(frames, excerpt)...); err != nil || want.From == 0 {
+		if err := line.WriteFrames(append(frames, excerpt)...); err != nil || want.From == 0 {
 			return err
 		}
 	}

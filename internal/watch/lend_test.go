@@ -24,14 +24,14 @@ func newLender(pin func() *backend.View) *Hub {
 	return h
 }
 
-// A testEventConn has no buffer. cross is called for each frame that the borrower sends or gets.
-type testEventConn struct {
+// A testLine has no buffer. cross is called for each frame that the borrower sends or gets.
+type testLine struct {
 	in, out chan []byte
 	closed  chan struct{}
 	cross   func() error
 }
 
-func (l testEventConn) ReadFrame() ([]byte, error) {
+func (l testLine) ReadFrame() ([]byte, error) {
 	select {
 	case frame := <-l.in:
 		return frame, l.cross()
@@ -40,7 +40,7 @@ func (l testEventConn) ReadFrame() ([]byte, error) {
 	}
 }
 
-func (l testEventConn) WriteFrames(frames ...[]byte) error {
+func (l testLine) WriteFrames(frames ...[]byte) error {
 	for _, frame := range frames {
 		if err := l.cross(); err != nil {
 			return err
@@ -54,9 +54,9 @@ func (l testEventConn) WriteFrames(frames ...[]byte) error {
 	return nil
 }
 
-func overEventConn(lender *Hub, cross func() error, exchange func(EventConn) error) error {
-	near := testEventConn{make(chan []byte), make(chan []byte), make(chan struct{}), cross}
-	far := testEventConn{near.out, near.in, near.closed, func() error { return nil }}
+func overLine(lender *Hub, cross func() error, exchange func(Line) error) error {
+	near := testLine{make(chan []byte), make(chan []byte), make(chan struct{}), cross}
+	far := testLine{near.out, near.in, near.closed, func() error { return nil }}
 	hangUp := sync.OnceFunc(func() { close(near.closed) })
 	var lending sync.WaitGroup
 	defer lending.Wait()
@@ -64,7 +64,7 @@ func overEventConn(lender *Hub, cross func() error, exchange func(EventConn) err
 	lending.Go(func() {
 		defer hangUp()
 		if request, err := far.ReadFrame(); err == nil {
-			_ = lender.Lend(far, request) // the borrower sees the connection close
+			_ = lender.Lend(far, request) // the borrower sees the line close
 		}
 	})
 	return exchange(near)
@@ -77,13 +77,13 @@ func (f *fixture) lagBehindLender() {
 	f.lender = newLender(f.Pin)
 }
 
-// stream takes one loan from that peer, and returns its requests. It calls cross as in a testEventConn.
+// stream takes one loan from that peer, and returns its requests. It calls cross as in a testLine.
 func (f *fixture) stream(cross func()) (requests []request) {
 	f.t.Helper()
 	_, err := f.hub.borrow(func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
 		requests = append(requests, asked)
-		return overEventConn(f.lender, func() error { cross(); return nil }, func(eventConn EventConn) error { return streamed(eventConn, asked, rule, take) })
-	}, noGrace, noGrace)
+		return overLine(f.lender, func() error { cross(); return nil }, func(line Line) error { return streamed(line, asked, rule, take) })
+	}, noReprieve, noReprieve)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -111,19 +111,6 @@ func TestBacklogComesInOneRequestThatNoCompactionOvertakes(t *testing.T) {
 	})
 	if c.expect(want...); len(requests) != 1 {
 		t.Errorf("it took %d requests", len(requests))
-	}
-}
-
-func TestWatcherThatIsCancelledDuringALoanIsToldTheFilesFloor(t *testing.T) {
-	f := newFixture(t, 0)
-	f.Do(put("a", "1"), put("a", "2"), put("a", "3"), put("a", "4"))
-	f.Do(&pb.CompactionRequest{Revision: 5})
-	f.settle()
-	f.hub.await(func() { f.hub.promised = append(f.hub.promised, 3) })
-	c := f.connect(nobody)
-	c.watch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-	if got := c.next(); got.CompactRevision != 5 {
-		t.Errorf("got %v, want it compacted at 5", got)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 type metrics struct {
-	streams, watchers                                prometheus.Gauge
-	events, passes, compacted, moved, shed, borrowed prometheus.Counter
+	streams, watchers                          prometheus.Gauge
+	events, passes, compacted, moved, borrowed prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, queuedBytes, behind *atomic.Int64) metrics {
@@ -26,7 +26,6 @@ func newMetrics(registry prometheus.Registerer, queuedBytes, behind *atomic.Int6
 		passes:    declare.Counter("swapline_watch_history_passes_total", "Passes over history for watchers that were behind."),
 		borrowed:  declare.Counter("swapline_watch_events_fed_total", "Events fetched from a peer while this replica's file was behind."),
 		moved:     declare.Counter("swapline_watch_streams_moved_total", "Watch streams ended because this replica was cut off or stopping."),
-		shed:      declare.Counter("swapline_watch_streams_balanced_total", "Watch streams ended because this replica had more than its share."),
 		compacted: declare.Counter("swapline_watchers_compacted_total", "Watchers cancelled because their next revision was compacted."),
 	}
 }

@@ -27,7 +27,7 @@ func TestWatchersFollowTheModel(t *testing.T) {
 				m.step()
 			}
 			m.swap()
-			m.stepEveryStart()
+			m.passEveryStart()
 			for _, c := range m.clients {
 				c.readToTheEnd()
 			}
@@ -59,8 +59,8 @@ func newModel(f *fixture, truth truth, seed uint64) *model {
 	return m
 }
 
-// stepEveryStart writes until no watcher starts in the future, since such a one holds back progress.
-func (m *model) stepEveryStart() {
+// passEveryStart writes until no watcher starts in the future, since such a one holds back progress.
+func (m *model) passEveryStart() {
 	for m.truth.Revision() < m.latestStart {
 		m.write()
 	}

@@ -22,7 +22,7 @@ func (h *Hub) MoveAll() { h.inbox.post(func() { h.move(h.movable()) }) }
 
 func (h *Hub) movable() (streams []*Stream) {
 	for s := range h.streams {
-		if s.resumes {
+		if s.out.sink.Resumes() {
 			streams = append(streams, s)
 		}
 	}
@@ -38,28 +38,24 @@ func (h *Hub) move(streams []*Stream) {
 	}
 }
 
-func (s *Stream) move() {
-	s.sendAway(ErrResume)
-	s.hub.metrics.moved.Inc()
-}
-
 // A client resumes after the last revision that it was told of, which for a
-// quiet key was compacted long ago. So sendAway first reports progress, unasked,
+// quiet key was compacted long ago. So move first reports progress, unasked,
 // except in a store that has never been compacted.
-func (s *Stream) sendAway(reason error) {
+func (s *Stream) move() {
 	h := s.hub
 	view := h.opts.Pin()
 	defer view.Release()
 	for _, w := range s.watchers {
 		reached := h.head
-		if s.suspended() {
+		if s.doubted() {
 			reached = min(w.delivered(), h.head)
 		}
-		if (s.suspended() || !w.behind) && w.firstProgress <= reached && view.Mark().Floor > 0 {
+		if (s.doubted() || !w.behind) && w.firstProgress <= reached && view.Mark().Floor > 0 {
 			s.reply(newResponse(w.id, reached))
 		}
 	}
-	s.finish(reason)
+	s.finish(ErrResume)
+	h.metrics.moved.Inc()
 }
 
 // finish ends the stream after what it has queued.

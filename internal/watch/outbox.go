@@ -2,7 +2,6 @@ package watch
 
 import (
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -12,7 +11,7 @@ import (
 
 // A stream may always queue ownBytes, and up to streamBytes while all streams together
 // hold less than sharedBytes and the memory pool has room. A revision is never split, so
-// a stream can go over by as much of one as is shared (see tail.go). Past that its watchers wait, and later read from the file.
+// a stream can go over by one. Past that its watchers wait, and later read from the file.
 const (
 	ownBytes    = 16 << 10
 	streamBytes = 1 << 20
@@ -28,18 +27,12 @@ type Sink interface {
 	// Send may block, and is never called concurrently. The response's header has only its
 	// revision set. Its encoding is to be followed by events, which other streams share.
 	Send(response *pb.WatchResponse, events [][]byte) error
-	// SendInParts is Send for size bytes of events, which write passes to send as it comes by them.
-	SendInParts(response *pb.WatchResponse, size int, write func(send func(events [][]byte) error) error) error
 	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
 	End(error)
 	// Resumes reports whether the client would reopen its watches after ErrResume.
 	Resumes() bool
-	// Connected returns when the stream's connection was opened. It is asked only if the client resumes.
-	Connected() time.Time
 	// HearsRefusals reports whether the client would notice a refused create, and go on with its other watches.
 	HearsRefusals() bool
-	// Refused hears of each create that is refused. It must not block.
-	Refused(key, end []byte, why error)
 	// Credential returns the stream's credential as it stands now, which counts as a use of its token.
 	Credential() state.Credential
 }
@@ -51,7 +44,6 @@ type message struct {
 
 	watchID, revision int64
 	runs              [][]byte // of whole events, in chunks
-	tail              *tail    // follows them, if it is not nil
 	mayFragment       bool
 	load              // of the whole delivery, on its last message to this stream
 }
@@ -67,8 +59,7 @@ type outbox struct {
 	sink    Sink
 	queue   pump.Queue[message]
 	bytes   atomic.Int64 // of events queued here
-	usage   *usage
-	pieces  *pieces
+	ledger  *ledger
 	stalled atomic.Bool // a watcher is waiting for room
 	onRoom  func()      // called once after each stall; must not block
 	closed  atomic.Bool
@@ -85,21 +76,21 @@ func (o *outbox) hasRoom() bool {
 
 func (o *outbox) underLimit() bool {
 	queued := o.bytes.Load()
-	return queued < ownBytes || queued < streamBytes && o.usage.hasRoom()
+	return queued < ownBytes || queued < streamBytes && o.ledger.hasRoom()
 }
 
 // charge counts bytes from when an event is chosen for a watcher until it has been sent.
 func (o *outbox) charge(l *load, own, shared int) {
 	l.own, l.shared = l.own+own, l.shared+shared
 	o.bytes.Add(int64(own + shared))
-	o.usage.add(own)
+	o.ledger.add(own)
 }
 
 func (o *outbox) release(l load) {
 	o.bytes.Add(-int64(l.own + l.shared))
-	o.usage.add(-l.own)
+	o.ledger.add(-l.own)
 	for _, c := range l.chunks {
-		c.release(o.usage)
+		c.release(o.ledger)
 	}
 }
 
@@ -110,9 +101,7 @@ func (o *outbox) drain(messages []message) {
 				o.end(err)
 			}
 		}
-		if messages[i] = (message{}); m.tail != nil {
-			o.pieces.pins.Drop(m.tail.pin)
-		}
+		messages[i] = message{}
 		if m.own > 0 {
 			o.release(m.load)
 		}
@@ -136,29 +125,19 @@ func (o *outbox) send(m message) error {
 	if m.control != nil {
 		return o.sink.Send(m.control, nil)
 	}
-	if m.tail != nil && !m.mayFragment {
-		return o.sendWithTail(m)
-	}
 	for events := m.runs; len(events) > 0; {
 		n := len(events)
 		if m.mayFragment {
 			n = fitting(events, fragmentBytes)
 		}
-		if err := o.sendFragment(m, events[:n], n == len(events) && m.tail == nil); err != nil {
+		response := newResponse(m.watchID, m.revision)
+		response.Fragment = n < len(events)
+		if err := o.sink.Send(response, events[:n]); err != nil {
 			return err
 		}
 		events = events[n:]
 	}
-	if m.tail == nil {
-		return nil
-	}
-	return o.readTail(m.tail, func(events []byte, last bool) error { return o.sendFragment(m, [][]byte{events}, last) })
-}
-
-func (o *outbox) sendFragment(m message, events [][]byte, last bool) error {
-	response := newResponse(m.watchID, m.revision)
-	response.Fragment = !last
-	return o.sink.Send(response, events)
+	return nil
 }
 
 // fitting returns how many of the runs fit in limit bytes, and at least one.

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,18 +12,9 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
-
-// permissions holds a hub's streams to the users and roles as they change. Only the hub's goroutine uses it.
-type permissions struct {
-	hub        *Hub
-	dependents dependents
-	checked    checkpoint // every stream that is not suspended has been checked against it
-	suspended  map[*Stream]struct{}
-}
 
 // dependents finds the streams whose rights come from a user or a role, so that
 // a change to one costs nothing for the rest.
@@ -80,13 +72,13 @@ func (s *Stream) authorize(judged verdict, w *watcher) (sure bool, _ error) {
 	}
 	s.grantedBy = max(s.grantedBy, judged.index)
 	index := view.Mark().Index
-	if index < s.hub.permissions.checked.Index || err != nil && index < s.grantedBy {
+	if index < s.hub.checked.Index || err != nil && index < s.grantedBy {
 		rights = auth.Rights{Lasting: judged.credential}
 	} else if sure = true; err != nil {
 		return false, err
 	}
 	if len(s.watchers) == 0 { // else the others may still await a check for a role that is gone by now
-		s.hub.permissions.dependents.set(s, rights)
+		s.hub.dependents.set(s, rights)
 	}
 	return sure, nil
 }
@@ -107,13 +99,12 @@ func (w *watcher) permitted(rights auth.Rights) error {
 }
 
 // refuse answers a create that has failed.
-func (s *Stream) refuse(request *pb.WatchCreateRequest, response *pb.WatchResponse, why error) {
+func (s *Stream) refuse(response *pb.WatchResponse, why error) {
 	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Rights{}) && s.out.sink.Resumes() {
 		// The token has expired since the stream opened. The client logs in again for a new stream, and repeats the create there.
 		s.move()
 		return
 	}
-	s.out.sink.Refused(request.Key, request.RangeEnd, why)
 	response.Canceled, response.CancelReason = true, why.Error()
 	s.reply(response)
 	if !s.out.sink.HearsRefusals() && !errors.Is(why, errDuplicateID) {
@@ -122,48 +113,32 @@ func (s *Stream) refuse(request *pb.WatchCreateRequest, response *pb.WatchRespon
 }
 
 // recheckAfter checks the streams that a batch's changes to users and roles concern.
-func (p *permissions) recheckAfter(b batch) {
-	if b.view.Mark().Index > p.checked.Index {
-		p.checked = checkpointOf(b.view)
-		p.recheck(p.concerned(b.recheck))
+func (h *Hub) recheckAfter(b batch) {
+	if b.view.Mark().Index > h.checked.Index {
+		h.checked = checkpointOf(b.view)
+		h.recheck(h.concerned(b.recheck))
 	}
 }
 
 // concerned returns the streams whose rights come from any of these users and roles.
-// Of a narrowed role's, only those count that watch a key that it has lost.
-func (p *permissions) concerned(subjects []auth.Subject) map[*Stream]struct{} {
+func (h *Hub) concerned(subjects []auth.Subject) map[*Stream]struct{} {
 	if slices.Contains(subjects, auth.Subject{}) {
-		return p.hub.streams
+		return h.streams
 	}
 	streams := map[*Stream]struct{}{}
 	for _, subject := range subjects {
-		lost := subject.Lost
-		subject.Lost = nil
-		for s := range p.dependents[subject] {
-			if lost == nil || s.watchesAnyOf(*lost) {
-				streams[s] = struct{}{}
-			}
-		}
+		maps.Copy(streams, h.dependents[subject])
 	}
 	return streams
 }
 
-func (s *Stream) watchesAnyOf(keys schema.Span) bool {
-	for _, w := range s.watchers {
-		if watched := w.keyRange(); keys.Meets(schema.SpanOf(watched.Key, watched.End)) {
-			return true
-		}
-	}
-	return false
-}
-
-// recheckAll checks every stream, unless users and roles are as they were, or a peer has had newer ones.
-func (p *permissions) recheckAll() {
-	view := p.hub.opts.Pin()
+// recheckPermissions checks every stream, unless users and roles are as they were, or a peer has had newer ones.
+func (h *Hub) recheckPermissions() {
+	view := h.opts.Pin()
 	defer view.Release()
-	if now := checkpointOf(view); now.Index >= p.checked.Index && (now.AuthRevision != p.checked.AuthRevision || now.AuthRevision == unknownAuth) {
-		p.checked = now
-		p.recheck(p.hub.streams)
+	if now := checkpointOf(view); now.Index >= h.checked.Index && (now.AuthRevision != h.checked.AuthRevision || now.AuthRevision == unknownAuth) {
+		h.checked = now
+		h.recheck(h.streams)
 	}
 }
 
@@ -171,8 +146,8 @@ func (p *permissions) recheckAll() {
 // that watcher would be kinder, but etcd's clients for Go and Python pass over such
 // a cancellation in silence. A client that resumes gets its other watches back,
 // and is refused that one with the reason.
-func (p *permissions) recheck(streams map[*Stream]struct{}) {
-	view := p.hub.opts.Pin() // the newest, since a watcher may have been created by rights that the batch lacks
+func (h *Hub) recheck(streams map[*Stream]struct{}) {
+	view := h.opts.Pin() // the newest, since a watcher may have been created by rights that the batch lacks
 	defer view.Release()
 	for s := range streams {
 		s.check(view)
@@ -199,5 +174,5 @@ func (s *Stream) check(r backend.Reader) {
 		}
 		err = w.permitted(rights)
 	}
-	s.hub.permissions.decide(s, r.Mark().Index, rights, err)
+	s.hub.decide(s, r.Mark().Index, rights, err)
 }

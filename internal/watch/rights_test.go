@@ -52,32 +52,6 @@ func TestLostPermissionEndsTheStreamBeforeTheNextEvent(t *testing.T) {
 	}
 }
 
-func TestNarrowingARoleEndsExactlyTheWatchesThatMeetWhatItLost(t *testing.T) {
-	f := newFixture(t, 0)
-	machine := withReader(f)
-	for _, r := range []string{"c-f", "f-h", "h-k"} {
-		f.Do(&pb.AuthRoleGrantPermissionRequest{Name: "reader", Perm: &authpb.Permission{Key: []byte(r[:1]), RangeEnd: []byte(r[2:])}})
-	}
-	clients := map[string]*client{}
-	for _, r := range []string{"c-f", "h-k", "e-", "h-", "f-", "g-", "c-g", "g-k", "c-k"} {
-		clients[r] = f.connect(machine)
-		clients[r].watch(&pb.WatchCreateRequest{Key: []byte(r[:1]), RangeEnd: []byte(r[2:])})
-	}
-	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("f"), RangeEnd: []byte("h")}, put("e", "open"), put("h", "open"))
-	for r, c := range clients {
-		switch r {
-		case "c-f", "e-":
-			c.expect("2 PUT e=open")
-		case "h-k", "h-":
-			c.expect("3 PUT h=open")
-		default:
-			if got := c.awaitEnd(); !errors.Is(got, ErrResume) {
-				t.Errorf("the watch of %s ended with %v", r, got)
-			}
-		}
-	}
-}
-
 func TestWatcherFollowsItsPermissionToAnotherRole(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(withReader(f))
@@ -91,8 +65,8 @@ func TestWatcherFollowsItsPermissionToAnotherRole(t *testing.T) {
 		t.Errorf("the stream ended with %v", got)
 	}
 	f.hub.await(func() {
-		if len(f.hub.permissions.dependents) > 0 {
-			t.Errorf("the hub still lists %v", f.hub.permissions.dependents)
+		if len(f.hub.dependents) > 0 {
+			t.Errorf("the hub still lists %v", f.hub.dependents)
 		}
 	})
 }
@@ -127,28 +101,7 @@ func enrol(name string) []proto.Message {
 
 // BenchmarkEnrol times one more machine, up to the hub's next event, when 40,000 have a watch each.
 func BenchmarkEnrol(b *testing.B) {
-	f := withFleet(b)
-	for i := machines; b.Loop(); i++ {
-		for _, change := range enrol(fmt.Sprint("m", i)) {
-			f.Do(change)
-			f.settle()
-		}
-	}
-}
-
-// BenchmarkNarrow times the loss of a key that nobody watches, from a role that all hold.
-func BenchmarkNarrow(b *testing.B) {
-	f := withFleet(b)
-	for b.Loop() {
-		f.Do(&pb.AuthRoleGrantPermissionRequest{Name: "reader", Perm: &authpb.Permission{Key: []byte("z")}})
-		f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("z")})
-		f.settle()
-	}
-}
-
-const machines = 40_000
-
-func withFleet(b *testing.B) *fixture {
+	const machines = 40_000
 	f := newFixture(b, 0)
 	withReader(f)
 	for i := range machines {
@@ -162,5 +115,10 @@ func withFleet(b *testing.B) *fixture {
 			&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: key(name)}})
 	}
 	created.Wait()
-	return f
+	for i := machines; b.Loop(); i++ {
+		for _, change := range enrol(fmt.Sprint("m", i)) {
+			f.Do(change)
+			f.settle()
+		}
+	}
 }

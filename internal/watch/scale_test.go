@@ -33,7 +33,8 @@ func TestLargeDeletionIsHeldOnceAndGivenBack(t *testing.T) {
 		t.Errorf("%d events of %d bytes in all are charged %d bytes", len(first.Events), size, charged)
 	}
 	for _, c := range clients[1:] {
-		c.out.end(ErrResume)
+		c.End(ErrResume)
+		c.out.closed.Store(true)
 		c.out.queue.Wait()
 	}
 	clients[0].out.queue.Wait()

@@ -28,19 +28,16 @@ var (
 type Stream struct {
 	hub *Hub
 	out outbox
-	// resumes is what its sink says.
-	resumes bool
 
 	// Owned by the hub's goroutine.
-	watchers    map[int64]*watcher
-	stalled     map[*watcher]struct{} // behind, and waiting for room or for a check of rights
-	streamBatch streamBatch
-	rights      auth.Rights // as last checked; zero until a create has shown a valid credential
-	grantedBy   uint64      // a log index whose state allowed the newest watcher
-	serial      uint64      // the hub's count of streams, with this one
-	creates     int
-	nextID      int64
-	leaving     bool // it is about to end, and takes no more requests
+	watchers  map[int64]*watcher
+	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of rights
+	parcel    parcel
+	rights    auth.Rights // as last checked; zero until a create has shown a valid credential
+	grantedBy uint64      // a log index whose state allowed the newest watcher
+	creates   int
+	nextID    int64
+	leaving   bool // it is about to end, and takes no more requests
 }
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
@@ -48,10 +45,7 @@ type watcher struct {
 	span
 	stream *Stream
 	id     int64
-	slot   int    // in the hub's index
-	born   uint64 // the hub's count of watchers, with this one
-
-	holder *holder // nil if it is nobody's, as while authentication is off
+	slot   int // in the hub's index
 
 	cohort           *cohort // nil unless it is behind and has room
 	seat, cohortSlot int     // among its members, and in its index
@@ -67,15 +61,13 @@ type watcher struct {
 
 	oneKey, noPut, noDelete, prevKV, mayFragment, wantsProgress bool
 
-	// The response being gathered by the current delivery: runs of encoded events, and perhaps a tail.
-	runs [][]byte
-	tail *tail
+	runs [][]byte // of encoded events: the response being gathered by the current delivery
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
 func (h *Hub) Open(sink Sink) *Stream {
-	s := &Stream{hub: h, resumes: sink.Resumes(), watchers: map[int64]*watcher{}}
-	s.out.sink, s.out.usage, s.out.pieces = sink, &h.usage, &h.pieces
+	s := &Stream{hub: h, watchers: map[int64]*watcher{}}
+	s.out.sink, s.out.ledger = sink, &h.ledger
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
 	s.out.queue.Init(s.out.drain)
 	if !h.inbox.post(func() { h.admit(s) }) {
@@ -123,11 +115,7 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 	response.Created = true
 	w := s.newWatcher(request, now)
 	if err := s.mayCreate(judged, w); err != nil {
-		s.refuse(request, response, err)
-		return
-	}
-	if err := s.hub.checkCap(judged.credential, w); err != nil {
-		s.refuse(request, response, err)
+		s.refuse(response, err)
 		return
 	}
 	sure, err := s.authorize(judged, w)
@@ -142,7 +130,7 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 	response.WatchId, response.Header.Revision = w.id, min(now, w.next-1)
 	s.reply(response)
 	if s.hub.add(w); !sure {
-		s.hub.permissions.suspend(s)
+		s.hub.doubt(s)
 	}
 }
 

@@ -14,8 +14,8 @@ const (
 	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
 	lagCheckInterval = 250 * time.Millisecond
 	watchLag         = 100 * time.Millisecond
-	// idleInterval is how often a replica without watchers wakes to look for a transfer.
-	idleInterval = time.Second
+	// dozeInterval is how often a replica without watchers wakes to look for a transfer.
+	dozeInterval = time.Second
 	// farBehind is more entries than a replica applies within watchLag, so it borrows without that wait.
 	farBehind = 10_000
 	// borrowPause is the most that borrowing adds to an event's delay, beyond the round trip.
@@ -45,15 +45,15 @@ type Cluster interface {
 	Applied(ctx context.Context, index uint64, limit time.Duration) bool
 	// Transferring reports whether another file is on its way.
 	Transferring() bool
-	// UseEventConn calls exchange with a connection to a peer's [Hub.Lend], which is reused unless that fails. It may give ErrNoEventConn.
-	UseEventConn(ctx context.Context, to Peer, exchange func(EventConn) error) error
+	// UseLine calls exchange with a line to a peer's [Hub.Lend], which is reused unless that fails. It may give ErrNoLine.
+	UseLine(ctx context.Context, to Peer, exchange func(Line) error) error
 	// Fetch has such a peer answer want with [Excerpt].
 	Fetch(ctx context.Context, from Peer, want Want) ([]byte, error)
 }
 
 // A Peer says whom to ask for an excerpt.
 type Peer struct {
-	Rotation uint64 // picks among the peers that are up to date
+	Turn     uint64 // picks among the peers that are up to date
 	Upstream bool   // the leader, or the way to it, in place of those
 }
 
@@ -62,15 +62,15 @@ type Peer struct {
 // another replica. It cannot tell whether any is better off, so it serves those
 // that come back, and moves them ever more rarely. It returns when ctx ends.
 func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Duration) {
-	t := lagMonitor{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
-	t.forHead, t.forParked = t.newGrace(), t.newGrace()
+	t := tender{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
+	t.forHead, t.forParked = t.newReprieve(), t.newReprieve()
 	for t.served(); wait.Beat(ctx, lagCheckInterval); {
 		switch {
 		case !t.needed():
-			t.idle(ctx)
+			t.doze(ctx)
 			t.served()
 		case t.keepCurrent(ctx):
-			t.hub.inbox.post(t.hub.permissions.checkSuspended) // the file may have caught up without any event
+			t.hub.inbox.post(t.hub.settleDoubts) // the file may have caught up without any event
 			t.served()
 		default:
 			t.failed()
@@ -78,8 +78,8 @@ func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Du
 	}
 }
 
-// A lagMonitor is the state of Tend.
-type lagMonitor struct {
+// A tender is the state of Tend.
+type tender struct {
 	hub     *Hub
 	cluster Cluster
 
@@ -89,11 +89,11 @@ type lagMonitor struct {
 	moving    []*Stream // yet to be moved, moveShare at each check
 	moveShare int
 
-	rotation uint64
-	head     int64 // the hub's, after the last loan
-	misses   int   // fruitless requests in a row
+	turn   uint64
+	head   int64 // the hub's, after the last loan
+	misses int   // fruitless requests in a row
 
-	forHead, forParked grace
+	forHead, forParked reprieve
 }
 
 // A stopwatch counts at most longestCheck between two readings.
@@ -110,24 +110,24 @@ func (s *stopwatch) read() time.Duration {
 }
 
 // needed is also true during a transfer, when a watch that is yet to start should not start in the past.
-func (t *lagMonitor) needed() bool {
+func (t *tender) needed() bool {
 	return t.hub.listening.Load() || !t.hub.opts.Ready() || t.cluster.Transferring()
 }
 
-// idle returns once the monitor is needed, and at once for the first stream.
-func (t *lagMonitor) idle(ctx context.Context) {
+// doze returns once the tender is needed, and at once for the first stream.
+func (t *tender) doze(ctx context.Context) {
 	for !t.needed() && ctx.Err() == nil {
 		select {
 		case <-t.hub.firstStream:
-		case <-time.After(wait.UntilBeat(idleInterval)):
+		case <-time.After(wait.UntilBeat(dozeInterval)):
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (t *lagMonitor) served() { t.unserved, t.patience, t.moving = startStopwatch(), t.firstMove, nil }
+func (t *tender) served() { t.unserved, t.patience, t.moving = startStopwatch(), t.firstMove, nil }
 
-func (t *lagMonitor) failed() {
+func (t *tender) failed() {
 	t.hub.borrowing.Store(false)
 	if t.unserved.read() >= t.patience {
 		t.hub.await(func() { t.moving = t.hub.movable() })
@@ -142,7 +142,7 @@ func (t *lagMonitor) failed() {
 
 // keepCurrent returns true once the file is up to date, and false if watchers may be missing events.
 // It borrows events even while the leader is too busy to say how far behind they are.
-func (t *lagMonitor) keepCurrent(ctx context.Context) bool {
+func (t *tender) keepCurrent(ctx context.Context) bool {
 	index, unconfirmed := t.cluster.Committed()
 	if unconfirmed == nil && t.hub.fileReaches(index-min(index, farBehind), 0) && t.cluster.Applied(ctx, index, watchLag) {
 		return true
@@ -171,13 +171,13 @@ func (t *lagMonitor) keepCurrent(ctx context.Context) bool {
 }
 
 // borrow takes one loan, and pauses unless there is more. It stays with a peer for as long as that has news.
-func (t *lagMonitor) borrow(ctx context.Context) (loan, bool) {
-	peer := Peer{Rotation: t.rotation, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
+func (t *tender) borrow(ctx context.Context) (loan, bool) {
+	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
 	loan, err := t.hub.borrow(t.source(ctx, peer), t.forHead, t.forParked)
 	if t.misses++; err == nil && loan.news {
 		t.misses = 0
 	} else if !peer.Upstream {
-		t.rotation++
+		t.turn++
 	}
 	if err != nil {
 		t.hub.opts.Logger.Debug("cannot borrow events from a peer", "error", err)
@@ -190,18 +190,18 @@ func (t *lagMonitor) borrow(ctx context.Context) (loan, bool) {
 	return loan, loan.more || wait.Sleep(ctx, borrowPause)
 }
 
-func (t *lagMonitor) source(ctx context.Context, peer Peer) source {
+func (t *tender) source(ctx context.Context, peer Peer) source {
 	return func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
-		err := t.cluster.UseEventConn(ctx, peer, func(eventConn EventConn) error { return streamed(eventConn, asked, rule, take) })
-		if !errors.Is(err, ErrNoEventConn) {
+		err := t.cluster.UseLine(ctx, peer, func(line Line) error { return streamed(line, asked, rule, take) })
+		if !errors.Is(err, ErrNoLine) {
 			return err
 		}
 		return polled(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) })(asked, rule, take)
 	}
 }
 
-// newGrace waits for the log for as long as the revision that is needed keeps changing.
-func (t *lagMonitor) newGrace() grace {
+// newReprieve waits for the log for as long as the revision that is needed keeps changing.
+func (t *tender) newReprieve() reprieve {
 	var stuckAt int64
 	var stuckFor stopwatch
 	return func(revision int64) bool {

@@ -117,7 +117,7 @@ func TestWatchersOutliveTheirReplicasTroubles(t *testing.T) {
 					s.requireNobodyHangs()
 				}
 				w.level(w.local)
-				s.model.stepEveryStart()
+				s.model.passEveryStart()
 				s.requireNobodyHangs()
 			})
 		})
@@ -224,7 +224,7 @@ func (s *story) requireNobodyHangs() {
 			s.t.Fatal("a watcher was left hanging")
 		}
 		s.resume()
-		s.model.stepEveryStart()
+		s.model.passEveryStart()
 		s.level(s.following...)
 		for _, c := range s.model.clients {
 			c.askProgress()

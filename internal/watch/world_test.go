@@ -118,16 +118,16 @@ func (w *world) peer(p Peer) *member {
 	if p.Upstream {
 		return w.leader
 	}
-	return w.helpers[p.Rotation%uint64(len(w.helpers))]
+	return w.helpers[p.Turn%uint64(len(w.helpers))]
 }
 
-// UseEventConn takes the second follower to be of the first release.
-func (w *world) UseEventConn(_ context.Context, to Peer, exchange func(EventConn) error) error {
+// UseLine takes the second follower to be of the first release.
+func (w *world) UseLine(_ context.Context, to Peer, exchange func(Line) error) error {
 	peer := w.peer(to)
 	if peer == w.helpers[1] {
-		return ErrNoEventConn
+		return ErrNoLine
 	}
-	return overEventConn(newLender(peer.Pin), func() error {
+	return overLine(newLender(peer.Pin), func() error {
 		if time.Sleep(time.Duration(peer.delay.Load())); peer.down.Load() {
 			return errUnreachable
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs
@@ -52,48 +51,37 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string) (uint64, err
 
 // successor returns the cluster that has taken the place of the one with these
 // members, or zero. It has if it answers at most of the voters' addresses under
-// those voters' names, as after a restore. One that was founded with no data must
-// answer at all of them: wiped founders may have missed the voters that survive.
+// those voters' names, as after a restore.
 func successor(ctx context.Context, network *peer.Network, own uint64, members []state.Member) uint64 {
 	voters := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Learner })
-	found := make([]replacement, len(voters))
+	found := make([]uint64, len(voters))
 	var asking sync.WaitGroup
 	for i, voter := range voters {
-		asking.Go(func() { found[i] = replacementOf(ctx, network, voter) })
+		asking.Go(func() { found[i] = clusterInPlaceOf(ctx, network, voter) })
 	}
 	asking.Wait()
 	places := map[uint64]int{}
-	for _, r := range found {
-		places[r.Cluster]++
-	}
-	for cluster, count := range places {
-		foundedEmpty := func(r replacement) bool {
-			return r.Cluster == cluster && r.Founding != nil && r.Founding.Contents.Index == 0
-		}
-		if cluster != 0 && cluster != own && 2*count > len(voters) && (count == len(voters) || !slices.ContainsFunc(found, foundedEmpty)) {
+	for _, cluster := range found {
+		if places[cluster]++; cluster != 0 && cluster != own && 2*places[cluster] > len(voters) {
 			return cluster
 		}
 	}
 	return 0
 }
 
-// A replacement is what matters here of the standing of whoever answers at a voter's address.
-type replacement struct {
-	Name     string
-	Cluster  uint64
-	Founding *datadir.Founding
-}
-
-// replacementOf returns whoever has a voter's address and name, or the zero replacement.
-func replacementOf(ctx context.Context, network *peer.Network, voter state.Member) replacement {
+// clusterInPlaceOf returns the cluster of whoever has a voter's address and name, or zero.
+func clusterInPlaceOf(ctx context.Context, network *peer.Network, voter state.Member) uint64 {
 	for _, url := range voter.PeerURLs {
 		asking, cancel := context.WithTimeout(ctx, network.Stretch(peer.Address{URL: url}, handshakeTimeout, askTrips))
 		reply, err := network.Inquire(asking, url, peer.CallStanding)
 		cancel()
-		var standing replacement
+		var standing struct {
+			Name    string
+			Cluster uint64
+		}
 		if err == nil && json.Unmarshal(reply, &standing) == nil && standing.Name == voter.Name {
-			return standing
+			return standing.Cluster
 		}
 	}
-	return replacement{}
+	return 0
 }

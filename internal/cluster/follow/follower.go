@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,14 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/swapline/swapline/internal/cluster/balance"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
@@ -36,8 +35,6 @@ const (
 	unhurriedEvery = 8
 	// desperateAfter is how long a replica does without before it asks the leader.
 	desperateAfter = 2 * time.Second
-	// zonePatience is how long it waits for a busy donor in its own zone, before it takes a file from outside.
-	zonePatience = time.Minute
 	// leaderlessNews outlasts the pause between the searches of a replica three hops down.
 	leaderlessNews = 1500 * time.Millisecond
 	// logInterval is how often the log is synced and trimmed. A read replica
@@ -50,10 +47,6 @@ type Options struct {
 	// Seeds are peer URLs of the cluster, and URL is this replica's own.
 	Seeds []string
 	URL   string
-	// Zone, if set, is where to look for an upstream first.
-	Zone string
-	// Streams, if set, gives this replica's own tally.
-	Streams func() balance.Tally
 
 	Store   *store.Store
 	Network *peer.Network
@@ -68,9 +61,7 @@ type Options struct {
 type Follower struct {
 	Options
 	// Below feeds the replicas under this one. It must be set before Run.
-	Below *Server
-	// Hold, if set before Run, gives one more index after which the log is still needed.
-	Hold     func() uint64
+	Below    *Server
 	position atomic.Pointer[Position]
 	// leaderless is when a search last found most voters without a leader.
 	leaderless atomic.Pointer[time.Time]
@@ -81,13 +72,7 @@ type Follower struct {
 	// appended has a token while the log has entries to sync.
 	appended wait.Signal
 	// logMu keeps a swap apart from syncing and trimming.
-	logMu wait.Mutex
-	// formerVoters are the peer URLs that the disk which was set aside had noted.
-	// They stand in for seeds that have all been retired since the process started.
-	formerVoters []string
-	// listedBefore are the latest URLs that members had at earlier searches. A member
-	// that has been updated stays at its old one until it is restarted.
-	listedBefore []string
+	logMu sync.Mutex
 	// searches counts the searches so far, which run one at a time.
 	searches int
 	// latest is the feed that is being followed or was last left, if there has been one.
@@ -100,14 +85,10 @@ const maxApplying = 16
 // New returns a Follower that continues from the store's applied index.
 func New(o Options) *Follower {
 	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: wait.NewSignal()}
-	former, _ := o.Store.Dir.Doubted().Identity() // there is usually none
-	f.formerVoters = peerURLs(former.Members)
 	f.position.Store(new(Position))
 	f.received.Store(o.Store.Applier.Applied())
 	metric.In(o.Metrics).GaugeFunc("swapline_tree_depth", "Hops from this read replica up to a voter; 0 while it has no upstream.",
 		func() float64 { return float64(max(0, len(f.Position().Path)-1)) })
-	metric.In(o.Metrics).GaugeFunc("swapline_upstream_in_other_zone", "1 while this read replica has a zone, and is fed from outside it.",
-		func() float64 { return metric.Flag(f.Position().Inlet.ID == f.Store.Identity().Member) })
 	return f
 }
 
@@ -127,9 +108,8 @@ func (f *Follower) Leaderless() bool {
 
 // look runs a search from the top of the tree.
 func (f *Follower) look(ctx context.Context, s *search) *feed {
-	top := f.entryPoints()
-	s.lastResort = slices.Concat(f.Below.others.draw(), f.listedBefore)
-	found := s.run(ctx, top)
+	s.lastResort = f.Below.others.draw()
+	found := s.run(ctx, f.entryPoints())
 	if s.mostLeaderless {
 		f.leaderless.Store(new(time.Now()))
 	}
@@ -178,18 +158,6 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		if err := f.chooseCluster(ctx); err != nil {
 			return nil, err
 		}
-		if takesFile && f.Zone != "" { // otherwise any upstream will do for a moment, and sooner
-			home := f.homeward()
-			home.request.TakesFile, home.stagger = true, 0
-			if found := f.look(ctx, home); found != nil {
-				return found, nil
-			}
-			if home.busy && time.Since(began) < zonePatience {
-				wait.Sleep(ctx, max(about(pause), home.appointment))
-				hopeful = time.Now()
-				continue
-			}
-		}
 		s := f.newSearch()
 		s.unhurried = unhurried
 		if pause == minSearchPause && f.latest != nil {
@@ -204,9 +172,6 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			return found, nil
 		}
 		if next := f.replacedBy(ctx, s); next != 0 {
-			if err := f.noteMembers(); err != nil {
-				return nil, err
-			}
 			return nil, &store.Doubt{Reason: fmt.Sprintf("cluster %x has taken the voters' places, and this file is from before", next)}
 		}
 		if s.mayBeReplaced() && f.received.Load() == 0 { // it has no file yet, so its seeds decide
@@ -232,7 +197,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 }
 
 func (f *Follower) newSearch() *search {
-	s := &search{network: f.Network, request: request{URL: f.URL, Zone: f.Zone, After: f.received.Load(), Unpacks: true, Newest: compat.Newest}, asked: []string{f.URL}}
+	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true, Newest: compat.Newest}, asked: []string{f.URL}}
 	if f.latest != nil {
 		s.stagger = f.latest.stagger()
 	}
@@ -245,28 +210,11 @@ func (f *Follower) entryPoints() []string {
 	urls := slices.Clone(f.Seeds)
 	if f.searches++; f.searches > 1 {
 		members, _, _ := f.Store.Members() // only a hint
-		listed := peerURLs(members)
-		urls = slices.Concat(urls, f.formerVoters, listed)
-		older := slices.DeleteFunc(f.listedBefore, func(url string) bool { return slices.Contains(listed, url) })
-		f.listedBefore = append(older[max(0, len(older)-levelSample):], listed...)
+		for _, m := range members {
+			urls = append(urls, m.PeerURLs...)
+		}
 	}
 	return urls
-}
-
-func peerURLs(members []state.Member) (urls []string) {
-	for _, m := range members {
-		urls = append(urls, m.PeerURLs...)
-	}
-	return urls
-}
-
-// noteMembers keeps the members in the identity, where they can be read once the file cannot be trusted.
-func (f *Follower) noteMembers() error {
-	members, _, err := f.Store.Members()
-	if err != nil || len(members) == 0 || slices.Equal(peerURLs(members), peerURLs(f.Store.Identity().Members)) {
-		return err
-	}
-	return f.Store.UpdateIdentity(func(id *datadir.Identity) { id.Members = members })
 }
 
 // chooseCluster returns once a replica that has no cluster has the one of its seeds.
@@ -276,11 +224,6 @@ func (f *Follower) chooseCluster(ctx context.Context) error {
 		s := f.newSearch()
 		s.unhurried = true
 		cluster, err := clusterOfSeeds(ctx, s, f.Seeds)
-		if err != nil && len(f.formerVoters) > 0 {
-			if former, formerErr := clusterOfSeeds(ctx, s, f.formerVoters); formerErr == nil {
-				cluster, err = former, nil
-			}
-		}
 		if err == nil {
 			return f.setCluster(cluster)
 		}
@@ -330,17 +273,10 @@ func (f *Follower) keepLog(ctx context.Context) error {
 		synced := f.Health.Syncing()
 		err := f.Store.SyncLog(ctx)
 		synced()
-		hold := f.Below.Hold()
-		if f.Hold != nil {
-			hold = min(hold, f.Hold())
-		}
-		f.Store.Trim(f.Store.Applier.Applied(), hold)
+		f.Store.Trim(f.Store.Applier.Applied(), f.Below.Hold())
 		f.logMu.Unlock()
 		if err != nil {
 			return err
-		}
-		if err := f.noteMembers(); err != nil {
-			f.Logger.Warn("cannot note the new membership; the storage file still has it", "error", err)
 		}
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/cluster/balance"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
@@ -56,15 +55,10 @@ type request struct {
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
 	Desperate bool
-	// Unpacks asks for packed entries, which the upstream sends unless the connection is encrypted.
+	// Unpacks says that the replica can take packed entries, as earlier versions cannot.
 	Unpacks bool
 	// Newest is the highest cluster version that the replica's build knows.
 	Newest compat.Version
-	// Within, if set, is the zone that the upstream must be in, and Before an inlet that its own must come before.
-	Within string `json:",omitempty"`
-	Before Inlet  `json:",omitzero"`
-	// Zone is the replica's own.
-	Zone string `json:",omitempty"`
 }
 
 // answer accepts a request, or says where else to ask.
@@ -90,9 +84,9 @@ type beat struct {
 	Leader, Term, Applied uint64
 	// Sent is the time on the sender's own clock, which starts at zero.
 	Sent time.Duration
-	// Voters is the health of the voters. The first release sends none.
+	// Voters is the health of the voters. Earlier versions send none.
 	Voters health.Summary `json:",omitzero"`
-	// Distance is the sender's own: see route.Table. The first release sends none.
+	// Distance is the sender's own: see route.Table. Earlier versions send none.
 	Distance time.Duration `json:",omitempty"`
 	// Others are the read replicas that the sender and its ancestors feed, if they have changed since the last beat.
 	Others []string `json:",omitempty"`
@@ -100,10 +94,6 @@ type beat struct {
 	Spared bool
 	// Voter is set by a read replica that follows one directly.
 	Voter peer.Address `json:",omitzero"`
-	// Zone is the sender's.
-	Zone string `json:",omitempty"`
-	// Streams counts those of all read replicas.
-	Streams balance.Zones `json:",omitempty"`
 
 	// heldUp is the receiver's note that the sender or its link has kept the beat back.
 	heldUp bool
@@ -119,16 +109,12 @@ type Position struct {
 	Strained bool
 	// Audit is the latest hash on which a majority of the voters agreed.
 	Audit raftnode.Ballot
-	// Inlet is set if the replica has a zone.
-	Inlet Inlet `json:",omitzero"`
 }
 
 // ack tells an upstream that its downstream lives, and how far it is.
 type ack struct {
 	// Resume, if not zero, is the index of the file that was swapped in.
 	Resume uint64
-	// Subtree counts the streams of the replica and all below it. The first release sends none.
-	Subtree balance.Zones `json:",omitempty"`
 }
 
 // After its answer an upstream sends frames that start with one of these bytes.

@@ -53,19 +53,9 @@ func (s *session) review(ctx context.Context) *feed {
 		switch depth := len(upstream.Path); {
 		case stale == 1 && (upstream.Strained || upstream.heldUp), stale > 0 && stale%(staleBeats*max(depth, 1)) == 0:
 			look.request.Desperate = time.Duration(stale)*beatInterval > desperateAfter
-		case (upstream.worthLeaving() || s.foreign(upstream)) && time.Now().After(climbAt):
+		case upstream.worthLeaving() && time.Now().After(climbAt):
 			climbInterval = min(2*climbInterval, maxClimbInterval)
 			climbAt = time.Now().Add(about(climbInterval))
-			if s.foreign(upstream) {
-				if home := s.look(ctx, s.homeward()); home != nil {
-					s.end(errBetter)
-					return home
-				} else if !upstream.worthLeaving() {
-					continue
-				}
-			} else if !upstream.Spared { // no place is high enough to leave the zone for
-				look.request.Within = s.Zone
-			}
 			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
 		default:
 			continue

@@ -34,7 +34,7 @@ type search struct {
 	// unhurried waits for each dial as long as the network does. That finds a
 	// distant replica, whose round trip is not known until it has been dialled.
 	unhurried bool
-	// lastResort are read replicas, and members' former URLs, to ask if nobody at the top of the tree can be reached.
+	// lastResort are read replicas to ask if nobody at the top of the tree can be reached.
 	lastResort []string
 
 	asked []string
@@ -150,7 +150,7 @@ func (s *search) settles(o outcome) bool {
 		return false
 	}
 	a := o.feed.answer
-	if a.Accepted && s.request.suits(a.Beat) && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
+	if a.Accepted && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
 		return true
 	}
 	_ = o.feed.conn.Close()

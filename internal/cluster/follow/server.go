@@ -5,12 +5,10 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/swapline/swapline/internal/cluster/balance"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -28,9 +26,7 @@ type ServerOptions struct {
 	Position func() Position
 	Health   *health.Judge
 	// FanOut is the most downstreams to take. Zero goes by the cores.
-	FanOut int
-	// Zone is this replica's, if it has one.
-	Zone    string
+	FanOut  int
 	Metrics prometheus.Registerer
 }
 
@@ -48,8 +44,7 @@ type Server struct {
 
 	framer framer
 	// others is what this replica has heard from its own upstream.
-	others    acquaintances
-	wholeTree atomic.Pointer[balance.Zones]
+	others acquaintances
 }
 
 // downstream is one replica being fed. Its fields are guarded by Server.mu.
@@ -62,8 +57,6 @@ type downstream struct {
 	hold uint64
 	// fetching is set until it has its file.
 	fetching bool
-	// subtree is from its last ack.
-	subtree balance.Zones
 }
 
 // NewServer registers the feed service with the network.
@@ -104,10 +97,6 @@ func (s *Server) beat() beat {
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
 	b.Voters = s.Health.Summary()
 	b.Distance = s.Routes.Distance()
-	b.Zone, b.Streams = s.Zone, s.WholeTree()
-	if s.Zone != "" && len(b.Path) == 1 {
-		b.Inlet = Inlet{1, b.Path[0]}
-	}
 	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
 		b.Voter = way.Upstream
 	}
@@ -193,25 +182,16 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sendingFile, suits := false, req.suits(reply.Beat)
+	sendingFile := false
 	for _, d := range s.below {
 		sendingFile = sendingFile || d.fetching
-		_, leadsThere := d.subtree[req.Within]
-		if !d.fetching && d.id != id && (req.Within == "" || leadsThere) {
+		if !d.fetching && d.id != id {
 			reply.Below = append(reply.Below, d.url)
 		}
 	}
 	oldest := s.Store.FirstIndex() - 1
 	reply.TooOld = req.After < oldest
 	reply.Busy = reply.TooOld && sendingFile
-	if !suits {
-		// A replica of that zone will soon have a file to give, if it is getting one here.
-		reply.Busy = slices.ContainsFunc(s.below, func(d *downstream) bool {
-			_, there := d.subtree[req.Within]
-			return there && d.fetching && d.id != id
-		})
-		return nil, reply
-	}
 	path := reply.Beat.Path
 	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
 	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
@@ -222,7 +202,6 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		return nil, reply
 	}
 	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest.OrFirst(), hold: max(req.After, oldest), fetching: reply.TooOld}
-	d.subtree = balance.Zones{req.Zone: {}}
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile = oldest
 	}
@@ -246,7 +225,6 @@ func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) 
 			return
 		}
 		s.mu.Lock()
-		d.subtree = a.Subtree
 		if d.fetching && a.Resume != 0 {
 			d.fetching = false
 			resume <- a.Resume

@@ -42,7 +42,7 @@ type session struct {
 	// upstreamFit is what the last beat said.
 	upstreamFit atomic.Bool
 
-	mu       wait.Mutex // orders writes to the connection, and guards the rest
+	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
 	// over keeps a late timer from changing the next session's position.
 	over bool
@@ -103,10 +103,10 @@ func (s *session) receive(ctx context.Context) error {
 		}
 	}
 	s.conn.OnBytes(alive)
-	for yielder := (cores.Yielder{Rank: cores.Upkeep}); ; {
+	for turn := (cores.Turn{Rank: cores.Upkeep}); ; {
 		// Only the backlog gives way. Reads here and below are waiting for what follows it.
 		if s.received.Load() < s.answer.Beat.Applied {
-			yielder.Stride()
+			turn.Stride()
 		}
 		alive()
 		frame, err := s.conn.ReadFrame()
@@ -160,14 +160,13 @@ func (s *session) hear(b beat) error {
 	if strained {
 		s.Below.noteStrain()
 	}
-	if settled := b.timely() && s.Position().Current && !b.worthLeaving() && !s.foreign(b); !settled {
+	if settled := b.timely() && s.Position().Current && !b.worthLeaving(); !settled {
 		select {
 		case s.beats <- b:
 		default:
 		}
 	}
 	s.Below.others.learn(b.Others)
-	s.Below.SetWholeTree(b.Streams)
 	s.upstreamFit.Store(b.Current)
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
@@ -175,7 +174,7 @@ func (s *session) hear(b beat) error {
 	s.Health.Review(health.Situation{InTouch: b.Current, Fetching: s.fetching})
 	current := b.Current && !late
 	s.caughtUp = s.caughtUp || current && s.Health.Following()
-	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit, Inlet: s.inletUnder(b, self)})
+	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
 	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
 	return nil
 }
@@ -192,7 +191,6 @@ func (s *session) measure(b beat) {
 
 // ack ends the session if the upstream cannot be told.
 func (s *session) ack(a ack) {
-	a.Subtree = s.subtree()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_ = s.conn.SetWriteDeadline(time.Now().Add(upstreamSilence))

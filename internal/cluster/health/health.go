@@ -73,10 +73,9 @@ type Situation struct {
 // A Judge keeps one replica's view of its own health and of its peers'.
 type Judge struct {
 	Options
-	syncs     wait.Steps
-	lateAt    [delays]atomic.Pointer[time.Time]
-	renewedAt atomic.Pointer[time.Time]
-	verdict   atomic.Pointer[verdict]
+	syncs   wait.Steps
+	lateAt  [delays]atomic.Pointer[time.Time]
+	verdict atomic.Pointer[verdict]
 
 	mu        sync.Mutex
 	meters    [parts]meter
@@ -111,9 +110,6 @@ func (j *Judge) Syncing() (done func()) {
 // NoteLate has this member report a delay for the next few seconds.
 func (j *Judge) NoteLate(d Delay) { j.lateAt[d].Store(new(time.Now())) }
 
-// NoteRenewed says that some of this member's keep-alives have got through.
-func (j *Judge) NoteRenewed() { j.renewedAt.Store(new(time.Now())) }
-
 // Review looks at this replica's parts, and brings every verdict up to date.
 func (j *Judge) Review(s Situation) {
 	switch before, now := j.review(s, j.Work()); {
@@ -142,8 +138,6 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 		Following: s.InTouch && !s.Fetching && work.Applied >= j.floor(v.at, 0),
 		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), j.meters[Applier].pace()},
 	}}
-	renewed := j.renewedAt.Load()
-	v.RenewalsBlocked = v.Late[LateRenewals] && (renewed == nil || v.at.Sub(*renewed) > lateFor)
 	voters := j.otherVoters(s.Voters)
 	if peers, ok := j.yardstick(s, voters); ok {
 		v.Stalled = j.stalledPart(peers)
@@ -161,8 +155,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	}
 	v.summary, v.awaitsDisks, v.canElect = j.summarize(s, v, voters), voters.awaitsDisks(), voters.canElect()
 	leader := j.Leader()
-	blocked := voters.count(func(r Report) bool { return r.RenewalsBlocked }) >= voters.majority
-	v.quorate = s.InTouch && (leader == s.Self || j.find(leader).InTouch) && !blocked
+	v.quorate = s.InTouch && (leader == s.Self || j.find(leader).InTouch)
 	j.verdict.Store(v)
 	return before, v
 }

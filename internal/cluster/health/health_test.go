@@ -322,16 +322,3 @@ func TestOnlyAnUnfitDonorThatSendsNothingIsGivenUp(t *testing.T) {
 		})
 	}
 }
-
-func TestAFormerLeaderIsNoHelperUntilItIsHeardAgain(t *testing.T) {
-	play(t, 3, func(w *world) {
-		asker := w.members[2]
-		asker.Leader = func() uint64 { return 2 }
-		if helpers := asker.Helpers(); len(helpers) > 0 {
-			t.Errorf("the helpers are %v, on the word of a leader that has been replaced", helpers)
-		}
-		if w.run(tick); len(asker.Helpers()) != 1 {
-			t.Errorf("the helpers are %v, want the former leader", asker.Helpers())
-		}
-	})
-}

@@ -18,8 +18,6 @@ type record struct {
 	address   peer.Address
 	heard     time.Time
 	roundTrip time.Duration
-	// led is set if the report came while it was the leader. If it is no longer, it has probably failed.
-	led bool
 	// floor is how far it must have applied to be following.
 	floor uint64
 	// applying stands in for the Pace of a member that sends no Vitals. It takes
@@ -29,7 +27,6 @@ type record struct {
 
 // Hear takes another member's report.
 func (j *Judge) Hear(from peer.Address, roundTrip time.Duration, r Report) {
-	led := j.Leader() == from.Member
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	i, known := slices.BinarySearchFunc(j.peers, from.Member, func(p *record, id uint64) int { return cmp.Compare(p.address.Member, id) })
@@ -41,7 +38,7 @@ func (j *Judge) Hear(from peer.Address, roundTrip time.Duration, r Report) {
 		r.Vitals = Vitals{InTouch: r.Fit, Following: r.Fit, Pace: Pace{Log: p.applying.pace()}}
 	}
 	p.Report, p.address, p.roundTrip, p.heard = r, from, roundTrip, time.Now()
-	p.led, p.floor = led, j.floor(p.heard, roundTrip)
+	p.floor = j.floor(p.heard, roundTrip)
 	j.newest = max(j.newest, r.Applied)
 }
 
@@ -122,7 +119,7 @@ func (j *Judge) Helpers() []peer.Address {
 	defer j.mu.Unlock()
 	var helpers []peer.Address
 	for _, p := range j.peers {
-		if p.address.Member != leader && !p.led && p.address.URL != "" && p.fit() {
+		if p.address.Member != leader && p.address.URL != "" && p.fit() {
 			helpers = append(helpers, p.address)
 		}
 	}

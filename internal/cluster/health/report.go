@@ -58,8 +58,6 @@ type Vitals struct {
 	Syncing bool
 	Stalled Part
 	Pace    Pace
-	// RenewalsBlocked is set while keep-alives are late, and none has got through for some seconds.
-	RenewalsBlocked bool
 }
 
 // Summary is what the members' reports add up to. Read replicas hear it from their upstream.

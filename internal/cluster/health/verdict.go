@@ -42,7 +42,7 @@ func (j *Judge) Stalled() Part { return j.verdict.Load().Stalled }
 func (j *Judge) InTouch() bool { return j.fresh().InTouch }
 
 // Quorate reports whether this member could see a renewal committed just now: it
-// applies entries and hears a leader that hears a majority, and keep-alives are not blocked at most voters.
+// applies entries, and hears a leader that hears a majority.
 func (j *Judge) Quorate() bool { return j.fresh().quorate }
 
 // SyncTime returns how long a majority of the voters has lately needed to sync its

@@ -132,7 +132,7 @@ func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger 
 
 // logEnd returns the index of the log's last entry, if the log is whole.
 func logEnd(d datadir.Disk, logger *slog.Logger) (uint64, error) {
-	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, CheckAll: true, Logger: logger, Metrics: prometheus.NewRegistry()})
+	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, Logger: logger, Metrics: prometheus.NewRegistry()})
 	if err != nil {
 		return 0, err
 	}

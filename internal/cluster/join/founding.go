@@ -37,15 +37,15 @@ func (j *Joiner) found(answers []answer) error {
 	case best.ID != self.ID || slices.ContainsFunc(founders, outdone):
 		return notYetf("waiting for %q to found the cluster", best.Name)
 	}
-	record := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest}
+	founding := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest}
 	for i, s := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = s.ID, s.ID, s.ClientURLs
-		record.Version = min(record.Version, s.Newest.OrFirst())
+		founding.Version = min(founding.Version, s.Newest.OrFirst())
 	}
 	if self.Raise && self.hasData() {
-		record.Revision = raisedRevision(self.Revision, time.Now())
+		founding.Revision = raisedRevision(self.Revision, time.Now())
 	}
-	return j.becomeFounder(datadir.NewID(), record)
+	return j.becomeFounder(datadir.NewID(), founding)
 }
 
 func (j *Joiner) whyNotFounding(self Standing) notYet {
@@ -114,16 +114,16 @@ func raisedRevision(kept int64, now time.Time) int64 {
 
 // becomeFounder records the founding. A founder without the founding contents
 // stays blank: it cannot be elected, and its first leader sends it a file.
-func (j *Joiner) becomeFounder(cluster uint64, record *datadir.Founding) error {
-	j.logger.Info("founding a cluster", "cluster", hexID(cluster), "member", hexID(j.store.Identity().Member), "members", len(record.Members))
-	return j.advance(founding, func(id *datadir.Identity) {
+func (j *Joiner) becomeFounder(cluster uint64, founding *datadir.Founding) error {
+	j.logger.Info("founding a cluster", "cluster", hexID(cluster), "member", hexID(j.store.Identity().Member), "members", len(founding.Members))
+	return j.store.UpdateIdentity(func(id *datadir.Identity) {
 		var contents datadir.Contents
 		if id.Seed != nil {
 			contents = id.Seed.Contents
 		}
 		*id = datadir.Identity{
-			Member: id.Member, Cluster: cluster, Since: record.Contents.Index + 1,
-			Members: record.Members, Founding: record, Genesis: contents == record.Contents,
+			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1,
+			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents,
 		}
 	})
 }
@@ -133,9 +133,6 @@ func (j *Joiner) becomeFounder(cluster uint64, record *datadir.Founding) error {
 func (j *Joiner) writeGenesis(ctx context.Context) error {
 	id := j.store.Identity()
 	if !id.Genesis {
-		if j.current() == founding { // it has no file to write it in
-			j.enter(member)
-		}
 		return nil
 	}
 	cluster, err := j.store.FileCluster()
@@ -151,5 +148,5 @@ func (j *Joiner) writeGenesis(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("write the founding: %w", err)
 	}
-	return j.advance(member, func(id *datadir.Identity) { id.Genesis = false })
+	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Genesis = false })
 }

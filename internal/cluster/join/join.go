@@ -8,8 +8,6 @@
 //	every founder is free to found   one of them founds (founding.go)
 //	no voter has a trusted disk      it stops, for an operator to run Accept
 //
-// stage.go has the stages, and the transitions that are allowed.
-//
 // Invariants:
 //  1. Silence is never taken for absence. Founding needs an answer from every
 //     founder, and each has first listened for a surviving member (invite.go).
@@ -54,8 +52,6 @@ type Settings struct {
 	Founders map[string][]string
 	Existing bool
 	Token    string
-	// Boot numbers this run of the process, unless it is zero.
-	Boot uint64
 }
 
 // Joiner finds one disk its cluster, and answers other replicas that look for theirs.
@@ -68,15 +64,13 @@ type Joiner struct {
 	// former is the identity of the disk that was set aside, as far as it can be read.
 	former   datadir.Identity
 	listener listener
-	// stage is changed by the one goroutine that joins; see stage.go.
-	stage atomic.Int32
+	stranded atomic.Bool
 }
 
 // New prepares a Joiner and registers its calls with the network.
 func New(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Joiner {
 	j := &Joiner{Settings: settings, store: disk, network: network, logger: logger}
 	j.former, _ = disk.Dir.Doubted().Identity()
-	j.stage.Store(int32(j.firstStage()))
 	j.listener.period = network.Stretch(peer.Address{}, listeningPeriod(settings.PeerURLs), 0)
 	network.HandleCall(peer.CallStanding, j.serveStanding)
 	network.HandleCall(peer.CallInvite, j.listener.serve)
@@ -90,7 +84,7 @@ func (j *Joiner) Join(ctx context.Context) error {
 	}
 	j.listener.start()
 	complaints := newComplaints(j.logger, "not in a cluster yet")
-	for !j.current().hasCluster() {
+	for j.store.Identity().Cluster == 0 {
 		err := j.step(ctx)
 		if obstacle, retry := errors.AsType[notYet](err); retry {
 			complaints.make(obstacle)
@@ -110,45 +104,28 @@ func (j *Joiner) step(ctx context.Context) error {
 	if err := j.remember(inviters); err != nil {
 		return err
 	}
-	return j.act(ctx, j.survey(ctx, j.othersURLs(j.founders(), j.former.Members, j.store.Identity().Members, inviters)))
-}
-
-// act moves to the stage that a survey's answers call for, and does its work.
-func (j *Joiner) act(ctx context.Context, answers []answer) error {
 	id := j.store.Identity()
+	answers := j.survey(ctx, j.othersURLs(j.founders(), j.former.Members, id.Members, inviters))
 	for _, a := range answers {
-		if a.inCluster() && a.Founding != nil && slices.ContainsFunc(a.Founding.Members, func(m state.Member) bool { return m.ID == id.Member }) {
+		if a.Founding != nil && slices.ContainsFunc(a.Founding.Members, func(m state.Member) bool { return m.ID == id.Member }) {
 			return j.becomeFounder(a.Cluster, a.Founding)
 		}
 	}
-	switch _, called := j.listener.invitation(); {
+	switch _, invited := j.listener.invitation(); {
 	case slices.ContainsFunc(answers, answer.inCluster):
-		j.enter(applying)
 		return j.rejoin(ctx, slices.DeleteFunc(answers, func(a answer) bool { return !a.inCluster() }))
-	case called:
-		j.enter(invited)
+	case invited:
 		return notYetf("a member of a cluster calls this address, and cannot be called back")
 	case j.listener.listening():
-		j.enter(listening)
 		return notYetf("listening for a member of a cluster, before founding one")
 	case id.Seed == nil && j.nobodyHasADisk(answers):
-		j.enter(stranded)
+		j.stranded.Store(true)
 		if len(answers) > 0 {
 			wait.Sleep(ctx, farewellSurveys*j.callTimeout(answers[0].url))
 		}
 		return ErrStranded
 	}
-	j.enter(negotiating)
 	return j.found(answers)
-}
-
-// advance saves a change of the identity, and then enters the stage that it stands for.
-func (j *Joiner) advance(next stage, change func(*datadir.Identity)) error {
-	err := j.store.UpdateIdentity(change)
-	if err == nil {
-		j.enter(next)
-	}
-	return err
 }
 
 // remember notes on a blank disk that it has been invited, so that it founds

@@ -63,7 +63,7 @@ func (j *Joiner) rejoin(ctx context.Context, members []answer) error {
 		return notYet{reason: "the cluster has no leader", majorityLost: foundFormer || j.former.Cluster == 0}
 	}
 	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
-	return j.advance(member, func(id *datadir.Identity) {
+	return j.store.UpdateIdentity(func(id *datadir.Identity) {
 		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members}
 	})
 }

@@ -72,9 +72,9 @@ func (j *Joiner) standing() (Standing, error) {
 		s.Members, s.AsOf = known.Members, known.Index
 		return s, err
 	}
-	_, called := j.listener.invitation()
-	s.HasDoubted, s.Listening, s.Stranded = j.store.Dir.Doubted().Exists(), j.listener.listening(), j.current() == stranded
-	s.MayFound = !s.Listening && !called && (id.Seed != nil || !j.Existing && !s.HasDoubted && len(id.Members) == 0)
+	_, invited := j.listener.invitation()
+	s.HasDoubted, s.Listening, s.Stranded = j.store.Dir.Doubted().Exists(), j.listener.listening(), j.stranded.Load()
+	s.MayFound = !s.Listening && !invited && (id.Seed != nil || !j.Existing && !s.HasDoubted && len(id.Members) == 0)
 	s.Charter = fmt.Sprintf("token %q, members %s", j.Token, strings.Join(names(j.founders()), ","))
 	if id.Seed == nil {
 		return s, nil

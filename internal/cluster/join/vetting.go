@@ -49,15 +49,6 @@ func (r Roster) quorum(self uint64) (needed, others int) {
 // this disk. No election or write could have used it any sooner. It calls link
 // with the members to greet, and again if it applies a change to them.
 func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)) error {
-	j.enter(vetting)
-	err := j.awaitPasses(ctx, w, link)
-	if err == nil {
-		j.enter(trusted)
-	}
-	return err
-}
-
-func (j *Joiner) awaitPasses(ctx context.Context, w *Witness, link func(Roster)) error {
 	known, err := j.roster()
 	if err != nil {
 		return err
@@ -123,8 +114,7 @@ func (j *Joiner) whyNoMajority(answers []answer, passes, needed int) notYet {
 	for _, a := range answers {
 		if a.inCluster() && a.Cluster != own { // accepting every disk would stop that cluster for nothing
 			return notYetf("this disk belongs to cluster %x, but %q belongs to cluster %x. "+
-				"If that cluster has replaced this one, move this data directory away and start empty, to join it. "+
-				"If it was founded by mistake on emptied disks, stop it and keep this directory, which may have the only copy of the data", own, a.Name, a.Cluster)
+				"If that cluster has replaced this one, move this data directory away and start empty, to join it", own, a.Name, a.Cluster)
 		}
 	}
 	return notYet{reason: fmt.Sprintf("it has reached %d of the %d peers that it needs", passes, needed), majorityLost: true}

@@ -1,7 +1,6 @@
 package join
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -38,9 +37,9 @@ type Testimony struct {
 	Heard uint64 `json:",omitempty"`
 }
 
-// NewWitness loads what the log's note remembers. A boot number of zero is drawn at random.
-func NewWitness(log *raftlog.Log, boot uint64) (*Witness, error) {
-	w := &Witness{log: log, boot: cmp.Or(boot, drawBoot()), bootCounter: log.Counter(), heard: map[uint64]heard{}, passed: map[uint64]bool{}}
+// NewWitness loads what the log's note remembers.
+func NewWitness(log *raftlog.Log) (*Witness, error) {
+	w := &Witness{log: log, boot: drawBoot(), bootCounter: log.Counter(), heard: map[uint64]heard{}, passed: map[uint64]bool{}}
 	if err := json.Unmarshal(log.Note(), &w.heard); err != nil {
 		return nil, fmt.Errorf("read the log's note: %w", err)
 	}

@@ -24,30 +24,11 @@ const (
 	drainLimit = 500 * time.Millisecond
 )
 
-// An Answer ends a call with a reply or an error. It does not block.
-type Answer func(body []byte, err error)
-
 type callHandler = func(ctx context.Context, from Identity, body []byte) ([]byte, error)
-
-// An offering is how a method is served. It has one of its two functions.
-type offering struct {
-	run   callHandler
-	start func(ctx context.Context, from Identity, body []byte, answer Answer)
-}
 
 // HandleCall offers a method. It must be called before Serve. Calls run
 // concurrently; ctx has the caller's deadline, and ends if the caller gives up.
-func (n *Network) HandleCall(m Method, run func(ctx context.Context, from Identity, body []byte) ([]byte, error)) {
-	n.offer(m, &offering{run: run})
-}
-
-// StartCall is HandleCall for a method that needs no goroutine. start runs on the connection's
-// reader, so it must not block. It has answer called exactly once: now, or later from any goroutine.
-func (n *Network) StartCall(m Method, start func(ctx context.Context, from Identity, body []byte, answer Answer)) {
-	n.offer(m, &offering{start: start})
-}
-
-func (n *Network) offer(m Method, h *offering) {
+func (n *Network) HandleCall(m Method, h func(ctx context.Context, from Identity, body []byte) ([]byte, error)) {
 	if n.methods[m] != nil {
 		panic(fmt.Sprintf("peer: two methods have the number %d", m))
 	}
@@ -74,7 +55,7 @@ type callee struct {
 
 type job struct {
 	ctx     context.Context
-	handler *offering
+	handler callHandler
 	request message
 	pieces  pieces
 }
@@ -120,7 +101,7 @@ func (c *callee) drain() {
 
 func (c *callee) readRequests() error {
 	for {
-		m, err := c.conn.receive(len(pieceFrame{}))
+		m, err := c.conn.receive()
 		if err != nil {
 			return err
 		}
@@ -176,10 +157,6 @@ func (c *callee) start(request message) (refusal string) {
 	if j.ctx, refusal = c.register(request); refusal != "" {
 		return refusal
 	}
-	if j.handler.start != nil && len(j.pieces.parts) == 0 {
-		c.run(j)
-		return ""
-	}
 	select {
 	case c.jobs <- j:
 	default:
@@ -225,23 +202,8 @@ func (c *callee) work(j job) {
 }
 
 func (c *callee) run(j job) {
-	ctx, id, method, request := j.ctx, j.request.id, j.request.method, j.pieces.join(j.request.body, nil)
-	if j.handler.run != nil {
-		body, err := j.handler.run(ctx, c.conn.Remote, request)
-		c.finish(ctx, id, method, body, err, true)
-		return
-	}
-	j.handler.start(ctx, c.conn.Remote, request, func(body []byte, err error) {
-		if len(body) > pieceSize {
-			go c.finish(ctx, id, method, body, err, true) // it ends with the connection, at the latest
-		} else {
-			c.finish(ctx, id, method, body, err, false)
-		}
-	})
-}
-
-// finish sends a call's reply. Unless it may wait, the reply must be one piece.
-func (c *callee) finish(ctx context.Context, id uint64, method Method, body []byte, err error, mayWait bool) {
+	id := j.request.id
+	body, err := j.handler(j.ctx, c.conn.Remote, j.pieces.join(j.request.body, nil))
 	if len(body) > maxReply {
 		err = status.Error(codes.ResourceExhausted, "the reply is over 2 GiB")
 	}
@@ -251,13 +213,11 @@ func (c *callee) finish(ctx context.Context, id uint64, method Method, body []by
 		reply.number, reply.body = int64(s.Code()), []byte(s.Message())
 		reply.body = reply.body[:min(len(reply.body), pieceSize)]
 	}
-	if !mayWait {
-		c.conn.notify(reply)
-	} else if err := c.conn.send(ctx, reply); err != nil {
+	if err := c.conn.send(j.ctx, reply); err != nil {
 		// Every call that ran gets an answer: a goodbye would disown one that had none.
 		c.conn.notify(message{kind: kindReply, id: id, number: int64(codes.Unavailable), body: []byte("the reply was cut short")})
 	}
-	if method.borrowsReply() {
+	if j.request.method.borrowsReply() {
 		Return(body)
 	}
 

@@ -45,18 +45,23 @@ const (
 //
 // A handler's error comes back as a gRPC status. Any other error wraps
 // ErrNotSent if the request certainly never reached a handler, and otherwise is
-// ctx's error or wraps ErrLost. The reply is the caller's own, so it may go to [Return].
+// ctx's error or wraps ErrLost.
 func (n *Network) Call(ctx context.Context, to Address, m Method, body []byte) ([]byte, error) {
-	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body)
+	return n.CallInto(ctx, to, m, body, nil)
+}
+
+// CallInto is Call for a large reply, which may use room's memory.
+func (n *Network) CallInto(ctx context.Context, to Address, m Method, body, room []byte) ([]byte, error) {
+	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, room)
 }
 
 // Inquire is Call from a replica that names no cluster, so whoever is at the URL
 // takes it. Only the methods that serve blank replicas answer.
 func (n *Network) Inquire(ctx context.Context, url string, m Method) ([]byte, error) {
-	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, nil)
+	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, nil, nil)
 }
 
-func (n *Network) call(ctx context.Context, key linkKey, m Method, body []byte) ([]byte, error) {
+func (n *Network) call(ctx context.Context, key linkKey, m Method, body, room []byte) ([]byte, error) {
 	if len(body) > maxRequest {
 		return nil, notSent(tooLarge(len(body), maxRequest))
 	}
@@ -65,7 +70,8 @@ func (n *Network) call(ctx context.Context, key linkKey, m Method, body []byte) 
 		if err != nil {
 			return nil, notSent(err)
 		}
-		if c := l.begin(m); c != nil {
+		if c := l.begin(); c != nil {
+			c.room = room
 			return l.call(ctx, c, m, body)
 		}
 	}
@@ -99,12 +105,12 @@ type link struct {
 }
 
 type call struct {
-	id      uint64
-	borrows bool // see Method.borrowsReply
-	pieces  pieces
-	reply   message
-	err     error
-	done    chan struct{}
+	id     uint64
+	pieces pieces
+	room   []byte // for joining them
+	reply  message
+	err    error
+	done   chan struct{}
 }
 
 // connected returns a link whose dial has succeeded.
@@ -210,14 +216,14 @@ func (l *link) end(why error) {
 }
 
 // begin registers a call. It returns nil if the link has ended.
-func (l *link) begin(m Method) *call {
+func (l *link) begin() *call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.ended.IsZero() {
 		return nil
 	}
 	l.lastID++
-	c := &call{id: l.lastID, borrows: m.borrowsReply(), done: make(chan struct{})}
+	c := &call{id: l.lastID, done: make(chan struct{})}
 	l.pending[c.id] = c
 	if !l.watched {
 		l.watched = true
@@ -250,12 +256,7 @@ func (l *link) call(ctx context.Context, c *call, m Method, body []byte) ([]byte
 	case c.reply.number != int64(codes.OK):
 		return nil, status.Error(codes.Code(c.reply.number), string(c.reply.body))
 	}
-	var room []byte
-	if len(c.pieces.parts) > 0 && c.borrows {
-		defer Return(c.reply.body)
-		room = Borrow(c.pieces.size + len(c.reply.body))
-	}
-	return c.pieces.join(c.reply.body, room), nil
+	return c.pieces.join(c.reply.body, c.room), nil
 }
 
 func (l *link) abandon(c *call) {
@@ -267,7 +268,7 @@ func (l *link) abandon(c *call) {
 
 func (l *link) readReplies() error {
 	for {
-		m, err := l.conn.receive(1 << minPooled)
+		m, err := l.conn.receive()
 		if err != nil {
 			return err
 		}
@@ -301,7 +302,7 @@ func (l *link) deliver(m message) error {
 	case m.kind == kindPiece:
 		c.pieces.add(m)
 	default:
-		c.reply = m.movedOut(c.borrows)
+		c.reply = m
 		delete(l.pending, m.id)
 		close(c.done)
 	}

@@ -17,9 +17,6 @@ import (
 // readBuffer lets one system call fetch a few hundred small frames.
 const readBuffer = 32 << 10
 
-// keptFrame is the most memory that a connection keeps for its next frame.
-const keptFrame = 64 << 10
-
 // Conn is a connection that has passed the handshake. It carries frames, raw
 // bytes or both. One goroutine may read while others write.
 type Conn struct {
@@ -29,9 +26,9 @@ type Conn struct {
 	network *Network
 	opening hello // what the dialler asked for
 	traffic traffic
+	source  io.Reader // of reader
 	reader  *bufio.Reader
 	header  frameHeader
-	lent    []byte      // the memory of the last frame from LendFrame
 	heard   atomic.Bool // set whenever bytes arrive
 	onBytes func()
 
@@ -42,7 +39,7 @@ type Conn struct {
 func (n *Network) newConn(socket net.Conn, opening hello, remote Identity) *Conn {
 	c := &Conn{
 		Conn: socket, Remote: remote, network: n, opening: opening, traffic: n.metrics.with(remote.Member, opening.Service),
-		done: make(chan struct{}),
+		source: quietly(socket), done: make(chan struct{}),
 	}
 	c.reader = bufio.NewReaderSize(readerFunc(c.readSocket), readBuffer)
 	if secure, ok := socket.(*tls.Conn); ok {
@@ -56,7 +53,7 @@ type readerFunc func([]byte) (int, error)
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func (c *Conn) readSocket(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.source.Read(p)
 	if n > 0 {
 		c.heard.Store(true)
 		c.traffic.received.Add(float64(n))
@@ -90,16 +87,9 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 	return c.closeOnError(readFrame(c.reader, &c.header, MaxFrame))
 }
 
-// LendFrame is ReadFrame for a caller that is done with the frame by its next call.
-func (c *Conn) LendFrame() ([]byte, error) {
-	if cap(c.lent) > keptFrame {
-		Return(c.lent)
-		c.lent = nil
-	}
-	return c.closeOnError(readFrameInto(func(size int) []byte {
-		c.lent = grow(c.lent[:0], size)
-		return c.lent
-	}, c.reader, &c.header, MaxFrame))
+// BorrowFrame is ReadFrame for a caller that will Return the frame.
+func (c *Conn) BorrowFrame() ([]byte, error) {
+	return c.closeOnError(readFrameInto(Borrow, c.reader, &c.header, MaxFrame))
 }
 
 func (c *Conn) closeOnError(frame []byte, err error) ([]byte, error) {

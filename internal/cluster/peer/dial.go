@@ -100,7 +100,6 @@ func (n *Network) introduce(ctx context.Context, s *opened, opening hello) error
 		}
 		s.remote, s.roundTrip = reply.From, time.Since(asked)
 		if err := opening.admit(reply.From); err != nil {
-			n.rivals.notice(err, opening.Service, s.Conn)
 			return err
 		}
 		if reply.Service != opening.Service {
@@ -124,19 +123,19 @@ func (n *Network) connect(ctx context.Context, to Address) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	timeout := n.Stretch(to, connectLimit, 1)
-	addresses, err := n.resolver.resolve(ctx, u.Hostname(), timeout)
+	dialler := net.Dialer{Timeout: n.Stretch(to, connectLimit, 1)}
+	addresses, err := n.resolver.resolve(ctx, u.Hostname(), dialler.Timeout)
 	if err != nil {
 		return nil, err
 	}
 	var attempts []attempt[net.Conn]
 	for _, ip := range addresses {
 		attempts = append(attempts, func(ctx context.Context) (net.Conn, error) {
-			return n.options.Sockets.Dial(ctx, net.JoinHostPort(ip.Unmap().String(), u.Port()), timeout)
+			return dialler.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), u.Port()))
 		})
 	}
 	socket, err := firstOf(ctx, headStart+n.RoundTrip(to), attempts)
-	if socket = quieten(socket); err != nil || u.Scheme == "http" {
+	if err != nil || u.Scheme == "http" {
 		return socket, err
 	}
 	config := &tls.Config{}

@@ -69,7 +69,7 @@ func FuzzCalls(f *testing.F) {
 
 		l := &link{conn: newCallConn(open()), pending: map[uint64]*call{}}
 		defer l.conn.outbox.Close()
-		calls := []*call{l.begin(CallRead), l.begin(CallScan)}
+		calls := []*call{l.begin(), l.begin()}
 		l.end(l.readReplies())
 		for _, c := range calls {
 			await(t, c.done)

@@ -83,11 +83,10 @@ func newCallConn(conn *Conn) callConn {
 	return callConn{conn, NewOutbox(conn, callBacklog)}
 }
 
-// receive reads a frame of at least leastReused bytes into a pieceFrame.
-func (c callConn) receive(leastReused int) (message, error) {
+func (c callConn) receive() (message, error) {
 	var reused *pieceFrame
 	frame, err := c.closeOnError(readFrameInto(func(size int) []byte {
-		if size < leastReused || size > len(reused) {
+		if size != len(reused) {
 			return make([]byte, size)
 		}
 		reused = pieceFrames.Get().(*pieceFrame)
@@ -105,21 +104,6 @@ func (c callConn) receive(leastReused int) (message, error) {
 type pieceFrame [messageHeader + pieceSize]byte
 
 var pieceFrames = sync.Pool{New: func() any { return new(pieceFrame) }}
-
-// movedOut gives back m's pieceFrame, if it has one, and returns m with a copy of its body.
-func (m message) movedOut(borrow bool) message {
-	if m.reused == nil {
-		return m
-	}
-	var room []byte
-	if borrow {
-		room = Borrow(len(m.body))
-	}
-	m.body = append(room, m.body...)
-	pieceFrames.Put(m.reused)
-	m.reused = nil
-	return m
-}
 
 // send sends m, in pieces if it is large. After an error its last frame is unsent.
 func (c callConn) send(ctx context.Context, m message) error {

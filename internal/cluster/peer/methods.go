@@ -17,22 +17,15 @@ const (
 	CallReport        Method = 20 // your row of the status table
 	CallExposure      Method = 21 // could a stranger use your peer port?
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
-	CallReadWithin    Method = 23 // CallRead, unless the reply is larger than this
 	CallInvite        Method = 30 // a member of my cluster is missing at your address
 	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
-	CallConsent       Method = 44 // does your log allow this keep-alive?
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
-	CallFate          Method = 51 // what became of this batch of writes?
-	CallEventPiece    Method = 52 // part of a revision that is too large for CallEvents
 	CallScan          Method = 70 // one piece of a range in key order
 	CallEndScan       Method = 71 // no more pieces will be asked for
-	CallTimeline      Method = 80 // which revision did you see at what time?
-	CallStreams       Method = 90 // how many watch streams do you and those below you have?
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.
 func (m Method) urgent() bool { return m == CallLiftBarrier || m == CallKeepAlives }
 
 // borrowsReply is true if the handler takes its reply from Borrow, and leaves it to be returned.
-// The caller gets the reply in borrowed memory too.
 func (m Method) borrowsReply() bool { return m == CallScan }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -42,8 +43,8 @@ type Options struct {
 	Authorities *certs.Boundary
 	// ElectionTimeout lengthens the time limits if it is over a second. Optional.
 	ElectionTimeout time.Duration
-	// Sockets is the network. If it is nil, the system's is used.
-	Sockets Sockets
+	// Lookup finds a host name's addresses. If it is nil, the system does.
+	Lookup  func(ctx context.Context, host string) ([]netip.Addr, error)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -56,9 +57,8 @@ type Network struct {
 	options    Options
 	metrics    *metrics
 	complaints rate.Sometimes
-	rivals     *rivals
 	services   map[Service]func(context.Context, *Conn)
-	methods    map[Method]*offering
+	methods    map[Method]callHandler
 	roundTrips roundTrips
 	resolver   resolver
 	callbacks  callbacks
@@ -76,8 +76,8 @@ func New(options Options) *Network {
 	if options.Version == nil {
 		options.Version = func() compat.Version { return compat.First }
 	}
-	if options.Sockets == nil {
-		options.Sockets = tcp{}
+	if options.Lookup == nil {
+		options.Lookup = lookUpInSystem
 	}
 	n := &Network{
 		Directory:  Directory{members: map[uint64]*ways{}},
@@ -85,13 +85,12 @@ func New(options Options) *Network {
 		callbacks:  callbacks{waiting: map[string]callback{}},
 		options:    options,
 		complaints: rate.Sometimes{Interval: complaintGap},
-		rivals:     newRivals(options.Logger, options.Metrics),
-		methods:    map[Method]*offering{},
+		methods:    map[Method]callHandler{},
 		links:      map[linkKey]*link{},
 	}
 	n.services = map[Service]func(context.Context, *Conn){Calls: n.serveCalls}
 	n.metrics = newMetrics(options.Metrics, &n.Directory)
-	n.resolver = resolver{lookup: options.Sockets.Lookup, spawn: n.spawn, names: map[string]*name{}}
+	n.resolver = resolver{lookup: options.Lookup, spawn: n.spawn, names: map[string]*name{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }
@@ -143,14 +142,11 @@ func (n *Network) Listen(peerURL string) (net.Listener, error) {
 	if u.Scheme == "https" && n.options.ServerTLS == nil {
 		return nil, fmt.Errorf("cannot listen on %s without a peer certificate", peerURL)
 	}
-	listener, err := n.options.Sockets.Listen(u.Host)
-	if err != nil {
-		return nil, err
-	}
-	if listener = (quietListener{listener}); u.Scheme == "https" {
+	listener, err := net.Listen("tcp", u.Host)
+	if err == nil && u.Scheme == "https" {
 		listener = tls.NewListener(listener, n.options.ServerTLS)
 	}
-	return listener, nil
+	return listener, err
 }
 
 // Serve accepts connections until ctx ends or Close is called. It closes the
@@ -217,7 +213,6 @@ func (n *Network) answer(socket net.Conn) (hello, error) {
 	reply := hello{From: n.options.Identity(), To: opening.From.Member}
 	if err == nil {
 		err = opening.admit(reply.From)
-		n.rivals.notice(err, opening.Service, socket)
 	}
 	if err == nil && n.services[opening.Service] == nil && opening.Service != callingBack {
 		err = ErrNoService

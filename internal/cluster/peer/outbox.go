@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,34 +28,38 @@ const (
 
 // Outbox sends frames on a Conn, in order, without making senders wait.
 //
-// A sender that finds the socket idle writes to it directly, which wakes no
+// A sender that finds a plain socket idle writes to it directly, which wakes no
 // goroutine. Frames that arrive during a write, or just after, are queued and go out together.
 // An Outbox is safe for concurrent use, and must be the Conn's only writer.
 type Outbox struct {
 	conn    *Conn
 	limit   int
-	wake    chan bool // passes the write token to the writer goroutine; true in a burst
+	wake    chan bool // passes the turn to the writer goroutine; true in a burst
 	stopped chan struct{}
 
 	mu      sync.Mutex
 	queue   []byte
-	writing bool          // someone holds the write token
-	rested  time.Time     // when the write token was last given up
+	writing bool          // someone holds the turn to write
+	rested  time.Time     // when the turn was last given up
 	taken   chan struct{} // if not nil, closed when the queue is next emptied
 
-	// These belong to whoever holds the write token.
-	batch  []byte       // what is left to write
-	room   []byte       // its memory
-	socket *quietSocket // nil if the connection is not TCP
+	// These belong to whoever holds the turn.
+	batch    []byte
+	written  int
+	raw      syscall.RawConn // nil under TLS
+	tryWrite func(fd uintptr) bool
 }
 
 // NewOutbox starts an Outbox that refuses frames while limitBytes are queued.
 func NewOutbox(conn *Conn, limitBytes int) *Outbox {
 	o := &Outbox{
-		conn: conn, limit: limitBytes,
+		conn: conn, limit: limitBytes, raw: rawSocket(conn.Conn),
 		wake: make(chan bool, 1), stopped: make(chan struct{}),
 	}
-	o.socket, _ = underlying(conn.Conn).(*quietSocket)
+	o.tryWrite = func(fd uintptr) bool {
+		o.written, _ = quietCall(unix.SYS_WRITE, fd, o.batch) // the writer goroutine meets any error again
+		return true
+	}
 	conn.tune(unix.TCP_USER_TIMEOUT, int(conn.Stretch(stuckLimit, 4).Milliseconds()))
 	go o.run()
 	return o
@@ -124,7 +129,7 @@ func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 	}
 	mine := !o.writing
 	burst := mine && time.Since(o.rested) < burstGap
-	direct := mine && !burst && o.socket != nil && len(o.queue) <= directLimit
+	direct := mine && !burst && o.raw != nil && len(o.queue) <= directLimit
 	o.writing = true
 	if direct {
 		o.takeLocked()
@@ -139,14 +144,12 @@ func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
 
 // writeDirect writes what the socket takes at once, and reports whether more is left.
 func (o *Outbox) writeDirect() (more bool) {
-	done, err := o.socket.hurry(o.conn, o.batch)
-	if o.batch = nil; err != nil {
-		_ = o.conn.Close()
-	}
-	return !done || o.next()
+	_ = o.raw.Write(o.tryWrite) // after an error nothing counts as written
+	o.conn.traffic.sent.Add(float64(o.written))
+	return o.written < len(o.batch) || o.next()
 }
 
-// next takes the queue as the next batch. If it is empty, next gives up the write token.
+// next takes the queue as the next batch. If it is empty, next gives up the turn.
 func (o *Outbox) next() (more bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -158,12 +161,12 @@ func (o *Outbox) next() (more bool) {
 }
 
 func (o *Outbox) takeLocked() {
-	spare := o.room[:0]
+	spare := o.batch[:0]
 	if cap(spare) > keptBuffer {
 		Return(spare)
 		spare = nil
 	}
-	o.batch, o.room, o.queue = o.queue, o.queue, spare
+	o.batch, o.queue, o.written = o.queue, spare, 0
 	if o.taken != nil {
 		close(o.taken)
 		o.taken = nil
@@ -182,11 +185,8 @@ func (o *Outbox) run() {
 		case <-o.conn.done:
 			return
 		}
-		if o.socket != nil && o.socket.finish() != nil {
-			return
-		}
-		for more := len(o.batch) > 0 || o.next(); more; more = o.next() {
-			if _, err := o.conn.Write(o.batch); err != nil {
+		for more := o.written < len(o.batch) || o.next(); more; more = o.next() {
+			if _, err := o.conn.Write(o.batch[o.written:]); err != nil {
 				return
 			}
 		}

@@ -293,7 +293,7 @@ func BenchmarkEcho(b *testing.B) {
 			defer there.Close()
 			defer back.Close()
 			if !direct {
-				there.socket, back.socket = nil, nil
+				there.raw, back.raw = nil, nil
 			}
 			go func() {
 				for frame, err := accepted.ReadFrame(); err == nil; frame, err = accepted.ReadFrame() {

@@ -97,7 +97,7 @@ func (a admissions) placeOf(ctx context.Context, applicant join.Application, mem
 
 // searchPlaces finds a disk that is listed by another name for its address, by dialling every absent member.
 func (a admissions) searchPlaces(ctx context.Context, disk uint64, members []state.Member) (state.Member, error) {
-	absent := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.ID == a.node.id || a.node.inboundLink(m.ID) != nil })
+	absent := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.ID == a.node.id || a.node.inlet(m.ID) != nil })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	failures := make([]error, len(absent))

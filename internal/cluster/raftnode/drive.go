@@ -17,7 +17,7 @@ import (
 func (n *Node) drive(event func()) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.running() {
+	if n.raft == nil || n.ctx.Err() != nil { // a disk in doubt must not vote while the node winds down
 		return false
 	}
 	defer n.stopIfUnreadable()
@@ -25,9 +25,6 @@ func (n *Node) drive(event func()) bool {
 	n.settle()
 	return true
 }
-
-// running needs mu. It is false from the first fatal error: a disk in doubt must not vote while the node winds down.
-func (n *Node) running() bool { return n.raft != nil && n.ctx.Err() == nil }
 
 func (n *Node) stopIfUnreadable() {
 	switch cause := recover().(type) {
@@ -53,10 +50,8 @@ func (n *Node) settle() {
 		n.storage.applying = false
 		n.handle(ready)
 	}
-	n.standby.release()
-	n.writer.wakeIfDue()
-	if n.refills.due {
-		n.refills.steer()
+	if n.refillsDue {
+		n.steerRefills()
 	}
 }
 
@@ -67,13 +62,11 @@ func (n *Node) handle(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			n.append(m)
 		case raftpb.MsgStorageApply:
-			n.proposals.apply(m)
-		case raftpb.MsgApp:
-			n.standby.take(m)
+			n.apply(m)
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, m)
 		case raftpb.MsgSnap:
-			n.offers.make(m)
+			n.offerFile(m)
 		default:
 			n.send(m)
 		}
@@ -93,15 +86,15 @@ func (n *Node) handle(ready raft.Ready) {
 // messages that count towards a majority wait for the sync.
 func (n *Node) append(m *raftpb.Message) {
 	switch {
-	case n.transfers.holdsAppends():
-		n.transfers.deferred = append(n.transfers.deferred, m)
+	case n.transfer.swapping:
+		n.deferred = append(n.deferred, m)
 		return
 	case m.GetSnapshot() != nil:
-		n.transfers.beginSwap(m)
+		n.beginSwap(m)
 		return
 	}
 	n.writer.append(m.GetEntries(), hardState(m))
-	promises := make([]*raftpb.Message, 0, 4) // on the stack
+	var promises []*raftpb.Message
 	for _, response := range m.GetResponses() {
 		switch {
 		case response.GetType() == raftpb.MsgStorageAppendResp:
@@ -114,9 +107,6 @@ func (n *Node) append(m *raftpb.Message) {
 			promises = append(promises, response)
 		}
 	}
-	if len(promises) > 0 && len(m.GetEntries()) == 0 {
-		n.writer.hurry() // somebody has asked
-	}
 	n.writer.afterSync(promises)
 }
 
@@ -128,15 +118,13 @@ func hardState(m *raftpb.Message) *raftpb.HardState {
 	return &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 }
 
-// send delivers a message to its addressee, which may be this node, and reports whether it left.
-func (n *Node) send(m *raftpb.Message) bool {
+// send delivers a message to its addressee, which may be this node.
+func (n *Node) send(m *raftpb.Message) {
 	if m.GetTo() == n.id {
 		n.step(m)
-	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, len(m.GetEntries()) > 0 && n.inboundLink(m.GetTo()).worthPacking()) {
+	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).worthPacking()) {
 		n.raft.ReportUnreachable(m.GetTo())
-		return false
 	}
-	return true
 }
 
 // step hands raft a message. Raft refuses only replies from members that it
@@ -155,8 +143,8 @@ func (n *Node) receive(m *raftpb.Message) {
 	}
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
-		n.transfers.takeOffer(m)
-	case m.GetType() == raftpb.MsgApp && n.transfers.holdsAppends():
+		n.takeOffer(m)
+	case m.GetType() == raftpb.MsgApp && n.transfer.swapping:
 		// It would pile up behind a slow disk. The leader sends it again.
 	case n.onlyCommits(m):
 		n.needlessAck = true
@@ -165,22 +153,16 @@ func (n *Node) receive(m *raftpb.Message) {
 		n.needlessAck = false
 	case m.GetType() == raftpb.MsgVoteResp && m.GetReject():
 		n.step(m)
-		n.elections.voteRefused(m.GetTerm())
-	case m.GetType() == raftpb.MsgPreVote:
-		n.step(m)
-		n.elections.outdo(m)
+		n.voteRefused(m.GetTerm())
 	case m.GetType() == raftpb.MsgHeartbeat:
 		n.step(m)
 		if n.raft.BasicStatus().Lead == m.GetFrom() {
-			n.clock.tickWithLeader()
+			n.tickWithLeader()
 		}
 	default:
-		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-			n.standby.acknowledged(m.GetFrom(), m.GetIndex())
-		}
 		skipCommitted(m, n.raft.BasicStatus().GetCommit())
 		n.step(m)
-		n.refills.due = n.refills.due || n.refills.byID[m.GetFrom()] != nil
+		n.refillsDue = n.refillsDue || n.refills[m.GetFrom()] != nil
 	}
 }
 
@@ -207,7 +189,7 @@ func (n *Node) publishRoute() {
 	}
 	if now.Leading != before.Leading || now.Term != before.Term {
 		n.termStart = n.Store.LastIndex()
-		clear(n.offers.byID)
+		clear(n.offers)
 	}
 	if now.Leader != raft.None && now.Term != n.ledTerm {
 		n.ledTerm, n.silence.ledSince = now.Term, time.Now()

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/swapline/swapline/internal/cluster/health"
@@ -24,71 +23,35 @@ const (
 	splitDelay = 2 * campaignStagger
 )
 
-// elections hurries raft's elections, and picks a leader's successor. It is used inside drive.
-type elections struct {
-	node *Node
-	// refusedTerm is the last term in which this node was refused a vote.
-	refusedTerm uint64
-	// outdoneTerm is the last term in which it met a candidate that lacked some of its entries.
-	outdoneTerm uint64
-}
-
 // peerHungUp starts an election early if the leader's process has ended. If it
 // has not, the other voters still hear it and refuse the pre-vote.
-func (e *elections) peerHungUp(id uint64) {
-	n := e.node
+func (n *Node) peerHungUp(id uint64) {
 	n.Health.Forget(id)
 	if n.raft.BasicStatus().Lead == id {
-		e.leaderGone(id)
+		n.leaderGone(id)
 	}
 }
 
 // leaderGone lets this node grant pre-votes, and stand in its turn.
-func (e *elections) leaderGone(id uint64) {
-	n := e.node
+func (n *Node) leaderGone(id uint64) {
 	_ = n.raft.ForgetLeader()
-	e.hurry(id, campaignDelay)
+	n.hurryElection(id, campaignDelay)
 }
 
 // voteRefused stands again soon, in case the vote is split. Voters that saw the
 // leader go at different moments can stand together in spite of their turns, but
 // they hear of their refusals together. After a few terms raft's own timer takes over.
-func (e *elections) voteRefused(term uint64) {
-	n := e.node
-	if term == n.raft.BasicStatus().GetTerm() && term > e.refusedTerm && term <= n.ledTerm+campaignRounds {
-		e.refusedTerm = term
+func (n *Node) voteRefused(term uint64) {
+	if term == n.raft.BasicStatus().GetTerm() && term > n.refusedTerm && term <= n.ledTerm+campaignRounds {
+		n.refusedTerm = term
 		// On slow disks a refusal comes a whole sync before the votes, and before the news that they are being synced.
-		e.hurry(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), n.ElectionTimeout))
+		n.hurryElection(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), n.ElectionTimeout))
 	}
 }
 
-// outdo stands soon if a candidate has a shorter log, since that one's turn is then wasted.
-// It is usual: a leader that fails has sent its last batch only to some (see standby.go).
-func (e *elections) outdo(preVote *raftpb.Message) {
-	n, status := e.node, e.node.raft.BasicStatus()
-	term, rank := status.GetTerm(), slices.Index(slices.Sorted(slices.Values(n.voters)), n.id)
-	lacks := preVote.GetLogTerm() == term && preVote.GetIndex() < n.Store.LastIndex()
-	if !lacks || status.Lead != raft.None || e.outdoneTerm == term || rank < 0 || n.Health.Stalled() != health.NoPart {
-		return
-	}
-	e.outdoneTerm = term
-	// A step lets an earlier candidate sync its own vote, and ask for the others.
-	step := campaignDelay + 2*n.Routes.Distance() + n.Health.SyncTime()
-	n.tasks.Go(func() {
-		if wait.Sleep(n.ctx, time.Duration(rank+1)*step) {
-			n.drive(func() {
-				if now := n.raft.BasicStatus(); now.Lead == raft.None && now.GetTerm() == term {
-					_ = n.raft.Campaign()
-				}
-			})
-		}
-	})
-}
-
-// hurry campaigns in turn with the voters other than gone, instead of
+// hurryElection campaigns in turn with the voters other than gone, instead of
 // waiting out the election timeout, until the term moves or a leader is heard.
-func (e *elections) hurry(gone uint64, delay time.Duration) {
-	n := e.node
+func (n *Node) hurryElection(gone uint64, delay time.Duration) {
 	voters := slices.DeleteFunc(confState(n.members).GetVoters(), func(id uint64) bool { return id == gone })
 	slices.Sort(voters)
 	rank, term := slices.Index(voters, n.id), n.raft.BasicStatus().GetTerm()
@@ -105,7 +68,7 @@ func (e *elections) hurry(gone uint64, delay time.Duration) {
 		for round := 0; round < campaignRounds && leaderless && wait.Sleep(n.ctx, pause); round++ {
 			n.drive(func() {
 				status := n.raft.BasicStatus()
-				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless && e.votesAwaitDisks(status) {
+				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless && n.votesAwaitDisks(status) {
 					round--
 				} else if leaderless {
 					_ = n.raft.Campaign()
@@ -119,15 +82,13 @@ func (e *elections) hurry(gone uint64, delay time.Duration) {
 // votesAwaitDisks reports whether an election may be held up by nothing but syncs.
 // Each vote costs the candidate one and the voter another, and to stand again
 // meanwhile would throw them away.
-func (e *elections) votesAwaitDisks(status raft.BasicStatus) bool {
-	n := e.node
+func (n *Node) votesAwaitDisks(status raft.BasicStatus) bool {
 	return status.GetTerm() > n.ledTerm && (n.writer.busy() || n.Health.AwaitsDisks())
 }
 
 // successor returns the voter best placed to lead next, if any: of the fit ones
 // or else of all, the one whose log goes furthest.
-func (e *elections) successor() (best uint64, fit bool) {
-	n := e.node
+func (n *Node) successor() (best uint64, fit bool) {
 	var match uint64
 	n.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
 		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) {
@@ -142,13 +103,12 @@ func (e *elections) successor() (best uint64, fit bool) {
 
 // handOverIfStalled passes the lead to a fit voter. Heartbeats touch neither the
 // disk nor the applier, so raft would keep a stalled leader in office.
-func (e *elections) handOverIfStalled(status raft.BasicStatus) {
-	n := e.node
+func (n *Node) handOverIfStalled(status raft.BasicStatus) {
 	part := n.Health.Stalled()
 	if part == health.NoPart || status.LeadTransferee != raft.None || !n.Health.CanElect() {
 		return
 	}
-	if next, fit := e.successor(); fit {
+	if next, fit := n.successor(); fit {
 		n.Logger.Warn("handing over the lead", "stalled", part.String(), "to", hexID(next))
 		n.raft.TransferLeader(next)
 	}
@@ -159,7 +119,7 @@ func (n *Node) HandOver(ctx context.Context) error {
 	next := raft.None
 	n.drive(func() {
 		if n.raft.BasicStatus().RaftState == raft.StateLeader {
-			next, _ = n.elections.successor()
+			next, _ = n.successor()
 		}
 	})
 	if next == raft.None {

@@ -17,7 +17,7 @@ func (r *rig) timeOut() (role raft.StateType) {
 	r.drive(func() {
 		clear(r.lastHeard)
 		for range 3 * r.ElectionTimeout / r.HeartbeatInterval {
-			r.clock.tick()
+			r.tickClocks()
 		}
 		role = r.raft.BasicStatus().RaftState
 	})
@@ -26,9 +26,9 @@ func (r *rig) timeOut() (role raft.StateType) {
 
 // fallBehindWith leaves a frame from a peer unhandled.
 func (r *rig) fallBehindWith(id uint64) {
-	in := new(inboundLink)
+	in := new(inlet)
 	in.handling.Store(true)
-	r.inboundLinks.newest.Store(id, in)
+	r.inlets.newest.Store(id, in)
 }
 
 func TestAFollowerThatIsBehindWithItsLeadersMessagesDoesNotCampaign(t *testing.T) {
@@ -36,11 +36,11 @@ func TestAFollowerThatIsBehindWithItsLeadersMessagesDoesNotCampaign(t *testing.T
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.expectSent(2, raftpb.MsgHeartbeatResp, "term 2, index 0")
 	r.fallBehindWith(2)
-	r.drive(func() { clear(r.lastHeard); r.clock.tick() })
+	r.drive(func() { clear(r.lastHeard); r.tickClocks() })
 	r.expectSent(2, raftpb.MsgHeartbeatResp, "term 2, index 0")
 	storetest.Equal(t, "role while behind with the leader", r.timeOut(), raft.StateFollower)
 
-	r.inboundLinks.newest.Clear()
+	r.inlets.newest.Clear()
 	r.fallBehindWith(3)
 	storetest.Equal(t, "role once the leader is silent", r.timeOut(), raft.StatePreCandidate)
 }
@@ -50,7 +50,7 @@ func TestALeaderThatIsBehindWithItsFollowersMessagesStays(t *testing.T) {
 	r.lead()
 	r.fallBehindWith(2)
 	storetest.Equal(t, "role while behind with a follower", r.timeOut(), raft.StateLeader)
-	r.inboundLinks.newest.Clear()
+	r.inlets.newest.Clear()
 	storetest.Equal(t, "leads once all are silent", r.timeOut() == raft.StateLeader, false)
 }
 
@@ -71,18 +71,18 @@ func (r *rig) link(from uint64, hello greeting) (hangUp func()) {
 	network, served := newNetwork(r.t, r.id), make(chan struct{})
 	network.Handle(peer.Raft, func(ctx context.Context, conn *peer.Conn) {
 		defer close(served)
-		r.inboundLinks.serve(ctx, conn)
+		r.inlets.serve(ctx, conn)
 	})
 	listener, err := network.Listen("http://127.0.0.1:0")
 	must(r.t, err)
 	go func() { _ = network.Serve(r.t.Context(), listener) }()
-	before := r.inboundLink(from)
+	before := r.inlet(from)
 	conn, err := newNetwork(r.t, from).Dial(r.t.Context(), peer.Address{URL: "http://" + listener.Addr().String()}, peer.Raft)
 	must(r.t, err)
 	must(r.t, peer.WriteJSON(conn, hello))
 	_, err = peer.ReadJSON[verdict](conn)
 	must(r.t, err)
-	r.await(func() bool { return hello.Refill || r.inboundLink(from) != before })
+	r.await(func() bool { return hello.Refill || r.inlet(from) != before })
 	return func() {
 		_ = conn.Close()
 		<-served

@@ -112,7 +112,7 @@ func (ls *links) checkOwnURLs(listed []string) {
 func (ls *links) introduce(s peer.Sighting) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if s.Member == ls.node.id || ls.node.vetting.listed(s.Member, greeting{Since: s.Since}) != verdictWelcome {
+	if s.Member == ls.node.id || ls.node.listed(s.Member, greeting{Since: s.Since}) != verdictWelcome {
 		return
 	}
 	ls.update(s.Member, func(l *link) { l.advertised, l.since = s.PeerURLs, s.Since })
@@ -206,7 +206,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 	var complained time.Time
 	for {
 		began := time.Now()
-		conn, err := n.vetting.greet(ctx, peer.Address{Member: l.id}, n.vetting.greeting())
+		conn, err := n.greet(ctx, peer.Address{Member: l.id}, n.greeting())
 		if err == nil {
 			if !complained.IsZero() {
 				n.Logger.Info("reached a peer", "peer", hexID(l.id), "address", conn.RemoteAddr().String())
@@ -236,7 +236,7 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 	defer l.outbox.Store(nil)
 	n.drive(func() { n.welcome(l) })
 	oneWay := time.AfterFunc(conn.Stretch(2*silenceLimit, 8), func() {
-		if n.inboundLink(l.id) == nil {
+		if n.inlet(l.id) == nil {
 			n.Logger.Warn("a peer takes this member's connections, but opens none to it: check that it can dial this member's listed peer URLs",
 				"peer", hexID(l.id), "advertised", n.PeerURLs)
 		}
@@ -262,7 +262,7 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 
 // welcome brings a newly connected peer up to date without waiting for a tick.
 func (n *Node) welcome(l *link) {
-	l.send(n.reporter.own().frame())
+	l.send(n.report().frame())
 	if len(n.polls.waiting) > 0 {
 		n.ask(true)
 	}

@@ -9,15 +9,16 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
-// duplicatePatience is how long a process has to show that it lives, once another greets under its ID.
-const duplicatePatience = 300 * time.Millisecond
+// twinPatience is how long a process has to show that it lives, once another greets under its ID.
+const twinPatience = 300 * time.Millisecond
 
-// inboundLink is the listening end of a link.
-type inboundLink struct {
+// inlet is the listening end of a link.
+type inlet struct {
 	conn  *peer.Conn
 	hello greeting
 	// restarted is set if the peer's last link came from another run of it.
@@ -30,33 +31,31 @@ type inboundLink struct {
 }
 
 // backlogged reports whether the peer has sent something that raft has yet to
-// hear. The inbound link may be nil.
-func (in *inboundLink) backlogged() bool {
-	return in != nil && (in.handling.Load() || in.conn.HasUnread())
-}
+// hear. The inlet may be nil.
+func (in *inlet) backlogged() bool { return in != nil && (in.handling.Load() || in.conn.HasUnread()) }
 
-// inboundLinks is the set of incoming links.
-type inboundLinks struct {
+// inlets is the set of incoming links.
+type inlets struct {
 	node *Node
-	// newest maps each peer's ID to the newest *inboundLink from it.
+	// newest maps each peer's ID to the newest *inlet from it.
 	newest sync.Map
 }
 
-// inboundLink returns the newest link from a peer, or nil.
-func (n *Node) inboundLink(from uint64) *inboundLink {
-	value, _ := n.inboundLinks.newest.Load(from)
-	in, _ := value.(*inboundLink)
+// inlet returns the newest link from a peer, or nil.
+func (n *Node) inlet(from uint64) *inlet {
+	value, _ := n.inlets.newest.Load(from)
+	in, _ := value.(*inlet)
 	return in
 }
 
 // serve listens to one peer.
-func (ins *inboundLinks) serve(ctx context.Context, conn *peer.Conn) {
+func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 	n, from := ins.node, conn.Remote.Member
-	hello, ok := n.vetting.hearGreeting(ctx, conn)
+	hello, ok := n.hearGreeting(ctx, conn)
 	if !ok {
 		return
 	}
-	in := &inboundLink{conn: conn, hello: hello}
+	in := &inlet{conn: conn, hello: hello}
 	if hello.Refill {
 		_ = ins.listen(in) // the leader sees the close
 		return
@@ -65,35 +64,35 @@ func (ins *inboundLinks) serve(ctx context.Context, conn *peer.Conn) {
 	ins.add(in)
 	if in.restarted {
 		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
-		n.drive(func() { n.elections.peerHungUp(from) })
+		n.drive(func() { n.peerHungUp(from) })
 	}
 
 	err := ins.listen(in)
 	ins.newest.CompareAndDelete(from, in)
 	switch {
-	case n.inboundLink(from) != nil: // the peer has a newer link, so it is alive
+	case n.inlet(from) != nil: // the peer has a newer link, so it is alive
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		n.links.redial(from)
 	default:
-		n.drive(func() { n.elections.peerHungUp(from) })
+		n.drive(func() { n.peerHungUp(from) })
 	}
 }
 
 // add makes a link the way back to its sender, and tells every peer where the others are.
-func (ins *inboundLinks) add(in *inboundLink) {
+func (ins *inlets) add(in *inlet) {
 	n := ins.node
 	n.links.introduce(in.sighting())
-	if old, ok := ins.newest.Swap(in.conn.Remote.Member, in); ok {
-		_ = old.(*inboundLink).conn.Close() // if that process lives, it must greet again
+	if old, ok := ins.newest.Swap(in.conn.Remote.Member, in); ok && old.(*inlet).hello.Boot != in.hello.Boot {
+		_ = old.(*inlet).conn.Close() // if that process lives, it must greet again
 	}
 	n.Network.Directory.SetInbound(in.conn)
 
 	var (
-		all    []*inboundLink
+		all    []*inlet
 		notice peer.Notice
 	)
 	for _, value := range ins.newest.Range {
-		other := value.(*inboundLink)
+		other := value.(*inlet)
 		all, notice.Sightings = append(all, other), append(notice.Sightings, other.sighting())
 	}
 	for _, other := range all {
@@ -104,21 +103,19 @@ func (ins *inboundLinks) add(in *inboundLink) {
 	}
 }
 
-func (in *inboundLink) sighting() peer.Sighting {
+func (in *inlet) sighting() peer.Sighting {
 	return peer.Sighting{Member: in.conn.Remote.Member, PeerURLs: in.hello.PeerURLs, Since: in.hello.Since}
 }
 
-// hasDuplicate reports whether another process is running under the ID of one that greets.
-// A process closes its link before it greets again, so an answer on the old link is another's.
-// That holds for a machine that was cloned with its memory too, and so with its Boot.
-func (ins *inboundLinks) hasDuplicate(ctx context.Context, id uint64, hello greeting) bool {
-	in := ins.node.inboundLink(id)
-	return in != nil && (in.hello.Boot != hello.Boot || !hello.Refill) && ins.node.prober.provesAlive(ctx, in, duplicatePatience+2*in.conn.RoundTrip())
+// hasTwin reports whether another process is running under the ID of one that greets.
+func (ins *inlets) hasTwin(ctx context.Context, id uint64, hello greeting) bool {
+	in := ins.node.inlet(id)
+	return in != nil && in.hello.Boot != hello.Boot && ins.node.prober.provesAlive(ctx, in, twinPatience+2*in.conn.RoundTrip())
 }
 
 var errBadFrame = errors.New("malformed frame on a raft link")
 
-func (ins *inboundLinks) listen(in *inboundLink) error {
+func (ins *inlets) listen(in *inlet) error {
 	var extended time.Time
 	alive := func() {
 		now := time.Now()
@@ -131,7 +128,7 @@ func (ins *inboundLinks) listen(in *inboundLink) error {
 	in.conn.OnBytes(alive)
 	for {
 		alive() // the time that the last frame took here is not the peer's silence
-		frame, err := in.conn.LendFrame()
+		frame, err := in.conn.BorrowFrame()
 		if err != nil {
 			return err
 		}
@@ -140,6 +137,7 @@ func (ins *inboundLinks) listen(in *inboundLink) error {
 			err = ins.node.hearFrame(in, frame)
 		}
 		in.handling.Store(false)
+		peer.Return(frame)
 		if err != nil {
 			return err
 		}
@@ -148,7 +146,7 @@ func (ins *inboundLinks) listen(in *inboundLink) error {
 
 var errUnlisted = errors.New("the peer is no longer a member")
 
-func (n *Node) hearFrame(in *inboundLink, frame []byte) error {
+func (n *Node) hearFrame(in *inlet, frame []byte) error {
 	from := in.conn.Remote.Member
 	if len(frame) > 0 && (frame[0] == frameQuestion || frame[0] == frameAnswer) {
 		return n.servePoll(from, frame[0], frame[1:])
@@ -159,8 +157,8 @@ func (n *Node) hearFrame(in *inboundLink, frame []byte) error {
 		return err
 	case m == nil:
 		n.witness.Record(from, in.hello.Boot, r.Counter)
-		n.reporter.hear(from, r)
-		if n.vetting.listed(from, in.hello) != verdictWelcome {
+		n.hearReport(from, r)
+		if n.listed(from, in.hello) != verdictWelcome {
 			return errUnlisted
 		}
 	case m.GetFrom() == from && m.GetTo() == n.id: // raft checks neither
@@ -179,12 +177,11 @@ func decodeFrame(frame []byte) (*raftpb.Message, report, error) {
 		frame = unpack(frame[1:])
 		defer peer.Return(frame)
 	}
-	if len(frame) > 0 && frame[0] == frameMessage {
-		if m := decodeMessage(frame[1:]); m != nil && travels(m.GetType()) {
-			return m, report{}, nil
-		}
+	m := new(raftpb.Message)
+	if len(frame) == 0 || frame[0] != frameMessage || proto.Unmarshal(frame[1:], m) != nil || !travels(m.GetType()) {
+		return nil, report{}, errBadFrame
 	}
-	return nil, report{}, errBadFrame
+	return m, report{}, nil
 }
 
 // travels reports whether members send each other messages of this type.

@@ -8,12 +8,8 @@ package raftnode
 //  3. Another marker. An entry is synced together with the commit index that it came
 //     with, so once this one has committed, any majority that restarts knows of the
 //     change. Only then is the change reported.
-//
-// Any entry serves as that last marker, except a leader's first: it may have been
-// appended while the change, which an earlier leader had proposed, had yet to commit.
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -43,12 +39,12 @@ const (
 // changes decides membership changes on the leader.
 type changes struct {
 	node *Node
-	// deciding lets one change be decided at a time.
-	deciding chan struct{}
+	// turn lets one change be decided at a time.
+	turn chan struct{}
 
 	// The rest is used inside drive.
 
-	// index and term are those of the last change of voters that this node proposed, or found unmarked when it was elected.
+	// index and term are those of the last change of voters that this node proposed.
 	index, term uint64
 	// promotedAt is the index of the entry that made this node a voter, if it was the last one applied then.
 	promotedAt uint64
@@ -71,8 +67,8 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 		return state.Result{}, err
 	}
 	select {
-	case c.deciding <- struct{}{}:
-		defer func() { <-c.deciding }()
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
 	case <-ctx.Done():
 		return state.Result{}, errUnknown
 	}
@@ -83,11 +79,7 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 	if err != nil {
 		return state.Result{}, err
 	}
-	if changesVoters && change.ID == n.id {
-		// A leader that had removed itself would hear of no later commit, so its successor does it.
-		return state.Result{}, cmp.Or(n.HandOver(ctx), ErrNotLeader)
-	}
-	results, err := n.proposals.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error {
+	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error {
 		err := c.vet(change, status)
 		if err == nil {
 			n.Barrier.liftTo(n.Store.LastIndex())
@@ -101,7 +93,8 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 		return state.Result{}, err
 	}
 	result := results[0]
-	if result.Err == nil && changesVoters && awaitMarker(ctx, n.Store, result.Index) != nil {
+	// A leader that has removed itself hears of no later commit.
+	if result.Err == nil && changesVoters && change.ID != n.id && n.Store.Applier.Await(ctx, result.Index+1) != nil {
 		return state.Result{}, errUnknown
 	}
 	return result, result.Err
@@ -131,7 +124,7 @@ func (c *changes) vet(change state.MemberChange, status raft.BasicStatus) error 
 	if voters, differ := c.votersAfter(change); differ && !hasMajority(voters, c.isUp) {
 		return rpctypes.ErrGRPCUnhealthy
 	}
-	return c.admitWrites(status) // the caller of the last change may have given up on it
+	return nil
 }
 
 // votersAfter returns who would vote after a change, and whether that is anybody new or fewer.
@@ -188,12 +181,9 @@ func (c *changes) appendMarker() error {
 	return nil
 }
 
-// admitWrites refuses writes and other changes while a change of voters has yet to commit. They
+// admitWrites refuses writes while a change of voters has yet to commit. They
 // would follow it in the log with an older commit index, and pass for its marker.
 func (c *changes) admitWrites(status raft.BasicStatus) error {
-	if status.RaftState == raft.StateLeader && c.term != status.GetTerm() {
-		c.index, c.term = unmarkedChange(c.node.Store, c.node.termStart), status.GetTerm()
-	}
 	if status.GetCommit() < c.index && status.GetTerm() == c.term && c.node.Store.LastIndex() >= c.index {
 		return ErrNotLeader
 	}
@@ -201,48 +191,25 @@ func (c *changes) admitWrites(status raft.BasicStatus) error {
 }
 
 // committed follows each change among these entries with a marker, on the leader.
-// It does the same for a change that only leaders' first entries follow.
 func (c *changes) committed(entries []*raftpb.Entry) {
-	n := c.node
-	needsMarker := func(e *raftpb.Entry) bool {
-		return isChange(e) || e.GetIndex() == n.termStart && unmarkedChange(n.Store, n.termStart) != 0
+	if slices.ContainsFunc(entries, isChange) {
+		_ = c.appendMarker() // if another leads, its first entry serves
 	}
-	if slices.ContainsFunc(entries, needsMarker) {
-		_ = c.appendMarker() // if another leads, it does
-	}
-}
-
-// unmarkedChange returns the index of the change that has no marker in the log up to index, or zero.
-func unmarkedChange(s *store.Store, index uint64) uint64 {
-	for ; index >= s.FirstIndex() && index <= s.LastIndex(); index-- {
-		entries, _ := s.Log.Entries(index, index+1, 0) // or it has just been trimmed
-		if slices.ContainsFunc(entries, isChange) {
-			return index
-		}
-		if before, err := s.Log.Term(index - 1); err != nil || len(entries) == 0 || before == entries[0].GetTerm() {
-			break
-		}
-	}
-	return 0
 }
 
 func isChange(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
 
-// AwaitMarker returns once any kind of replica may report the membership as of an index that has been applied.
-func AwaitMarker(ctx context.Context, s *store.Store, applied uint64) error {
-	if !sendsMarkers(s) {
+// AwaitMarker waits while the last entry that any kind of replica has applied is
+// a membership change, so that the membership may be reported.
+func AwaitMarker(ctx context.Context, s *store.Store) error {
+	applied := s.Applier.Applied()
+	if !sendsMarkers(s) || applied < s.FirstIndex() || applied > s.LastIndex() {
 		return nil
 	}
-	return awaitMarker(ctx, s, applied)
-}
-
-func awaitMarker(ctx context.Context, s *store.Store, applied uint64) error {
-	for ; unmarkedChange(s, applied) != 0; applied++ {
-		if err := s.Applier.Await(ctx, applied+1); err != nil {
-			return err
-		}
+	if entries, _ := s.Log.Entries(applied, applied+1, 0); !slices.ContainsFunc(entries, isChange) { // or it was trimmed
+		return nil
 	}
-	return nil
+	return s.Applier.Await(ctx, applied+1)
 }
 
 // sendsMarkers reports whether any leader of the cluster would.
@@ -250,8 +217,7 @@ func sendsMarkers(s *store.Store) bool { return s.Version() > compat.First }
 
 // newlyPromoted reports whether this node's promotion still lacks its marker.
 func (c *changes) newlyPromoted(status raft.BasicStatus) bool {
-	s := c.node.Store
-	return c.promotedAt != 0 && sendsMarkers(s) && (status.Applied <= c.promotedAt || unmarkedChange(s, status.Applied) == c.promotedAt)
+	return c.promotedAt != 0 && status.Applied <= c.promotedAt && sendsMarkers(c.node.Store)
 }
 
 // isUp reports whether a member has answered this leader lately.
@@ -275,7 +241,7 @@ func (c *changes) fitToVote(m state.Member) (fit bool) {
 func (c *changes) promoteLearners() {
 	n := c.node
 	m, ok := firstMember(n.members, func(m state.Member) bool { return m.Learner && m.WantsVote && c.fitToVote(m) })
-	if !ok || len(c.deciding) > 0 {
+	if !ok || len(c.turn) > 0 {
 		return
 	}
 	n.tasks.Go(func() {

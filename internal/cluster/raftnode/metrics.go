@@ -9,7 +9,7 @@ import (
 
 // metrics have the names that etcd's dashboard and alerts use.
 type metrics struct {
-	leaderChanges, proposalsFailed, lateBatches      prometheus.Counter
+	leaderChanges, proposalsFailed                   prometheus.Counter
 	isLeader, isLearner, committed, pending, termNow prometheus.Gauge
 }
 
@@ -18,7 +18,6 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	return metrics{
 		leaderChanges:   declare.Counter("etcd_server_leader_changes_seen_total", "Terms in which this member has seen a leader."),
 		proposalsFailed: declare.Counter("etcd_server_proposals_failed_total", "Proposals whose outcome was not known in time."),
-		lateBatches:     declare.Counter("swapline_raft_late_batches_total", "Batches that the leader sent to more followers, because the quickest were slow."),
 		isLeader:        declare.Gauge("etcd_server_is_leader", "1 on the leader."),
 		isLearner:       declare.Gauge("etcd_server_is_learner", "1 on a member that does not vote."),
 		committed:       declare.Gauge("etcd_server_proposals_committed_total", "The commit index."),

@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
@@ -67,19 +68,17 @@ type Node struct {
 	stop  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
-	joiner       *join.Joiner
-	witness      *join.Witness
-	links        *links
-	inboundLinks *inboundLinks
-	prober       *prober
-	changes      *changes
-	peers        *peers
-	writer       *writer
-	storage      *storage
-	joined       chan struct{} // closed once the node knows its cluster
-	vetting      vetting
-	reporter     reporter
-	clock        clock
+	joiner   *join.Joiner
+	witness  *join.Witness
+	links    *links
+	inlets   *inlets
+	prober   *prober
+	changes  *changes
+	peers    *peers
+	writer   *writer
+	storage  *storage
+	joined   chan struct{} // closed once the node knows its cluster
+	nextTick *time.Timer
 
 	mu sync.Mutex // guards raft and all below
 	// raft is nil before the node has started and after it has stopped.
@@ -92,21 +91,29 @@ type Node struct {
 	termStart uint64
 	// ledTerm is the last term in which a leader was seen.
 	ledTerm uint64
+	// refusedTerm is the last term in which this node was refused a vote.
+	refusedTerm uint64
+	// committedTerm is that of the last entry handed to the applier.
+	committedTerm uint64
 
-	proposals proposals
-	elections elections
-	standby   standby
+	proposals map[uint64]proposal
 	polls     polls
 	silence   silence
 	// lastHeard is when each peer last sent a raft message of the current term.
 	lastHeard map[uint64]time.Time
-	offers    offers
-	transfers transfers
-	refills   refills
+	// offers is when each follower was last told that it needs a file.
+	offers   map[uint64]offer
+	transfer transfer
+	// refills serve the followers that need old entries. refillsDue is set when that may have changed.
+	refills    map[uint64]*refill
+	refillsDue bool
+	lastUpkeep time.Time
 	// needlessAck is set while raft handles an append that only moves the commit index.
 	needlessAck bool
 	// encoded spares the leader encoding the same entries for each follower.
 	encoded encoder
+	// deferred holds the appends that wait behind a swap.
+	deferred []*raftpb.Message
 }
 
 // New prepares a node and registers its services with the network.
@@ -115,31 +122,30 @@ func New(o Options) (*Node, error) {
 		Options:   o,
 		id:        o.Store.Identity().Member,
 		metrics:   newMetrics(o.Metrics),
+		nextTick:  time.NewTimer(o.HeartbeatInterval),
 		joined:    make(chan struct{}),
-		polls:     polls{boot: datadir.NewID(), heard: map[uint64]pollAnswer{}},
+		proposals: map[uint64]proposal{},
+		polls:     polls{boot: datadir.NewID(), waiting: map[uint64]chan<- uint64{}, heard: map[uint64]testimony{}},
 		lastHeard: map[uint64]time.Time{},
+		offers:    map[uint64]offer{},
+		refills:   map[uint64]*refill{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error
 	n.peers = newPeers()
-	if n.witness, err = join.NewWitness(o.Store.Log, o.Boot); err != nil {
+	if n.witness, err = join.NewWitness(o.Store.Log); err != nil {
 		return nil, err
 	}
 	n.joiner = join.New(o.Settings, o.Store, o.Network, o.Logger)
-	n.links, n.inboundLinks = newLinks(n), &inboundLinks{node: n}
+	n.links, n.inlets = newLinks(n), &inlets{node: n}
 	n.prober = newProber(n.links, o.Network)
-	n.changes = &changes{node: n, deciding: make(chan struct{}, 1)}
-	n.silence.node, n.elections.node, n.transfers.node, n.vetting.node, n.reporter.node = n, n, n, n, n
-	n.clock = clock{node: n, next: time.NewTimer(o.HeartbeatInterval)}
-	n.proposals = proposals{node: n, byIndex: map[uint64]proposal{}}
-	n.offers = offers{node: n, byID: map[uint64]offer{}}
-	n.refills = refills{node: n, byID: map[uint64]*refill{}}
-	n.standby.init(n)
+	n.changes = &changes{node: n, turn: make(chan struct{}, 1)}
+	n.silence.node = n
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
 	n.Barrier = &Barrier{node: n}
 	o.Network.HandleCall(peer.CallLiftBarrier, n.Barrier.serve)
-	o.Network.Handle(peer.Raft, n.inboundLinks.serve)
+	o.Network.Handle(peer.Raft, n.inlets.serve)
 	o.Network.HandleCall(peer.CallAdmit, admissions{n}.serve)
 	return n, nil
 }
@@ -166,7 +172,7 @@ func (n *Node) finish() {
 	n.Routes.Set(route.Route{})
 	n.links.close()
 	n.tasks.Wait()
-	n.transfers.discard()
+	n.transfer.discard()
 }
 
 func (n *Node) run() error {
@@ -175,7 +181,7 @@ func (n *Node) run() error {
 	}
 	n.id = n.Store.Identity().Member
 	close(n.joined)
-	if err := n.vetting.await(); err != nil {
+	if err := n.awaitVetting(); err != nil {
 		return err
 	}
 	n.tasks.Go(n.writer.run)
@@ -183,7 +189,7 @@ func (n *Node) run() error {
 	if err := n.startRaft(); err != nil {
 		return err
 	}
-	n.clock.run()
+	n.keepTime()
 	return nil
 }
 
@@ -231,7 +237,7 @@ func (n *Node) startRaft() error {
 	n.mu.Unlock()
 	n.drive(func() {
 		n.publishRoute()
-		n.elections.hurry(raft.None, campaignDelay)
+		n.hurryElection(raft.None, campaignDelay)
 	})
 	return nil
 }

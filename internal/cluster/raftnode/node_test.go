@@ -110,8 +110,8 @@ func TestASwapIsAcknowledgedOnlyOnceItIsDurableAndPublished(t *testing.T) {
 		r.hear(raftpb.MsgApp, 3, 3, entriesAfter(20, 3, 3, 1, 21))
 	}
 	r.drive(func() {
-		if len(r.transfers.deferred) > 10 {
-			t.Errorf("%d appends wait for the swap", len(r.transfers.deferred))
+		if len(r.deferred) > 10 {
+			t.Errorf("%d appends wait for the swap", len(r.deferred))
 		}
 	})
 	r.expectSent(3, raftpb.MsgAppResp)
@@ -128,7 +128,7 @@ func TestAVoteDuringASwapWaitsForItsOwnSync(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.showStaged(20, 2, 2, r.trio...)
-	r.drive(func() { r.elections.peerHungUp(2) })
+	r.drive(func() { r.peerHungUp(2) })
 	r.hear(raftpb.MsgVote, 3, 3, &raftpb.Message{Index: new(uint64(20)), LogTerm: new(uint64(2))})
 	r.sync()
 	r.expectSent(3, raftpb.MsgVoteResp)
@@ -143,7 +143,7 @@ func TestAFileIsNotShownToALeaderOlderThanItsDonor(t *testing.T) {
 	r.sync()
 	r.expectSent(2, raftpb.MsgAppResp)
 	r.hear(raftpb.MsgHeartbeat, 3, 3, &raftpb.Message{})
-	r.drive(func() { r.transfers.steer(r.raft.BasicStatus()) })
+	r.drive(func() { r.steerTransfer(r.raft.BasicStatus()) })
 	r.sync()
 	r.expectSent(3, raftpb.MsgAppResp, "term 3, index 20")
 }
@@ -167,7 +167,7 @@ func TestAFileOverrulesWhatWasKnownOfMembersBeforeIt(t *testing.T) {
 func TestAFollowerThatIsBeingFedLeavesItsPollToTheLeader(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 2, 3))
-	r.reporter.hear(3, report{Applied: 9})
+	r.hearReport(3, report{Applied: 9})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err := r.ReadIndex(ctx)

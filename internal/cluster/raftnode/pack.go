@@ -9,11 +9,11 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
-// unpacks reports whether the peer may be sent packed entries. The inbound link may be nil.
-func (in *inboundLink) unpacks() bool { return in != nil && !in.conn.Encrypted() }
+// unpacks reports whether the peer may be sent packed entries. The inlet may be nil.
+func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks && !in.conn.Encrypted() }
 
 // worthPacking reports whether that is also worth holding raft's lock for.
-func (in *inboundLink) worthPacking() bool { return in.unpacks() && !peer.OnLoopback(in.conn) }
+func (in *inlet) worthPacking() bool { return in.unpacks() && !peer.OnLoopback(in.conn) }
 
 // packedHead returns what precedes the packed entries of a message.
 func packedHead(message []byte) []byte {

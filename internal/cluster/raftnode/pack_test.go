@@ -17,7 +17,7 @@ import (
 
 func packedFrame(m *raftpb.Message) []byte {
 	head := &raftpb.Message{Type: m.Type, Index: m.Index}
-	frame, _ := new(peer.Packer).Pack(packedHead(appendHead(nil, head)), appendEntries(nil, m.Entries))
+	frame, _ := new(peer.Packer).Pack(packedHead(appendMessage(nil, head)), appendMessage(nil, &raftpb.Message{Entries: m.Entries}))
 	return frame
 }
 
@@ -67,11 +67,12 @@ func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.ip} }
 func (c addressedConn) LocalAddr() net.Addr  { return c.RemoteAddr() }
 
 func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
-	from := func(ip net.IP, hello greeting) *inboundLink {
-		return &inboundLink{conn: &peer.Conn{Conn: addressedConn{ip: ip}}, hello: hello}
+	from := func(ip net.IP, hello greeting) *inlet {
+		return &inlet{conn: &peer.Conn{Conn: addressedConn{ip: ip}}, hello: hello}
 	}
 	near, far := net.IPv4(127, 0, 0, 1), net.IPv4(192, 0, 2, 1)
-	storetest.Equal(t, "a peer that has not greeted", (*inboundLink)(nil).worthPacking(), false)
+	storetest.Equal(t, "a peer that has not greeted", (*inlet)(nil).worthPacking(), false)
+	storetest.Equal(t, "an earlier version", from(far, greeting{}).worthPacking(), false)
 	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthPacking(), false)
 	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthPacking(), true)
 	secure := from(far, greeting{Unpacks: true})

@@ -129,34 +129,29 @@ func (p *peers) hold() uint64 {
 	return hold
 }
 
-// reporter passes reports between the peers and the judge of health.
-type reporter struct{ node *Node }
-
-func (rs reporter) own() report {
-	n := rs.node
+func (n *Node) report() report {
 	own := n.Health.Report()
 	return report{
-		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.transfers.needsLogAfter(),
+		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
 	}
 }
 
 // announce sends a report if one is due. A new need for the log cannot wait.
-func (rs reporter) announce() {
-	n, p := rs.node, rs.node.peers
+func (n *Node) announce() {
+	p := n.peers
 	age := time.Since(p.sentAt)
-	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.transfers.needsLogAfter() == 0) {
+	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.needsLogAfter() == 0) {
 		return
 	}
-	if r := rs.own(); r != p.sent || age > reportAtLeastEvery-n.HeartbeatInterval {
+	if r := n.report(); r != p.sent || age > reportAtLeastEvery-n.HeartbeatInterval {
 		p.sent, p.sentAt = r, time.Now()
 		n.links.broadcast(r.frame())
 	}
 }
 
-func (rs reporter) hear(from uint64, r report) {
-	n := rs.node
+func (n *Node) hearReport(from uint64, r report) {
 	n.peers.record(from, r)
 	address, _ := n.links.address(from)
 	address.Member = from
@@ -169,13 +164,12 @@ func (n *Node) justHeard(id uint64) bool {
 }
 
 // reviewHealth tells the judge what only raft knows.
-func (rs reporter) reviewHealth(status raft.BasicStatus) {
-	n := rs.node
+func (n *Node) reviewHealth(status raft.BasicStatus) {
 	inTouch := status.Lead != raft.None && n.justHeard(status.Lead)
 	if status.RaftState == raft.StateLeader {
 		inTouch = hasMajority(n.voters, n.justHeard)
 	}
-	n.Health.Review(health.Situation{InTouch: inTouch, Fetching: n.transfers.needsLogAfter() != 0, Self: n.id, Voters: n.voters})
+	n.Health.Review(health.Situation{InTouch: inTouch, Fetching: n.needsLogAfter() != 0, Self: n.id, Voters: n.voters})
 }
 
 func hasMajority(voters []uint64, counts func(id uint64) bool) bool {

@@ -42,7 +42,7 @@ func (p *prober) run(ctx context.Context) {
 }
 
 // hear takes a frame if it answers a probe, and reports whether it did.
-func (p *prober) hear(in *inboundLink, frame []byte) bool {
+func (p *prober) hear(in *inlet, frame []byte) bool {
 	if len(frame) < 1+2*8 || frame[0] != frameAnswer || binary.BigEndian.Uint64(frame[1:]) != p.mark {
 		return false
 	}
@@ -53,9 +53,9 @@ func (p *prober) hear(in *inboundLink, frame []byte) bool {
 	return true
 }
 
-// provesAlive reports whether the process behind an inbound link answers a probe that
+// provesAlive reports whether the process behind an inlet answers a probe that
 // is sent after this call, within limit.
-func (p *prober) provesAlive(ctx context.Context, in *inboundLink, limit time.Duration) bool {
+func (p *prober) provesAlive(ctx context.Context, in *inlet, limit time.Duration) bool {
 	for began := p.now(); in.answered.Load() < began; {
 		p.links.send(in.conn.Remote.Member, p.probe())
 		select {

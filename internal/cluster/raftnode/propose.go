@@ -21,14 +21,6 @@ var (
 	errUnknown = rpctypes.ErrGRPCTimeout
 )
 
-// proposals pairs the leader's requests with the entries that commit. It is used inside drive, but for propose.
-type proposals struct {
-	node    *Node
-	byIndex map[uint64]proposal
-	// committedTerm is that of the last entry handed to the applier.
-	committedTerm uint64
-}
-
 // proposal is a request that waits for the entry at its index.
 type proposal struct {
 	term uint64
@@ -42,19 +34,11 @@ func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.R
 	for i, command := range commands {
 		entries[i] = &raftpb.Entry{Data: command}
 	}
-	return n.proposals.propose(ctx, entries, func(status raft.BasicStatus) error {
-		for _, command := range commands {
-			if !command.ProposableIn(status.GetTerm()) { // its sender may have sent it again
-				return ErrNotLeader
-			}
-		}
-		return n.changes.admitWrites(status)
-	})
+	return n.propose(ctx, entries, n.changes.admitWrites)
 }
 
 // propose lets vet refuse the entries, in the very state in which the leader would take them.
-func (ps *proposals) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
-	n := ps.node
+func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
 	var (
 		results  = make([]state.Result, len(entries))
 		finished = make(chan struct{})
@@ -75,7 +59,7 @@ func (ps *proposals) propose(ctx context.Context, entries []*raftpb.Entry, vet f
 			return
 		}
 		for i := range entries {
-			ps.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
+			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
 				results[i] = r
 				if missing.Add(-1) == 0 {
 					close(finished)
@@ -96,40 +80,38 @@ func (ps *proposals) propose(ctx context.Context, entries []*raftpb.Entry, vet f
 	return nil, errUnknown
 }
 
-func (ps *proposals) await(index uint64, p proposal) {
+func (n *Node) await(index uint64, p proposal) {
 	// An entry that was overwritten here may survive on a peer, and win yet.
-	if earlier, ok := ps.byIndex[index]; ok {
+	if earlier, ok := n.proposals[index]; ok {
 		earlier.done(state.Result{Err: errUnknown})
 	}
-	ps.byIndex[index] = p
+	n.proposals[index] = p
 }
 
 // apply hands committed entries to the applier, in runs that end at each change of
 // members. Raft holds no election until it hears that a change is applied, and a long
 // command after the change may be waiting for one (see barrier.go).
-func (ps *proposals) apply(m *raftpb.Message) {
-	n := ps.node
+func (n *Node) apply(m *raftpb.Message) {
 	n.changes.committed(m.GetEntries())
 	for rest := m.GetEntries(); len(rest) > 0; {
 		end := slices.IndexFunc(rest[:len(rest)-1], isChange) + 1
 		if end == 0 {
 			end = len(rest)
 		}
-		ps.applyRun(rest[:end])
+		n.applyRun(rest[:end])
 		rest = rest[end:]
 	}
 }
 
-func (ps *proposals) applyRun(run []*raftpb.Entry) {
-	n := ps.node
+func (n *Node) applyRun(run []*raftpb.Entry) {
 	entries := make([]apply.Entry, len(run))
 	for i, e := range run {
 		entries[i] = apply.FromLog(e)
-		p, ok := ps.byIndex[e.GetIndex()]
+		p, ok := n.proposals[e.GetIndex()]
 		if !ok {
 			continue
 		}
-		delete(ps.byIndex, e.GetIndex())
+		delete(n.proposals, e.GetIndex())
 		// Another leader's entry took the index, or raft blanked a second
 		// membership change: the proposal can never be applied.
 		if p.term != e.GetTerm() || len(e.GetData()) == 0 {
@@ -138,7 +120,7 @@ func (ps *proposals) applyRun(run []*raftpb.Entry) {
 			entries[i].Done = p.done
 		}
 	}
-	ps.refuseBefore(entries[len(entries)-1].Term)
+	n.refuseProposalsBefore(entries[len(entries)-1].Term)
 	last := entries[len(entries)-1].Index
 	n.storage.handed.Store(last)
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
@@ -156,16 +138,16 @@ func (ps *proposals) applyRun(run []*raftpb.Entry) {
 	})
 }
 
-// refuseBefore ends the proposals that an entry of this term has shut
+// refuseProposalsBefore ends the proposals that an entry of this term has shut
 // out by committing ahead of them: terms never fall along a log.
-func (ps *proposals) refuseBefore(term uint64) {
-	if term == ps.committedTerm {
+func (n *Node) refuseProposalsBefore(term uint64) {
+	if term == n.committedTerm {
 		return
 	}
-	ps.committedTerm = term
-	for index, p := range ps.byIndex {
+	n.committedTerm = term
+	for index, p := range n.proposals {
 		if p.term < term {
-			delete(ps.byIndex, index)
+			delete(n.proposals, index)
 			p.done(state.Result{Err: ErrNotLeader})
 		}
 	}
@@ -174,8 +156,8 @@ func (ps *proposals) refuseBefore(term uint64) {
 // abandonRequests gives up on all that waits for raft.
 func (n *Node) abandonRequests() {
 	n.polls.abandon()
-	for _, p := range n.proposals.byIndex {
+	for _, p := range n.proposals {
 		p.done(state.Result{Err: errUnknown})
 	}
-	clear(n.proposals.byIndex)
+	clear(n.proposals)
 }

@@ -17,7 +17,7 @@ import (
 // A change travels in a configuration entry only so that raft lets just one be
 // under way, and does not campaign with one unapplied.
 
-// farewellDelay lets a removed member pass on the answer to the call that removed it.
+// farewellDelay lets a removed leader tell the others that the removal is committed.
 const farewellDelay = time.Second
 
 func packMemberChange(command state.Command) (*raftpb.Entry, error) {
@@ -75,7 +75,10 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.peers.membership.Store(&roster{members, index})
 	n.links.setMembers(members, index)
 	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {
-		n.leave(err)
+		n.tasks.Go(func() {
+			wait.Sleep(n.ctx, farewellDelay+2*n.Routes.Distance())
+			n.stop(err)
+		})
 		return
 	}
 	n.tasks.Go(func() {
@@ -83,14 +86,6 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 		if err != nil {
 			n.Logger.Warn("cannot note the new membership; the storage file still has it", "error", err)
 		}
-	})
-}
-
-// leave stops a node that is no longer a member.
-func (n *Node) leave(why error) {
-	n.tasks.Go(func() {
-		wait.Sleep(n.ctx, farewellDelay+2*n.Routes.Distance())
-		n.stop(why)
 	})
 }
 

@@ -24,7 +24,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -38,14 +37,6 @@ const (
 	refillNudge = 250 * time.Millisecond
 )
 
-// refills serve the followers that need old entries. It is used inside drive, but for sending.
-type refills struct {
-	node *Node
-	byID map[uint64]*refill
-	// due is set when who needs one may have changed.
-	due bool
-}
-
 // refill sends old entries to one follower, during one term.
 type refill struct {
 	to, term uint64
@@ -55,10 +46,9 @@ type refill struct {
 	cancel context.CancelFunc
 }
 
-// steer keeps a refill running for each follower that raft has nothing more to send to.
-func (rs *refills) steer() {
-	n := rs.node
-	rs.due = false
+// steerRefills keeps a refill running for each follower that raft has nothing more to send to.
+func (n *Node) steerRefills() {
+	n.refillsDue = false
 	status, starved := n.raft.BasicStatus(), map[uint64]uint64{}
 	if status.RaftState == raft.StateLeader {
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -67,32 +57,30 @@ func (rs *refills) steer() {
 			}
 		})
 	}
-	for id, r := range rs.byID {
+	for id, r := range n.refills {
 		if _, still := starved[id]; !still || r.term != status.GetTerm() {
 			r.cancel()
-			delete(rs.byID, id)
+			delete(n.refills, id)
 		}
 	}
 	for id, match := range starved {
-		if r := rs.byID[id]; r == nil {
-			rs.start(id, status.GetTerm(), match)
+		if r := n.refills[id]; r == nil {
+			n.startRefill(id, status.GetTerm(), match)
 		} else if r.match.Swap(match) != match {
 			r.moved.Raise()
 		}
 	}
 }
 
-func (rs *refills) start(to, term, match uint64) {
-	n := rs.node
+func (n *Node) startRefill(to, term, match uint64) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	r := &refill{to: to, term: term, moved: wait.NewSignal(), cancel: cancel}
 	r.match.Store(match)
-	rs.byID[to] = r
+	n.refills[to] = r
 	n.tasks.Go(func() {
 		defer cancel()
-		defer memory.Surge()()
 		for ctx.Err() == nil {
-			if err := rs.connect(ctx, r); err != nil && ctx.Err() == nil { // a former leader's log may be gone
+			if err := n.connectRefill(ctx, r); err != nil && ctx.Err() == nil { // a former leader's log may be gone
 				n.stop(fmt.Errorf("read the log: %w", err))
 			}
 			wait.Sleep(ctx, redialPause)
@@ -100,30 +88,28 @@ func (rs *refills) start(to, term, match uint64) {
 	})
 }
 
-// connect runs a refill for the life of one connection. A follower that takes
+// connectRefill runs a refill for the life of one connection. A follower that takes
 // no new connection, perhaps for want of descriptors, is refilled on its link.
-func (rs *refills) connect(ctx context.Context, r *refill) error {
-	n := rs.node
+func (n *Node) connectRefill(ctx context.Context, r *refill) error {
 	address, ok := n.links.address(r.to)
 	if !ok {
 		return nil
 	}
-	hello := n.vetting.greeting()
+	hello := n.greeting()
 	hello.Refill = true
-	conn, err := n.vetting.greet(ctx, address, hello)
+	conn, err := n.greet(ctx, address, hello)
 	if err != nil {
-		return rs.run(ctx, r, n.links.sendMessage)
+		return n.runRefill(ctx, r, n.links.sendMessage)
 	}
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
 	n.tasks.Go(conn.AwaitClose)
 	var encoded encoder
-	return rs.run(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inboundLink(r.to).unpacks()) })
+	return n.runRefill(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).unpacks()) })
 }
 
-// run sends appends until one is refused or ctx ends. Its error is the disk's.
-func (rs *refills) run(ctx context.Context, r *refill, send func(*raftpb.Message) bool) error {
-	n := rs.node
+// runRefill sends appends until one is refused or ctx ends. Its error is the disk's.
+func (n *Node) runRefill(ctx context.Context, r *refill, send func(*raftpb.Message) bool) error {
 	var (
 		sent     uint64   // the last index that is on its way
 		inFlight []uint64 // where each unacknowledged append ends
@@ -146,7 +132,7 @@ func (rs *refills) run(ctx context.Context, r *refill, send func(*raftpb.Message
 		} else if err != nil {
 			return err
 		}
-		if m := rs.appendFor(r, sent, entries); m == nil || !send(m) {
+		if m := n.refillAppend(r, sent, entries); m == nil || !send(m) {
 			return nil
 		}
 		if len(entries) > 0 {
@@ -168,10 +154,9 @@ func (r *refill) awaitMove(ctx context.Context) bool {
 	return true
 }
 
-// appendFor returns the append of the entries that follow prev, or nil if the
+// refillAppend returns the append of the entries that follow prev, or nil if the
 // log may have changed since the refill began.
-func (rs *refills) appendFor(r *refill, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
-	n := rs.node
+func (n *Node) refillAppend(r *refill, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
 	n.drive(func() {
 		status := n.raft.BasicStatus()
 		prevTerm, err := n.Store.Log.Term(prev)

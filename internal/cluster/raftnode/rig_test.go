@@ -59,7 +59,7 @@ func newRig(t *testing.T) *rig {
 		r.stop(nil)
 		r.finish()
 	})
-	must(t, r.vetting.await())
+	must(t, r.awaitVetting())
 	must(t, r.startRaft())
 	r.await(func() bool { return r.links.get(2).outbox.Load() != nil && r.links.get(3).outbox.Load() != nil })
 	return r
@@ -176,7 +176,7 @@ func (r *rig) showStaged(index, term, donorTerm uint64, members ...state.Member)
 	file := &fetchedFile{members: members}
 	file.Staged, file.DonorTerm = r.disk.Stage(r.t, index, term, members...), donorTerm
 	r.drive(func() {
-		r.transfers.enter(fetching, nil)
-		r.transfers.endFetch(file)
+		r.transfer.staged = file
+		r.steerTransfer(r.raft.BasicStatus())
 	})
 }

@@ -53,7 +53,7 @@ func (s *silence) suspect(status raft.BasicStatus) {
 	if !n.QuickElections || s.watching || !slices.Contains(n.voters, n.id) {
 		return
 	}
-	if in := n.inboundLink(status.Lead); in != nil {
+	if in := n.inlet(status.Lead); in != nil {
 		s.watching = true
 		n.tasks.Go(func() {
 			s.watch(in, status.Lead, status.GetTerm())
@@ -64,10 +64,10 @@ func (s *silence) suspect(status raft.BasicStatus) {
 
 // watch follows one silence until it ends, or until the election timeout has it in hand.
 // It goes on after giving the leader up, so that a mistake makes it more patient.
-func (s *silence) watch(in *inboundLink, leader, term uint64) {
+func (s *silence) watch(in *inlet, leader, term uint64) {
 	n := s.node
 	heard, looked := in.pulse.last(), time.Now()
-	spoke := func() bool { return in.backlogged() || in.pulse.last().After(heard) || n.inboundLink(leader) != in }
+	spoke := func() bool { return in.backlogged() || in.pulse.last().After(heard) || n.inlet(leader) != in }
 	// Time in which this process did not run is not counted: the whole machine may have stood still.
 	late := min(looked.Sub(heard)-n.HeartbeatInterval, n.HeartbeatInterval/2)
 	for gaveUp := false; late < n.ElectionTimeout; {
@@ -85,7 +85,7 @@ func (s *silence) watch(in *inboundLink, leader, term uint64) {
 				pause = min(pause, left)
 			} else if gaveUp = !spoke(); gaveUp {
 				n.Logger.Warn("the leader has gone silent", "leader", hexID(leader), "for", time.Since(heard).Round(time.Millisecond).String())
-				n.elections.leaderGone(leader)
+				n.leaderGone(leader)
 			}
 		})
 		if !wait.Sleep(n.ctx, pause) {

@@ -36,9 +36,9 @@ func TestALeaderIsGivenUpOnlyIfNothingOfItLiesUnread(t *testing.T) {
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.drive(func() { r.silence.ledSince = time.Time{} })
 	// The rig's heartbeat interval is a minute.
-	in := &inboundLink{conn: r.inboundLink(2).conn}
+	in := &inlet{conn: r.inlet(2).conn}
 	in.pulse.beat(time.Now().Add(-r.HeartbeatInterval))
-	r.inboundLinks.newest.Store(uint64(2), in)
+	r.inlets.newest.Store(uint64(2), in)
 
 	in.handling.Store(true)
 	r.silence.watch(in, 2, 2)

@@ -37,48 +37,41 @@ const (
 	helperPauses = 6
 )
 
-// offers is when the leader last told each follower that it needs a file. It is used inside drive.
-type offers struct {
-	node *Node
-	byID map[uint64]offer
-}
-
 // offer is the leader's note that it told a follower to fetch a file.
 type offer struct {
 	index uint64
 	at    time.Time
 }
 
-func (o *offers) make(m *raftpb.Message) {
-	n := o.node
+func (n *Node) offerFile(m *raftpb.Message) {
 	if n.links.sendMessage(m) {
-		o.byID[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
+		n.offers[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
 	} else {
 		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	}
 }
 
-func (o *offers) expire() {
-	n := o.node
-	for to, made := range o.byID {
-		if time.Since(made.at) > offerLifetime {
-			delete(o.byID, to)
+func (n *Node) expireOffers() {
+	for to, o := range n.offers {
+		if time.Since(o.at) > offerLifetime {
+			delete(n.offers, to)
 			n.raft.ReportSnapshot(to, raft.SnapshotFailure)
 		}
 	}
 }
 
-// transfers is the follower's side. It is used inside drive, but for fetching.
-type transfers struct {
-	node  *Node
-	phase phase // see transfer_phase.go
-	// needs is the oldest index that the file may have.
+// transfer is the follower's side. At most one file is on its way at a time.
+type transfer struct {
+	// needs is the oldest index that a file may have, or zero if none is needed.
 	needs uint64
-	// cancel ends the fetching.
+	// cancel is set while a file is being fetched.
 	cancel context.CancelFunc
-	file   *fetchedFile
-	// deferred holds the appends that wait behind a swap.
-	deferred []*raftpb.Message
+	// staged waits for raft's answer, and accepted for the writer.
+	staged, accepted *fetchedFile
+	// swapping is set from raft's acceptance until the file is published.
+	swapping bool
+	// replaying is set from then until the log has caught up with the peers'.
+	replaying bool
 }
 
 type fetchedFile struct {
@@ -90,27 +83,26 @@ type fetchedFile struct {
 	append *raftpb.Message
 }
 
-// takeAccepted gives the writer a file to swap in, or nil.
-func (ts *transfers) takeAccepted() *fetchedFile {
-	if ts.phase != accepted {
-		return nil
-	}
-	ts.enter(swapping, ts.file)
-	return ts.file
+func (t *transfer) busy() bool { return t.cancel != nil || t.staged != nil || t.swapping }
+
+func (t *transfer) takeAccepted() *fetchedFile {
+	file := t.accepted
+	t.accepted = nil
+	return file
 }
 
-// discard is for a node that has stopped. A file that the writer has taken is the store's.
-func (ts *transfers) discard() {
-	if ts.phase == staged || ts.phase == accepted {
-		ts.file.Discard()
+func (t *transfer) discard() {
+	for _, file := range []*fetchedFile{t.staged, t.accepted} {
+		if file != nil {
+			file.Discard()
+		}
 	}
 }
 
 // takeOffer handles the leader's MsgSnap, which raft itself never sees.
-func (ts *transfers) takeOffer(m *raftpb.Message) {
-	n := ts.node
+func (n *Node) takeOffer(m *raftpb.Message) {
 	status, oldest := n.raft.BasicStatus(), m.GetSnapshot().GetMetadata()
-	if m.GetTerm() < status.GetTerm() || ts.holdsAppends() {
+	if m.GetTerm() < status.GetTerm() || n.transfer.swapping {
 		return
 	}
 	term, err := n.Store.Log.Term(oldest.GetIndex())
@@ -123,43 +115,35 @@ func (ts *transfers) takeOffer(m *raftpb.Message) {
 		})
 		return
 	}
-	if ts.busy() {
+	if n.transfer.busy() {
 		return
 	}
 	// Raft only takes a file whose membership lists this node.
 	needs := max(oldest.GetIndex(), n.Store.Identity().Since)
 	ctx, cancel := context.WithCancel(n.ctx)
-	ts.enter(fetching, nil)
-	ts.needs, ts.cancel = needs, cancel
+	n.transfer.needs, n.transfer.cancel = needs, cancel
 	n.Logger.Info("behind the trimmed log: fetching a file", "have", status.GetCommit(), "need", needs)
-	n.reporter.announce()
+	n.announce()
 	n.tasks.Go(func() {
 		defer cancel()
-		file := ts.fetch(ctx, needs)
-		if running := n.drive(func() { ts.endFetch(file) }); !running && file != nil {
+		file := n.fetch(ctx, needs)
+		running := n.drive(func() {
+			n.transfer.cancel, n.transfer.staged = nil, file
+			n.steerTransfer(n.raft.BasicStatus())
+		})
+		if !running && file != nil {
 			file.Discard()
 		}
 	})
 }
 
-// endFetch takes the file, or nil if the fetch was cancelled.
-func (ts *transfers) endFetch(file *fetchedFile) {
-	if file == nil {
-		ts.enter(idle, nil)
-		return
-	}
-	ts.enter(staged, file)
-	ts.showFile(ts.node.raft.BasicStatus())
-}
-
 // fetch tries one donor after another. It returns nil only if ctx ends.
-func (ts *transfers) fetch(ctx context.Context, needs uint64) *fetchedFile {
-	n := ts.node
-	ts.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
+func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
+	n.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
 	start := rand.IntN(1 << 16)
 	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
-		if donor, ok := ts.pickDonor(start, attempt); ok {
-			file, err := ts.fetchFrom(ctx, donor, needs)
+		if donor, ok := n.pickDonor(start, attempt); ok {
+			file, err := n.fetchFrom(ctx, donor, needs)
 			if err == nil {
 				return file
 			}
@@ -178,8 +162,7 @@ func (ts *transfers) fetch(ctx context.Context, needs uint64) *fetchedFile {
 
 // awaitHelper pauses a few times for a follower to report. After a partition,
 // the leader's link may be back a few redials before the followers'.
-func (ts *transfers) awaitHelper(pause func() bool) {
-	n := ts.node
+func (n *Node) awaitHelper(pause func() bool) {
 	for pauses := 0; pauses < helperPauses && len(n.Health.Helpers()) == 0 && pause(); {
 		pauses++
 	}
@@ -188,8 +171,7 @@ func (ts *transfers) awaitHelper(pause func() bool) {
 // pickDonor goes through the followers that are fit, and then the
 // leader, whose disk and link every write depends on. Before them all comes
 // one that has sent part of a file, unless the trouble was at its end.
-func (ts *transfers) pickDonor(start, attempt int) (peer.Address, bool) {
-	n := ts.node
+func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
 	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
 		return donor, true
 	}
@@ -201,8 +183,7 @@ func (ts *transfers) pickDonor(start, attempt int) (peer.Address, bool) {
 	return way.Upstream, way.Upstream.URL != ""
 }
 
-func (ts *transfers) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
-	n := ts.node
+func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
 	n.Health.SetDonor(donor.Member)
 	defer n.Health.SetDonor(raft.None)
 	ctx, stop := health.WatchDonor(ctx, n.Store.Receiver.Progress, func() bool { return n.Health.HasBetterThan(donor.Member) })
@@ -219,24 +200,23 @@ func (ts *transfers) fetchFrom(ctx context.Context, donor peer.Address, needs ui
 	return &fetchedFile{File: file, members: members, origin: n.peers.originOf(donor.Member)}, nil
 }
 
-// steer moves the transfer on, as far as raft's state allows.
-func (ts *transfers) steer(status raft.BasicStatus) {
-	n := ts.node
+// steerTransfer moves the transfer on, as far as raft's state allows.
+func (n *Node) steerTransfer(status raft.BasicStatus) {
+	t := &n.transfer
 	switch {
-	case ts.phase == fetching && status.GetCommit() >= ts.needs:
-		ts.cancel() // a new leader had the entries after all
-	case ts.phase == staged:
-		ts.showFile(status)
-	case ts.phase == replaying && n.Store.LastIndex() >= n.Health.Newest():
-		ts.enter(idle, nil)
+	case t.cancel != nil && status.GetCommit() >= t.needs:
+		t.cancel() // a new leader had the entries after all
+	case t.staged != nil:
+		n.showFile(status)
+	case t.replaying && n.Store.LastIndex() >= n.Health.Newest():
+		t.replaying = false
 		n.Logger.Info("caught up after the swap", "index", n.Store.LastIndex())
 	}
 }
 
 // showFile lets raft decide on the staged file.
-func (ts *transfers) showFile(status raft.BasicStatus) {
-	n := ts.node
-	file, mark := ts.file, ts.file.Mark()
+func (n *Node) showFile(status raft.BasicStatus) {
+	file, mark := n.transfer.staged, n.transfer.staged.Mark()
 	// The leader takes the acknowledgement on trust. One from a term older than
 	// the donor's might lack entries that the file has.
 	if status.Lead == raft.None || status.GetTerm() < file.DonorTerm {
@@ -251,23 +231,23 @@ func (ts *transfers) showFile(status raft.BasicStatus) {
 		})
 		n.settle()
 	}
-	if ts.phase == staged {
+	if n.transfer.staged != nil {
 		n.Logger.Info("the fetched file is no longer needed", "index", mark.Index)
-		ts.enter(idle, nil)
+		n.transfer.staged = nil
 		n.tasks.Go(func() { file.Discard() })
 	}
 }
 
 // beginSwap takes raft's order to store the staged file. Later appends wait.
-func (ts *transfers) beginSwap(m *raftpb.Message) {
-	n := ts.node
-	if index := m.GetSnapshot().GetMetadata().GetIndex(); ts.phase != staged || ts.file.Mark().Index != index {
+func (n *Node) beginSwap(m *raftpb.Message) {
+	t := &n.transfer
+	if index := m.GetSnapshot().GetMetadata().GetIndex(); t.staged == nil || t.staged.Mark().Index != index {
 		panic(fmt.Sprintf("raft accepted a snapshot at index %d that is not staged", index))
 	}
-	ts.file.append = m
-	ts.enter(accepted, ts.file)
-	n.adoptMembers(ts.file.members, ts.file.Mark().Index)
-	n.storage.handed.Store(ts.file.Mark().Index)
+	t.staged.append = m
+	t.accepted, t.staged, t.swapping = t.staged, nil, true
+	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
+	n.storage.handed.Store(t.accepted.Mark().Index)
 	n.abandonRequests()
 	// The new commit index must not reach the disk beside the old log, whose
 	// last entries may be ones that lost.
@@ -279,12 +259,11 @@ func (ts *transfers) beginSwap(m *raftpb.Message) {
 }
 
 // endSwap runs once the file is durable and published.
-func (ts *transfers) endSwap(file *fetchedFile) {
-	n := ts.node
-	ts.enter(replaying, nil)
+func (n *Node) endSwap(file *fetchedFile) {
+	n.transfer = transfer{replaying: true}
 	file.append.Snapshot = nil
-	waiting := append([]*raftpb.Message{file.append}, ts.deferred...)
-	ts.deferred = nil
+	waiting := append([]*raftpb.Message{file.append}, n.deferred...)
+	n.deferred = nil
 	for _, m := range waiting {
 		n.append(m)
 	}
@@ -292,12 +271,11 @@ func (ts *transfers) endSwap(file *fetchedFile) {
 
 // needsLogAfter returns the index after which peers should keep their logs
 // for this node, or zero.
-func (ts *transfers) needsLogAfter() uint64 {
-	n := ts.node
-	switch {
-	case ts.busy():
-		return ts.needs
-	case ts.phase == replaying:
+func (n *Node) needsLogAfter() uint64 {
+	switch t := &n.transfer; {
+	case t.busy():
+		return t.needs
+	case t.replaying:
 		return n.writer.synced.Load()
 	}
 	return 0

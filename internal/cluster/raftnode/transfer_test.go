@@ -11,14 +11,14 @@ import (
 // After a partition, a peer's report can arrive before the news that it leads.
 func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 	r := newRig(t)
-	r.reporter.hear(2, report{Fit: true})
-	r.reporter.hear(3, report{Fit: true})
+	r.hearReport(2, report{Fit: true})
+	r.hearReport(3, report{Fit: true})
 	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers()), 2)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	for start := range 2 {
-		first, _ := r.transfers.pickDonor(start, 0)
+		first, _ := r.pickDonor(start, 0)
 		storetest.Equal(t, "first donor", first.Member, 3)
-		second, _ := r.transfers.pickDonor(start, 1)
+		second, _ := r.pickDonor(start, 1)
 		storetest.Equal(t, "second donor", second.Member, 2)
 	}
 }
@@ -26,11 +26,11 @@ func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 func TestAFetchWaitsForAFollowerToReport(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
-	r.reporter.hear(2, report{Fit: true})
+	r.hearReport(2, report{Fit: true})
 	pauses := 0
-	r.transfers.awaitHelper(func() bool {
+	r.awaitHelper(func() bool {
 		if pauses++; pauses == 2 {
-			r.reporter.hear(3, report{Fit: true})
+			r.hearReport(3, report{Fit: true})
 		}
 		return true
 	})
@@ -41,18 +41,18 @@ func TestAFetchSettlesForTheLeader(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	pauses := 0
-	r.transfers.awaitHelper(func() bool { pauses++; return true })
+	r.awaitHelper(func() bool { pauses++; return true })
 	storetest.Equal(t, "pauses", pauses, helperPauses)
-	donor, _ := r.transfers.pickDonor(0, 0)
+	donor, _ := r.pickDonor(0, 0)
 	storetest.Equal(t, "donor", donor.Member, 2)
 }
 
 func TestTheDonorIsAHelperOnlyIfThereIsNoOther(t *testing.T) {
 	r := newRig(t)
-	r.reporter.hear(2, report{Fit: true})
+	r.hearReport(2, report{Fit: true})
 	r.Health.SetDonor(2)
 	storetest.Equal(t, "the only helper", r.Health.Helpers()[0].Member, 2)
-	r.reporter.hear(3, report{Fit: true})
+	r.hearReport(3, report{Fit: true})
 	storetest.Equal(t, "helpers", len(r.Health.Helpers()), 1)
 	storetest.Equal(t, "the other helper", r.Health.Helpers()[0].Member, 3)
 	r.Health.SetDonor(0)

@@ -20,7 +20,7 @@ type greeting struct {
 	PeerURLs []string
 	// Refill marks a second link, which carries old entries for a while. Its end says nothing about the sender.
 	Refill bool `json:"Feed,omitempty"`
-	// Unpacks is always set, since the first release packs no entries for a peer without it.
+	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
 	Unpacks bool `json:",omitempty"`
 }
 
@@ -33,7 +33,7 @@ const (
 	verdictRolledBack verdict = "rolled back"
 	verdictReplaced   verdict = "replaced"
 	verdictRemoved    verdict = "removed"
-	verdictDuplicate  verdict = "twin"
+	verdictTwin       verdict = "twin"
 	// verdictFell is verdictRolledBack, unless the sender's log has grown since its greeting.
 	verdictFell verdict = "fell"
 )
@@ -47,7 +47,7 @@ func (v verdict) err(by uint64) error {
 		return ErrRemoved
 	case verdictReplaced:
 		return &store.Doubt{Reason: "another disk has taken this member's place"}
-	case verdictDuplicate:
+	case verdictTwin:
 		return &store.Doubt{Reason: fmt.Sprintf("peer %x hears from another process with this member's ID: one disk is a copy of the other", by)}
 	default:
 		return join.RolledBack(by)
@@ -65,17 +65,12 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 	return verdictRemoved
 }
 
-// vetting exchanges greetings and verdicts.
-type vetting struct{ node *Node }
-
-func (v *vetting) greeting() greeting {
-	n := v.node
+func (n *Node) greeting() greeting {
 	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
-func (v *vetting) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
-	n := v.node
+func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
 	conn, err := n.Network.Dial(ctx, to, peer.Raft)
 	if err != nil {
 		return nil, err
@@ -91,9 +86,7 @@ func (v *vetting) greet(ctx context.Context, to peer.Address, hello greeting) (*
 		err = errors.New("the greeting was out of date")
 	}
 	if err == nil {
-		if err = answer.err(to.Member); answer == verdictRemoved {
-			n.leave(err)
-		} else if err != nil {
+		if err = answer.err(to.Member); err != nil {
 			n.stop(err)
 		}
 	}
@@ -107,8 +100,7 @@ func (v *vetting) greet(ctx context.Context, to peer.Address, hello greeting) (*
 }
 
 // hearGreeting answers a greeting, and reports whether its sender is welcome.
-func (v *vetting) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, bool) {
-	n := v.node
+func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, bool) {
 	select {
 	case <-n.joined:
 	default:
@@ -124,15 +116,15 @@ func (v *vetting) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, 
 		n.stop(err)
 		return greeting{}, false
 	}
-	answer := v.listed(from, hello)
+	answer := n.listed(from, hello)
 	switch {
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):
 		answer = verdictRolledBack
 	case !hello.Refill && n.witness.Fell(from, hello.Testimony): // reports on the main link overtake a refill's greeting
 		answer = verdictFell
-	case n.inboundLinks.hasDuplicate(ctx, from, hello):
-		answer = verdictDuplicate
+	case n.inlets.hasTwin(ctx, from, hello):
+		answer = verdictTwin
 	}
 	err = peer.WriteJSON(conn, answer)
 	_ = conn.SetDeadline(time.Time{})
@@ -140,8 +132,7 @@ func (v *vetting) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, 
 }
 
 // listed checks a peer against the applied membership, if that is new enough to tell.
-func (v *vetting) listed(id uint64, hello greeting) verdict {
-	n := v.node
+func (n *Node) listed(id uint64, hello greeting) verdict {
 	known := n.peers.membership.Load()
 	if known == nil || known.index < hello.Since {
 		return verdictWelcome
@@ -149,9 +140,8 @@ func (v *vetting) listed(id uint64, hello greeting) verdict {
 	return membership(known.members, id, hello.PeerURLs)
 }
 
-// await opens the links, and returns once enough peers have welcomed them.
-func (v *vetting) await() error {
-	n := v.node
+// awaitVetting opens the links, and returns once enough peers have welcomed them.
+func (n *Node) awaitVetting() error {
 	return n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
 		if known.Index != 0 {
 			n.peers.membership.Store(&roster{known.Members, known.Index})
@@ -161,8 +151,7 @@ func (v *vetting) await() error {
 }
 
 // saveEvidence hands the log what has been heard of the peers' disks.
-func (v *vetting) saveEvidence() {
-	n := v.node
+func (n *Node) saveEvidence() {
 	isMember := func(id uint64) bool {
 		_, listed := findMember(n.members, id)
 		return listed

@@ -4,18 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/wait"
-)
-
-// Nobody waits for the sync of entries that arrive committed. It comes after leisure, or
-// once there are leisureBytes of them: less than the windows of raft and of a refill.
-const (
-	leisure      = 25 * time.Millisecond
-	leisureBytes = 512 << 10
 )
 
 // writer syncs the log, and holds back each message until the log that it
@@ -24,26 +16,18 @@ const (
 type writer struct {
 	node *Node
 	wake wait.Signal
-	// later raises wake, for a sync that can wait.
-	later *time.Timer
 	// synced is the log's last index as of the last sync.
 	synced atomic.Uint64
 
-	term, vote, commit uint64
-	// unhurried is the size of what waits for later, and due is set if the sync cannot wait.
-	unhurried int
-	due       bool
-
-	dirty   bool              // the log has something that must be synced
-	syncing bool              // a sync is running
-	held    []*raftpb.Message // waiting for the next sync
-	covered []*raftpb.Message // waiting for the running one
+	term, vote uint64
+	dirty      bool              // the log has something that must be synced
+	syncing    bool              // a sync is running
+	held       []*raftpb.Message // waiting for the next sync
+	covered    []*raftpb.Message // waiting for the running one
 }
 
 func newWriter(n *Node) *writer {
 	w := &writer{node: n, wake: wait.NewSignal()}
-	w.later = time.AfterFunc(time.Hour, w.wake.Raise)
-	w.later.Stop()
 	w.synced.Store(n.Store.LastIndex())
 	return w
 }
@@ -55,41 +39,17 @@ func (w *writer) append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 	if voted {
 		w.term, w.vote = hard.GetTerm(), hard.GetVote()
 	}
-	if hard != nil {
-		w.commit = hard.GetCommit()
-	}
 	if len(entries) > 0 || hard != nil {
 		w.node.Store.Log.Append(entries, hard)
 	}
-	switch {
-	case voted || len(entries) > 0 && entries[len(entries)-1].GetIndex() > w.commit:
+	if len(entries) > 0 || voted {
 		w.syncSoon()
-	case len(entries) > 0:
-		w.syncLater(dataBytes(entries))
 	}
 }
 
-func (w *writer) syncSoon() { w.dirty, w.due = true, true }
-
-func (w *writer) syncLater(size int) {
-	if !w.dirty {
-		w.dirty = true
-		w.later.Reset(leisure)
-	}
-	if w.unhurried += size; w.unhurried > leisureBytes {
-		w.due = true
-	}
-}
-
-// hurry starts a sync that was left for later.
-func (w *writer) hurry() { w.due = w.dirty }
-
-// wakeIfDue comes last in drive, since the writer's first step is to take raft's lock.
-func (w *writer) wakeIfDue() {
-	if w.due {
-		w.due = false
-		w.wake.Raise()
-	}
+func (w *writer) syncSoon() {
+	w.dirty = true
+	w.wake.Raise()
 }
 
 // afterSync sends messages once everything appended so far is durable.
@@ -154,9 +114,7 @@ func (w *writer) sync() error {
 	n.drive(func() {
 		if dirty = w.dirty; dirty {
 			w.dirty, w.syncing, w.covered, w.held = false, true, w.held, nil
-			w.unhurried = 0
-			w.later.Stop()
-			file = n.transfers.takeAccepted()
+			file = n.transfer.takeAccepted()
 		}
 	})
 	if !dirty {
@@ -181,10 +139,10 @@ func (w *writer) sync() error {
 	n.drive(func() {
 		covered := w.covered
 		w.syncing, w.covered = false, nil
-		n.reporter.announce()
+		n.announce()
 		w.release(covered)
 		if file != nil {
-			n.transfers.endSwap(file)
+			n.endSwap(file)
 		}
 	})
 	return nil

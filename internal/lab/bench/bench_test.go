@@ -14,7 +14,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/record"
-	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
 func tiny(t *testing.T, fault Fault) Options {
@@ -128,7 +127,7 @@ func swapWith(change func(*Result, observer)) Summary {
 	r := &Result{
 		Load: Load{Reads: 200, Serializable: 0.5, Scale: 1}, Fault: Pause, Copies: 1, Record: record.New(),
 		Timeline: Timeline{Steady: record.Window{To: 5 * time.Second}, Away: 5 * time.Second, Returned: 10 * time.Second, CaughtUp: 12 * time.Second, End: 17 * time.Second},
-		Replicas: []Trace{{Leader: true}, {Victim: true, Transfers: testbed.Transfers{Installs: 1}}},
+		Replicas: []Trace{{Leader: true}, {Victim: true, Installs: 1}},
 	}
 	r.Record.Start = time.Now()
 	observe := func(kind record.Kind, due, took time.Duration, err error) {

@@ -51,11 +51,8 @@ func (s Stretch) writeDisks(out io.Writer) {
 			return
 		}
 		fmt.Fprintf(out, "  disk work a second, %s: %v of log in %s syncs, %.1f commits of the file", which, testbed.Bytes(d.Logged), Count(d.LogSyncs), d.Commits)
-		if d.FileWrites > 0 {
-			fmt.Fprintf(out, " with %v in %s writes", testbed.Bytes(d.FileBytes), Count(d.FileWrites))
-		}
 		if d.Written > 0 {
-			fmt.Fprintf(out, "; the kernel charged %v for writes and %v for reads", testbed.Bytes(d.Written), testbed.Bytes(d.Read))
+			fmt.Fprintf(out, "; %v written in all, so at most %v for the file; %v read", testbed.Bytes(d.Written), testbed.Bytes(d.Written-d.Logged), testbed.Bytes(d.Read))
 		}
 		fmt.Fprintln(out)
 	}

@@ -32,7 +32,7 @@ func (r *run) strike(ctx context.Context) (undo func()) {
 		casualty = r.leader
 	}
 	r.casualty.Store(casualty)
-	r.result.Casualty, r.result.CasualtyEndpoint = string(r.Mishap)+": "+casualty.Name, casualty.Endpoint
+	r.result.Casualty = string(r.Mishap) + ": " + casualty.Name
 	if !r.Mishap.silences() {
 		casualty.Node.Kill()
 		return func() {}

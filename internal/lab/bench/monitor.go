@@ -41,10 +41,10 @@ func (r *run) stopOnCrash(ctx context.Context, stop context.CancelCauseFunc) {
 
 // tally is a replica's counters at one moment.
 type tally struct {
-	known     bool
-	term      uint64
-	transfers testbed.Transfers
-	file      testbed.Bytes
+	known    bool
+	term     uint64
+	installs int
+	file     testbed.Bytes
 }
 
 // census reads every replica's counters, and on its first use begins the traces.
@@ -73,7 +73,7 @@ func count(ctx context.Context, replica *testbed.Replica) (t tally) {
 		status, err := replica.Status(ctx)
 		if err == nil {
 			t.term, t.file = status.RaftTerm, testbed.Bytes(status.DbSize)
-			t.transfers, err = replica.Transfers(ctx)
+			t.installs, err = replica.Installs(ctx)
 		}
 		return err
 	})
@@ -89,8 +89,8 @@ func (r *run) compare(before, after []tally) {
 		killed = killed || (r.bed.Replicas[i] == r.casualty.Load() && !r.Mishap.silences())
 		trace.Lost = !killed && (!before[i].known || !after[i].known)
 		trace.File = max(before[i].file, after[i].file)
-		if trace.Transfers = after[i].transfers; !killed {
-			trace.Transfers = after[i].transfers.Since(before[i].transfers)
+		if trace.Installs = after[i].installs; !killed {
+			trace.Installs = max(after[i].installs-before[i].installs, 0)
 		}
 		firstTerm, lastTerm = max(firstTerm, before[i].term), max(lastTerm, after[i].term)
 	}

@@ -146,8 +146,6 @@ func (o Options) check() error {
 		return errors.New("rates, counts and times cannot be negative")
 	case (o.Audience > 0 || o.Herd > 0) && o.Broadcasts <= 0:
 		return errors.New("--audience and --herd need --broadcasts")
-	case running && o.WholeFiles:
-		return errors.New("--whole-files acts on a cluster that the benchmark starts; with --endpoints, start the replicas with `swapline bench serve`")
 	case running && (o.Memory > 0 || o.RoundTrip > 0 || o.Mishap.happens()):
 		return errors.New("--memory, --round-trip and --mishap act on a cluster that the benchmark starts; with --endpoints, turn them off and set that up yourself")
 	case o.Age > 0 && o.Copies > 1 && !o.SkipLoad:
@@ -206,7 +204,7 @@ func (o Options) retention() int {
 }
 
 func (o Options) placement() fleet.Placement {
-	place := fleet.Placement{Copy: o.Copy, Copies: o.Copies, Shards: o.Workers, Worker: o.Worker, CPUs: o.LoadCPUs.List, Saturated: o.Readers > 0}
+	place := fleet.Placement{Copy: o.Copy, Copies: o.Copies, Shards: o.Workers, Worker: o.Worker, CPUs: o.LoadCPUs.List}
 	if place.Shards > 0 {
 		return place
 	}

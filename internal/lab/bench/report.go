@@ -103,13 +103,6 @@ func (r *Result) writeTrouble(out io.Writer) {
 	for _, text := range slices.Sorted(maps.Keys(r.Record.Errors)) {
 		fmt.Fprintf(out, "  %d x %s\n", r.Record.Errors[text], text)
 	}
-	if r.Casualty != "" {
-		struck, others := r.Record.FailedWrites[r.CasualtyEndpoint], 0
-		for _, count := range r.Record.FailedWrites {
-			others += count
-		}
-		fmt.Fprintf(out, "Writes that failed: %d at the replica that was struck, %d at the others\n", struck, others-struck)
-	}
 	for _, text := range r.Record.WrongExamples {
 		fmt.Fprintf(out, "  WRONG: %s\n", text)
 	}
@@ -152,18 +145,7 @@ func (r *Result) writeVerdict(out io.Writer) {
 		fmt.Fprintf(out, "Away for %s. Its watchers had their last event over %s late %s after its return\n",
 			Short(r.Timeline.Returned-r.Timeline.Away), Short(currentWithin), Short(s.WatchersCurrent))
 	}
-	if s.Sent > 0 {
-		fmt.Fprintf(out, "The transfer was %s\n", s.transfer())
-	}
 	fmt.Fprintf(out, "%s: %.4f (%s reads); worst one-second p99: %s\n", label, s.LateReadSeconds, Count(s.LateReads), Short(s.WorstSecondP99))
-}
-
-// transfer says how the new file was made.
-func (s Summary) transfer() string {
-	if s.Reused == 0 {
-		return fmt.Sprintf("a whole file, %v on the wire", s.Sent)
-	}
-	return fmt.Sprintf("a difference, %v on the wire and %v from the old file", s.Sent, s.Reused)
 }
 
 // Line gives the main figures in one line. Where there are two, the steady one comes first.
@@ -177,10 +159,6 @@ func (r *Result) Line() string {
 	if failed := slices.DeleteFunc(slices.Clone(s.Gates), func(g Gate) bool { return g.Passed }); len(failed) > 0 {
 		verdict = fmt.Sprintf("%d gates FAILED", len(failed))
 	}
-	catchUp := "catch-up " + Short(cmp.Or(s.CatchUp, s.Serving))
-	if s.Sent > 0 {
-		catchUp += " by " + s.transfer()
-	}
 	pair := func(figure func(Stretch) string) string { return figure(steady) + " > " + figure(during) }
 	return strings.Join([]string{
 		fmt.Sprintf("%s, %s x%g, %v: %s, %d wrong", r.Name, cmp.Or(r.Staging.Scene, defaultScene), cmp.Or(r.Staging.Size, 1), r.File(), verdict, r.Record.Wrong),
@@ -188,7 +166,7 @@ func (r *Result) Line() string {
 		"longest read " + pair(func(s Stretch) string { return Short(s.Latency[record.Wait].Max) }),
 		"read p99 " + pair(func(s Stretch) string { return Short(s.Latency[record.Read].P99) }),
 		"write p99 " + pair(func(s Stretch) string { return Short(s.Latency[record.Write].P99) }),
-		catchUp,
+		"catch-up " + Short(cmp.Or(s.CatchUp, s.Serving)),
 		fmt.Sprintf("watchers current %s, %d cancelled", Short(s.WatchersCurrent), r.Record.Rewatches),
 		"memory " + pair(func(s Stretch) string { return s.Memory.Anonymous.String() }),
 		"victim's " + pair(func(s Stretch) string { return s.VictimMemory.Anonymous.String() }),

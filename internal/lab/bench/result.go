@@ -38,9 +38,8 @@ type Result struct {
 	Broken      string   `json:"broken,omitempty"` // why the run could not be finished
 	KeptIn      string   `json:"kept_in,omitempty"`
 	// Casualty names the replica that the mishap struck, and Defragmented says how that request ended.
-	Casualty         string `json:"casualty,omitempty"`
-	CasualtyEndpoint string `json:"casualty_endpoint,omitempty"`
-	Defragmented     string `json:"defragmented,omitempty"`
+	Casualty     string `json:"casualty,omitempty"`
+	Defragmented string `json:"defragmented,omitempty"`
 
 	Device   []DiskSample   `json:"device,omitempty"` // the one under all the replicas
 	Replicas []Trace        `json:"replicas"`
@@ -79,15 +78,14 @@ func (t *Timeline) end(at time.Duration) {
 
 // Trace is one replica over a run.
 type Trace struct {
-	Name    string        `json:"name"`
-	Leader  bool          `json:"leader"` // at the start
-	Victim  bool          `json:"victim"`
-	Lost    bool          `json:"lost"` // it should have answered at the end, and did not
-	File    testbed.Bytes `json:"file"`
-	Samples []Sample      `json:"samples"`
-	Disk    []DiskSample  `json:"disk,omitempty"`
-
-	testbed.Transfers
+	Name     string        `json:"name"`
+	Leader   bool          `json:"leader"` // at the start
+	Victim   bool          `json:"victim"`
+	Lost     bool          `json:"lost"` // it should have answered at the end, and did not
+	Installs int           `json:"installs"`
+	File     testbed.Bytes `json:"file"`
+	Samples  []Sample      `json:"samples"`
+	Disk     []DiskSample  `json:"disk,omitempty"`
 }
 
 // Sample is a replica's usage at one time.

@@ -44,7 +44,7 @@ var scenes = []scene{
 	{name: "watchers", flags: "watches=232000"}, // beside the 8,000 of its machines
 	{name: "cloud", flags: "round-trip=2ms", missing: "separate machines, and disks of 3,000 IOPS and 125 MiB/s"},
 	{name: "cold", flags: "fault=power-cut settle=20s", missing: "slow disks, and the loss of writes that were not synced"},
-	{name: "failure", flags: "fault=partition link-rate=50MB mishap=kill-donor", missing: "a disk that hangs"},
+	{name: "failure", flags: "fault=partition link-rate=500MB mishap=kill-donor", missing: "a disk that hangs"},
 }
 
 // scaledFlags are the ones that the size multiplies. Zero stays zero.

@@ -47,7 +47,7 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 			return swapped(r) && r.Summary.Steady.Latency[record.Write].P50.Milliseconds() >= 30
 		}},
 		"cold":    {"", func(r *Result) bool { return r.Elections > 0 && r.Summary.Serving > 0 }},
-		"failure": {brief + " --link-rate 1500KB", struck},
+		"failure": {brief, struck},
 	}
 	for _, scene := range scenes[1:] {
 		t.Run(scene.name, func(t *testing.T) {

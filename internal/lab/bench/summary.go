@@ -33,8 +33,6 @@ type Summary struct {
 	WorstSecondP99  time.Duration `json:"worst_second_p99_ns"`
 	Installs        int           `json:"installs"` // on the replica that was taken away
 	OtherInstalls   int           `json:"other_installs"`
-	Sent            testbed.Bytes `json:"sent,omitempty"` // for those, by replicas that count it
-	Reused          testbed.Bytes `json:"reused,omitempty"`
 	CatchUp         time.Duration `json:"catch_up_ns,omitempty"`
 	WritesResumed   time.Duration `json:"writes_resumed_ns,omitempty"`
 	Serving         time.Duration `json:"serving_after_restart_ns,omitempty"`
@@ -119,7 +117,7 @@ func summarize(r *Result) Summary {
 		s.WritesResumed = max(r.Record.Sum(after, record.Write).FirstDone-t.Away, 0)
 	}
 	for _, trace := range r.Replicas {
-		if s.Sent, s.Reused = s.Sent+trace.Sent, s.Reused+trace.Reused; trace.Victim {
+		if trace.Victim {
 			s.Installs += trace.Installs
 		} else {
 			s.OtherInstalls += trace.Installs

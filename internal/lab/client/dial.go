@@ -91,27 +91,5 @@ func (d Dialer) dialTCP(ctx context.Context, hostPort string) (net.Conn, error) 
 			})
 		}
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", hostPort)
-	if err != nil {
-		return nil, err
-	}
-	if err := endIfUnacknowledged(conn.(*net.TCPConn)); err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return conn, nil
-}
-
-// endIfUnacknowledged has the kernel end a connection whose peer takes nothing for a call's deadline, as
-// grpc-go does when it has keep-alive pings. After heavy loss TCP may otherwise wait two minutes
-// before it tries again, and so before it hears that the server has been restarted.
-func endIfUnacknowledged(conn *net.TCPConn) error {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var refused error
-	err = raw.Control(func(fd uintptr) {
-		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(CallTimeout.Milliseconds()))
-	})
-	return errors.Join(err, refused)
+	return dialer.DialContext(ctx, "tcp", hostPort)
 }

@@ -3,7 +3,6 @@
 package crashtest
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -62,9 +61,8 @@ var (
 		"log.segment.discard", "log.segment.create", "log.segment.fill", "log.segment.header",
 		"log.segment.sync", "log.segment.rename", "log.segment.syncdir",
 	}
-	commitSteps  = []string{"flush.extent", "flush.manifest", "flush.commit", "flush.root", "flush.rootsync"}
-	summarySteps = []string{"log.summary.remove", "log.summary.create", "log.summary.write", "log.summary.sync"}
-	trimSteps    = []string{"log.trim.mark", "log.trim.sync", "log.trim.remove"}
+	commitSteps = []string{"flush.extent", "flush.manifest", "flush.commit", "flush.root", "flush.rootsync"}
+	trimSteps   = []string{"log.trim.mark", "log.trim.sync", "log.trim.remove"}
 )
 
 func scenarios() []scenario {
@@ -102,9 +100,8 @@ func servingScenarios() []scenario {
 	steady := func(r *rig) func() { r.serve(); return func() {} }
 	return []scenario{
 		{name: "sole voter", voters: 1, prepare: steady, points: slices.Concat(
-			at(batchSteps...), at(segmentSteps...), at(summarySteps...), at(trimSteps...), passes(2, commitSteps...),
+			at(batchSteps...), at(segmentSteps...), at(trimSteps...), passes(2, commitSteps...),
 		)},
-		{name: "reuse of a log segment", voters: 1, prepare: reuseSegment, points: at("log.trim.keep", "log.segment.rename", "log.sync")},
 		{name: "leader", voters: 3, points: at("log.write", "log.sync", "flush.commit"), prepare: func(r *rig) func() {
 			r.serve()
 			r.victim = r.leader()
@@ -122,9 +119,6 @@ func swapScenarios() []scenario {
 		{name: "install", voters: 3, prepare: fallBehind, points: slices.Concat(
 			at("stage.create", "stage.write", "stage.writeback", "stage.extend", "stage.sync"),
 			at("install.rename", "install.syncdir", "retire.remove", "log.trim.remove"), passes(2, batchSteps...),
-		)},
-		{name: "install of a difference", voters: 3, prepare: fallBehindWithMostRecords, points: slices.Concat(
-			passes(4, "stage.write"), at("stage.writeback", "stage.sync", "install.rename", "install.syncdir", "retire.remove"),
 		)},
 		{name: "install over a divergent log", voters: 3, prepare: diverge, points: slices.Concat(
 			at("install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
@@ -167,26 +161,6 @@ func dieInTrim(r *rig) func() {
 	return r.start
 }
 
-// reuseSegment writes until the log has a full-sized segment to use again, and goes on until a step is struck.
-func reuseSegment(r *rig) func() {
-	r.serve()
-	writeUntil := func(done func() bool) {
-		r.await("the log to fill a segment", func(ctx context.Context) error {
-			for !done() {
-				if _, err := r.ledger.write(ctx, r.victim, 256<<10); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	passedKeep := func() bool { passed, _ := r.disk().Passed(); return slices.Contains(passed, "log.trim.keep") }
-	writeUntil(passedKeep)
-	return func() {
-		writeUntil(func() bool { fired, _ := r.disk().Fired(); return len(fired) > 0 || passedKeep() })
-	}
-}
-
 // goBackToFormat2 leaves the storage file as the first release would have.
 func goBackToFormat2(r *rig) func() {
 	r.serve()
@@ -215,15 +189,6 @@ func restoreCopy(r *rig) func() {
 
 func fallBehind(r *rig) func() {
 	r.serve()
-	r.lag()
-	return r.start
-}
-
-// fallBehindWithMostRecords has the start of the new file come from the old one.
-func fallBehindWithMostRecords(r *rig) func() {
-	r.serve()
-	r.write(r.victim, 24, 256<<10)
-	r.must(r.defragment()) // which flushes
 	r.lag()
 	return r.start
 }

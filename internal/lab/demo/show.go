@@ -72,7 +72,7 @@ func (s *show) narrate(p bench.Progress, took time.Duration) []string {
 	case bench.CatchingUp:
 		return []string{
 			done("The others trimmed their logs: only a snapshot can help it now") + timed,
-			done("Healed the link, at %v/s", run.LinkRate),
+			done("Healed the link, at %v/s so that there is time to watch", run.LinkRate),
 		}
 	case bench.Settling:
 		m := s.metrics(p.Victim)
@@ -81,7 +81,7 @@ func (s *show) narrate(p bench.Progress, took time.Duration) []string {
 		}
 		publish := m["swapline_snapshot_publish_duration_seconds_sum"] / m["swapline_snapshot_publish_duration_seconds_count"]
 		return []string{
-			done("%s built and verified a new file, with %v from its old one", p.Victim.Name, testbed.Bytes(m["swapline_snapshot_reused_bytes_total"])) + timed,
+			done("%s received and verified a whole file", p.Victim.Name) + timed,
 			done("Meanwhile it had its peers answer %s requests", bench.Count(m["swapline_forwarded_requests_total"])),
 			done("It swapped the file in, in %s, and caught up", bench.Short(time.Duration(publish*float64(time.Second)))),
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/record"
 )
@@ -13,17 +12,10 @@ import (
 // progressInterval spaces the requests for progress from a watcher that is still owed events.
 const progressInterval = 500 * time.Millisecond
 
-// A closingCheck finds out, once the traffic has ended, whether a shard has lost leases or missed events.
-type closingCheck struct {
-	shard         *shard
-	lastBroadcast int64 // the revision of the last write to the shared key
-}
-
 // stop ends the traffic, waits for what is in flight, makes the closing
 // checks and hands the record over.
 func (s *shard) stop() *record.Record {
 	s.ending.Store(true)
-	check := closingCheck{shard: s}
 	s.do(func() {
 		s.sources, s.plan.Pace = nil, Pace{}
 		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
@@ -31,26 +23,25 @@ func (s *shard) stop() *record.Record {
 	s.await(func() int { return s.inFlight })
 
 	s.do(func() {
-		check.checkLeases()
-		check.findLastBroadcast()
+		s.checkLeases()
+		s.findLastBroadcast()
 	})
 	unanswered := s.await(func() int { return s.inFlight })
 	if unanswered == 0 {
-		check.awaitEvents()
+		s.awaitEvents()
 	}
 
 	finished := record.New()
 	s.do(func() {
 		s.record.Unchecked = unanswered > 0
-		check.judgeWatchers()
+		s.judgeWatchers()
 		finished, s.record = s.record, finished
 	})
 	return finished
 }
 
-// read makes one of the reads that end a run.
-func (c *closingCheck) read(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
-	s := c.shard
+// closingRead makes one of the reads that end a run.
+func (s *shard) closingRead(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
 	reply := &pb.RangeResponse{}
 	s.inFlight++
 	s.machines[0].insist(pb.KV_Range_FullMethodName, request, reply, func() {
@@ -60,12 +51,11 @@ func (c *closingCheck) read(request *pb.RangeRequest, then func(*pb.RangeRespons
 }
 
 // findLastBroadcast reads the revision at which the broadcast key last changed.
-func (c *closingCheck) findLastBroadcast() {
-	s := c.shard
+func (s *shard) findLastBroadcast() {
 	if s.Broadcast {
-		c.read(&pb.RangeRequest{Key: broadcastKey}, func(reply *pb.RangeResponse) {
+		s.closingRead(&pb.RangeRequest{Key: broadcastKey}, func(reply *pb.RangeResponse) {
 			if len(reply.Kvs) > 0 {
-				c.lastBroadcast = reply.Kvs[0].ModRevision
+				s.lastBroadcast = reply.Kvs[0].ModRevision
 			}
 		})
 	}
@@ -82,8 +72,7 @@ type debt struct {
 // skipped reports whether the store has gone past the write. If not, the event is merely late.
 func (d debt) skipped() bool { return d.told >= d.revision }
 
-func (c *closingCheck) debts(yield func(debt) bool) {
-	s := c.shard
+func (s *shard) debts(yield func(debt) bool) {
 	for _, m := range s.machines {
 		for slot := range s.Data.KeysPerMachine {
 			id := m.number*s.Data.KeysPerMachine + slot
@@ -92,7 +81,7 @@ func (c *closingCheck) debts(yield func(debt) bool) {
 			}
 		}
 		for _, w := range m.keyWatches {
-			latest := c.lastBroadcast
+			latest := s.lastBroadcast
 			if w.key != broadcastID {
 				latest = s.key(w.key).latest.revision
 			}
@@ -105,11 +94,10 @@ func (c *closingCheck) debts(yield func(debt) bool) {
 
 // awaitEvents waits for the late events. It asks their watchers for progress,
 // so that a store which thinks that it has delivered them says so.
-func (c *closingCheck) awaitEvents() {
-	s := c.shard
+func (s *shard) awaitEvents() {
 	asked := map[*watchStream]time.Time{}
 	s.await(func() (late int) {
-		for d := range c.debts {
+		for d := range s.debts {
 			if d.skipped() {
 				continue
 			}
@@ -123,9 +111,8 @@ func (c *closingCheck) awaitEvents() {
 	})
 }
 
-func (c *closingCheck) judgeWatchers() {
-	s := c.shard
-	for d := range c.debts {
+func (s *shard) judgeWatchers() {
+	for d := range s.debts {
 		switch stream := d.machine.watches; {
 		case d.skipped():
 			s.record.WrongAnswer(fmt.Errorf("the watcher of %s was told that it had everything through revision %d, but skipped the write at %d", d.key, d.told, d.revision))
@@ -136,15 +123,4 @@ func (c *closingCheck) judgeWatchers() {
 			s.record.LateEvents[stream.endpoint]++
 		}
 	}
-}
-
-// checkLeases counts the leased keys, to find a lease that ended after its
-// last keep-alive.
-func (c *closingCheck) checkLeases() {
-	s := c.shard
-	prefix := s.alivePrefix()
-	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), CountOnly: true}
-	c.read(request, func(reply *pb.RangeResponse) {
-		s.record.LeasesLost = max(s.record.LeasesLost, len(s.machines)-int(reply.Count))
-	})
 }

@@ -80,8 +80,6 @@ type Placement struct {
 	// process.
 	Worker []string
 	CPUs   []int // for the worker processes; empty means any
-	// Saturated is set if the load keeps every worker busy. Each then keeps to its share of the CPUs.
-	Saturated bool
 }
 
 // Fleet is this copy's shards.

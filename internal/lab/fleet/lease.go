@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
@@ -84,4 +85,14 @@ func (s *shard) renewed(reply *pb.LeaseKeepAliveResponse) {
 		m.leased = false
 		s.record.LeasesLost++
 	}
+}
+
+// checkLeases counts the leased keys, to find a lease that ended after its
+// last keep-alive.
+func (s *shard) checkLeases() {
+	prefix := s.alivePrefix()
+	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), CountOnly: true}
+	s.closingRead(request, func(reply *pb.RangeResponse) {
+		s.record.LeasesLost = max(s.record.LeasesLost, len(s.machines)-int(reply.Count))
+	})
 }

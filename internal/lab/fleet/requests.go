@@ -147,9 +147,7 @@ func (s *shard) write(key []byte, id int, due time.Time, acknowledged func(write
 	}
 	reply, newest := &pb.PutResponse{}, s.newest
 	l.Call(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key, Value: stamp.Value()}, reply, func(err error) {
-		if s.finish(record.Write, due, err); err != nil {
-			s.record.FailedWrites[l.endpoint]++
-		}
+		s.finish(record.Write, due, err)
 		if revision := reply.Header.GetRevision(); err == nil && s.right(s.checkFresh("write", newest+1, revision)) {
 			acknowledged(write{revision, stamp.Serial})
 		}

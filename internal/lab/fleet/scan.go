@@ -16,24 +16,17 @@ import (
 // scanTimeout is long, because a scan may take as long as its size needs.
 const scanTimeout = time.Minute
 
-// A scanner sends a shard's large range reads, and checks their replies.
-type scanner struct {
-	shard *shard
-	scans int // so far
-}
-
 // sendScan reads the keys of many machines in one linearizable request. The
 // reply runs to many megabytes, so it is fetched and checked away from the loop.
-func (sc *scanner) sendScan(due time.Time) {
-	s := sc.shard
+func (s *shard) sendScan(due time.Time) {
 	machines := s.machinesWith(s.plan.ScanKeys)
 	first, newest := s.random.IntN(s.Data.Machines-machines+1), s.newest
-	endpoints := sc.scanOrder()
+	endpoints := s.scanOrder()
 	s.inFlight++
 	s.workers.Go(func() {
-		reply, err := sc.scan(endpoints[0], first, machines)
+		reply, err := s.scan(endpoints[0], first, machines)
 		for i := 1; i < len(endpoints) && status.Code(err) == codes.Unavailable; i++ {
-			reply, err = sc.scan(endpoints[i], first, machines)
+			reply, err = s.scan(endpoints[i], first, machines)
 		}
 		ended := time.Now()
 		var problem error
@@ -44,7 +37,7 @@ func (sc *scanner) sendScan(due time.Time) {
 			s.inFlight--
 			s.record.Observe(record.Scan, due, ended, err)
 			if err == nil && s.right(problem) && s.right(s.checkFresh("scan", newest, reply.Header.GetRevision())) {
-				s.right(sc.checkOneRevision(first*s.Data.KeysPerMachine, reply))
+				s.right(s.checkOneRevision(first*s.Data.KeysPerMachine, reply))
 			}
 		})
 	})
@@ -57,19 +50,17 @@ func (s *shard) machinesWith(keys int) int {
 
 // scanOrder lists the endpoints to try. Scans take them in turn, and leave out
 // the avoided one if there is another.
-func (sc *scanner) scanOrder() []string {
-	s := sc.shard
+func (s *shard) scanOrder() []string {
 	all := s.Target.Endpoints
-	turn := (s.index + sc.scans*s.count) % len(all)
-	sc.scans++
+	turn := (s.index + s.scans*s.count) % len(all)
+	s.scans++
 	return slices.DeleteFunc(slices.Concat(all[turn:], all[:turn]), func(endpoint string) bool {
 		return endpoint == s.avoided && len(all) > 1
 	})
 }
 
 // scan makes a stock connection for the occasion, as a reporting job would.
-func (sc *scanner) scan(endpoint string, first, machines int) (*pb.RangeResponse, error) {
-	s := sc.shard
+func (s *shard) scan(endpoint string, first, machines int) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, scanTimeout)
 	defer cancel()
 	stock, err := s.Target.Only(endpoint).Client()
@@ -84,8 +75,7 @@ func (sc *scanner) scan(endpoint string, first, machines int) (*pb.RangeResponse
 
 // checkOneRevision makes sure that none of this shard's keys in a scan is
 // older than the scan's revision. checkSpan has seen that none is newer.
-func (sc *scanner) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
-	s := sc.shard
+func (s *shard) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
 	for i, kv := range reply.Kvs {
 		if id := firstID + i; s.machine(id/s.Data.KeysPerMachine) != nil {
 			if err := s.key(id).checkRead(write{}, kv, reply.Header.GetRevision()); err != nil {

@@ -37,7 +37,7 @@ func (s *shard) start(plan Plan) {
 	s.addPoisson(at, share*plan.Reads, s.sendRead)
 	s.addPoisson(at, share*plan.Writes, s.sendWrite)
 	s.addPoisson(at, share*plan.LeaseChurn, s.sendShortLease)
-	s.addInTurns(at, plan.Scans, s.scanner.sendScan)
+	s.addInTurns(at, plan.Scans, s.sendScan)
 	s.addInTurns(at, plan.Broadcasts, s.sendBroadcast)
 	s.loop.After(at.Sub(now), func() {
 		s.cpuAtStart = processCPU()

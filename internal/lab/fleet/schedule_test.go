@@ -42,7 +42,7 @@ func TestKeysAreSeededSkewedAndTheShardsOwn(t *testing.T) {
 
 func TestWriteCountsAsUndeliveredUntilItsWatcherHasIt(t *testing.T) {
 	s := idleShard(t, 0, 1)
-	key, owed := s.key(5), func() int { return len(slices.Collect((&closingCheck{shard: s}).debts)) }
+	key, owed := s.key(5), func() int { return len(slices.Collect(s.debts)) }
 	if err := key.learn(nil, write{revision: 9, serial: 1}); err != nil || owed() != 1 {
 		t.Errorf("after an acknowledgement: %v, %d undelivered", err, owed())
 	}

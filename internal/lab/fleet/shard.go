@@ -51,14 +51,15 @@ type shard struct {
 	renewals   *source
 	random     *rand.Rand // decides the workload, and nothing that depends on replies
 	inFlight   int
-	scanner    scanner
+	scans      int
 	churned    int // short leases so far
 	atVictim   []*machine
 	ending     atomic.Bool // the traffic is over, so slow readers hurry
 	avoided    string      // the endpoint that gets no requests
 
-	newest int64 // the highest revision known to be committed
-	record *record.Record
+	newest        int64 // the highest revision known to be committed
+	lastBroadcast int64 // the revision of the last write to the shared key, once the traffic has ended
+	record        *record.Record
 }
 
 func newShard(config Config, index, count int) (*shard, error) {
@@ -72,7 +73,6 @@ func newShard(config Config, index, count int) (*shard, error) {
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(),
 	}
-	s.scanner.shard = s
 	endpoints := config.Target.Endpoints
 	for number := index; number < config.Data.Machines; number += count {
 		home := endpoints[(len(s.machines)+index)%len(endpoints)]

@@ -54,7 +54,7 @@ func (s *shard) keepStreaming() {
 	}
 	scan := &streamedScan{machines: s.machinesWith(int(s.plan.StreamBytes) / s.Data.MeanBytes()), rate: s.plan.StreamRate}
 	scan.first = rand.IntN(s.Data.Machines - scan.machines + 1)
-	due, newest, endpoints := time.Now(), s.newest, append([]string{s.plan.Victim}, s.scanner.scanOrder()...)
+	due, newest, endpoints := time.Now(), s.newest, append([]string{s.plan.Victim}, s.scanOrder()...)
 	s.inFlight++
 	s.workers.Go(func() {
 		refusals, err := 0, s.stream(endpoints[0], scan)
@@ -66,7 +66,7 @@ func (s *shard) keepStreaming() {
 			s.record.Retries += refusals
 			s.finish(record.Stream, due, err)
 			if s.right(scan.problem) && err == nil && s.right(s.checkFresh("streamed scan", newest, scan.end.Header.GetRevision())) {
-				s.right(s.scanner.checkOneRevision(scan.first*s.Data.KeysPerMachine, scan.end))
+				s.right(s.checkOneRevision(scan.first*s.Data.KeysPerMachine, scan.end))
 			}
 			s.loop.After(retryPause, s.keepStreaming)
 		})

@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/rpc"
@@ -34,10 +33,6 @@ func startWorker(place Placement) (*worker, error) {
 	}
 	cmd := exec.Command(place.Worker[0], place.Worker[1:]...)
 	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), workerGC)
-	if place.Saturated && len(place.CPUs) > 0 {
-		// A collection marks on every processor that its own process leaves idle, which would be the other workers' cores.
-		cmd.Env = append(cmd.Env, fmt.Sprintf("GOMAXPROCS=%d", len(place.CPUs)/place.Shards+1))
-	}
 	orders, inErr := cmd.StdinPipe()
 	reports, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {

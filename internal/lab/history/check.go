@@ -36,7 +36,6 @@ func Check(h *History) *Report {
 	c.checkLatency()
 	c.checkWatches()
 	c.checkLeases()
-	c.checkQuotas()
 	c.checkAppliedIndex()
 	c.checkHashes()
 	c.checkRecovery()

@@ -107,15 +107,13 @@ type Record struct {
 	// LateEvents counts, by the watcher's endpoint, the acknowledged writes that had
 	// not reached it when the run gave up, although the store had not gone past them.
 	LateEvents map[string]int `json:"late_events,omitempty"`
-	// FailedWrites counts those of the Errors by the endpoint that they were sent to.
-	FailedWrites map[string]int `json:"failed_writes,omitempty"`
 	// GeneratorCores is how many cores the load generator kept busy.
 	GeneratorCores float64 `json:"generator_cores_busy"`
 }
 
 // New makes an empty record.
 func New() *Record {
-	return &Record{Series: map[Kind][]Slot{}, Errors: map[string]int{}, LateEvents: map[string]int{}, FailedWrites: map[string]int{}}
+	return &Record{Series: map[Kind][]Slot{}, Errors: map[string]int{}, LateEvents: map[string]int{}}
 }
 
 // Observe adds something that was due at one time and ended at another.
@@ -166,9 +164,6 @@ func (r *Record) Merge(other *Record) {
 	}
 	for endpoint, count := range other.LateEvents {
 		r.LateEvents[endpoint] += count
-	}
-	for endpoint, count := range other.FailedWrites {
-		r.FailedWrites[endpoint] += count
 	}
 	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)
 	r.WrongExamples = r.WrongExamples[:min(len(r.WrongExamples), keptExamples)]

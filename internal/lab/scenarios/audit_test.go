@@ -54,28 +54,6 @@ func (s *stage) keepTheirDisks(nodes ...*node) {
 	})
 }
 
-func TestAReplicaThatDiffersFromTheMajorityIsReplaced(t *testing.T) {
-	s := start(t, 3, auditOften)
-	wrong, witness := s.Node(2), s.Node(0)
-	s.put(wrong, "key", "right")
-	s.awaitMetric(witness, audits, 1)
-	oldID := s.status(wrong).Header.MemberId
-	s.tamper(wrong, "key", "wrong")
-	s.run(wrong)
-
-	s.eventually("it rejoins", func() error {
-		if status := s.status(wrong); status.Header.MemberId == oldID || status.IsLearner {
-			return errors.New("the wrong replica has not rejoined as a new voter")
-		}
-		return nil
-	})
-	s.expect("key", "right", wrong)
-	if !strings.Contains(wrong.Log(), "the majority's") {
-		t.Error("its log does not give the hash as the reason")
-	}
-	s.put(witness, "after", "no alarm stands")
-}
-
 func TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped(t *testing.T) {
 	s := start(t, 3, auditOften)
 	witness := s.Node(0)

@@ -12,7 +12,7 @@ func TestWatchesOnAFetchingReplicaFollowChangesOfRights(t *testing.T) {
 	s := start(t, 5, shortLog...)
 	leader, followers := s.roles()
 	f := fetching{s, leader, followers[0]}
-	f.fillIndex()
+	f.fill(leader, "filler/", fillerValues, fillerBytes)
 	for _, user := range []string{"stayer", "leaver"} {
 		f.admit(f.as("", leader), user)
 	}

@@ -186,20 +186,7 @@ func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 
 // 6,000 writers keep 190 MiB in flight, and send again as soon as they are refused.
 func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
-	startAlone(t, 3, "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=5000").overload()
-}
-
-// A retention by count also keeps five minutes, so only this one compacts during the flood.
-func TestOverloadWithCompactionSparesRaftAndKeepAlives(t *testing.T) {
 	s := startAlone(t, 3, "--auto-compaction-retention=1s", "--snapshot-count=5000")
-	if before := s.overload(); s.metric(s.Node(0), compactedBelow) <= float64(before) {
-		t.Error("none of the flood was compacted")
-	}
-}
-
-// overload floods the cluster with writes, and returns the revision before them.
-func (s *stage) overload() int64 {
-	t := s.t
 	const live, writersPerNode = 1, 2000
 	s.grant(s.Node(0), live, 3)
 	s.keepAlive(live, s.Nodes()...)
@@ -225,11 +212,13 @@ func (s *stage) overload() int64 {
 	if refused.Load() == 0 {
 		t.Error("no write was refused, so the cluster was never overloaded")
 	}
+	if s.metric(s.Node(0), compactedBelow) <= float64(before.Header.Revision) {
+		t.Error("none of the flood was compacted")
+	}
 	s.expect(leaseKey(live), "held", s.Nodes()...)
 	if got := s.status(s.Node(0)).RaftTerm; got != term {
 		t.Errorf("the term went from %d to %d", term, got)
 	}
-	return before.Header.Revision
 }
 
 // Clients take every descriptor that they can get. The replica must still rotate its log and install a file.

@@ -28,8 +28,6 @@ func TestVoterRevertedWithItsMemoryCannotOutvoteASavedWrite(t *testing.T) {
 	startPatched(t, 5).forgetAWrite(rolledBack, false)
 }
 
-func TestVoterClonedWithItsMemoryIsTurnedAway(t *testing.T) { startPatched(t, 3).turnAwayAClone() }
-
 func TestKernelWithOrWithoutStatxKeepsTheDiskAndFindsACopy(t *testing.T) {
 	const without = "WITHOUT_STATX=1"
 	s := startPatched(t, 1, without)

@@ -183,30 +183,6 @@ func TestAcceptTakesTheIntactEndOfADamagedLog(t *testing.T) {
 	s.expect("saved", "only in the log", n)
 }
 
-func TestAcceptKeepsALogWithDamageThatAStartWouldSkip(t *testing.T) {
-	s := start(t, 1)
-	n := s.Node(0)
-	s.put(n, "old", "in the first segment")
-	s.eventually("the first segment is far behind", func() error {
-		s.fill(n, "filler/", 8, 512<<10)
-		var later int64
-		for _, path := range s.segments(n)[1:] {
-			if info, err := os.Stat(path); err == nil {
-				later += info.Size()
-			}
-		}
-		if later < 36<<20 {
-			return errors.New("a start would still read it")
-		}
-		return nil
-	})
-	s.must(n.Terminate(s.within(patience)))
-	s.editInPlace(s.segments(n)[0], func(content []byte) { content[strings.Index(string(content), "in the first segment")] ^= 1 })
-	if output := s.operate(n, "accept"); !strings.Contains(output, s.kept(n, "*-log")[0]) {
-		t.Errorf("accept printed %q, and not where the log is", output)
-	}
-}
-
 func TestAcceptKeepsTheLogOfADamagedFile(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)

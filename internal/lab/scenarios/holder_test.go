@@ -3,16 +3,12 @@
 package scenarios
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
@@ -73,7 +69,7 @@ func (h *holder) keeps(after time.Duration) {
 	}
 	var keys *clientv3.GetResponse
 	h.stage.eventually("list the leases' keys", func() (err error) {
-		keys, err = h.Get(h.stage.within(requestTimeout), "lease/", clientv3.WithPrefix()) // the first release gives no lease with keys alone
+		keys, err = h.Get(h.stage.within(requestTimeout), "lease/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
 		return err
 	})
 	alive := map[clientv3.LeaseID]bool{}
@@ -100,58 +96,4 @@ func (s *stage) admitHolders(n *node) {
 	_, permitted := c.RoleGrantPermission(ctx, "holder", "lease/", "lease0", clientv3.PermissionType(clientv3.PermReadWrite))
 	_, enabled := c.AuthEnable(ctx)
 	s.must(errors.Join(permitted, enabled))
-}
-
-// occupyAppliers has every replica apply transactions for at least that long, with nothing in between.
-func (s *stage) occupyAppliers(c *holder, least time.Duration) {
-	s.t.Helper()
-	const width = 127
-	ctx := s.within(3 * patience)
-	var work errgroup.Group
-	work.SetLimit(8)
-	for batch := range 400 {
-		work.Go(func() error {
-			puts := make([]clientv3.Op, width)
-			for i := range puts {
-				puts[i] = clientv3.OpPut(fmt.Sprint("many/", batch*width+i), "")
-			}
-			return cluster.Poll(ctx, func() error { _, err := c.Txn(ctx).Then(puts...).Commit(); return err })
-		})
-	}
-	s.must(work.Wait())
-	scans := make([]clientv3.Cmp, width)
-	for i := range scans {
-		scans[i] = clientv3.Compare(clientv3.Version("many/"), ">", 0).WithPrefix()
-	}
-	var took time.Duration
-	for count := 1; took < least; count = int(float64(count)*least.Seconds()/took.Seconds()*1.3) + 1 {
-		began := time.Now()
-		var heavy sync.WaitGroup
-		for range count {
-			heavy.Go(func() { _, _ = c.Txn(ctx).If(scans...).Then(clientv3.OpDelete("none")).Commit() }) // it may time out
-		}
-		heavy.Wait()
-		s.eventually("the appliers are free", func() error { _, err := c.Delete(ctx, "none"); return err })
-		took = time.Since(began)
-	}
-}
-
-// renewsAfreshDuring renews one more lease while a story runs, each time on a new
-// stream, for which Go's client logs in again. Every answer must come within the TTL.
-func (h *holder) renewsAfreshDuring(ttl int64, story func()) {
-	h.stage.t.Helper()
-	granted, err := h.Grant(h.stage.within(patience), ttl)
-	h.stage.must(err)
-	ctx, stop := context.WithCancel(h.stage.t.Context())
-	var renewals errgroup.Group
-	renewals.Go(func() error {
-		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			if _, err := h.KeepAliveOnce(h.stage.within(time.Duration(ttl)*time.Second), granted.ID); err != nil {
-				return fmt.Errorf("a keep-alive on a new stream: %w", err)
-			}
-		}
-		return nil
-	})
-	defer func() { stop(); h.stage.must(renewals.Wait()) }()
-	story()
 }

@@ -181,7 +181,7 @@ func TestStreamedScansThroughASwapTakeLittleMemory(t *testing.T) {
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", keys, size)
-	s.miss(behind, "k/", keys, size)
+	s.lag(behind)
 	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 20 << 20})
 	s.SetLinks([]*node{behind}, s.Others(behind), cluster.Link{})
 	s.awaitMetric(behind, "swapline_snapshot_transfer_received_bytes", 1)

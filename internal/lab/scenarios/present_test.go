@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"strconv"
@@ -35,9 +34,10 @@ func startFetching(t *testing.T, prepare, away func(fetching)) fetching {
 	leader, followers := s.roles()
 	f := fetching{s, leader, followers[0]}
 	s.put(leader, "k", "old")
+	s.fill(leader, "filler/", fillerValues, fillerBytes)
 	prepare(f)
 	s.expect("k", "old", f.behind)
-	s.miss(f.behind, "filler/", fillerValues, fillerBytes)
+	s.lag(f.behind)
 	away(f)
 	f.trickle()
 	return f
@@ -48,25 +48,6 @@ func (f fetching) trickle() {
 	f.SetLinks(f.Others(f.behind), []*node{f.behind}, cluster.Link{BytesPerSecond: 128 << 10})
 	f.SetLinks([]*node{f.behind}, f.Others(f.behind), cluster.Link{})
 	f.awaitMetric(f.behind, "swapline_snapshot_transfer_received_bytes", 1)
-}
-
-// miss is lag with keys that the node does not get, so that their bytes must cross the link.
-func (s *stage) miss(n *node, prefix string, count, size int) {
-	s.t.Helper()
-	s.Partition(cluster.Reset, n)
-	s.fill(s.Others(n)[0], prefix, count, size)
-	s.lag(n)
-}
-
-// fillIndex writes the filler as long keys. The index is always sent whole, so that makes
-// a transfer long without leaving the follower's watches anything to catch up on.
-func (f fetching) fillIndex() {
-	const keyBytes = 30 << 10
-	key := make([]byte, keyBytes)
-	for range fillerValues * fillerBytes / keyBytes {
-		_, _ = rand.Read(key)
-		f.put(f.leader, "filler/"+string(key), "")
-	}
 }
 
 // lagAs is lag for a cluster that needs a login.
@@ -223,7 +204,7 @@ func TestWatchOpensOnAFetchingReplicaAfterALogin(t *testing.T) {
 	s := start(t, 5, shortLog...)
 	leader, followers := s.roles()
 	f := fetching{s, leader, followers[0]}
-	f.fillIndex()
+	f.fill(leader, "filler/", fillerValues, fillerBytes)
 	f.requireLogins()
 	root, ctx := f.as("root", f.leader), f.within(patience)
 	_, err := f.as("root", f.behind).Get(ctx, "k")

@@ -12,11 +12,46 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
+
+// occupyAppliers has every replica apply transactions for at least that long, with nothing in between.
+func (s *stage) occupyAppliers(c *holder, least time.Duration) {
+	s.t.Helper()
+	const width = 127
+	ctx := s.within(3 * patience)
+	var work errgroup.Group
+	work.SetLimit(8)
+	for batch := range 400 {
+		work.Go(func() error {
+			puts := make([]clientv3.Op, width)
+			for i := range puts {
+				puts[i] = clientv3.OpPut(fmt.Sprint("many/", batch*width+i), "")
+			}
+			return cluster.Poll(ctx, func() error { _, err := c.Txn(ctx).Then(puts...).Commit(); return err })
+		})
+	}
+	s.must(work.Wait())
+	scans := make([]clientv3.Cmp, width)
+	for i := range scans {
+		scans[i] = clientv3.Compare(clientv3.Version("many/"), ">", 0).WithPrefix()
+	}
+	var took time.Duration
+	for count := 1; took < least; count = int(float64(count)*least.Seconds()/took.Seconds()*1.3) + 1 {
+		began := time.Now()
+		var heavy sync.WaitGroup
+		for range count {
+			heavy.Go(func() { _, _ = c.Txn(ctx).If(scans...).Then(clientv3.OpDelete("none")).Commit() }) // it may time out
+		}
+		heavy.Wait()
+		s.eventually("the appliers are free", func() error { _, err := c.Delete(ctx, "none"); return err })
+		took = time.Since(began)
+	}
+}
 
 func TestBusyAppliersEndNoLiveLease(t *testing.T) {
 	for name, users := range map[string]struct{ admin, holder string }{"open": {}, "with authentication": {"root", "holder"}} {
@@ -55,7 +90,8 @@ func TestLaggingReplicaRenewsThousandsOfLeasesOnOneStream(t *testing.T) {
 	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()
 	behind := followers[0]
-	s.miss(behind, "k/", fileBytes>>16, 1<<16)
+	s.fill(leader, "k/", fileBytes>>16, 1<<16)
+	s.lag(behind)
 	s.admitHolders(leader)
 	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 1 << 20, Delay: 20 * time.Millisecond})
 	s.SetLinks([]*node{behind}, s.Others(behind), cluster.Link{})
@@ -170,30 +206,5 @@ func TestDeletingOtherUsersDuringLongWritesEndsNoLiveLease(t *testing.T) {
 		}
 	})
 	s.occupyAppliers(admin, 3*ttl*time.Second)
-	h.keeps(time.Second)
-}
-
-// A change of the holder's own role, and a login of its own, always wait behind the long writes.
-func TestHolderKeepsItsLeasesThroughLoginsAndChangesOfItsRightsDuringLongWrites(t *testing.T) {
-	const ttl = 3
-	s := startAlone(t, 3)
-	leader, followers := s.roles()
-	reader := s.addReadReplicas(1)[0]
-	s.admitHolders(leader)
-	h, admin := s.holderAt(followers[0], "holder"), s.holderAt(leader, "root")
-	h.hold(5, ttl)
-	var changes sync.WaitGroup
-	t.Cleanup(changes.Wait)
-	changes.Go(func() {
-		for i := 0; t.Context().Err() == nil; i++ {
-			changes.Go(func() { // it may time out
-				_, _ = admin.RoleGrantPermission(t.Context(), "holder", fmt.Sprint("other/", i), "", clientv3.PermissionType(clientv3.PermRead))
-			})
-			time.Sleep(time.Second)
-		}
-	})
-	h.renewsAfreshDuring(ttl, func() {
-		s.holderAt(reader, "holder").renewsAfreshDuring(ttl, func() { s.occupyAppliers(admin, 3*ttl*time.Second) })
-	})
 	h.keeps(time.Second)
 }

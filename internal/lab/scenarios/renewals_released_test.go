@@ -45,34 +45,3 @@ func TestLeasesLastThroughARollingUpgrade(t *testing.T) {
 	m.awaitMetric(reader, clusterVersion, float64(compat.Newest))
 	check()
 }
-
-func TestUpgradedReplicaAnswersKeepAlivesDuringLongWritesWhoeverLeads(t *testing.T) {
-	for name, c := range map[string]struct {
-		leader        int
-		admin, holder string
-		atReadReplica bool
-	}{
-		"an old leader": {2, "root", "holder", false}, "no authentication": {2, "", "", false},
-		"a new leader, through a read replica": {1, "root", "holder", true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const ttl = 5
-			m := startReleased(t, 3)
-			m.roll(m.current, m.Node(0), m.Node(1))
-			m.lead(m.Node(c.leader))
-			if c.admin != "" {
-				m.admitHolders(m.Node(0))
-			}
-			place := m.Node(0)
-			if c.atReadReplica {
-				place = m.addReader()
-				m.Node(2).Kill() // so that it finds an upgraded upstream
-				m.roll(m.current, place)
-			}
-			h := m.holderAt(place, c.holder)
-			h.hold(5, ttl)
-			h.renewsAfreshDuring(ttl, func() { m.occupyAppliers(m.holderAt(m.Node(c.leader), c.admin), 2*ttl*time.Second) })
-			h.keeps(time.Second)
-		})
-	}
-}

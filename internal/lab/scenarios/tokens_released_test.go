@@ -4,13 +4,10 @@ package scenarios
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/compat"
 )
@@ -46,24 +43,4 @@ func TestTokensLastThroughARollingUpgrade(t *testing.T) {
 			t.Errorf("%s set its disk aside", n.Name)
 		}
 	}
-}
-
-// A token that is made from a backup is the same as one that the first release has issued.
-func TestFirstReleasesTokenOpensNoNewConnectionAfterTheUpgrade(t *testing.T) {
-	m := startReleased(t, 1)
-	n := m.Node(0)
-	m.enableRootLogin(n)
-	token := m.rootToken(n)
-	m.roll(m.current, n)
-	m.expectToken(token, nil, n)
-	m.awaitMetric(n, clusterVersion, float64(compat.Newest))
-	m.eventually("a new connection is refused", func() error {
-		time.Sleep(time.Second)
-		_, err := pb.NewKVClient(m.ownConn(n)).Put(token, &pb.PutRequest{Key: []byte("guarded")})
-		if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-			return errors.Join(errors.New("it is not"), err)
-		}
-		return nil
-	})
-	m.expectToken(token, nil, n)
 }

@@ -19,7 +19,6 @@ import (
 
 const (
 	received = "swapline_snapshot_transfer_received_bytes"
-	reused   = "swapline_snapshot_reused_bytes_total"
 	sending  = "swapline_snapshot_sends_active"
 	// fetchesEnded is absent until one has.
 	fetchesEnded = "swapline_snapshot_fetches_total"
@@ -36,12 +35,11 @@ var (
 func (s *stage) beginTransfer(n *node) {
 	s.t.Helper()
 	s.whole(s.Nodes()...)
-	reusedBefore := s.metric(n, reused)
-	s.miss(n, "missed/", fileBytes>>16, 1<<16)
+	s.lag(n)
 	s.SetLinks(s.Others(n), []*node{n}, slowLink)
 	s.SetLinks([]*node{n}, s.Others(n), cluster.Link{})
 	s.eventually("a transfer is under way", func() error {
-		if got := s.metric(n, received) - (s.metric(n, reused) - reusedBefore); got < fileBytes/8 || got > fileBytes*3/4 {
+		if got := s.metric(n, received); got < fileBytes/8 || got > fileBytes*3/4 {
 			return fmt.Errorf("%v bytes received", got)
 		}
 		return nil

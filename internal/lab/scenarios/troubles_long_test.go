@@ -28,14 +28,14 @@ import (
 
 // troubleHooks are the edits that make a server obey testdata/troubles.
 var troubleHooks = []struct{ file, text, hooked string }{
-	{"internal/storage/apply/applier.go", "a.yielder.Step()", `a.yielder.Step(); troubles.Hang("applier")`},
+	{"internal/storage/apply/applier.go", "a.turn.Step()", `a.turn.Step(); troubles.Hang("applier")`},
 	{"internal/storage/vfs/steps_release.go", "func syncFile(_ Step, _ *os.File, op func() error) error", `func syncFile(step Step, _ *os.File, op func() error) error {
 		troubles.Hang(string(step)); return op() }; func _(op func() error) error`},
 	{"internal/replica/tokens.go", "time.Now", "troubles.Wall"},
-	{"internal/api/login.go", "time.Now()", "time.Time(troubles.Wall())"},
+	{"internal/api/auth.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/api/metadata.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/storage/vfs/optional.go", "int(n) == len(p)", `int(n) == len(p) && !troubles.Has("reads")`},
-	{"internal/storage/vfs/kernel.go", "return f.f.ReadAt(p, off)", `if troubles.Has("reads") { return 0, unix.EIO }; return f.f.ReadAt(p, off)`},
+	{"internal/storage/vfs/file.go", "return f.f.ReadAt(p, off)", `if troubles.Has("reads") { return 0, unix.EIO }; return f.f.ReadAt(p, off)`},
 }
 
 // troubleOverlay writes the edited files. Their place is fixed for a checkout, so that its runs share one binary.
@@ -160,7 +160,8 @@ func forwardPastAHungPeer(t *testing.T, part string) {
 	s := startTroubled(t, cluster.Options{Size: 5, Flags: shortLog})
 	leader, followers := s.roles()
 	f := fetching{s.stage, leader, followers[0]}
-	s.miss(f.behind, "filler/", fillerValues, fillerBytes)
+	s.fill(leader, "filler/", fillerValues, fillerBytes)
+	s.lag(f.behind)
 	f.trickle()
 	s.keepWriting(leader)
 	for _, sick := range followers[1:] {

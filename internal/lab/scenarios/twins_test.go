@@ -30,10 +30,9 @@ func (s *stage) cloneDisk(from, to *node) {
 	}
 }
 
-func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) { start(t, 3).turnAwayAClone() }
-
 // The cluster is idle, so no peer has seen a later state of the disk than the clone has.
-func (s *stage) turnAwayAClone() {
+func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) {
+	s := start(t, 3)
 	original, members := s.Node(0), s.Nodes()
 	id := s.whole(original)
 	s.put(original, "saved", "yes")
@@ -45,7 +44,7 @@ func (s *stage) turnAwayAClone() {
 	s.awaitLog(clone, "another process with this member's ID")
 	s.awaitLog(clone, "no member has this replica's peer URL")
 	if now := s.whole(original); now != id {
-		s.t.Errorf("the original was %x and is %x", id, now)
+		t.Errorf("the original was %x and is %x", id, now)
 	}
 	s.allServe(members...)
 }

@@ -20,12 +20,10 @@ const sectorBytes = 512
 type DiskUse struct {
 	Read    float64 `json:"read_bytes,omitempty"`
 	Written float64 `json:"written_bytes,omitempty"`
-	// A replica's metrics give these five.
-	Logged     float64 `json:"log_bytes,omitempty"`
-	LogSyncs   float64 `json:"log_syncs,omitempty"`
-	Commits    float64 `json:"file_commits,omitempty"`
-	FileBytes  float64 `json:"file_bytes,omitempty"`
-	FileWrites float64 `json:"file_writes,omitempty"`
+	// A replica's metrics give these three.
+	Logged   float64 `json:"log_bytes,omitempty"`
+	LogSyncs float64 `json:"log_syncs,omitempty"`
+	Commits  float64 `json:"file_commits,omitempty"`
 	// Only a device counts requests.
 	Reads  float64 `json:"read_requests,omitempty"`
 	Writes float64 `json:"write_requests,omitempty"`
@@ -41,18 +39,16 @@ func (d *DiskUse) AddGrowth(from, to DiskUse, weight float64) {
 }
 
 func (d *DiskUse) fields() []*float64 {
-	return []*float64{&d.Read, &d.Written, &d.Logged, &d.LogSyncs, &d.Commits, &d.FileBytes, &d.FileWrites, &d.Reads, &d.Writes}
+	return []*float64{&d.Read, &d.Written, &d.Logged, &d.LogSyncs, &d.Commits, &d.Reads, &d.Writes}
 }
 
 // Disk reads the replica's metrics and, if the testbed started it, /proc.
 func (r *Replica) Disk(ctx context.Context) (DiskUse, error) {
 	metrics, err := r.Metrics(ctx)
 	use := DiskUse{
-		Logged:     metrics["etcd_disk_wal_write_bytes_total"],
-		LogSyncs:   metrics["etcd_disk_wal_fsync_duration_seconds_count"],
-		Commits:    metrics["etcd_disk_backend_commit_duration_seconds_count"],
-		FileBytes:  metrics["swapline_backend_written_bytes_total"],
-		FileWrites: metrics["swapline_backend_writes_total"],
+		Logged:   metrics["etcd_disk_wal_write_bytes_total"],
+		LogSyncs: metrics["etcd_disk_wal_fsync_duration_seconds_count"],
+		Commits:  metrics["etcd_disk_backend_commit_duration_seconds_count"],
 	}
 	if err != nil || r.Node == nil {
 		return use, err

@@ -13,7 +13,6 @@ import (
 // Options choose the servers to measure. The tags make them command-line flags.
 type Options struct {
 	Server       string        `group:"Own cluster" placeholder:"COMMAND" help:"The command that runs one replica, such as 'etcd'. The default is this binary's 'serve'."`
-	WholeFiles   bool          `group:"Own cluster" help:"Have a returning replica fetch a whole file, as if it held none of the records."`
 	Replicas     int           `group:"Own cluster" default:"5" help:"Voting replicas."`
 	ReadReplicas int           `group:"Own cluster" help:"Read replicas. Clients spread over voters and read replicas alike."`
 	Dir          string        `group:"Own cluster" type:"path" help:"Where to make the run's directory. The default is the temporary directory."`

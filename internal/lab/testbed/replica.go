@@ -64,26 +64,13 @@ func (r *Replica) Metrics(ctx context.Context) (cluster.Metrics, error) {
 	return cluster.Scrape(ctx, r.http, r.Endpoint)
 }
 
-// Transfers is what a process has done with snapshot files. Only Swapline counts the bytes.
-type Transfers struct {
-	Installs int   `json:"installs"`
-	Sent     Bytes `json:"sent,omitempty"`   // on the wire
-	Reused   Bytes `json:"reused,omitempty"` // from its old file
-}
-
-// Since returns what has been added to an earlier reading.
-func (t Transfers) Since(before Transfers) Transfers {
-	return Transfers{max(t.Installs-before.Installs, 0), max(t.Sent-before.Sent, 0), max(t.Reused-before.Reused, 0)}
-}
-
-// Transfers reads the replica's counts.
-func (r *Replica) Transfers(ctx context.Context) (Transfers, error) {
-	m, err := r.Metrics(ctx)
-	installs, ok := m["swapline_snapshot_installs_total"]
-	if !ok {
-		installs = m["etcd_network_snapshot_receive_success"]
+// Installs is how many snapshot files the process has taken in.
+func (r *Replica) Installs(ctx context.Context) (int, error) {
+	metrics, err := r.Metrics(ctx)
+	if installs, ok := metrics["swapline_snapshot_installs_total"]; ok {
+		return int(installs), err
 	}
-	return Transfers{int(installs), Bytes(m["swapline_snapshot_sent_bytes_total"]), Bytes(m["swapline_snapshot_reused_bytes_total"])}, err
+	return int(metrics["etcd_network_snapshot_receive_success"]), err
 }
 
 // Sending reports whether the replica says that it is sending a snapshot file.

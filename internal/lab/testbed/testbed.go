@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -69,13 +68,6 @@ func (t *Testbed) start(ctx context.Context) error {
 	command, err := ServerCommand(t.options.Server)
 	if err != nil {
 		return err
-	}
-	if t.options.WholeFiles {
-		serve := slices.Index(command, "serve")
-		if serve < 1 {
-			return errors.New("--whole-files needs a --server that runs Swapline's 'serve'")
-		}
-		command = slices.Insert(command, serve, "bench")
 	}
 	if t.Dir, err = os.MkdirTemp(t.options.Dir, "swapline-bench-"); err != nil {
 		return err

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/history"
-	"github.com/swapline/swapline/internal/state"
 )
 
 // replica is the API of one replica. It is a connection that adds the token.
@@ -93,7 +92,6 @@ var tokenErrors = []error{rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCInvalidAuth
 var refusals = slices.Concat(tokenErrors, []error{
 	rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCNoSpace,
 	rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNotSupportedForLearner, rpctypes.ErrGRPCPermissionDenied,
-	state.ErrNotHeld,
 })
 
 // isAny compares by message, as etcd's clients do.
@@ -111,7 +109,7 @@ func outcomeOf(err error, timeLeft time.Duration) history.Outcome {
 	switch {
 	case err == nil:
 		return history.OK
-	case isAny(err, refusals), neverSent(err), strings.HasPrefix(status.Convert(err).Message(), history.QuotaExceeded):
+	case isAny(err, refusals), neverSent(err):
 		return history.Refused
 	case (code == codes.DeadlineExceeded || code == codes.Canceled) && timeLeft > deadlineSlack:
 		return history.Resend

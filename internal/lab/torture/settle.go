@@ -31,8 +31,8 @@ func (w *Workload) settle(ctx context.Context) {
 	w.everywhere(func(r *replica) {
 		w.await(ctx, r.index, "serve at the end", wait, func(ctx context.Context) error { return w.readAll(ctx, r) })
 	})
-	if w.ballast.churns() {
-		w.await(ctx, history.Recorder, "list the ballast", wait, w.ballast.list)
+	if w.churnsBallast() {
+		w.await(ctx, history.Recorder, "list the ballast", wait, w.listBallast)
 	}
 	revision := w.newest.Load()
 	w.everywhere(func(r *replica) {
@@ -81,8 +81,8 @@ func (w *Workload) readAll(ctx context.Context, r *replica) error {
 		return fmt.Errorf("its file is at revision %d, behind %d", revisions[1], revisions[0])
 	}
 	ballast, err := countBallast(ctx, r)
-	if err == nil && ballast.Count < w.ballast.keys() {
-		return fmt.Errorf("it has %d of the %d ballast keys", ballast.Count, w.ballast.keys())
+	if err == nil && ballast.Count < w.ballastKeys() {
+		return fmt.Errorf("it has %d of the %d ballast keys", ballast.Count, w.ballastKeys())
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 // Package torture puts a cluster under load and faults, and records a history
 // for package history to judge. It uses only etcd's API, signals, proxies and
 // the replicas' files as opaque bytes, so it runs real etcd too.
-// Only [Load.Guards] needs more.
 //
 // Invariants:
 //  1. A request goes to one chosen replica, once. Nothing retries unseen.
@@ -21,10 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/history"
 )
 
@@ -63,12 +60,9 @@ type Load struct {
 	// StaleReplicas is for a server that may decide by an older state than it has shown. No rights change then.
 	StaleReplicas bool
 
-	// Guards adds writes under a quota, and holds the whole cluster's leases now and then. Only Swapline has these.
-	Guards bool
-
-	// HasPast is set for someone else's cluster, which may have been compacted
+	// hasPast is set for someone else's cluster, which may have been compacted
 	// already. One that a run starts itself gets no say in where its floor is.
-	HasPast bool
+	hasPast bool
 }
 
 // Workload is a running set of clients and their recording.
@@ -86,7 +80,7 @@ type Workload struct {
 	streams   atomic.Uint64 // numbers the streams of random numbers
 	failed    atomic.Bool   // something is on record as stuck
 
-	ballast ballast
+	rewritten [recentBallast]atomic.Int64 // keys of the ballast that were put lately
 
 	clients, watchers, observers crew
 }
@@ -111,11 +105,10 @@ func (c *crew) dismiss() {
 func Begin(ctx context.Context, conns []*grpc.ClientConn, load Load, path string, allFaults bool) (*Workload, error) {
 	run := rand.Int64N(1 << 30)
 	w := &Workload{load: load, prefix: fmt.Sprintf("torture/%08x/", run), firstID: run << 32}
-	w.ballast.w = w
 	for i, conn := range conns {
 		w.replicas = append(w.replicas, newReplica(i, conn, load))
 	}
-	if err := w.ballast.load(ctx); err != nil {
+	if err := w.loadBallast(ctx); err != nil {
 		return nil, err
 	}
 	revision, err := w.currentRevision(ctx)
@@ -125,7 +118,7 @@ func Begin(ctx context.Context, conns []*grpc.ClientConn, load Load, path string
 	w.newest.Store(revision)
 	w.witnessed.Store(revision)
 	header := history.Header{Seed: load.Seed, AllFaults: allFaults, OthersCompact: load.OthersCompact, StaleReplicas: load.StaleReplicas}
-	if load.HasPast {
+	if load.hasPast {
 		if header.Floor, err = w.findFloor(ctx, revision); err != nil {
 			return nil, fmt.Errorf("find the compaction floor: %w", err)
 		}
@@ -156,14 +149,10 @@ func (w *Workload) startCrews(ctx context.Context) {
 	}
 	w.employ(&w.clients, w.raceExpiries)
 	w.employ(&w.clients, w.compact)
-	w.employ(&w.clients, w.ballast.churn)
-	w.employ(&w.clients, w.ballast.read)
+	w.employ(&w.clients, w.churnBallast)
+	w.employ(&w.clients, w.readBallast)
 	w.employ(&w.clients, w.changeRights)
 	w.clients.Go(w.compareKeyHashes)
-	if w.load.Guards {
-		w.employ(&w.clients, w.crowdQuotas)
-		w.employ(&w.clients, w.holdNowAndThen)
-	}
 }
 
 // employ runs a job with its own stream of the seed's random numbers.
@@ -219,24 +208,4 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// anyReplica tries a repeatable request on random replicas until one accepts it.
-func (w *Workload) anyReplica(ctx context.Context, try func(context.Context, *replica) error) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return cluster.Poll(ctx, func() error {
-		ctx, cancel := context.WithTimeout(ctx, patience/4)
-		defer cancel()
-		return try(ctx, w.replicas[rand.IntN(len(w.replicas))])
-	})
-}
-
-func (w *Workload) currentRevision(ctx context.Context) (revision int64, err error) {
-	err = w.anyReplica(ctx, func(ctx context.Context, r *replica) error {
-		reply, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(w.prefix)})
-		revision = reply.GetHeader().GetRevision()
-		return err
-	})
-	return revision, err
 }

@@ -1,14 +1,13 @@
 // Package admit decides who waits and who is refused when a replica is short of processors.
 //
-// Each call has a [Class] and an age: how long it has waited in its socket ([ReadyQueue])
-// and then for a handler ([Queue]). One table says what each class gets. A replica's
-// [Control] passes the sockets' wait on to bulk work and to the read path, and bounds
-// the writes in progress, since a write costs every replica.
+// Each call has a [Class] and an age: how long it has waited in its socket ([Laps])
+// and then for a handler ([Queue]). One table says what each class gets at each age.
+// A write costs every replica, so a [Throttle] also bounds how many are in progress.
 //
 // Invariants:
 //
 //  1. A refused call has not started, and so has had no effect.
-//  2. A pause of the process does not by itself get anything refused in the sockets.
+//  2. A pause of the process and the backlog that it leaves refuse nothing in the sockets.
 //  3. A client's calls wait behind its own, and behind at most one of each other client's.
 package admit
 
@@ -28,29 +27,35 @@ const (
 	Renewal
 )
 
-// queueLimit lets a burst through, and leaves most of a client's usual 5 s for trying elsewhere.
-const queueLimit = time.Second
+const never = time.Duration(1<<63 - 1)
 
 var rules = [...]struct {
 	// queues is set if the class waits in a Queue while processors are short.
 	queues bool
-	// refused is unset for streams, which clients would only open again.
-	refused bool
+	// A call is refused at the age inBurst, or at inShortage once the shortage has lasted.
+	inBurst, inShortage time.Duration
 }{
-	Call:    {queues: true, refused: true},
-	KeyRead: {refused: true},
-	Stream:  {queues: true},
-	Renewal: {},
+	// A second lets a burst through, and leaves most of a client's usual 5 s for trying elsewhere.
+	Call: {queues: true, inBurst: time.Second, inShortage: 200 * time.Millisecond},
+	// Refusing one costs over half of what answering it does, so an earlier limit would refuse
+	// nearly all of them. This one leaves 200 ms of their 500 for the rest of the lap.
+	KeyRead: {inBurst: never, inShortage: 300 * time.Millisecond},
+	// Clients would only open a refused stream again.
+	Stream:  {queues: true, inBurst: never, inShortage: never},
+	Renewal: {inBurst: never, inShortage: never},
 }
 
 // Wait is what a call has been through so far.
 type Wait struct {
 	Age time.Duration
-	// Late is set if reads in the sockets will miss their limit unless calls are refused.
-	Late bool
+	// Lasting is set if the shortage is more than a burst.
+	Lasting bool
 }
 
-// Refuses reports whether a call of this class is refused.
+// Refuses reports whether a call of this class has waited too long to be started.
 func (c Class) Refuses(w Wait) bool {
-	return rules[c].refused && (w.Late || rules[c].queues && w.Age >= queueLimit)
+	if w.Lasting {
+		return w.Age >= rules[c].inShortage
+	}
+	return w.Age >= rules[c].inBurst
 }

@@ -20,7 +20,7 @@ const startedTogether = 16
 // starts more, from each client in turn. While a processor is idle, that is no wait.
 type Queue struct {
 	pool     *workers.Pool
-	giveWay  func()
+	giveWay  func() (lasting bool)
 	starting atomic.Int32 // tasks that have been started, and have yet to run
 
 	mu          sync.Mutex
@@ -51,9 +51,7 @@ type Arrival struct {
 type backlog []Arrival
 
 // NewQueue returns a queue whose tasks run in the pool.
-func NewQueue(pool *workers.Pool) *Queue {
-	return &Queue{pool: pool, giveWay: func() { cores.GiveWay(time.Millisecond) }}
-}
+func NewQueue(pool *workers.Pool) *Queue { return &Queue{pool: pool, giveWay: cores.GiveWay} }
 
 // Crowded reports whether a task of a class that queues would have to wait.
 func (q *Queue) Crowded() bool {
@@ -98,13 +96,13 @@ type dispatcher Queue
 func (d *dispatcher) Run() {
 	q := (*Queue)(d)
 	for {
-		q.giveWay()
+		lasting := q.giveWay()
 		for started := 0; started < startedTogether; {
 			next, ok := q.next()
 			switch {
 			case !ok:
 				return
-			case next.Class.Refuses(Wait{Age: time.Since(next.At)}):
+			case next.Class.Refuses(Wait{Age: time.Since(next.At), Lasting: lasting}):
 				next.Task.Refuse()
 			default:
 				q.start(next.Task)

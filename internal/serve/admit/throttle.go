@@ -20,32 +20,41 @@ const (
 	leastWrites = 8
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
 	mostWrites = 8192
+	// For shortFor after the sockets were slow, a read is refused no sooner than refusalDelay.
+	shortFor     = 2 * time.Second
+	refusalDelay = 150 * time.Millisecond
 )
 
-// A stage is where reads wait for a processor or the network.
-type stage int
+// A Place is where reads wait for a processor or the network.
+type Place int
+
+// The places.
 
 const (
-	inSockets  stage = iota // before the front end has read them
-	afterIndex              // for the applier, a helper or their turn to be answered
-	onLinks                 // between replicas, when most of them find it so
-	stages
+	InSockets  Place = iota // before the front end has read them
+	AfterIndex              // for the applier, a helper or their turn to be answered
+	OnLinks                 // between replicas, when most of them find it so
+	places
 )
 
-// A throttle bounds the writes of this replica's own clients while a queue stands.
+// A Throttle bounds the writes of this replica's own clients while a queue stands.
 // Its zero value has no limit.
-type throttle struct {
+type Throttle struct {
 	mu        sync.Mutex
 	writes    int // in progress
 	limit     int // zero for none
 	changed   time.Time
-	slowSince [stages]time.Time // zero if the last delay was short
+	lastSlow  time.Time         // in the sockets
+	slowSince [places]time.Time // zero if the last delay was short
 }
 
-// note takes how long reads have just waited at one stage.
-func (t *throttle) note(q stage, delay time.Duration, now time.Time) {
+// Note takes how long reads have just waited in one place.
+func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if q == InSockets && delay > SlowDelay {
+		t.lastSlow = now
+	}
 	switch since := &t.slowSince[q]; {
 	case delay <= SlowDelay:
 		*since = time.Time{}
@@ -58,8 +67,8 @@ func (t *throttle) note(q stage, delay time.Duration, now time.Time) {
 	}
 }
 
-// begin counts a write until end, or reports that it must be refused.
-func (t *throttle) begin(now time.Time) bool {
+// BeginWrite counts a write until EndWrite, or reports that it must be refused.
+func (t *Throttle) BeginWrite(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// The wait is twice as long after a cut, so that a queue that still stands cuts again first.
@@ -76,9 +85,21 @@ func (t *throttle) begin(now time.Time) bool {
 	return true
 }
 
-// end follows a begin that succeeded.
-func (t *throttle) end() {
+// EndWrite follows a BeginWrite that succeeded.
+func (t *Throttle) EndWrite() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.writes--
+}
+
+// RefusalPause returns how long to keep back the refusal of reads that arrived then.
+// Clients with nowhere else to go ask again every 25 ms, and would take the
+// processor that the replica needs to catch up.
+func (t *Throttle) RefusalPause(arrived, now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.lastSlow) > shortFor {
+		return 0
+	}
+	return max(refusalDelay-now.Sub(arrived), 0)
 }

@@ -5,7 +5,6 @@ package read
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,18 +14,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// coldSlots bounds the lookups that wait for the disk. The others queue where they can
-	// give up, and the applier's reads, which all linearizable reads wait for, do not queue behind them.
-	coldSlots = 16
-	// leastLookUp is the time that a lookup which has had to queue needs to be of use.
-	leastLookUp = 100 * time.Millisecond
-)
-
 // coldReads waits for lookups on a slow disk.
 type coldReads struct {
-	prepare sync.Once
-	slots   chan struct{}
 	// overdue counts the lookups that nobody waits for any more. No other starts
 	// meanwhile: it would be late too, and the disk's queue would never clear.
 	overdue atomic.Int32
@@ -37,54 +26,29 @@ func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]Key
 	if !c.mayStart(deadline) {
 		return reads
 	}
-	racedReads, offered := make([]racedRead, len(reads)), make([]KeyRead, len(reads))
+	stakes, offered := make([]stake, len(reads)), make([]KeyRead, len(reads))
 	for i, read := range reads {
-		racedReads[i].read, offered[i] = read, &racedReads[i]
-		racedReads[i].credential, racedReads[i].request = read.Request()
+		stakes[i].read, offered[i] = read, &stakes[i]
+		stakes[i].credential, stakes[i].request = read.Request()
 	}
 	c.run(deadline, func() { lookUp(offered) })
-	for i := range racedReads {
-		if racedReads[i].claim() {
+	for i := range stakes {
+		if stakes[i].claim() {
 			late = append(late, reads[i])
 		}
 	}
 	return late
 }
 
-// mayStart takes a slot, which run gives back.
 func (c *coldReads) mayStart(deadline time.Time) bool {
-	if c.overdue.Load() > 0 || time.Until(deadline) <= 0 {
-		return false
-	}
-	if c.takeFreeSlot() {
-		return true
-	}
-	select {
-	case c.slots <- struct{}{}:
-		return true
-	case <-time.After(time.Until(deadline) - leastLookUp):
-		return false
-	}
+	return c.overdue.Load() == 0 && time.Until(deadline) > 0
 }
-
-func (c *coldReads) takeFreeSlot() bool {
-	c.prepare.Do(func() { c.slots = make(chan struct{}, coldSlots) })
-	select {
-	case c.slots <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (c *coldReads) giveSlot() { <-c.slots }
 
 // run returns when lookUp does, or at the deadline.
 func (c *coldReads) run(deadline time.Time, lookUp func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		defer c.giveSlot()
 		lookUp()
 	}()
 	select {
@@ -128,24 +92,24 @@ func (c *coldReads) awaitQuery(ctx context.Context, deadline time.Time, lookUp f
 	return <-found, true
 }
 
-// A racedRead is a read that goes to whoever claims it first: its lookup, or its deadline.
-type racedRead struct {
+// A stake is a read that goes to whoever claims it first: its lookup, or its deadline.
+type stake struct {
 	read       KeyRead
 	credential state.Credential
 	request    *pb.RangeRequest
 	claimed    atomic.Bool
 }
 
-func (s *racedRead) claim() bool { return !s.claimed.Swap(true) }
+func (s *stake) claim() bool { return !s.claimed.Swap(true) }
 
-func (s *racedRead) Request() (state.Credential, *pb.RangeRequest) { return s.credential, s.request }
+func (s *stake) Request() (state.Credential, *pb.RangeRequest) { return s.credential, s.request }
 
 // Answer delivers at once, since the next lookup may wait for the disk.
-func (s *racedRead) Answer(reply *pb.RangeResponse, err error) {
+func (s *stake) Answer(reply *pb.RangeResponse, err error) {
 	if s.claim() {
 		s.read.Answer(reply, err)
 		s.read.Deliver()
 	}
 }
 
-func (*racedRead) Deliver() {}
+func (*stake) Deliver() {}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -160,24 +159,4 @@ func TestOnlyASlowDiskHasALateTransactionRefused(t *testing.T) {
 	storetest.Equal(t, "answered in time and late", [...]bool{timely, late}, [...]bool{true, false})
 	waittest.Until(t, "the file is in memory", func() bool { return !d.Backend.DiskBound() })
 	storetest.Equal(t, "a late one is answered from memory", answered(time.Now()), true)
-}
-
-func TestAHelperOnASlowDiskReadsItOnceForEachCall(t *testing.T) {
-	var commands []state.Command
-	for i := range 2 {
-		command, err := state.Internal(&pb.RangeRequest{Key: []byte{byte(17 + i)}})
-		storetest.Must(t, err)
-		commands = append(commands, command)
-	}
-	d := filledDisk(t)
-	var results [][]byte
-	waittest.Until(t, "a call falls within a spell of a slow disk, and stops short", func() bool {
-		d = rebooted(t, d)
-		reply, err := testReader(t, d.Store).ForPeers().ServeKeyReads(t.Context(), peer.AppendList(make([]byte, 8), commands))
-		storetest.Must(t, err)
-		results, err = peer.SplitList[[]byte](reply)
-		storetest.Must(t, err)
-		return len(results) < len(commands)
-	})
-	storetest.Equal(t, "the first read is answered", len(results) > 0, true)
 }

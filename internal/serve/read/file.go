@@ -28,9 +28,6 @@ func (f *file) mark() backend.Mark {
 // cold reports whether a lookup would probably wait for the disk.
 func (f *file) cold() bool { return f.store.Backend.DiskBound() }
 
-// warming reports whether the file is cold from a start. What it has in memory is then known, at no cost to the disk.
-func (f *file) warming() bool { return f.store.Backend.ColdSinceStart() }
-
 // holds reports whether every view pinned from now on may answer at index.
 func (f *file) holds(index uint64) bool { return f.store.Applier.Applied() >= index && f.sound() }
 

@@ -71,7 +71,7 @@ func (r *Reader) runLocal(reads []KeyRead, info batch.Info) {
 	}
 	inShares(reads, func(share []KeyRead) {
 		keys := keyReads{reader: r, reads: share, serializable: true}
-		keys.lookUp(r.life, info.Opened.Add(r.localAnswerLimit()))
+		keys.lookUp(r.life, info.Opened.Add(answerLimit))
 		if len(keys.reads) > 0 {
 			r.promote(keys.reads, info)
 		}
@@ -132,7 +132,7 @@ func (k *keyReads) refuse(why error) {
 // lookUp answers what is in memory first. For the rest it does not wait past the deadline for a slow disk.
 func (k *keyReads) lookUp(_ context.Context, deadline time.Time) {
 	file := &k.reader.file
-	onDisk := file.cold() && !file.warming() || k.answerFromMemory() || file.cold()
+	onDisk := file.cold() || k.answerFromMemory()
 	switch {
 	case len(k.reads) == 0:
 	case onDisk:
@@ -215,6 +215,11 @@ func (k *keyReads) call(ctx context.Context, helper peer.Address, index uint64) 
 	}
 	network, header := k.reader.network, binary.BigEndian.AppendUint64(nil, index)
 	reply, err := network.Call(ctx, helper, peer.CallReadKeys, peer.AppendList(header, commands))
+	if errors.Is(err, peer.ErrNotSent) {
+		// A helper of an earlier version takes only one read at a time.
+		reply, err = network.Call(ctx, helper, peer.CallRead, append(header, commands[0]...))
+		reply = peer.AppendList(nil, [][]byte{reply})
+	}
 	if err != nil {
 		return 0
 	}

@@ -46,7 +46,6 @@ func testNetwork(t *testing.T) *peer.Network {
 // calm is the Load of a replica with time to spare.
 type calm struct{}
 
-func (calm) SocketWait() time.Duration            { return 0 }
 func (calm) NoteRound(time.Duration, bool)        {}
 func (calm) Congested() bool                      { return false }
 func (calm) NoteDelay(time.Duration)              {}
@@ -73,8 +72,8 @@ func offerKeys(t *testing.T, helper peer.Address, index uint64, reads ...KeyRead
 // largeValue is the value of key i. Three of them fill a helper's reply.
 func largeValue(i int) []byte { return bytes.Repeat([]byte{byte(i)}, keyRepliesBytes/3+100-i) }
 
-// startHelper serves a file with that many keys, and counts its calls.
-func startHelper(t *testing.T, keys int) (peer.Address, *atomic.Int64) {
+// startHelper serves a file with that many keys by one method, and counts its calls.
+func startHelper(t *testing.T, keys int, method peer.Method) (peer.Address, *atomic.Int64) {
 	r := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
 	batch := r.file.store.Backend.Begin()
 	for i := range keys {
@@ -86,9 +85,10 @@ func startHelper(t *testing.T, keys int) (peer.Address, *atomic.Int64) {
 	batch.Publish()
 
 	network, calls := testNetwork(t), new(atomic.Int64)
-	network.HandleCall(peer.CallReadKeys, func(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+	handler := map[peer.Method]func(context.Context, []byte) ([]byte, error){peer.CallRead: r.ServeRead, peer.CallReadKeys: r.ServeKeyReads}[method]
+	network.HandleCall(method, func(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
 		calls.Add(1)
-		return r.ForPeers().ServeKeyReads(ctx, body)
+		return handler(ctx, body)
 	})
 	listener, err := network.Listen("http://127.0.0.1:0")
 	storetest.Must(t, err)
@@ -100,26 +100,36 @@ func startHelper(t *testing.T, keys int) (peer.Address, *atomic.Int64) {
 
 func TestForwardedKeysEachGetTheirOwnAnswer(t *testing.T) {
 	const keys = 7
-	helper, calls := startHelper(t, keys)
-	absent := &testRead{request: &pb.RangeRequest{Key: []byte("absent")}}
-	failing := &testRead{request: &pb.RangeRequest{Key: []byte("0"), Revision: 1000}}
-	reads := []KeyRead{failing}
-	for i := range keys {
-		reads = append(reads, &testRead{request: &pb.RangeRequest{Key: fmt.Append(nil, i)}})
-	}
-	storetest.Equal(t, "reads left", offerKeys(t, helper, 1, append(reads, absent)...), 0)
-	storetest.Equal(t, "calls", calls.Load(), int64(3))
-	storetest.Equal(t, "error", rpctypes.Error(failing.err), rpctypes.ErrFutureRev)
-	storetest.Equal(t, "absent key", absent.answers == 1 && absent.err == nil && len(absent.reply.Kvs) == 0, true)
-	for i, read := range reads[1:] {
-		got := read.(*testRead)
-		storetest.Must(t, got.err)
-		storetest.Equal(t, fmt.Sprint("one right answer for key ", i), got.answers == 1 && bytes.Equal(got.reply.Kvs[0].Value, largeValue(i)), true)
+	for name, c := range map[string]struct {
+		method peer.Method
+		calls  int64
+	}{
+		"together, as many as fit":   {peer.CallReadKeys, 3},
+		"singly, to an older helper": {peer.CallRead, keys + 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			helper, calls := startHelper(t, keys, c.method)
+			absent := &testRead{request: &pb.RangeRequest{Key: []byte("absent")}}
+			failing := &testRead{request: &pb.RangeRequest{Key: []byte("0"), Revision: 1000}}
+			reads := []KeyRead{failing}
+			for i := range keys {
+				reads = append(reads, &testRead{request: &pb.RangeRequest{Key: fmt.Append(nil, i)}})
+			}
+			storetest.Equal(t, "reads left", offerKeys(t, helper, 1, append(reads, absent)...), 0)
+			storetest.Equal(t, "calls", calls.Load(), c.calls)
+			storetest.Equal(t, "error", rpctypes.Error(failing.err), rpctypes.ErrFutureRev)
+			storetest.Equal(t, "absent key", absent.answers == 1 && absent.err == nil && len(absent.reply.Kvs) == 0, true)
+			for i, read := range reads[1:] {
+				got := read.(*testRead)
+				storetest.Must(t, got.err)
+				storetest.Equal(t, fmt.Sprint("one right answer for key ", i), got.answers == 1 && bytes.Equal(got.reply.Kvs[0].Value, largeValue(i)), true)
+			}
+		})
 	}
 }
 
 func TestAHelperThatIsBehindAnswersNoKey(t *testing.T) {
-	helper, _ := startHelper(t, 1)
+	helper, _ := startHelper(t, 1, peer.CallReadKeys)
 	read := &testRead{request: &pb.RangeRequest{Key: []byte("0")}}
 	storetest.Equal(t, "reads left", offerKeys(t, helper, 1000, read), 1)
 	storetest.Equal(t, "answers", read.answers, 0)

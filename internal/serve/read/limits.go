@@ -23,10 +23,6 @@ const (
 	helperPause = 10 * time.Millisecond
 	// answerLimit is when the read gives up on helpers, and on a slow disk.
 	answerLimit = 300 * time.Millisecond
-	// busyLimit is answerLimit with the wait in the socket. Timers are then late too, by up to 100 ms.
-	busyLimit = 380 * time.Millisecond
-	// leastRound is what a round gets however long its reads have waited in their sockets.
-	leastRound = 50 * time.Millisecond
 	// slack is left for the client's network, and for a machine that is busy starting up.
 	slack = 150 * time.Millisecond
 )
@@ -87,21 +83,6 @@ func limitsAt(distance time.Duration) limits {
 		l.index, l.answer = min(l.index, ceiling-applyLimit), min(l.answer, ceiling)
 	}
 	return l
-}
-
-// after returns what is left for reads that have waited so long in their sockets.
-// That counts towards busyLimit, unless the distance has lifted the ceiling.
-func (l limits) after(waited time.Duration) limits {
-	if l.answer <= ceiling {
-		l.answer = min(l.answer, max(max(busyLimit, l.answer)-waited, leastRound+applyLimit))
-		l.index = min(l.index, l.answer-applyLimit)
-	}
-	return l
-}
-
-// localAnswerLimit is the answerLimit of a serializable read that is being taken.
-func (r *Reader) localAnswerLimit() time.Duration {
-	return limitsAt(0).after(r.load.SocketWait()).answer
 }
 
 // applyPatience is how long a round that took this long waits for the applier.

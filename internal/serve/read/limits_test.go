@@ -3,18 +3,15 @@ package read
 import (
 	"testing"
 	"time"
-
-	"github.com/swapline/swapline/internal/serve/admit"
 )
 
 func TestThePartsOfAReadFitItsLimit(t *testing.T) {
 	const promise = 500 * time.Millisecond
 	near := limitsAt(0)
 	for what, fits := range map[string]bool{
-		"a read that is made linearizable and then refused leaves the slack":                   localLimit+near.answer+slack <= promise,
-		"a read that has waited in its socket for as long as it may is refused by the ceiling": admit.SocketLimit+near.after(admit.SocketLimit).answer <= ceiling,
-		"the slowest round leaves time for a helper that has to wait":                          near.index+applyLimit+helperLimit <= near.answer,
-		"a quick round leaves time to try a helper after a silent one":                         roundSpacing+applyLimit+2*near.hop <= near.answer,
+		"a read that is made linearizable and then refused leaves the slack": localLimit+near.answer+slack <= promise,
+		"the slowest round leaves time for a helper that has to wait":        near.index+applyLimit+helperLimit <= near.answer,
+		"a quick round leaves time to try a helper after a silent one":       roundSpacing+applyLimit+2*near.hop <= near.answer,
 	} {
 		if !fits {
 			t.Errorf("it is not true that %s", what)

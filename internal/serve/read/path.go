@@ -34,12 +34,6 @@ type job interface {
 // index, or else through a helper. If neither works in time, it refuses them.
 func (r *Reader) finish(ctx context.Context, round Round, j job) {
 	if round.Err == nil {
-		if keys, ok := j.(*keyReads); ok && round.cold && r.file.warming() && r.file.holds(round.Index) {
-			// The peers may be as cold, and a busy key must not wait behind one that is on the disk.
-			if keys.answerFromMemory(); keys.unanswered() == 0 {
-				return
-			}
-		}
 		if round.cold || !round.Here && !r.soonReaches(ctx, round, j) {
 			r.forward(ctx, round, j)
 		}
@@ -76,8 +70,8 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 	if r.forwarding.Add(1) > maxForwarding {
 		return
 	}
-	for hop, rotation := 0, r.rotation.Add(1); ctx.Err() == nil && round.left() > 0; hop++ {
-		if helper, ok := r.upstream.Helper(rotation, hop%MaxHops); ok {
+	for hop, turn := 0, r.turn.Add(1); ctx.Err() == nil && round.left() > 0; hop++ {
+		if helper, ok := r.upstream.Helper(turn, hop%MaxHops); ok {
 			offer(ctx, round, j, helper)
 		}
 		if j.unanswered() == 0 {

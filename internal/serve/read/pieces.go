@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -31,73 +30,54 @@ type pieceRequest struct {
 	fromPeer   bool
 }
 
-// readPiece reads up to size bytes from the scan's pinned view, or else from the newest, which it then
-// keeps pinned. The piece's keys are borrowed.
-func (r *Reader) readPiece(ctx context.Context, p pieceRequest, size int) (piece state.Piece, index uint64, err error) {
+// readPiece fills keys from the scan's pinned view, or else from the newest, which it then keeps pinned.
+func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (piece state.Piece, index uint64, err error) {
 	if p.at.NextBytes > leastPiece {
 		// Copying a large value has no steps between which to give way.
 		select {
 		case r.copying <- struct{}{}:
 			defer func() { <-r.copying }()
 		case <-ctx.Done():
-			r.pins.Drop(p.scan)
+			r.pins.drop(p.scan)
 			return piece, 0, ctx.Err()
 		}
 	}
+	room := state.Room{Keys: keys, Record: peer.Borrow(max(p.at.NextBytes+recordSlack, leastPiece))}
+	defer peer.Return(room.Record)
 	read := func(view *backend.View) {
 		defer view.Release()
 		index = view.Mark().Index
-		cores.Scanning.Do(func() { piece, err = r.fillPiece(ctx, view, p, size) })
-		if err == nil && !piece.Done {
-			r.pins.Keep(p.scan, view, piece.Revision, p.fromPeer)
+		if piece, err = r.querier.Scan(ctx, view, p.credential, p.request, p.at, room); err == nil && !piece.Done {
+			r.pins.keep(p.scan, pin{view: view, revision: piece.Revision, lent: p.fromPeer})
 		}
 	}
 	if p.at.Revision == 0 {
 		read(r.file.pin())
 		return piece, index, err
 	}
-	pinned := r.pins.View(p.scan)
+	pinned := r.pins.view(p.scan)
 	if pinned != nil {
 		read(pinned)
 	}
 	// A pin is too old if it was kept for a first piece that never arrived, and the scan began again.
 	if pinned == nil || errors.Is(err, backend.ErrPinExpired) || errors.Is(err, state.ErrScanLost) {
-		r.pins.Drop(p.scan)
+		r.pins.drop(p.scan)
 		read(r.file.pin())
 	}
 	if err == nil && !r.file.sound() {
 		err = ErrBehind
 	}
 	if err != nil || piece.Done {
-		r.pins.Drop(p.scan)
+		r.pins.drop(p.scan)
 	}
 	return piece, index, err
-}
-
-// fillPiece borrows a piece's whole room only while it reads. A short piece then
-// moves out, since it may have to wait for a processor, a link or a client.
-func (r *Reader) fillPiece(ctx context.Context, view *backend.View, p pieceRequest, size int) (state.Piece, error) {
-	keys, record := peer.Borrow(size), peer.Borrow(max(p.at.NextBytes+recordSlack, leastPiece))
-	defer peer.Return(record)
-	piece, err := r.querier.Scan(ctx, view, p.credential, p.request, p.at, state.Room{Keys: keys[:0:size], Record: record})
-	switch n := len(piece.Keys); {
-	case err != nil || n == 0:
-		piece.Keys = nil
-	case n <= size/4:
-		piece.Keys = append(peer.Borrow(n), piece.Keys...)
-	default:
-		piece.Keys = keys[:n] // with all of its capacity
-		return piece, nil
-	}
-	peer.Return(keys)
-	return piece, err
 }
 
 // ServeScan reads one piece for a peer. The call has an index, the scan's ID and the
 // most bytes that the peer has room for, and then a list of the request and the cursor.
 // The reply is a list of the result, the next cursor and the keys.
-func (s PeerServer) ServeScan(ctx context.Context, body []byte) ([]byte, error) {
-	body, err := s.reachIndexIn(ctx, body)
+func (r *Reader) ServeScan(ctx context.Context, body []byte) ([]byte, error) {
+	body, err := r.reachIndexIn(ctx, body)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +85,7 @@ func (s PeerServer) ServeScan(ctx context.Context, body []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	claim, settle := s.claimForPeer(ctx)
+	claim, settle := r.claimForPeer(ctx)
 	defer settle()
 	// The peer holds memory for the piece meanwhile, and may be asked for one in turn.
 	patient, cancel := context.WithTimeout(ctx, state.MemoryPatience)
@@ -113,11 +93,12 @@ func (s PeerServer) ServeScan(ctx context.Context, body []byte) ([]byte, error) 
 	if err := claim.Await(patient, int64(size)); err != nil {
 		return nil, err
 	}
-	piece, index, err := s.reader.readPiece(ctx, p, size)
-	defer peer.Return(piece.Keys)
-	result, err := s.encode(ctx, state.Result{Index: index, Err: err})
+	keys := peer.Borrow(size)
+	defer peer.Return(keys)
+	piece, index, err := r.readPiece(ctx, p, keys[:0:size])
+	result, err := r.encode(ctx, state.Result{Index: index, Err: err})
 	if err != nil {
-		s.reader.pins.Drop(p.scan)
+		r.pins.drop(p.scan)
 		return nil, err
 	}
 	return peer.AppendList(peer.Borrow(len(piece.Keys)+recordSlack), [][]byte{result, piece.Append(nil), piece.Keys}), nil
@@ -143,11 +124,11 @@ func decodePieceRequest(body []byte) (p pieceRequest, size int, _ error) {
 }
 
 // ServeEndScan lets go of the view of a scan that a peer has given up.
-func (s PeerServer) ServeEndScan(_ context.Context, body []byte) ([]byte, error) {
+func (r *Reader) ServeEndScan(_ context.Context, body []byte) ([]byte, error) {
 	var id uint64
 	_, err := binary.Decode(body, binary.BigEndian, &id)
 	if err == nil {
-		s.reader.pins.Drop(id)
+		r.pins.drop(id)
 	}
 	return nil, err
 }

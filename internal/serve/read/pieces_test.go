@@ -13,7 +13,7 @@ import (
 // allKeys asks for a piece of a filledDisk, in room for one value.
 func allKeys(ctx context.Context, r *Reader, at state.Cursor) (state.Piece, error) {
 	request := pieceRequest{scan: 1, credential: state.Server, request: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}, at: at}
-	piece, _, err := r.readPiece(ctx, request, keyRepliesBytes/2)
+	piece, _, err := r.readPiece(ctx, request, make([]byte, 0, keyRepliesBytes/2))
 	return piece, err
 }
 
@@ -49,7 +49,7 @@ func TestScanThatIsCancelledWhileWaitingToCopyKeepsNoPin(t *testing.T) {
 	cancel()
 	_, err = allKeys(cancelled, r, piece.Cursor)
 	storetest.Equal(t, "the error", err, context.Canceled)
-	if view := r.pins.View(1); view != nil {
+	if view := r.pins.view(1); view != nil {
 		view.Release()
 		t.Fatal("the scan's view is still pinned")
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -24,7 +25,7 @@ func (r *Reader) Read(ctx context.Context, c state.Credential, req proto.Message
 
 func (r *Reader) run(ctx context.Context, q *query, consistency Consistency) (proto.Message, error) {
 	if arrived := time.Now(); consistency == Serializable && r.holdsPresent() {
-		if q.lookUp(ctx, arrived.Add(r.localAnswerLimit())); q.answered && !Provisional(q.result.Err) {
+		if q.lookUp(ctx, arrived.Add(answerLimit)); q.answered && !Provisional(q.result.Err) {
 			return q.result.Reply, q.result.Err
 		}
 		if q.answered = false; q.small() && time.Since(arrived) > localLimit {
@@ -110,18 +111,21 @@ func (q *query) offer(ctx context.Context, helper peer.Address, index uint64) {
 		return
 	}
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), index), command...)
-	var reply []byte
-	if claim := memory.ClaimOf(ctx); q.small() || claim == nil {
-		reply, err = q.reader.network.Call(ctx, helper, peer.CallRead, body)
-	} else if reply, err = q.reader.callWithin(ctx, helper, claim, body); errors.Is(err, errNoRoom) {
-		q.refuse(err)
-	}
+	reply, err := q.reader.network.Call(ctx, helper, peer.CallRead, body)
 	if err != nil {
 		return
 	}
-	if result, ok := q.reader.accept(reply, index); ok {
+	if !q.small() && !hasRoomFor(ctx, reply) {
+		q.refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if result, ok := q.reader.accept(reply, index); ok {
 		q.answer(result)
 	}
+}
+
+// hasRoomFor charges a client with a helper's whole reply, which is about to be decoded and encoded again.
+func hasRoomFor(ctx context.Context, reply []byte) bool {
+	claim, size := memory.ClaimOf(ctx), 3*int64(len(reply))
+	return claim == nil || size <= memory.Allowance || claim.TryGrow(size)
 }
 
 // accept decodes what a helper answered at or above index, and makes it part of the present.
@@ -129,7 +133,7 @@ func (r *Reader) accept(encoded []byte, index uint64) (result state.Result, ok b
 	if result.UnmarshalBinary(encoded) != nil {
 		return result, false
 	}
-	r.present.showIndex(max(index, result.Index)) // a helper of the first release names no index
+	r.present.showIndex(max(index, result.Index)) // a helper of an earlier version names no index
 	return result, true
 }
 

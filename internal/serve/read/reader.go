@@ -13,7 +13,6 @@ package read
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,14 +22,11 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/workers"
 )
 
 // ErrBehind refuses a call that this replica cannot prove right. Clients retry it.
@@ -48,14 +44,12 @@ const (
 
 // Upstream is the rest of the cluster, as a voter or a read replica reaches it.
 type Upstream interface {
-	// StartPoll begins to look for a read index, and reports whether it could. It does not block.
-	StartPoll(raftnode.PollListener) bool
-	// ReadIndex returns an index that covers every write acknowledged before the call, or
-	// before the poll that it goes on with. A round of so many reads waits for it, until ctx ends.
-	ReadIndex(ctx context.Context, poll raftnode.Poll, reads int, pace batch.Pace) (uint64, error)
-	// Helper picks a replica that can answer in this one's place. Successive rotations
+	// ReadIndex returns an index that covers every write acknowledged before the
+	// call. A round of so many reads waits for it, until ctx ends.
+	ReadIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error)
+	// Helper picks a replica that can answer in this one's place. Successive turns
 	// spread the load, and hop counts those that have failed, below MaxHops.
-	Helper(rotation uint64, hop int) (peer.Address, bool)
+	Helper(turn uint64, hop int) (peer.Address, bool)
 	// Following reports whether entries arrive here about as soon as they are committed.
 	Following() bool
 	// Distance is what one read index costs in round trips alone.
@@ -68,8 +62,6 @@ type Load interface {
 	NoteRound(took time.Duration, failed bool)
 	// NoteDelay takes how long a round's reads then waited for their answers.
 	NoteDelay(time.Duration)
-	// SocketWait returns how long the reads that are being taken may have waited to be read.
-	SocketWait() time.Duration
 	// Congested reports whether most voters find their rounds late.
 	Congested() bool
 	// RefusalPause returns how long to keep back the refusal of reads that arrived then.
@@ -91,8 +83,8 @@ type Options struct {
 	// ReadReplica is set if the replica's only helper is its upstream.
 	ReadReplica     bool
 	ElectionTimeout time.Duration
-	// SpacingFactor is how many times further apart relaxed rounds start than prompt ones.
-	SpacingFactor time.Duration
+	// Thrift is how many times further apart relaxed rounds start than prompt ones.
+	Thrift time.Duration
 	// Forwarded counts the reads that are passed to a peer.
 	Forwarded prometheus.Counter
 	Metrics   prometheus.Registerer
@@ -109,24 +101,19 @@ type Reader struct {
 	readReplica bool
 
 	rounds *batch.Batcher[waiter]
-	// flights counts the rounds that have reads to answer, and workers runs those that have to wait.
-	flights sync.WaitGroup
-	workers *workers.Pool
 	// local gathers serializable reads of one key, which need no round.
 	local   *batch.Batcher[KeyRead]
 	querier state.Querier
 	memory  *memory.Pool
-	pins    backend.Pins
+	pins    pins
 	// copying has an element for each large value that is being read.
 	copying   chan struct{}
 	coldReads coldReads
 	// congestedAt is when a round last found the network congested, if one has.
 	congestedAt atomic.Pointer[time.Time]
 	remoteness  remoteness
-	// listers and judged are the calls that begin a scan, and that authorise a watch.
-	listers, judged crowd
-	// rotation spreads forwarded reads over the helpers.
-	rotation atomic.Uint64
+	// turn spreads forwarded reads over the helpers.
+	turn atomic.Uint64
 	// forwarding counts the calls that are out with helpers.
 	forwarding atomic.Int64
 
@@ -139,25 +126,17 @@ func New(life context.Context, o Options) *Reader {
 	r := &Reader{
 		life: life, file: file{store: o.Store, sound: o.Sound},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
-		workers: workers.NewPool(), memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
-		listers: make(crowd, crowdWidth), judged: make(crowd, crowdWidth),
+		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		forwarded:  o.Forwarded,
 	}
 	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
-	r.rounds = batch.NewInline(batch.Spacing{Prompt: roundSpacing, Linger: o.relaxedSpacing}, r.beginRound)
+	// Reads that the front end has gathered have waited already, and each of its passes should start a round.
+	relaxed := func() time.Duration { return o.Thrift*roundSpacing - cores.Linger()/2 }
+	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed}, r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r
-}
-
-// relaxedSpacing keeps rounds apart only where they are dear: on few cores, or for the upstream
-// of a read replica. Otherwise a round leaves with each pass of the front end, or behind the last one.
-func (o Options) relaxedSpacing() time.Duration {
-	if o.SpacingFactor == 1 && !o.ReadReplica {
-		return 0
-	}
-	return o.SpacingFactor*roundSpacing - cores.Linger()/2 // reads that the front end has gathered have waited already
 }
 
 // Gather calls burst, and keeps the reads that it starts together.
@@ -169,7 +148,5 @@ func (r *Reader) Gather(burst func()) {
 func (r *Reader) Drain() {
 	r.local.Wait() // first, since its reads may go on to a round
 	r.rounds.Wait()
-	r.flights.Wait()
-	r.workers.Close()
-	r.pins.Close()
+	r.pins.close()
 }

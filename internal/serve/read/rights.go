@@ -25,23 +25,19 @@ func Provisional(err error) bool {
 	return err != nil && slices.ContainsFunc(provisional, func(p error) bool { return errors.Is(err, p) })
 }
 
-// An Authorizer judges a call that only this replica can carry out, such as a watch or a
-// defragmentation. That may still need a peer, so it makes a small read that needs the
-// same rights, and drops the reply.
-type Authorizer struct{ reader *Reader }
-
-// Authorizer returns one that judges by this Reader's answers.
-func (r *Reader) Authorizer() Authorizer { return Authorizer{r} }
+// A call that only this replica can carry out, such as a watch or a defragmentation,
+// may still need a peer to judge its caller. So it is authorised by a small read that
+// needs the same rights, and whose reply is dropped.
 
 // MayObserve authorises what any user may see, such as this replica's status.
-func (a Authorizer) MayObserve(ctx context.Context, c state.Credential) error {
-	_, err := a.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {
+	_, err := r.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	return err
 }
 
 // MayAdminister authorises what needs the root role.
-func (a Authorizer) MayAdminister(ctx context.Context, c state.Credential) error {
-	_, err := a.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"})
+func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
+	_, err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"})
 	if errors.Is(err, rpctypes.ErrGRPCRoleNotFound) { // the caller was allowed to look
 		return nil
 	}
@@ -49,19 +45,16 @@ func (a Authorizer) MayAdminister(ctx context.Context, c state.Credential) error
 }
 
 // MayRead authorises watching a range, in etcd's notation, unless nobody can decide just now.
-func (a Authorizer) MayRead(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error) {
-	if r := a.reader; !r.holdsPresent() {
-		defer r.awaitTurn(ctx, r.judged)()
-	}
+func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error) {
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
-	reply, err := a.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}})
+	reply, err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}})
 	if txn, ok := reply.(*pb.TxnResponse); ok {
-		a.reader.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
+		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
 	}
 	return err == nil || Provisional(err), err
 }
 
-func (a Authorizer) may(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
-	return a.reader.run(ctx, &query{reader: a.reader, credential: c, request: req, isSmall: true}, Serializable)
+func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	return r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: true}, Serializable)
 }

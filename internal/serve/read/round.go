@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
 // Round is what one read round found out. Every write acknowledged before any
@@ -51,129 +50,60 @@ func (r *Reader) await(pace batch.Pace, indexOnly bool) Round {
 	return <-outcome
 }
 
-// fewKeys is how many reads a round may answer on the goroutine that hears its index, which
-// has raft's messages to get back to. For more, waking another goroutine is worth its cost.
-const fewKeys = 4
-
-// A flight is a round on its way. It needs a goroutine only if it has to wait or has many reads.
-type flight struct {
-	Round
-	reader  *Reader
-	pace    batch.Pace
-	waiters []waiter
-	// distance is the upstream's when the round began.
-	distance time.Duration
-	// poll is the one that was left unconfirmed, if any.
-	poll    raftnode.Poll
-	indexed time.Time // zero until the round has its index or has failed
-	keys    []KeyRead // unanswered
-}
-
-func (r *Reader) beginRound(waiters []waiter, info batch.Info) {
-	r.flights.Add(1)
-	r.roundCount.Inc()
-	f := &flight{Round: Round{opened: info.Opened}, reader: r, pace: info.Pace, waiters: waiters, distance: r.upstream.Distance()}
-	f.limits = r.limitsFor(f.distance, f.opened)
-	if !r.upstream.StartPoll(f) {
-		r.workers.Start(f)
-	}
-}
-
-func (r *Reader) limitsFor(distance time.Duration, now time.Time) limits {
-	if r.load.Congested() {
-		r.congestedAt.Store(new(now))
-	}
-	credited := r.remoteness.credit(distance, now)
-	if at := r.congestedAt.Load(); at != nil && now.Sub(*at) <= queueMemory {
-		credited = 0
-	}
-	return limitsAt(credited).after(r.load.SocketWait())
-}
-
-// Unconfirmed implements [raftnode.PollListener].
-func (f *flight) Unconfirmed(poll raftnode.Poll) {
-	f.poll = poll
-	f.reader.workers.Start(f)
-}
-
-// Confirmed implements [raftnode.PollListener].
-func (f *flight) Confirmed(index uint64) {
-	r := f.reader
-	f.land(index, nil)
-	if len(f.keys) <= fewKeys && r.file.holds(index) && !r.file.cold() {
-		f.announce(true)
-		keys := keyReads{reader: r, reads: f.keys}
-		keys.answerFromMemory()
-		f.keys = keys.reads
-	}
-	if len(f.keys)+len(f.waiters) > 0 {
-		r.workers.Start(f)
-		return
-	}
-	r.load.NoteDelay(time.Since(f.indexed))
-	r.flights.Done()
-}
-
-// Run implements workers.Task. It takes the steps that are left, and may wait in each.
-func (f *flight) Run() {
-	r := f.reader
-	defer r.flights.Done()
-	if f.indexed.IsZero() {
-		ctx, cancel := context.WithDeadline(r.life, f.opened.Add(f.limits.index))
-		f.land(r.upstream.ReadIndex(ctx, f.poll, len(f.waiters), f.pace))
-		cancel()
-	}
-	if len(f.keys)+len(f.waiters) == 0 {
-		return
-	}
-	r.awaitFeed(f.Round)
-	fed := time.Now()
-	patience := f.limits.applyPatience(fed.Sub(f.opened))
-	f.announce(f.Err == nil && r.file.reach(r.life, f.Index, patience))
-	if len(f.keys) == 0 {
-		return
-	}
-	inShares(f.keys, func(share []KeyRead) { r.finish(r.life, f.Round, &keyReads{reader: r, reads: share}) })
-	if f.Err == nil {
-		r.load.NoteDelay(time.Since(fed) - (patience - applyLimit))
-	}
-}
-
-// land takes the round's index, and lets the next round leave.
-func (f *flight) land(index uint64, err error) {
-	r := f.reader
-	f.Index, f.Err, f.indexed = index, err, time.Now()
-	took := f.indexed.Sub(f.opened)
-	if err != nil {
-		took -= f.distance // or a network that has become slower for good would count as congested for good
-	}
-	r.load.NoteRound(took, err != nil)
-	r.rounds.Returned()
-
-	all := f.waiters
-	f.keys, f.waiters = make([]KeyRead, 0, len(all)), all[:0]
-	for _, w := range all {
+func (r *Reader) runRound(waiters []waiter, info batch.Info) {
+	round := r.findIndex(len(waiters), info)
+	keys, waiting := make([]KeyRead, 0, len(waiters)), waiters[:0]
+	for _, w := range waiters {
 		switch {
 		case w.key != nil:
-			f.keys = append(f.keys, w.key)
+			keys = append(keys, w.key)
 		case w.indexOnly:
-			w.outcome <- f.Round
+			w.outcome <- round
 		default:
-			f.waiters = append(f.waiters, w)
+			waiting = append(waiting, w)
 		}
+	}
+	if len(keys)+len(waiting) == 0 {
+		return
+	}
+	r.awaitFeed(round)
+	indexed := time.Now()
+	patience := round.limits.applyPatience(indexed.Sub(round.opened))
+	if round.Here = round.Err == nil && r.file.reach(r.life, round.Index, patience); round.Here {
+		r.present.found.Store(true)
+		round.cold = r.file.cold()
+	}
+	for _, w := range waiting {
+		w.outcome <- round
+	}
+	if len(keys) == 0 {
+		return
+	}
+	inShares(keys, func(share []KeyRead) { r.finish(r.life, round, &keyReads{reader: r, reads: share}) })
+	if round.Err == nil {
+		r.load.NoteDelay(time.Since(indexed) - (patience - applyLimit))
 	}
 }
 
-// announce tells the goroutines that wait whether the file holds the index.
-func (f *flight) announce(here bool) {
-	if f.Here = here; here {
-		f.reader.present.found.Store(true)
-		f.cold = f.reader.file.cold()
+func (r *Reader) findIndex(reads int, info batch.Info) Round {
+	round, distance := Round{opened: info.Opened, limits: limitsAt(0)}, r.upstream.Distance()
+	if r.load.Congested() {
+		r.congestedAt.Store(new(round.opened))
 	}
-	for _, w := range f.waiters {
-		w.outcome <- f.Round
+	credited := r.remoteness.credit(distance, round.opened)
+	if at := r.congestedAt.Load(); at == nil || time.Since(*at) > queueMemory {
+		round.limits = limitsAt(credited)
 	}
-	f.waiters = nil
+	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
+	defer cancel()
+	round.Index, round.Err = r.upstream.ReadIndex(ctx, reads, info.Pace)
+	r.roundCount.Inc()
+	took := time.Since(round.opened)
+	if round.Err != nil {
+		took -= distance // or a network that has become slower for good would count as congested for good
+	}
+	r.load.NoteRound(took, round.Err != nil)
+	return round
 }
 
 // awaitFeed waits, for as long as it would for the index, on a read replica that

@@ -73,17 +73,11 @@ func (r *Reader) Scan(ctx context.Context, request Scan, send func(state.Piece) 
 		s.piece.NextBytes = request.Found + recordSlack
 	}
 	defer s.leaveSource()
-	endTurn := func() {}
-	if request.Found == 0 && (request.Consistency == Linearizable || !r.holdsPresent()) { // it needs a round
-		endTurn = r.awaitTurn(ctx, r.listers)
-		defer endTurn()
-	}
 	for !s.piece.Done {
 		if err := s.claimPiece(ctx); err != nil {
 			return err
 		}
-		s.readPiece(ctx)
-		if endTurn(); s.err != nil {
+		if s.readPiece(ctx); s.err != nil {
 			return s.err
 		}
 		if len(s.piece.Keys) > 0 || s.piece.Done {
@@ -114,12 +108,11 @@ type scan struct {
 	answered bool
 	refused  bool // for want of a leader or a replica that is up to date
 	piece    state.Piece
-	borrowed []byte // holds the piece's keys
+	borrowed []byte // the room
 	err      error
 }
 
 // claimPiece may refuse only the first piece: clients do not retry a reply that is cut short.
-// It allocates nothing, since most lists are far shorter than a piece, and thousands may wait for one round.
 func (s *scan) claimPiece(ctx context.Context) error {
 	s.size = max(s.Claim.Pool().Portion(leastPiece, usualPiece), 1<<bits.Len(uint(s.piece.NextBytes+recordSlack)))
 	if !s.begun {
@@ -130,6 +123,7 @@ func (s *scan) claimPiece(ctx context.Context) error {
 	if s.Claim.Await(ctx, int64(s.size)) != nil {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	s.borrowed = peer.Borrow(s.size)
 	return nil
 }
 
@@ -164,7 +158,7 @@ func (s *scan) leaveSource() {
 	switch r := s.reader; {
 	case s.piece.Done || s.piece.Revision == 0:
 	case s.here:
-		r.pins.Drop(s.id)
+		r.pins.drop(s.id)
 	case s.helper.URL != "":
 		go func(helper peer.Address, id uint64) {
 			ctx, cancel := context.WithTimeout(r.life, state.MemoryPatience)
@@ -192,8 +186,8 @@ func (s *scan) answer(piece state.Piece, err error) {
 }
 
 func (s *scan) lookUp(ctx context.Context, _ time.Time) {
-	piece, _, err := s.reader.readPiece(ctx, pieceRequest{s.id, s.Credential, s.Request, s.piece.Cursor, false}, s.size)
-	s.here, s.helper, s.borrowed = err == nil, peer.Address{}, piece.Keys
+	piece, _, err := s.reader.readPiece(ctx, pieceRequest{s.id, s.Credential, s.Request, s.piece.Cursor, false}, s.borrowed)
+	s.here, s.helper = err == nil, peer.Address{}
 	s.answer(piece, err)
 }
 
@@ -204,7 +198,7 @@ func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
 		return
 	}
 	head, _ := binary.Append(nil, binary.BigEndian, [...]uint64{index, s.id, uint64(s.size - recordSlack)}) // the rest is for the cursor
-	reply, err := s.reader.network.Call(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}))
+	reply, err := s.reader.network.CallInto(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}), s.borrowed)
 	if errors.Is(err, peer.ErrNotSent) && s.piece.Revision == 0 {
 		s.offerWhole(ctx, helper, index)
 	}
@@ -214,7 +208,7 @@ func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
 	}
 	result, ok := s.reader.accept(parts[0], index)
 	if cursor, err := state.DecodeCursor(parts[1]); ok && err == nil {
-		s.helper, s.index, s.borrowed = helper, max(index, result.Index), reply
+		s.helper, s.index = helper, max(index, result.Index)
 		s.answer(state.Piece{Keys: parts[2], Cursor: cursor}, result.Err)
 	}
 }

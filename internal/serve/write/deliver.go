@@ -2,19 +2,16 @@ package write
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -70,54 +67,38 @@ type delivery struct {
 	batch.Info
 	// writes are those that have none yet.
 	writes []write
-	// cancel ends the context of the present try.
-	cancel context.CancelCauseFunc
 }
 
 func (p *Path) deliver(writes []write, info batch.Info) {
-	d := delivery{Path: p, Info: info, writes: writes}
-	again, err := d.try()
-	for again {
-		again, err = d.try()
-	}
+	courier, d := p.opts.Courier, delivery{p, info, writes}
+	ctx, cancel := withLimit(courier.Life, info.Opened, Limit(courier.ElectionTimeout), p.opts.LastLong)
+	defer cancel()
+	err := courier.Run(ctx, route.Errand{Here: d.propose, There: d.forward, Patience: 3 * courier.ElectionTimeout})
 	for _, w := range d.writes {
 		p.finish(w, state.Result{Err: err})
 	}
 }
 
-// try takes the writes to whoever leads. It reports whether it was cut short, and those that are left have had no effect.
-func (d *delivery) try() (again bool, err error) {
-	courier := d.opts.Courier
-	ctx, cancel, timer := d.withLimit()
-	defer cancel(nil)
-	defer timer.Stop()
-	d.cancel = cancel
-	err = courier.Run(ctx, route.LeaderRequest{Here: d.propose, There: d.forward, Patience: 3 * courier.ElectionTimeout})
-	return route.Refused(err) && errors.Is(context.Cause(ctx), apply.ErrSuperseded), err
-}
-
-func (d *delivery) withLimit() (context.Context, context.CancelCauseFunc, *time.Timer) {
-	return withLimit(d.opts.Courier.Life, d.Opened, Limit(d.opts.Courier.ElectionTimeout), d.opts.LastLong)
-}
-
-// withLimit returns a context that its timer ends once a batch has waited for limit. Time
+// withLimit returns a context that ends once a batch has waited for limit. Time
 // counts anew after a long command, which is the batch's own or keeps it waiting.
-func withLimit(parent context.Context, opened time.Time, limit time.Duration, lastLong func() time.Time) (context.Context, context.CancelCauseFunc, *time.Timer) {
-	ctx, cancel := context.WithCancelCause(parent)
-	return ctx, cancel, time.AfterFunc(time.Until(opened.Add(limit)), func() {
-		defer cancel(context.DeadlineExceeded)
+func withLimit(parent context.Context, opened time.Time, limit time.Duration, lastLong func() time.Time) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithDeadline(parent, opened.Add(limit+longLimit))
+	timer := time.AfterFunc(time.Until(opened.Add(limit)), func() {
+		defer cancel()
 		for {
-			left := min(time.Until(lastLong().Add(limit)), time.Until(opened.Add(limit+longLimit)))
-			if left <= 0 || !wait.Sleep(ctx, left) {
+			if left := time.Until(lastLong().Add(limit)); left <= 0 || !wait.Sleep(ctx, left) {
 				return
 			}
 		}
 	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 func (d *delivery) propose(ctx context.Context) error {
-	way, leading := d.opts.Courier.Routes.Get()
-	d.returnMisdirected(way)
+	_, leading := d.opts.Courier.Routes.Get()
 	leave, err := d.window.enter(leading, d.writes, d.Opened)
 	if err != nil {
 		return err
@@ -138,32 +119,20 @@ func (d *delivery) propose(ctx context.Context) error {
 }
 
 func (d *delivery) forward(ctx context.Context, to peer.Address) error {
-	way, _ := d.opts.Courier.Routes.Get()
-	if way.Upstream != to { // a stamp must name the term of the leader that it is sent to
-		return rpctypes.ErrGRPCNotLeader
-	}
-	d.returnMisdirected(way)
 	commands := d.wanted()
 	if len(commands) == 0 {
 		return nil
 	}
-	if d.opts.Fates.Stamps() {
-		return d.forwardStamped(ctx, way, commands)
+	d.opts.Forwarded.Add(float64(len(commands)))
+	reply, err := d.opts.Upstream.Forward(ctx, to, d.Pace, commands)
+	if err != nil {
+		return err
 	}
-	results, err := d.call(ctx, to, Payload{commands: commands})
+	results, err := decodeResults(reply, len(commands))
 	if err != nil {
 		return err
 	}
 	return d.settle(results)
-}
-
-func (d *delivery) call(ctx context.Context, to peer.Address, payload Payload) ([]state.Result, error) {
-	d.opts.Forwarded.Add(float64(len(payload.commands)))
-	reply, err := d.opts.Upstream.Forward(ctx, to, d.Pace, payload)
-	if err != nil {
-		return nil, err
-	}
-	return decodeResults(reply, len(payload.commands))
 }
 
 // awaitQuota holds back a batch that would add to a full file, until compaction
@@ -180,7 +149,7 @@ func (d *delivery) awaitQuota(leading context.Context) error {
 func (d *delivery) wanted() []state.Command {
 	commands := make([]state.Command, 0, len(d.writes))
 	d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-		if w.request.Gone() {
+		if w.request.ctx.Err() != nil {
 			d.finish(w, state.Result{Err: route.ErrUnknown})
 			return true
 		}
@@ -201,33 +170,26 @@ func (d *delivery) settle(results []state.Result) (err error) {
 	}
 	d.opts.Show(newest)
 
-	again, answered := d.writes[:0], make([]*request, 0, 32)
+	again := d.writes[:0]
 	for i, w := range d.writes {
 		if route.Refused(results[i].Err) {
 			again, err = append(again, w), rpctypes.ErrGRPCNotLeader
-		} else if d.finishUndelivered(w, results[i]) {
-			answered = append(answered, w.request)
+		} else {
+			d.finish(w, results[i])
 		}
-	}
-	for _, r := range answered {
-		r.Deliver()
 	}
 	d.writes = again
 	return err
 }
 
-// usualResultBytes has room for the result of a put.
-const usualResultBytes = 40
-
-func encodeResults(results []state.Result) (list []byte, err error) {
-	list, one := make([]byte, 0, len(results)*usualResultBytes), make([]byte, 0, usualResultBytes)
-	for _, result := range results {
-		if one, err = result.AppendBinary(one[:0]); err != nil {
+func encodeResults(results []state.Result) (_ []byte, err error) {
+	encoded := make([][]byte, len(results))
+	for i, result := range results {
+		if encoded[i], err = result.AppendBinary(nil); err != nil {
 			return nil, route.ErrUnknown
 		}
-		list = protowire.AppendBytes(list, one)
 	}
-	return list, nil
+	return peer.AppendList(nil, encoded), nil
 }
 
 func decodeResults(reply []byte, count int) ([]state.Result, error) {

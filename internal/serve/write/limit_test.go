@@ -11,8 +11,8 @@ func TestTimeLimitCountsFromTheEndOfALongCommand(t *testing.T) {
 	for busy, want := range map[time.Duration]time.Duration{-time.Hour: limit, 20 * time.Second: 20*time.Second + limit, time.Hour: limit + longLimit} {
 		synctest.Test(t, func(t *testing.T) {
 			opened := time.Now()
-			ctx, _, timer := withLimit(t.Context(), opened, limit, func() time.Time { return opened.Add(min(busy, time.Since(opened))) })
-			defer timer.Stop()
+			ctx, stop := withLimit(t.Context(), opened, limit, func() time.Time { return opened.Add(min(busy, time.Since(opened))) })
+			defer stop()
 			if <-ctx.Done(); time.Since(opened) != want {
 				t.Errorf("with a command of %v it ended after %v, want %v", busy, time.Since(opened), want)
 			}

@@ -3,14 +3,14 @@
 // and proposes a batch or passes it to the next hop.
 //
 // Invariants:
-//  1. A write is only sent again after a definite refusal, or once the log shows that it can never be applied.
+//  1. A write is only sent again after a definite refusal.
 //  2. Every write that is taken gets exactly one result.
 //  3. Keep-alives and expiries wait for no room that other writes hold.
 package write
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,8 +39,8 @@ func Limit(electionTimeout time.Duration) time.Duration { return baseLimit + 2*e
 type Upstream interface {
 	// Propose commits commands on the leader.
 	Propose(ctx context.Context, commands []state.Command) ([]state.Result, error)
-	// Forward has the next hop call [Path.Serve] with the encoded payload.
-	Forward(ctx context.Context, to peer.Address, pace batch.Pace, payload Payload) (reply []byte, err error)
+	// Forward has the next hop call [Path.Serve] with an encoded list of the commands.
+	Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) (reply []byte, err error)
 }
 
 // Quota says whether the file has room for more.
@@ -56,7 +56,6 @@ type Options struct {
 	Courier  route.Courier
 	Upstream Upstream
 	Quota    Quota
-	Fates    Fates
 	Memory   *memory.Pool
 	Spacing  batch.Spacing
 	// Weigh returns about the memory that applying a command takes, up to
@@ -76,8 +75,6 @@ type Path struct {
 	// waiting holds the weight of the writes that are not yet answered.
 	waiting *memory.Account
 	window  *window
-	// weighing are the goroutines that read the file for forwarded commands.
-	weighing sync.WaitGroup
 }
 
 // write is one command on its way to the log.
@@ -96,32 +93,59 @@ func (w write) keepsLeases() bool { return w.command.KeepsLeases() }
 // weight counts the command twice, since the message that carries it on is a copy.
 func (w write) weight() int64 { return int64(w.size+len(w.command)) + overhead }
 
+// A request is the writes that one caller waits for.
+type request struct {
+	ctx context.Context
+	// relayed is set for another replica's writes, whose clients will not read here.
+	relayed bool
+	missing atomic.Int32
+	done    chan struct{}
+}
+
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
 	p := &Path{opts: opts, waiting: opts.Memory.NewAccount(), window: newWindow()}
 	p.batches = batch.New(opts.Spacing, p.run)
-	p.watchTerms()
 	return p
 }
 
-// Gather calls add, whose relaxed writes then share a batch.
-func (p *Path) Gather(add func()) { p.batches.Gather(add) }
+// Commit puts one command through the log, at the pace that ctx has.
+func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
+	r, results := &request{ctx: ctx}, make([]state.Result, 1)
+	p.submit(r, []state.Command{command}, results)
+	select {
+	case <-r.done:
+		return results[0]
+	case <-ctx.Done():
+		return state.Result{Err: route.ErrUnknown}
+	}
+}
+
+// Serve commits the commands that another replica has forwarded, and returns their results.
+func (p *Path) Serve(ctx context.Context, body []byte) ([]byte, error) {
+	commands, err := peer.SplitList[state.Command](body)
+	if err != nil || len(commands) == 0 {
+		return nil, err
+	}
+	r, results := &request{ctx: ctx, relayed: true}, make([]state.Result, len(commands))
+	p.submit(r, commands, results)
+	<-r.done
+	return encodeResults(results)
+}
 
 // Drain returns once every write has its result. It is for shutting down.
-func (p *Path) Drain() {
-	p.weighing.Wait()
-	p.batches.Wait()
-}
+func (p *Path) Drain() { p.batches.Wait() }
 
 // submit queues writes. It refuses those that not every replica could apply, and
 // those that find the queue's share of memory spent. Keep-alives and expiries never
 // do: their own batching bounds them.
-func (p *Path) submit(r *request, pace batch.Pace, commands []state.Command) {
+func (p *Path) submit(r *request, commands []state.Command, results []state.Result) {
+	r.done = make(chan struct{})
 	r.missing.Store(int32(len(commands)))
-	queued := make([]write, 0, 8) // on the stack
+	queued := make([]write, 0, 1) // on the stack, for a client's one command
 	for i, command := range commands {
 		size, err := p.opts.Weigh(command)
-		w := write{command: command, size: size, request: r, result: &r.results[i]}
+		w := write{command: command, size: size, request: r, result: &results[i]}
 		switch {
 		case err != nil:
 		case w.keepsLeases():
@@ -129,25 +153,25 @@ func (p *Path) submit(r *request, pace batch.Pace, commands []state.Command) {
 		case !p.waiting.Try(w.weight()):
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
-		if err == nil {
+		if err != nil {
+			w.answer(state.Result{Err: err})
+		} else {
 			queued = append(queued, w)
-		} else if w.answer(state.Result{Err: err}) {
-			r.Deliver()
 		}
 	}
 	if len(queued) > 0 {
-		p.batches.Add(pace, queued...)
+		p.batches.Add(batch.PaceOf(r.ctx), queued...)
 	}
 }
 
 func (p *Path) finish(w write, result state.Result) {
-	if p.finishUndelivered(w, result) {
-		w.request.Deliver()
-	}
+	p.waiting.Add(-w.weight())
+	w.answer(result)
 }
 
-// finishUndelivered reports whether the write's request is now due its Deliver.
-func (p *Path) finishUndelivered(w write, result state.Result) bool {
-	p.waiting.Add(-w.weight())
-	return w.answer(result)
+func (w write) answer(result state.Result) {
+	*w.result = result
+	if w.request.missing.Add(-1) == 0 {
+		close(w.request.done)
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
@@ -35,14 +34,8 @@ func (h *hop) Propose(_ context.Context, commands []state.Command) (results []st
 	return results, nil
 }
 
-func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, payload Payload) (reply []byte, err error) {
-	answered := make(chan struct{})
-	h.next.Serve(ctx, payload.AppendTo(nil), func(body []byte, failure error) {
-		reply, err = body, failure
-		close(answered)
-	})
-	<-answered
-	return reply, err
+func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, commands []state.Command) ([]byte, error) {
+	return h.next.Serve(ctx, peer.AppendList(nil, commands))
 }
 
 func (*hop) Undecided() bool                    { return false }
@@ -54,7 +47,6 @@ func (h *hop) path(t *testing.T) *Path {
 	p := New(Options{
 		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
-		Fates:     Fates{Ledger: new(apply.Ledger), Stamps: func() bool { return false }},
 		Weigh:     func(command state.Command) (int, error) { return len(command), nil },
 		Show:      func(index uint64) { h.shown = max(h.shown, index) },
 		LastLong:  func() time.Time { return time.Time{} },

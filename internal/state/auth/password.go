@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
@@ -37,9 +36,8 @@ func HashPassword(req proto.Message) (proto.Message, error) {
 	return req, nil
 }
 
-func encodeHash(password string) (_ string, err error) {
-	var hash []byte
-	cores.Hashing.Do(func() { hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost) })
+func encodeHash(password string) (string, error) {
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 	if err != nil {
 		return "", status.Error(codes.Unknown, err.Error()) // too long; etcd's code
 	}
@@ -66,12 +64,8 @@ func (c *passwordCache) matches(hash []byte, password string) bool {
 	c.mu.Lock()
 	known := c.pairs[pair]
 	c.mu.Unlock()
-	if known {
-		return true
-	}
-	var err error
-	if cores.Hashing.Do(func() { err = bcrypt.CompareHashAndPassword(hash, []byte(password)) }); err != nil {
-		return false
+	if known || bcrypt.CompareHashAndPassword(hash, []byte(password)) != nil {
+		return known
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -3,7 +3,6 @@ package auth
 import (
 	"strings"
 
-	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -11,8 +10,6 @@ import (
 type Subject struct {
 	Name string
 	Role bool
-	// Lost, in the news that a role was narrowed, has the keys that its holders may have lost.
-	Lost *schema.Span
 }
 
 // Rights are what one caller may do in one state, for checks that are repeated
@@ -47,9 +44,6 @@ func (a settings) claimantIn(token string) (*Principal, error) {
 
 // MayRead authorises reading or watching a range in etcd's notation.
 func (r Rights) MayRead(key, end []byte) error { return r.caller.MayRead(key, end) }
-
-// Holder returns the caller's name, which is empty while authentication is off, and whether they are root.
-func (r Rights) Holder() (name string, root bool) { return r.caller.name, r.caller.root }
 
 // Sources yields the user and the roles that the rights come from. The caller
 // cannot lose the right to read until [Apply] names one of these, or everybody.

@@ -34,7 +34,7 @@ func requireRole(r backend.Reader, name string) (*authpb.Role, error) {
 	return role, err
 }
 
-func storeRole(b schema.Writer, role *authpb.Role) {
+func storeRole(b *backend.Batch, role *authpb.Role) {
 	b.Put(schema.RoleBucket, role.Name, appendMessage(nil, role))
 }
 
@@ -44,9 +44,8 @@ func (a *edit) putRole(role *authpb.Role) {
 }
 
 // narrowed notes that the holders of a role may be able to read less. A new permission costs them no check.
-func (a *edit) narrowed(role string, key, end []byte) {
-	lost := schema.SpanOf(bytes.Clone(key), bytes.Clone(end))
-	a.recheck = append(a.recheck, Subject{Name: role, Role: true, Lost: &lost})
+func (a *edit) narrowed(role string) {
+	a.recheck = append(a.recheck, Subject{Name: role, Role: true})
 }
 
 func (a *edit) addRole(name string) error {
@@ -119,7 +118,7 @@ func (a *edit) grantPermission(name string, perm *authpb.Permission) error {
 		}
 	}
 	if found && !allows(perm.PermType, authpb.Permission_READ) {
-		a.narrowed(name, perm.Key, perm.RangeEnd)
+		a.narrowed(name)
 	}
 	if !found {
 		role.KeyPermission = append(role.KeyPermission, &authpb.Permission{PermType: perm.PermType, Key: perm.Key, RangeEnd: perm.RangeEnd})
@@ -139,7 +138,7 @@ func (a *edit) revokePermission(req *pb.AuthRoleRevokePermissionRequest) error {
 		return rpctypes.ErrGRPCPermissionNotGranted
 	}
 	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, revoked)
-	a.narrowed(req.Role, req.Key, req.RangeEnd)
+	a.narrowed(req.Role)
 	a.putRole(role)
 	return nil
 }

@@ -66,7 +66,7 @@ func splitSessionToken(token string) (ref sessionRef, claim string) {
 
 func sessionKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
 
-func (s session) store(b schema.Writer, index uint64) {
+func (s session) store(b *backend.Batch, index uint64) {
 	b.Put(schema.SessionBucket, sessionKey(index), appendMillis(appendMillis(schema.AppendInt(s.digest[:], int64(s.cluster)), s.life), s.expires))
 }
 
@@ -154,14 +154,14 @@ func takeDigest(d *schema.Decoder) (digest tokenDigest) {
 
 // A sessionUpdate is the application of a login or a report.
 type sessionUpdate struct {
-	batch   schema.Writer
+	batch   *backend.Batch
 	cluster uint64
 	clock   tokenClock
 	vote    time.Duration // of the member that sent it
 }
 
 // ApplyLogin opens the session that [NewSession] encoded.
-func ApplyLogin(b schema.Writer, voters []uint64, index uint64, login []byte) error {
+func ApplyLogin(b *backend.Batch, voters []uint64, index uint64, login []byte) error {
 	d := schema.Decoder{Rest: login}
 	reading, life, digest := takeReading(&d), takeMillis(&d), takeDigest(&d)
 	if d.Bad {
@@ -176,7 +176,7 @@ func ApplyLogin(b schema.Writer, voters []uint64, index uint64, login []byte) er
 }
 
 // ApplyReport applies what [NewReport] encoded, and returns how far its sender's vote is ahead of the token clock.
-func ApplyReport(b schema.Writer, voters []uint64, report []byte) (lead time.Duration, _ error) {
+func ApplyReport(b *backend.Batch, voters []uint64, report []byte) (lead time.Duration, _ error) {
 	d := schema.Decoder{Rest: report}
 	reading := takeReading(&d)
 	var refs []sessionRef
@@ -234,16 +234,4 @@ func (u *sessionUpdate) sweep(count int) error {
 	}
 	u.clock.store(u.batch)
 	return err
-}
-
-// Reusable reports whether the credential's token was issued for a claim, and is
-// not about to expire as far as r knows. It may have ended in a newer state.
-func (c Credential) Reusable(r backend.Reader, claim string) bool {
-	ref, issuedFor := splitSessionToken(c.Token)
-	if !c.HasSession() || subtle.ConstantTimeCompare([]byte(issuedFor), []byte(claim)) == 0 {
-		return false
-	}
-	s, sessionErr := findSession(r, ref)
-	clock, clockErr := loadTokenClock(r)
-	return ref.index > r.Mark().Index || sessionErr == nil && clockErr == nil && s.expires-clock.now > s.life/2
 }

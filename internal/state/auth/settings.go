@@ -59,14 +59,14 @@ func Enabled(r backend.Reader) (bool, error) {
 	return a.enabled, err
 }
 
-func (a settings) store(b schema.Writer) {
+func (a settings) store(b *backend.Batch) {
 	b.Put(schema.MetaBucket, settingsKey, schema.AppendBytes(append(schema.AppendInt(nil, int64(a.revision)), a.epoch[:]...), a.secret))
 }
 
 // An edit is one command of the Auth API.
 type edit struct {
 	settings
-	batch   schema.Writer
+	batch   *backend.Batch
 	changed bool
 	recheck []Subject
 }
@@ -80,7 +80,7 @@ type Command struct {
 
 // Apply performs a request that has been authorised. If that changed anything, recheck
 // names the users who have changed, and the roles that may let their holders read less.
-func Apply(b schema.Writer, req proto.Message, c Command) (changed bool, recheck []Subject, err error) {
+func Apply(b *backend.Batch, req proto.Message, c Command) (changed bool, recheck []Subject, err error) {
 	before, err := loadSettings(b)
 	if err != nil {
 		return false, nil, err

@@ -39,7 +39,7 @@ func loadTokenClock(r backend.Reader) (c tokenClock, err error) {
 	return c, nil
 }
 
-func (c tokenClock) store(b schema.Writer) {
+func (c tokenClock) store(b *backend.Batch) {
 	b.Put(schema.MetaBucket, tokenClockKey, schema.AppendInt(appendMillis(nil, c.now), int64(c.sweepFrom)))
 }
 
@@ -96,7 +96,7 @@ func loadWallClocks(r backend.Reader, voters []uint64) (clocks []wallClock, _ er
 	return clocks, err
 }
 
-func storeWallClocks(b schema.Writer, clocks []wallClock) {
+func storeWallClocks(b *backend.Batch, clocks []wallClock) {
 	stored := []byte{}
 	for _, c := range clocks {
 		if !c.zero.IsZero() {
@@ -115,7 +115,7 @@ func (c wallClock) shows(wall time.Time) time.Duration {
 }
 
 // tick moves the token clock up to a reading. The caller stores it.
-func tick(b schema.Writer, voters []uint64, reading ClockReading) (s sessionUpdate, err error) {
+func tick(b *backend.Batch, voters []uint64, reading ClockReading) (s sessionUpdate, err error) {
 	s.batch = b
 	if s.cluster, err = schema.ClusterID(b); err != nil {
 		return s, err
@@ -189,7 +189,7 @@ type claimGrace struct {
 }
 
 // BeginClaimGrace is called as a running cluster leaves the first version.
-func BeginClaimGrace(b schema.Writer) error {
+func BeginClaimGrace(b *backend.Batch) error {
 	a, authErr := loadSettings(b)
 	cluster, clusterErr := schema.ClusterID(b)
 	clock, clockErr := loadTokenClock(b)
@@ -220,4 +220,30 @@ func (a settings) takesBareClaims() (bool, error) {
 	grace, graceErr := loadClaimGrace(a.r)
 	cluster, clusterErr := schema.ClusterID(a.r)
 	return grace != nil && grace.cluster == cluster && bytes.Equal(grace.secret, a.secret), cmp.Or(graceErr, clusterErr)
+}
+
+// PendingTicks is how far committed commands that are not yet applied move the token clock.
+type PendingTicks struct {
+	now time.Duration
+	// last is the index of the last tick, and lastVote that of the last which may go further than now.
+	last, lastVote uint64
+}
+
+// Add takes a login or a report.
+func (p *PendingTicks) Add(index uint64, body []byte) {
+	d := schema.Decoder{Rest: body}
+	reading := takeReading(&d)
+	if p.last, p.now = index, max(p.now, reading.Now); reading.Restarted {
+		p.lastVote = index
+	}
+}
+
+// MayEnd reports whether a credential that is valid in r could expire by those ticks.
+func (p *PendingTicks) MayEnd(r backend.Reader, c Credential) (bool, error) {
+	if p.last <= r.Mark().Index || c.Token == "" {
+		return false, nil
+	}
+	ref, _ := splitSessionToken(c.Token)
+	s, err := findSession(r, ref) // a bare claim has none, and its grace may end with any tick
+	return s.expires <= p.now || p.lastVote > r.Mark().Index, err
 }

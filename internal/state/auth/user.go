@@ -27,7 +27,7 @@ func (u *user) drop(role string) {
 	u.Roles = slices.DeleteFunc(u.Roles, func(r string) bool { return r == role })
 }
 
-func (u *user) store(b schema.Writer) {
+func (u *user) store(b *backend.Batch) {
 	b.Put(schema.UserBucket, u.Name, appendMessage(schema.AppendInt(nil, int64(u.passwordSet)), u.User))
 }
 
@@ -144,21 +144,4 @@ func (a *edit) revokeRole(name, role string) error {
 	u.drop(role)
 	a.putUser(u)
 	return nil
-}
-
-// RequireUser refuses a name that no user has.
-func RequireUser(r backend.Reader, name string) error {
-	_, err := requireUser(r, name)
-	return err
-}
-
-// EachUser visits every user's name, and whether they have the root role.
-func EachUser(r backend.Reader, visit func(name string, root bool) error) error {
-	return schema.Scan(r, schema.UserBucket, schema.Span{}, func(_, stored []byte) (bool, error) {
-		u, err := decodeUser(stored)
-		if err != nil {
-			return false, err
-		}
-		return true, visit(string(u.Name), u.has(rootRole))
-	})
 }

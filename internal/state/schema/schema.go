@@ -28,15 +28,14 @@ const (
 // PlainBuckets are all but the two that hold keys and their history.
 var PlainBuckets = []backend.Bucket{MetaBucket, LeaseBucket, LeaseKeysBucket, UserBucket, RoleBucket, SessionBucket}
 
-// Keys of MetaBucket. Packages auth and quota have more.
+// Keys of MetaBucket. Package auth has more.
 var (
 	ClusterKey        = []byte("cluster")
 	ClusterVersionKey = []byte("version") // absent at the first version
 	MembersKey        = []byte("members")
 	AlarmsKey         = []byte("alarms")
 	CompactedKey      = []byte("compacted") // present once there has been a compaction at revision 0
-	LeaseHoldKey      = []byte("hold")
-	SweepKey          = []byte("sweep") // belongs to one file; not replicated
+	SweepKey          = []byte("sweep")     // belongs to one file; not replicated
 )
 
 // MaxKeyBytes limits keys and the names of users and roles.
@@ -109,12 +108,4 @@ func Scan(r backend.Reader, b backend.Bucket, s Span, visit func(key, value []by
 		return err
 	}
 	return visitErr
-}
-
-// A Writer is a state that a command changes. It reads its own writes.
-type Writer interface {
-	backend.Reader
-	// Put and Delete keep their slices, which must never change again.
-	Put(b backend.Bucket, key, value []byte)
-	Delete(b backend.Bucket, key []byte)
 }

@@ -30,14 +30,6 @@ func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 // Empty is also true of a span that runs backward.
 func (s Span) Empty() bool { return !s.endsAfter(s.From) }
 
-// Meets reports whether two spans share a key. An empty span counts as its first key.
-func (s Span) Meets(other Span) bool {
-	if bytes.Compare(s.From, other.From) > 0 {
-		s, other = other, s
-	}
-	return bytes.Equal(s.From, other.From) || s.endsAfter(other.From)
-}
-
 func (s Span) endsAfter(key []byte) bool { return s.To == nil || bytes.Compare(key, s.To) < 0 }
 
 func (s Span) reaches(end []byte) bool {

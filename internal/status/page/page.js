@@ -90,25 +90,15 @@ function drawPlot(id, measure, swaps, now) {
 
 function transferCell({ transfer }) {
   if (!transfer) return cell("faint", "–");
-  if (!transfer.totalBytes) return cell("wraps", transfer.phase);
-  return cell("wraps", html("progress", { max: transfer.totalBytes, value: transfer.receivedBytes }), `${transfer.phase}, ${size(transfer.totalBytes)}`);
-}
-
-// shortVersion keeps a tag, and shortens anything else to its commit.
-const shortVersion = (version = "–") => version.replace(/^v.*\d{14}-([0-9a-f]{7})[0-9a-f]{5}/, "$1");
-
-// unlisted counts the read replicas that the listed replicas feed, and that are not listed themselves.
-function unlisted(replicas) {
-  const ids = new Set(replicas.flatMap((r) => (r.feeds ?? []).map((fed) => fed.id)));
-  for (const r of replicas) ids.delete(r.id);
-  return ids.size;
+  if (!transfer.totalBytes) return cell("", transfer.phase);
+  return cell("", html("progress", { max: transfer.totalBytes, value: transfer.receivedBytes }), `${transfer.phase}, ${size(transfer.totalBytes)}`);
 }
 
 function replicaRow(r) {
-  const who = [cell("wraps", r.name), cell("faint", r.id), cell({ leader: "good", unreachable: "bad" }[r.role] ?? "", r.role)];
-  if (r.role === "unreachable") return html("tr", {}, ...who, html("td", { colspan: 9 }));
+  const who = [cell("", r.name), cell("faint", r.id), cell({ leader: "good", unreachable: "bad" }[r.role] ?? "", r.role)];
+  if (r.role === "unreachable") return html("tr", {}, ...who, html("td", { colspan: 8 }));
   const figures = [...[r.term, r.applied, r.lag, r.revision].map(count), size(r.fileBytes), size(r.inUseBytes), r.rate === undefined ? "–" : count(r.rate)];
-  return html("tr", {}, ...who, ...figures.map((figure) => cell("number", figure)), cell("faint", shortVersion(r.version)), transferCell(r));
+  return html("tr", {}, ...who, ...figures.map((figure) => cell("number", figure)), transferCell(r));
 }
 
 // listSwaps returns the finished and running swaps, newest first, with times in milliseconds.
@@ -151,8 +141,6 @@ function draw(cluster) {
   show("cluster", cluster.id ? `cluster ${cluster.id}` : "no cluster yet");
   show("verdict", html("span", { class: kind }, text));
   show("replicas", ...cluster.replicas.map(replicaRow));
-  const more = unlisted(cluster.replicas);
-  show("unlisted", ...(more ? [`At least ${more} more read replicas are not listed. Each has a page of its own.`] : []));
   show("problems", ...cluster.replicas.flatMap((r) => (r.problems ?? []).map((problem) => html("li", {}, `${r.name}: ${problem}`))));
   drawPlot("rate", "rate", swaps, now);
   drawPlot("latency", "p99", swaps, now);

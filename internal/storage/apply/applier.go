@@ -16,7 +16,6 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -38,8 +37,8 @@ type Observer interface {
 	Audited(view *backend.View)
 	// BeginsLong names a long command, once all before it are published. It is
 	// published when MayPublish has returned nil.
-	BeginsLong(index uint64)
-	MayPublish(ctx context.Context, index uint64) error
+	BeginsLong(index, term uint64)
+	MayPublish(ctx context.Context, index, term uint64) error
 }
 
 // task is a run of consecutive entries.
@@ -67,7 +66,6 @@ type swap struct {
 // Applier feeds one backend.
 type Applier struct {
 	progress
-	Ledger  Ledger
 	backend *backend.Handle
 	// noteVersion is told of a cluster version before the file holds it.
 	noteVersion func(compat.Version) error
@@ -77,8 +75,7 @@ type Applier struct {
 	mu    sync.Mutex
 	queue []*task // bounded by its producers, who wait for done
 
-	quotas  quota.Ledger
-	yielder cores.Yielder // restarts when the queue empties
+	turn cores.Turn // restarts when the queue empties
 
 	inLong    atomic.Bool
 	longEnded atomic.Pointer[time.Time]
@@ -86,8 +83,7 @@ type Applier struct {
 
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle, noteVersion func(compat.Version) error) *Applier {
-	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), yielder: cores.Yielder{Rank: cores.Upkeep}}
-	a.Ledger.begin(a.mark())
+	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
 	a.advance(a.mark().Index)
 	return a
 }
@@ -95,7 +91,6 @@ func New(b *backend.Handle, noteVersion func(compat.Version) error) *Applier {
 // Enqueue schedules entries, which must follow the ones before. It never
 // blocks. done is called on the applier, also if a swap made them needless.
 func (a *Applier) Enqueue(entries []Entry, done func(members []state.Member)) {
-	a.Ledger.claim(entries)
 	a.mu.Lock()
 	a.queue = append(a.queue, &task{entries: entries, done: done})
 	a.mu.Unlock()
@@ -132,7 +127,6 @@ func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, 
 		return err
 	}
 	b.Publish()
-	a.Ledger.begin(a.mark())
 	a.advance(a.mark().Index)
 	return nil
 }
@@ -163,9 +157,7 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 
 func (a *Applier) install(s swap, observer Observer) {
 	a.backend.Install(s.file)
-	a.quotas = quota.Ledger{}
 	observer.Swapped()
-	a.Ledger.skipTo(a.mark())
 	a.advance(a.mark().Index)
 	close(s.done)
 }
@@ -210,12 +202,12 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 	case first == t.long:
 		return a.applyLong(ctx, t, observer)
 	}
-	b, out := a.backend.Begin(), outcome{effects: state.Effects{ReplyBytes: t.replyBytes, Quotas: &a.quotas}}
+	b, out := a.backend.Begin(), outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
 	for _, e := range t.entries {
 		if e.Index == t.long {
 			break
 		}
-		a.yielder.Step()
+		a.turn.Step()
 		if err := out.add(b, e, state.ApplyShort); errors.Is(err, state.ErrLong) {
 			t.long = e.Index
 			return nil // the next batch starts again, and ends before it
@@ -273,7 +265,6 @@ func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Obse
 			results = results[1:]
 		}
 	}
-	a.Ledger.reach(view.Mark().Term)
 	if effects.MembersChanged {
 		t.members, err = state.Members(view)
 	}
@@ -296,7 +287,7 @@ func (a *Applier) pop() {
 	if a.queue = a.queue[1:]; len(a.queue) > 0 {
 		a.wake.Raise()
 	} else {
-		a.yielder = cores.Yielder{Rank: cores.Upkeep}
+		a.turn = cores.Turn{Rank: cores.Upkeep}
 	}
 }
 

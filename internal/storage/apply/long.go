@@ -58,14 +58,14 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 	}
 	announced := version > compat.First // a replica of the first release would not wait
 	if announced {
-		observer.BeginsLong(e.Index)
+		observer.BeginsLong(e.Index, e.Term)
 	}
-	out := outcome{effects: state.Effects{ReplyBytes: t.replyBytes, Quotas: &a.quotas}}
+	out := outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
 	if err := out.add(b, e, state.Apply); err != nil {
 		return err
 	}
 	if announced {
-		if err := observer.MayPublish(ctx, e.Index); err != nil {
+		if err := observer.MayPublish(ctx, e.Index, e.Term); err != nil {
 			return err
 		}
 	}

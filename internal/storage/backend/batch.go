@@ -22,7 +22,7 @@ func (h *Handle) Begin() *Batch {
 	h.dropBatch()
 	parent := h.Pin()
 	h.batch = &Batch{handle: h, parent: parent, layers: parent.layers}
-	h.batch.upper, h.batch.expirable = parent.upper.fork(), false
+	h.batch.upper, h.batch.mortal = parent.upper.fork(), false
 	return h.batch
 }
 

@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -48,14 +47,12 @@ func (g *generation) cleanOnce() (err error) {
 		return fmt.Errorf("clean the state file: %w", syscall.ENOSPC)
 	}
 	began := time.Now()
-	if cores.Tending.Do(func() { g.cleaning, err = g.file.engine.Clean() }); err != nil {
+	if g.cleaning, err = g.file.engine.Clean(); err != nil {
 		return err
 	}
 	c := g.cleaning
 	interval := time.Duration(c.Written) * time.Second / cleaningRate
-	if c.Held && !c.More && !c.Commit { // no commit may come to make it look again
-		g.cleaning.More, interval = true, longestCleaningPause
-	} else if g.defrag != nil {
+	if g.defrag != nil {
 		interval = time.Since(began) + g.pauseAfter(time.Since(began))
 	} else if c.Excess > 0 {
 		interval = max(interval, time.Duration(float64(cleaningTime)*float64(c.Freed)/float64(c.Excess)))

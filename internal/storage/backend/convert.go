@@ -58,25 +58,25 @@ func (c *Conversion) commit() error {
 }
 
 // convert returns a new, synced file under a temporary name, which holds what a file of format 2 does.
-func (d *directory) convert(ctx context.Context, old *format2.File) (*base, error) {
+func (h *Handle) convert(ctx context.Context, old *format2.File) (*base, error) {
 	began := time.Now()
-	d.logger.Info("converting a state file", "from_format", format2.Format, "to_format", btree.Format, "bytes", old.Size())
+	h.opts.Logger.Info("converting a state file", "from_format", format2.Format, "to_format", btree.Format, "bytes", old.Size())
 	if err := old.Verify(ctx); err != nil {
 		return nil, err
 	}
-	blank, err := d.createFile(stepConvertCreate)
+	blank, err := h.createFile(stepConvertCreate)
 	if err != nil {
 		return nil, err
 	}
 	c := &Conversion{Old: oldReader{old}, ctx: ctx, base: blank}
-	if err = d.convertState(c); err == nil {
+	if err = h.opts.Convert(c); err == nil {
 		err = c.commit()
 	}
 	if err != nil {
-		d.drop(c.base)
+		h.drop(c.base)
 		return nil, fmt.Errorf("convert it from format %d, which needs room for a second file of up to %d MiB: %w", format2.Format, old.Size()>>20, err)
 	}
-	d.logger.Info("converted the state file", "bytes", c.base.usage.File, "duration", time.Since(began))
+	h.opts.Logger.Info("converted the state file", "bytes", c.base.usage.File, "duration", time.Since(began))
 	return c.base, nil
 }
 
@@ -88,8 +88,8 @@ func (r oldReader) Mark() Mark {
 	return Mark{h.Index, h.Term, h.Revision, h.Floor}
 }
 
-func (r oldReader) Get(b Bucket, key []byte) ([]byte, error)               { return r.file.Get(int(b), key) }
-func (r oldReader) Borrow(b Bucket, key []byte, _ *Window) ([]byte, error) { return r.Get(b, key) }
+func (r oldReader) Get(b Bucket, key []byte) ([]byte, error)     { return r.file.Get(int(b), key) }
+func (r oldReader) Record(key []byte, _ *Window) ([]byte, error) { return r.Get(Records, key) }
 
 func (r oldReader) Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) error {
 	return r.file.Scan(int(b), from, to, visit)

@@ -29,46 +29,17 @@ type device struct {
 	// warming is set until the scrub has read the file once. If that has to go to the
 	// disk, clients need not find out for themselves that it is slow.
 	warming atomic.Bool
-	seen    seenPages // kept up while warming
 
-	written   *writeCounts
 	writeBack func(offset, size int64) error
 }
 
-// writeCounts add up the writes to several files.
-type writeCounts struct{ writes, bytes atomic.Int64 }
-
-func newDevice(f *vfs.File, written *writeCounts) *device {
+func newDevice(f *vfs.File) *device {
 	f.AdviseRandom()
 	var behind writeBehind
 	return &device{
-		File: f, written: written, diskReads: make(chan struct{}, maxDiskReads), opened: time.Now(),
+		File: f, diskReads: make(chan struct{}, maxDiskReads), opened: time.Now(),
 		writeBack: func(offset, size int64) error { return behind.send(f, offset, size) },
 	}
-}
-
-// beginWarming must come before the device is shared.
-func (d *device) beginWarming(fileSize int64) {
-	d.seen = newSeenPages(fileSize)
-	d.warming.Store(true)
-}
-
-func (d *device) noteSeen(offset int64, size int) {
-	if d.warming.Load() {
-		d.seen.add(offset, size)
-	}
-}
-
-// readCached is ReadCached, but does not ask a busy disk's kernel for a page that it can hardly have.
-// The kernel starts to read whatever it lacks, and holds the caller up once the disk's queue is full.
-func (d *device) readCached(p []byte, offset int64) (filled, known bool) {
-	if len(p) < bulkSize && d.coldSinceStart() && !d.seen.has(offset, len(p)) {
-		return false, true
-	}
-	if filled, known = d.ReadCached(p, offset); filled {
-		d.noteSeen(offset, len(p))
-	}
-	return filled, known
 }
 
 // ReadAt implements [io.ReaderAt].
@@ -77,7 +48,7 @@ func (d *device) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) >= bulkSize && !warming {
 		return d.File.ReadAt(p, offset)
 	}
-	filled, known := d.readCached(p, offset)
+	filled, known := d.ReadCached(p, offset)
 	if filled {
 		return len(p), nil
 	} else if warming && known {
@@ -88,7 +59,6 @@ func (d *device) ReadAt(p []byte, offset int64) (int, error) {
 	d.diskReads <- struct{}{}
 	n, err := d.File.ReadAt(p, offset)
 	<-d.diskReads
-	d.noteSeen(offset, n)
 	if !timer.Stop() {
 		if known { // or it may have been the processor that was slow
 			d.noteDiskBound()
@@ -102,23 +72,13 @@ func (d *device) noteDiskBound() { d.boundUntil.Store(int64(time.Since(d.opened)
 
 // DiskBound reports whether reads of the live file are queueing for the disk,
 // as after a reboot. A read that another replica can answer is better sent there.
-func (h *Handle) DiskBound() bool { return h.view.Load().generation.file.device.diskBound() }
-
-// ColdSinceStart reports whether the live file is disk-bound, and has yet to be read once.
-// A read through [View.InMemory] then adds nothing to the disk's queue.
-func (h *Handle) ColdSinceStart() bool { return h.view.Load().generation.file.device.coldSinceStart() }
-
-func (d *device) diskBound() bool {
+func (h *Handle) DiskBound() bool {
+	d := h.view.Load().generation.file.device
 	return d.slowReads.Load() > 0 || int64(time.Since(d.opened)) < d.boundUntil.Load()
 }
 
-func (d *device) coldSinceStart() bool { return d.warming.Load() && d.diskBound() }
-
 // WriteAt writes, and sends a large write on its way to the disk.
 func (d *device) WriteAt(step vfs.Step, p []byte, offset int64) error {
-	d.noteSeen(offset, len(p))
-	d.written.writes.Add(1)
-	d.written.bytes.Add(int64(len(p)))
 	if err := d.File.WriteAt(step, p, offset); err != nil || len(p) < bulkSize {
 		return err
 	}
@@ -137,8 +97,8 @@ type writeBehind struct{ offset, size int64 }
 func (w *writeBehind) send(f *vfs.File, offset, size int64) error {
 	before := *w
 	*w = writeBehind{offset, size}
-	if err := f.StartWriteBack(offset, size); err != nil || before.size == 0 {
+	if err := vfs.StartWriteBack(f.Fd(), offset, size); err != nil || before.size == 0 {
 		return err
 	}
-	return f.AwaitWriteBack(before.offset, before.size)
+	return vfs.AwaitWriteBack(f.Fd(), before.offset, before.size)
 }

@@ -1,16 +1,13 @@
 package backend
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/swapline/swapline/internal/storage/btree"
@@ -27,30 +24,13 @@ const (
 	reservedBytes = 64 << 20
 )
 
-// A directory names, opens, closes and deletes the state files. It does not know which one is live.
-type directory struct {
-	path         string
-	logger       *slog.Logger
-	cache        *btree.Cache
-	openEngine   startEngine
-	convertState func(*Conversion) error
-	life         context.Context // ends at Close
-
-	written     writeCounts
-	temporaries atomic.Uint64
-	abandoned   atomic.Bool // Close gave up waiting: the directory may be another's by now
-
-	mu    sync.Mutex
-	files map[*file]struct{} // all that are open
-}
-
-func (d *directory) generationPath(number uint64) string {
-	return filepath.Join(d.path, fmt.Sprintf(generationName, number))
+func (h *Handle) generationPath(number uint64) string {
+	return filepath.Join(h.opts.Dir, fmt.Sprintf(generationName, number))
 }
 
 // temporaryPath returns a name that no other file of this process has had.
-func (d *directory) temporaryPath() string {
-	return filepath.Join(d.path, fmt.Sprintf(temporaryName, d.temporaries.Add(1)))
+func (h *Handle) temporaryPath() string {
+	return filepath.Join(h.opts.Dir, fmt.Sprintf(temporaryName, h.temporaries.Add(1)))
 }
 
 // NewestFile returns the path of the state file that Open would use, or an
@@ -64,7 +44,7 @@ func NewestFile(dir string) (string, error) {
 }
 
 func newestNumber(dir string) (newest uint64, err error) {
-	entries, err := vfs.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		newest = max(newest, numberIn(entry.Name(), generationName))
 	}
@@ -87,26 +67,25 @@ func Owns(name string) bool {
 
 // openNewest opens the highest generation on disk, or makes the first. What it
 // returns is durable, name and all, and is the only generation left.
-func (d *directory) openNewest() (first *base, err error) {
-	if err := vfs.Mkdir(stepOpenMkdir, d.path); err != nil {
+func (h *Handle) openNewest() (first *base, err error) {
+	if err := vfs.Mkdir(stepOpenMkdir, h.opts.Dir); err != nil {
 		return nil, err
 	}
-	number, err := newestNumber(d.path)
-	if err != nil {
+	if h.lastNumber, err = newestNumber(h.opts.Dir); err != nil {
 		return nil, err
 	}
-	path := d.generationPath(number)
-	if number == 0 {
-		first, err = d.succeed(number, func() (*base, error) { return d.createFile(stepOpenCreate) })
-	} else if first, err = d.openFile(path); errors.Is(err, btree.ErrOtherFormat) {
-		first, err = d.openOld(number)
+	path := h.generationPath(h.lastNumber)
+	if h.lastNumber == 0 {
+		first, err = h.succeed(func() (*base, error) { return h.createFile(stepOpenCreate) })
+	} else if first, err = h.openFile(path); errors.Is(err, btree.ErrOtherFormat) {
+		first, err = h.openOld(path)
 	} else if err == nil {
-		first.file.number = number
+		first.file.number = h.lastNumber
 		if err = first.file.engine.Settle(); err == nil {
-			err = d.settle(number)
+			err = h.settle()
 		}
 		if err != nil {
-			d.drop(first)
+			h.drop(first)
 		}
 	}
 	if err != nil {
@@ -116,29 +95,30 @@ func (d *directory) openNewest() (first *base, err error) {
 }
 
 // openOld replaces a file of format 2 by its conversion.
-func (d *directory) openOld(number uint64) (*base, error) {
-	old, err := format2.Open(d.generationPath(number))
+func (h *Handle) openOld(path string) (*base, error) {
+	old, err := format2.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer old.Close()
-	return d.succeed(number, func() (*base, error) { return d.convert(d.life, old) })
+	return h.succeed(func() (*base, error) { return h.convert(h.life, old) })
 }
 
-// succeed makes a new file the generation after this number, in place of any that there is.
-func (d *directory) succeed(number uint64, build func() (*base, error)) (*base, error) {
-	if err := d.settle(number); err != nil { // which makes room
+// succeed makes a new file the next generation, in place of any that there is.
+func (h *Handle) succeed(build func() (*base, error)) (*base, error) {
+	if err := h.settle(); err != nil { // which makes room
 		return nil, err
 	}
 	next, err := build()
 	if err != nil {
 		return nil, err
 	}
-	if _, err = d.commitAs(next.file, number+1, stepOpenRename, stepOpenSyncDir); err == nil {
-		err = d.removeAllBut(next.file.path)
+	h.lastNumber++
+	if _, err = h.commitAs(next.file, h.lastNumber, stepOpenRename, stepOpenSyncDir); err == nil {
+		err = h.removeAllBut(next.file.path)
 	}
 	if err != nil {
-		d.drop(next)
+		h.drop(next)
 		return nil, err
 	}
 	return next, nil
@@ -146,21 +126,21 @@ func (d *directory) succeed(number uint64, build func() (*base, error)) (*base, 
 
 // settle makes the newest generation's name durable, as the last process may have
 // died just after a rename. Only then may the other files go.
-func (d *directory) settle(number uint64) error {
-	if err := vfs.SyncDir(stepOpenSyncDir, d.path); err != nil {
+func (h *Handle) settle() error {
+	if err := vfs.SyncDir(stepOpenSyncDir, h.opts.Dir); err != nil {
 		return err
 	}
-	return d.removeAllBut(d.generationPath(number))
+	return h.removeAllBut(h.generationPath(h.lastNumber))
 }
 
 // removeAllBut deletes generations and staged files, except keep. It leaves
 // anything else alone, such as an operator's copy.
-func (d *directory) removeAllBut(keep string) error {
-	entries, err := vfs.ReadDir(d.path)
+func (h *Handle) removeAllBut(keep string) error {
+	entries, err := os.ReadDir(h.opts.Dir)
 	for _, entry := range entries {
-		switch path := filepath.Join(d.path, entry.Name()); {
+		switch path := filepath.Join(h.opts.Dir, entry.Name()); {
 		case !Owns(entry.Name()):
-			d.logger.Warn("ignoring a file that Swapline did not make", "path", path)
+			h.opts.Logger.Warn("ignoring a file that Swapline did not make", "path", path)
 		case path != keep:
 			err = errors.Join(err, vfs.Remove(stepOpenRemove, path))
 		}
@@ -170,10 +150,10 @@ func (d *directory) removeAllBut(keep string) error {
 
 // checkRoom returns an error that matches syscall.ENOSPC unless a second file
 // of the given size fits on the disk.
-func (d *directory) checkRoom(size int64) error {
-	if free := vfs.Free(d.path); size > free-reservedBytes {
+func (h *Handle) checkRoom(size int64) error {
+	if free := vfs.Free(h.opts.Dir); size > free-reservedBytes {
 		return fmt.Errorf("a file of %d MiB does not fit in %s, which has %d MiB free: %w",
-			size>>20, d.path, free>>20, syscall.ENOSPC)
+			size>>20, h.opts.Dir, free>>20, syscall.ENOSPC)
 	}
 	return nil
 }
@@ -183,14 +163,14 @@ func (d *directory) checkRoom(size int64) error {
 //
 // If the rename fails, nothing has changed. After that, an error leaves it unsure
 // which generation a restart would find.
-func (d *directory) commitAs(f *file, number uint64, rename, sync vfs.Step) (unsure bool, err error) {
-	path := d.generationPath(number)
+func (h *Handle) commitAs(f *file, number uint64, rename, sync vfs.Step) (unsure bool, err error) {
+	path := h.generationPath(number)
 	if err = vfs.Rename(rename, f.path, path); err != nil {
-		if _, statErr := vfs.Type(path); errors.Is(statErr, fs.ErrNotExist) {
+		if _, statErr := os.Lstat(path); errors.Is(statErr, fs.ErrNotExist) {
 			return false, err
 		}
 	} else {
-		err = vfs.SyncDir(sync, d.path)
+		err = vfs.SyncDir(sync, h.opts.Dir)
 	}
 	if f.path, f.number = path, number; err != nil {
 		return true, fmt.Errorf("commit %s: %w", path, err)

@@ -28,8 +28,8 @@ type file struct {
 type startEngine func(btree.Device, *btree.Cache) (*btree.File, *btree.Snapshot, error)
 
 // newFile starts the engine on an open file, and returns its last commit. After an error, raw is closed.
-func newFile(raw *vfs.File, cache *btree.Cache, written *writeCounts, start startEngine) (*base, error) {
-	f := &file{path: raw.Name(), device: newDevice(raw, written), bases: map[*base]struct{}{}}
+func newFile(raw *vfs.File, cache *btree.Cache, start startEngine) (*base, error) {
+	f := &file{path: raw.Name(), device: newDevice(raw), bases: map[*base]struct{}{}}
 	engine, last, err := start(f.device, cache)
 	if err != nil {
 		return nil, errors.Join(err, raw.Close())
@@ -39,46 +39,40 @@ func newFile(raw *vfs.File, cache *btree.Cache, written *writeCounts, start star
 }
 
 // createFile makes a blank state file under a temporary name. It ends with discard, or with a generation's name.
-func (d *directory) createFile(step vfs.Step) (*base, error) {
-	path := d.temporaryPath()
+func (h *Handle) createFile(step vfs.Step) (*base, error) {
+	path := h.temporaryPath()
 	raw, err := vfs.Create(step, path)
 	var b *base
 	if err == nil {
-		b, err = newFile(raw, d.cache, &d.written, btree.Create)
+		b, err = newFile(raw, h.cache, btree.Create)
 	}
 	if err != nil {
-		d.remove(path)
+		h.remove(path)
 		return nil, err
 	}
-	d.track(b.file)
+	h.track(b.file)
 	return b, nil
 }
 
 // openFile opens a state file that exists. It reads little, whatever the file's size.
-func (d *directory) openFile(path string) (*base, error) {
+func (h *Handle) openFile(path string) (*base, error) {
 	raw, err := vfs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	b, err := newFile(raw, d.cache, &d.written, d.openEngine)
+	b, err := newFile(raw, h.cache, h.limits.openEngine)
 	if err == nil {
-		d.track(b.file)
+		h.track(b.file)
 	}
 	return b, err
 }
 
-// newBase takes over a snapshot of the file. The caller must add it to f.bases.
-func (f *file) newBase(s *btree.Snapshot) *base {
-	b := &base{file: f, snapshot: s, inMemory: s.Through(pageCache{f.device}), mark: markOf(s.Label()), usage: s.Usage()}
+// pin takes over a snapshot of the file.
+func (f *file) pin(s *btree.Snapshot) *base {
+	b := &base{file: f, snapshot: s, inMemory: s.Through(pageCache{f.device.File}), mark: markOf(s.Label()), usage: s.Usage()}
 	b.life, b.end = context.WithCancel(context.Background())
 	b.retain()
 	f.pinned.Add(1)
-	return b
-}
-
-// pin takes over the snapshot of the file's newest commit.
-func (f *file) pin(s *btree.Snapshot) *base {
-	b := f.newBase(s)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.commits++

@@ -179,7 +179,7 @@ func (r *replica) fileNames() (names []string) {
 // awaitOneFile waits until retired and discarded files are closed and gone.
 func (r *replica) awaitOneFile() {
 	r.t.Helper()
-	waittest.Until(r.t, "only the live file is left", func() bool { return r.Handle.dir.openFiles() == 1 && len(r.fileNames()) == 1 })
+	waittest.Until(r.t, "only the live file is left", func() bool { return r.openFiles() == 1 && len(r.fileNames()) == 1 })
 }
 
 func (r *replica) mark() Mark { return r.view.Load().mark }

@@ -113,18 +113,3 @@ func TestFullOverlayIsFlushedHoweverLateTheFlushWasDrawn(t *testing.T) {
 		receive(t, "room in the overlay", r.Room())
 	}
 }
-
-func TestIdleFileShrinksWhenItsLastOldReaderLeaves(t *testing.T) {
-	r := newReplica(t, func(l *limits) { l.sweepBytes, l.flushEvery = defaultLimits.sweepBytes, time.Millisecond })
-	const entries = 40_000
-	r.applyTo(entries)
-	r.flush()
-	before, _ := r.Size()
-	reader := r.Pin()
-	r.compact(entries)
-	check(t, r.AwaitSwept(patient(t), entries))
-	check(t, r.Defragment(patient(t))) // which leaves the cleaner nothing to do, but for what the reader holds
-	time.Sleep(100 * time.Millisecond)
-	reader.Release()
-	waittest.Until(t, "the file to shrink", func() bool { size, _ := r.Size(); return size < before/2 })
-}

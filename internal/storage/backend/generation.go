@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -33,7 +32,7 @@ type generation struct {
 	flushesBegun, flushesDone uint64
 	swept                     int64 // the floor that compaction has finished
 	queuedDefrag              *defragmentation
-	handoff                   *handoff // asked for by the applier, and not yet begun
+	loan                      *loan // asked for by the applier, and not yet begun
 
 	// The flusher's own.
 	base         *base // the file's last commit
@@ -91,8 +90,8 @@ func (g *generation) run() {
 	last := g.base
 	last.release()
 	if h.view.Load().generation != g {
-		g.retire(last.mark.Index, last.usage.File)
-	} else if err := h.dir.closeFile(g.file); err != nil {
+		h.retire(g.file, last.mark.Index, last.usage.File)
+	} else if err := h.closeFile(g.file); err != nil {
 		h.opts.Logger.Warn("could not close the state file", "error", err)
 	}
 }
@@ -101,7 +100,6 @@ func (g *generation) run() {
 func (g *generation) work(flush bool) (err error) {
 	g.steps.Begin()
 	defer g.steps.End()
-	defer cores.Borrow()()
 	flushed := 0
 	if flush {
 		if flushed, err = g.flush(); err != nil {

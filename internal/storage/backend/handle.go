@@ -89,7 +89,7 @@ type Handle struct {
 	limits  limits
 	metrics *metrics
 	history history
-	dir     *directory
+	cache   *btree.Cache
 
 	view atomic.Pointer[View] // stored under mu
 
@@ -102,12 +102,15 @@ type Handle struct {
 	changed    chan struct{} // closed and replaced when a wait may be over
 	lastNumber uint64        // of the newest generation that has been given a name
 	staged     map[*Staged]struct{}
-	err        error // why the handle stopped
+	files      map[*file]struct{} // all that are open
+	err        error              // why the handle stopped
 
-	closed  atomic.Bool
-	life    context.Context // ends at Close
-	end     context.CancelFunc
-	workers sync.WaitGroup
+	temporaries atomic.Uint64
+	closed      atomic.Bool
+	abandoned   atomic.Bool     // Close gave up waiting: the directory may be another's by now
+	life        context.Context // ends at Close
+	end         context.CancelFunc
+	workers     sync.WaitGroup
 }
 
 // Open opens the newest generation in the directory, or a new blank one, and
@@ -116,21 +119,19 @@ type Handle struct {
 func Open(opts Options) (*Handle, error) { return open(opts, defaultLimits) }
 
 func open(opts Options, l limits) (*Handle, error) {
-	h := &Handle{opts: opts, limits: l, room: alwaysRoom, changed: make(chan struct{}), staged: map[*Staged]struct{}{}}
-	h.life, h.end = context.WithCancel(context.Background())
-	h.dir = &directory{
-		path: opts.Dir, logger: opts.Logger, cache: btree.NewCache(cacheSize()), openEngine: l.openEngine,
-		convertState: opts.Convert, life: h.life, files: map[*file]struct{}{},
+	h := &Handle{
+		opts: opts, limits: l, cache: btree.NewCache(cacheSize()), room: alwaysRoom, changed: make(chan struct{}),
+		staged: map[*Staged]struct{}{}, files: map[*file]struct{}{},
 	}
-	first, err := h.dir.openNewest()
+	h.life, h.end = context.WithCancel(context.Background())
+	first, err := h.openNewest()
 	if err != nil {
 		h.end()
 		return nil, err
 	}
-	first.file.device.beginWarming(first.usage.File)
+	first.file.device.warming.Store(true)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lastNumber = first.file.number
 	h.startGeneration(first)
 	h.metrics = newMetrics(opts.Metrics, h)
 	return h, nil
@@ -139,12 +140,9 @@ func open(opts Options, l limits) (*Handle, error) {
 // Flushed returns the state that a restart would find, or an older one.
 func (h *Handle) Flushed() Mark { return h.view.Load().base.mark }
 
-// Usage returns how the live file's bytes were spent at its last commit.
-func (h *Handle) Usage() btree.Usage { return h.view.Load().base.usage }
-
 // Size returns the bytes in the live file, and those of them in use.
 func (h *Handle) Size() (file, inUse int64) {
-	usage := h.Usage()
+	usage := h.view.Load().base.usage
 	return usage.File, usage.Live
 }
 
@@ -238,7 +236,9 @@ func (h *Handle) Close() error {
 
 	h.mu.Lock()
 	h.publishExpired()
-	h.dir.expirePins()
+	for f := range h.files {
+		f.expirePins()
+	}
 	for s := range h.staged {
 		h.workers.Go(s.Discard)
 	}
@@ -253,7 +253,7 @@ func (h *Handle) Close() error {
 	case <-closed:
 		return flushErr
 	case <-time.After(h.limits.closeWait):
-		h.dir.abandoned.Store(true)
+		h.abandoned.Store(true)
 		return errors.Join(flushErr, errors.New("close the backend: a view is still pinned, or the disk is stalled"))
 	}
 }

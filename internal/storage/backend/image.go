@@ -26,7 +26,7 @@ func OpenFile(path string) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := newFile(raw, btree.NewCache(cacheSize()), new(writeCounts), btree.Open)
+	b, err := newFile(raw, btree.NewCache(cacheSize()), btree.Open)
 	if err == nil {
 		return &Image{b.reader(), btree.Format, b.snapshot.Verify, func() error {
 			b.release()

@@ -1,6 +1,10 @@
 package backend
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
 
 var (
 	// ErrOnDisk means that a read would have had to wait for the disk.
@@ -18,10 +22,12 @@ type memoryReader layers
 
 func (m *memoryReader) Mark() Mark { return m.mark }
 
-func (m *memoryReader) Get(b Bucket, key []byte) ([]byte, error) { return m.Borrow(b, key, nil) }
+func (m *memoryReader) Get(b Bucket, key []byte) ([]byte, error) {
+	return (*layers)(m).find(m.base.inMemory, b, key, nil)
+}
 
-func (m *memoryReader) Borrow(b Bucket, key []byte, w *Window) ([]byte, error) {
-	return (*layers)(m).find(m.base.inMemory, b, key, w)
+func (m *memoryReader) Record(key []byte, w *Window) ([]byte, error) {
+	return (*layers)(m).find(m.base.inMemory, Records, key, w)
 }
 
 func (*memoryReader) Scan(Bucket, []byte, []byte, func(key, value []byte) bool) error {
@@ -29,14 +35,14 @@ func (*memoryReader) Scan(Bucket, []byte, []byte, func(key, value []byte) bool) 
 }
 
 // pageCache reads the parts of a file that the kernel holds in memory.
-type pageCache struct{ device *device }
+type pageCache struct{ file *vfs.File }
 
 // ReadAt implements [io.ReaderAt].
 func (c pageCache) ReadAt(p []byte, offset int64) (int, error) {
 	if len(p) >= bulkSize {
 		return 0, errMayWait
 	}
-	switch filled, known := c.device.readCached(p, offset); {
+	switch filled, known := c.file.ReadCached(p, offset); {
 	case filled:
 		return len(p), nil
 	case known:

@@ -29,20 +29,20 @@ func newMetrics(registerer prometheus.Registerer, h *Handle) *metrics {
 	gauge("swapline_backend_overlay_bytes", "Memory held by changes that are not in the file yet.",
 		func() int64 { v := h.view.Load(); return int64(v.upper.bytes + v.lower.bytes) })
 	gauge("swapline_backend_garbage_bytes", "Bytes of the live state file in dead records that have yet to be cleaned.",
-		func() int64 { return h.Usage().Garbage })
-	gauge("swapline_backend_pinned_bytes", "Bytes of the live state file that are kept only for a long read, a transfer or a backup.",
-		func() int64 { return h.Usage().Pinned })
-	gauge("swapline_backend_cache_bytes", "Memory held by pages of the index and tables of extents.", h.dir.cache.Size)
+		func() int64 { return h.view.Load().base.usage.Garbage })
+	gauge("swapline_backend_cache_bytes", "Memory held by pages of the index and tables of extents.", h.cache.Size)
 	gauge("swapline_backend_open_generations", "Open state files: live, staged, or retired and still read.",
-		func() int64 { return int64(h.dir.openFiles()) })
-	declare.CounterFunc("swapline_backend_written_bytes_total", "Bytes that flushes, cleaning and conversions have written to state files.",
-		func() float64 { return float64(h.dir.written.bytes.Load()) })
-	declare.CounterFunc("swapline_backend_writes_total", "Contiguous writes in which those bytes were written.",
-		func() float64 { return float64(h.dir.written.writes.Load()) })
+		func() int64 { return int64(h.openFiles()) })
 	return &metrics{
 		installs:       declare.Counter("swapline_snapshot_installs_total", "Snapshots that replaced the live file."),
 		publishSeconds: declare.Histogram("swapline_snapshot_publish_duration_seconds", "Time that the applier spent on a swap.", 10e-6, 14),
 		commitSeconds:  declare.Histogram("etcd_disk_backend_commit_duration_seconds", "Time to write and sync one flush.", 0.001, 14),
 		defragSeconds:  declare.Histogram("etcd_disk_backend_defrag_duration_seconds", "Time to defragment the file, online.", 0.1, 14),
 	}
+}
+
+func (h *Handle) openFiles() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.files)
 }

@@ -34,12 +34,13 @@ type base struct {
 
 	// A base that was superseded but stays pinned makes the file grow, or keeps
 	// a retired file on disk. Past a limit it expires.
-	expired    atomic.Bool
-	life       context.Context
-	end        context.CancelFunc
-	timeout    *time.Timer
-	superseded time.Time
-	lastCopied atomic.Pointer[time.Time] // nil unless it is a hold's
+	expired     atomic.Bool
+	life        context.Context
+	end         context.CancelFunc
+	timeout     *time.Timer
+	superseded  time.Time
+	checkpoints atomic.Int32
+	lastCopied  atomic.Pointer[time.Time] // by a Checkpoint
 }
 
 func (b *base) retain() { b.refs.Add(1) }
@@ -56,26 +57,6 @@ func (b *base) release() {
 	}
 	b.file.mu.Unlock()
 	b.file.pinned.Done()
-}
-
-// fork returns the same commit under a pin of its own, which its reader can narrow. The caller must release it.
-func (b *base) fork(l limits) *base {
-	f := b.file
-	other := f.newBase(b.snapshot.Fork())
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	other.number, f.bases[other] = b.number, struct{}{}
-	if b.expired.Load() {
-		other.expire()
-	} else if b.timeout != nil {
-		other.startClock(l)
-	}
-	return other
-}
-
-// startClock notes that b has been superseded. The caller holds the file's lock.
-func (b *base) startClock(l limits) {
-	b.timeout, b.superseded = time.AfterFunc(l.pinTime, func() { b.expireIfIdle(l.pinTime) }), time.Now()
 }
 
 // noteView counts a view in or out. Only under Handle.mu does one with overlays come in.
@@ -102,11 +83,11 @@ func (b *base) expire() {
 	b.end()
 }
 
-// expireIfIdle expires b, or waits on if a hold has read it within limit.
+// expireIfIdle expires b, or waits on if a Checkpoint has read it within limit.
 func (b *base) expireIfIdle(limit time.Duration) {
 	b.file.mu.Lock()
 	defer b.file.mu.Unlock()
-	if copied := b.lastCopied.Load(); copied != nil && time.Since(*copied) < limit {
+	if copied := b.lastCopied.Load(); copied != nil && b.checkpoints.Load() > 0 && time.Since(*copied) < limit {
 		b.timeout.Reset(limit - time.Since(*copied))
 		return
 	}
@@ -128,8 +109,8 @@ func (f *file) limitPins(newest *base, l limits) {
 			continue
 		}
 		if b.timeout == nil {
-			b.startClock(l)
-		} else if !b.expired.Load() && b.lastCopied.Load() == nil { // and the published view has left it
+			b.timeout, b.superseded = time.AfterFunc(l.pinTime, func() { b.expireIfIdle(l.pinTime) }), time.Now()
+		} else if !b.expired.Load() && b.checkpoints.Load() == 0 { // and the published view has left it
 			viewed = append(viewed, b)
 		}
 		if oldest != nil && b.number < oldest.number {

@@ -14,9 +14,9 @@ type Reader interface {
 	Mark() Mark
 	// Get returns a key's value, or nil if it is absent. An empty value is not nil.
 	Get(b Bucket, key []byte) ([]byte, error)
-	// Borrow is Get. With a window it saves allocations and reads, and the value is valid only until
-	// the window's next use. Records and the other buckets' values do not displace each other.
-	Borrow(b Bucket, key []byte, w *Window) ([]byte, error)
+	// Record is Get for the bucket Records. With a window it saves allocations and reads, and
+	// the record is valid only until the window's next use.
+	Record(key []byte, w *Window) ([]byte, error)
 	// Scan visits the keys in [from, to) in ascending order, until visit returns
 	// false. A nil to means no end. If visit writes to the reader, the scan may
 	// or may not see what it writes ahead of itself. The keys and values of
@@ -24,7 +24,7 @@ type Reader interface {
 	Scan(b Bucket, from, to []byte, visit func(key, value []byte) bool) error
 }
 
-// A Window is memory for one record and one other value at a time.
+// A Window is memory for one record at a time.
 type Window = btree.Window
 
 // NewWindow returns a Window that uses room's memory.
@@ -35,8 +35,6 @@ type Counter interface {
 	Reader
 	// Count returns how many entries in [from, to) have a weight; see Batch.PutWeighted.
 	Count(b Bucket, from, to []byte) (int64, error)
-	// Totals is Count with the sum of those weights.
-	Totals(b Bucket, from, to []byte) (Totals, error)
 	// ScanWeights is Scan with each entry's weight.
 	ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error
 }
@@ -47,18 +45,20 @@ type layers struct {
 	upper, lower *overlay
 	base         *base
 	mark         Mark
-	// expirable readers stop working when their base has been pinned too long.
-	expirable bool
+	// mortal readers stop working when their base has been pinned too long.
+	mortal bool
 }
 
 // Mark implements Reader.
 func (l *layers) Mark() Mark { return l.mark }
 
 // Get implements Reader.
-func (l *layers) Get(b Bucket, key []byte) ([]byte, error) { return l.Borrow(b, key, nil) }
+func (l *layers) Get(b Bucket, key []byte) ([]byte, error) { return l.get(b, key, nil) }
 
-// Borrow implements Reader.
-func (l *layers) Borrow(b Bucket, key []byte, w *Window) ([]byte, error) {
+// Record implements Reader.
+func (l *layers) Record(key []byte, w *Window) ([]byte, error) { return l.get(Records, key, w) }
+
+func (l *layers) get(b Bucket, key []byte, w *Window) ([]byte, error) {
 	value, err := l.find(l.base.snapshot, b, key, w)
 	if err != nil && !errors.Is(err, ErrPinExpired) {
 		err = l.base.file.report(err)
@@ -80,7 +80,7 @@ func (l *layers) find(stored *btree.Snapshot, b Bucket, key []byte, w *Window) (
 	if b == Records {
 		value, err = stored.Record(recordID(key), w)
 	} else {
-		value, _, err = stored.Borrow(int(b), key, w)
+		value, _, err = stored.Get(int(b), key)
 	}
 	return value, err
 }
@@ -105,11 +105,11 @@ func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []
 		return ErrPinExpired
 	}
 	m := merger{
-		layers: l, bucket: b, to: to, visit: visit, yielder: cores.Yielder{Rank: cores.Deferrable},
+		layers: l, bucket: b, to: to, visit: visit, turn: cores.Turn{Rank: cores.Deferrable},
 		nextUpper: l.upper.seek(b, from, true), nextLower: l.lower.seek(b, from, true),
 	}
-	if !l.expirable { // the applier's
-		m.yielder.Rank = cores.Upkeep
+	if !l.mortal { // the applier's
+		m.turn.Rank = cores.Upkeep
 	}
 	if b == Records {
 		key := make([]byte, 0, RecordKeySize)
@@ -126,7 +126,7 @@ func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []
 	return m.err
 }
 
-func (l *layers) expired() bool { return l.expirable && l.base.expired.Load() }
+func (l *layers) expired() bool { return l.mortal && l.base.expired.Load() }
 
 // A merger puts the overlays' changes between the stored entries of a scan.
 type merger struct {
@@ -135,7 +135,7 @@ type merger struct {
 	to                   []byte
 	visit                func(key, value []byte, weight uint32) bool
 	nextUpper, nextLower change
-	yielder              cores.Yielder
+	turn                 cores.Turn
 	done                 bool
 	err                  error
 }
@@ -144,7 +144,7 @@ type merger struct {
 // A nil key is after all changes. It reports whether the scan goes on.
 func (m *merger) reach(key, value []byte, weight uint32) bool {
 	for {
-		if m.yielder.Step(); m.expired() {
+		if m.turn.Step(); m.expired() {
 			m.err = ErrPinExpired
 		}
 		c := earlier(earlier(m.nextUpper, m.nextLower), change{key: key, value: value, weight: weight})

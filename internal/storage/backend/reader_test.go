@@ -17,7 +17,7 @@ func TestPointReadsAllocateNothing(t *testing.T) {
 		v := r.Pin()
 		defer v.Release()
 		for _, key := range keys {
-			_, err := v.Borrow(Records, key, &window)
+			_, err := v.Record(key, &window)
 			check(t, err)
 		}
 	}); n != 0 {

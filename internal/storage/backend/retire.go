@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -15,72 +17,59 @@ const (
 )
 
 // retire deletes a replaced generation's file, once its readers have left.
-func (g *generation) retire(index uint64, size int64) {
-	h, f, began := g.handle, g.file, time.Now()
+func (h *Handle) retire(f *file, index uint64, size int64) {
+	began := time.Now()
 	f.limitPins(nil, h.limits)
-	err := h.dir.closeFile(f)
+	err := h.closeFile(f)
 	if err != nil {
 		h.opts.Logger.Warn("could not close a retired file", "error", err)
 	}
-	h.dir.remove(f.path)
+	h.remove(f.path)
 	h.logStep("retire", index, size, time.Since(began))
 }
 
 // drop releases the last commit of a file that never became live, and closes the
-// file. It is deleted, unless it has a generation's name and so might be the newest.
-func (d *directory) drop(last *base) {
+// file. It is deleted, unless it has a generation's name and might be the newest:
+// the next Open decides about that.
+func (h *Handle) drop(last *base) {
 	last.release()
 	f := last.file
-	if err := d.closeFile(f); err != nil {
-		d.logger.Warn("could not close a discarded file", "error", err)
+	if err := h.closeFile(f); err != nil {
+		h.opts.Logger.Warn("could not close a discarded file", "error", err)
 	}
-	if f.number == 0 {
-		d.remove(f.path)
+	if live := h.view.Load(); f.number == 0 || live != nil && h.stopped() == nil && live.generation.file.number > f.number {
+		h.remove(f.path)
 	}
 }
 
 // track records an open file, until closeFile.
-func (d *directory) track(f *file) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.files[f] = struct{}{}
+func (h *Handle) track(f *file) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.files[f] = struct{}{}
 }
 
 // closeFile waits for a file's last pin, and closes it.
-func (d *directory) closeFile(f *file) error {
+func (h *Handle) closeFile(f *file) error {
 	err := f.close()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.files, f)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.files, f)
 	return err
-}
-
-func (d *directory) openFiles() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.files)
-}
-
-func (d *directory) expirePins() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for f := range d.files {
-		f.expirePins()
-	}
 }
 
 // remove deletes a file that is closed. What an error leaves behind goes at
 // the next Open.
-func (d *directory) remove(path string) {
-	if d.abandoned.Load() {
+func (h *Handle) remove(path string) {
+	if h.abandoned.Load() {
 		return
 	}
-	if err := d.shrinkAndRemove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.logger.Warn("could not delete a file", "path", path, "error", err)
+	if err := h.shrinkAndRemove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.opts.Logger.Warn("could not delete a file", "path", path, "error", err)
 	}
 }
 
-func (d *directory) shrinkAndRemove(path string) error {
+func (h *Handle) shrinkAndRemove(path string) error {
 	f, err := vfs.Open(path)
 	if err != nil {
 		return err
@@ -90,14 +79,11 @@ func (d *directory) shrinkAndRemove(path string) error {
 	if err := vfs.Remove(stepRetireRemove, path); err != nil {
 		return err
 	}
-	if named, err := f.Named(); err != nil || named {
+	var info unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &info); err != nil || info.Nlink > 0 {
 		return err // somebody has made a hard link to it, and keeps the contents
 	}
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	for size -= retireStep; size > 0 && d.life.Err() == nil; size -= retireStep {
+	for size := info.Size - retireStep; size > 0 && h.life.Err() == nil; size -= retireStep {
 		if err := f.Truncate(stepRetireTruncate, size); err != nil {
 			return err
 		}

@@ -20,14 +20,14 @@ const scrubStep = 8 << 20
 func (g *generation) scrub() {
 	h, warming, began := g.handle, &g.file.device.warming, time.Now()
 	var at btree.Scrub
-	for warming.Load() || wait.Sleep(g.life, h.limits.scrubEvery) {
+	for turn := (cores.Turn{Rank: cores.Deferrable}); warming.Load() || wait.Sleep(g.life, h.limits.scrubEvery); turn.Stride() {
 		b, err := h.pinFile()
 		if err != nil {
 			return
 		}
 		ended := false
 		if b.file == g.file {
-			cores.Tending.Do(func() { ended, err = b.snapshot.Scrub(&at, h.limits.scrubBytes) })
+			ended, err = b.snapshot.Scrub(&at, h.limits.scrubBytes)
 		}
 		b.release()
 		if g.file.report(err) != nil || g.ended() {

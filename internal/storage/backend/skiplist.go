@@ -13,12 +13,6 @@ const (
 	maxHeight = 11
 	// leastSlots is the size of a new list's hash table, which is never over half full.
 	leastSlots = 64
-	// A slab has room for as many nodes as the list has so far, within these bounds.
-	leastSlab = 4
-	mostSlab  = 128
-	// Keys up to longestCopied are copied next to each other, at usualKey bytes for each node of a slab.
-	longestCopied = 128
-	usualKey      = 48
 )
 
 // A skipList holds keys in order, and finds one by its hash. One goroutine adds to
@@ -30,41 +24,6 @@ type skipList struct {
 
 	// finger is the writer's: the last node that was added, and at each level above it the last one before it.
 	finger [maxHeight]*node
-	// low and tall are the writer's memory, for nodes of one level and of more.
-	low, tall slabs
-}
-
-// slabs keep nodes and their keys close together. A search waits for memory, and a
-// key that stayed in its record would have a page to itself.
-type slabs struct {
-	nodes []node
-	links []atomic.Pointer[node]
-	keys  []byte
-}
-
-// carve takes count items off a slab, which is first replaced by one of about size if it has too few.
-func carve[T any](slab *[]T, count, size int) []T {
-	if len(*slab) < count {
-		*slab = make([]T, max(count, size))
-	}
-	taken := (*slab)[:count:count]
-	*slab = (*slab)[count:]
-	return taken
-}
-
-func (l *skipList) newNode(key []byte, hash uint64) *node {
-	s, size := &l.low, min(max(int(l.count.Load()), leastSlab), mostSlab)
-	more := min(bits.TrailingZeros32(rand.Uint32())/2, maxHeight-1)
-	if more > 0 {
-		s = &l.tall
-	}
-	n := &carve(&s.nodes, 1, size)[0]
-	n.key, n.hash, n.higher = key, hash, carve(&s.links, more, size)
-	if len(key) <= longestCopied {
-		n.key = carve(&s.keys, len(key), size*usualKey)
-		copy(n.key, key)
-	}
-	return n
 }
 
 // A node is one key of a skipList, with its versions.
@@ -72,7 +31,6 @@ type node struct {
 	key    []byte
 	next   atomic.Pointer[node]
 	higher []atomic.Pointer[node] // the links of the levels above next's
-	hash   uint64
 	newest atomic.Pointer[version]
 	// first saves most keys an allocation.
 	first version
@@ -121,7 +79,7 @@ func (n *node) at(edition uint32) (change, bool) {
 func (l *skipList) find(key []byte, hash uint64) *node {
 	slots := *l.slots.Load()
 	for i := hash; ; i++ {
-		if n := slots[i&uint64(len(slots)-1)].Load(); n == nil || n.hash == hash && bytes.Equal(n.key, key) {
+		if n := slots[i&uint64(len(slots)-1)].Load(); n == nil || bytes.Equal(n.key, key) {
 			return n
 		}
 	}
@@ -148,7 +106,10 @@ func (l *skipList) add(key []byte, hash uint64) *node {
 	if next := last.next.Load(); bytes.Compare(key, last.key) < 0 || next != nil && bytes.Compare(next.key, key) < 0 {
 		l.seek(key, &l.finger)
 	}
-	n := l.newNode(key, hash)
+	n := &node{key: key}
+	if more := min(bits.TrailingZeros32(rand.Uint32())/2, maxHeight-1); more > 0 {
+		n.higher = make([]atomic.Pointer[node], more)
+	}
 	// From the bottom up, so that a reader who reaches the node can go on from it.
 	for level := range 1 + len(n.higher) {
 		from := l.finger[level].link(level)
@@ -159,22 +120,18 @@ func (l *skipList) add(key []byte, hash uint64) *node {
 
 	slots := *l.slots.Load()
 	if 2*l.count.Add(1) <= int64(len(slots)) {
-		place(slots, n)
+		place(slots, n, hash)
 		return n
 	}
 	larger := make([]atomic.Pointer[node], 4*len(slots))
-	for i := range slots {
-		if each := slots[i].Load(); each != nil {
-			place(larger, each)
-		}
+	for each := l.head.next.Load(); each != nil; each = each.next.Load() {
+		place(larger, each, hashKey(each.key))
 	}
-	place(larger, n)
 	l.slots.Store(&larger)
 	return n
 }
 
-func place(slots []atomic.Pointer[node], n *node) {
-	hash := n.hash
+func place(slots []atomic.Pointer[node], n *node, hash uint64) {
 	for slots[hash&uint64(len(slots)-1)].Load() != nil {
 		hash++
 	}

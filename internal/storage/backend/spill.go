@@ -9,14 +9,14 @@ import "context"
 
 // A spill is a batch's use of the file.
 type spill struct {
-	ctx     context.Context // nil unless the batch may spill
-	handoff *handoff        // nil until it does
-	draft   *base           // all that it has spilled
+	ctx   context.Context // nil unless the batch may spill
+	loan  *loan           // nil until it does
+	draft *base           // all that it has spilled
 }
 
-// A handoff is the time in which the flusher leaves the file, and its own fields of
+// A loan is the time in which the flusher leaves the file, and its own fields of
 // the generation, to the applier.
-type handoff struct {
+type loan struct {
 	begun bool // under Handle.mu
 	ended chan struct{}
 }
@@ -34,7 +34,7 @@ func (h *Handle) BeginLarge(ctx context.Context) *Batch {
 func (b *Batch) Full() bool { return b.spill.ctx != nil && b.written >= b.handle.limits.flushBytes/2 }
 
 // Spilled reports whether the batch has begun to use the file.
-func (b *Batch) Spilled() bool { return b.spill.handoff != nil }
+func (b *Batch) Spilled() bool { return b.spill.loan != nil }
 
 // Spill moves the batch's writes from memory to the file. The batch reads the same
 // afterwards, but none of its scans may be under way.
@@ -62,9 +62,9 @@ func (b *Batch) Spill() error {
 
 // borrowFile waits until all that is published is in the file, and the flusher has stopped.
 func (b *Batch) borrowFile() error {
-	h, l := b.handle, &handoff{ended: make(chan struct{})}
+	h, l := b.handle, &loan{ended: make(chan struct{})}
 	h.mu.Lock()
-	b.spill.handoff, b.parent.generation.handoff = l, l
+	b.spill.loan, b.parent.generation.loan = l, l
 	h.mu.Unlock()
 	if err := h.await(b.spill.ctx, func(*generation) bool { return l.begun }); err != nil {
 		return err
@@ -78,16 +78,16 @@ func (b *Batch) borrowFile() error {
 	return nil
 }
 
-// lend is the flusher's side of borrowFile. It returns when the handoff is over.
+// lend is the flusher's side of borrowFile. It returns when the loan is over.
 func (g *generation) lend() {
 	h := g.handle
 	h.mu.Lock()
-	l := g.handoff
+	l := g.loan
 	if l == nil || h.view.Load().upper != noChanges {
 		h.mu.Unlock()
 		return
 	}
-	l.begun, g.handoff = true, nil
+	l.begun, g.loan = true, nil
 	h.wake()
 	h.mu.Unlock()
 	select {
@@ -112,7 +112,7 @@ func (b *Batch) Commit() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.publish(g, layers{upper: noChanges, lower: noChanges, base: g.base, mark: b.mark})
-	close(b.spill.handoff.ended)
+	close(b.spill.loan.ended)
 	return nil
 }
 

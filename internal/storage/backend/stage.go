@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/storage/format2"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -43,13 +42,13 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 	if size <= 0 {
 		return nil, damaged("a snapshot of %d bytes", size)
 	}
-	if err := h.dir.checkRoom(size); err != nil {
+	if err := h.checkRoom(size); err != nil {
 		return nil, err
 	}
-	s := &Staging{handle: h, path: h.dir.temporaryPath(), size: size, began: time.Now(), pacer: pacer{size: size}}
+	s := &Staging{handle: h, path: h.temporaryPath(), size: size, began: time.Now(), pacer: pacer{size: size}}
 	var err error
 	if s.file, err = vfs.Create(stepStageCreate, s.path); err != nil {
-		h.dir.remove(s.path)
+		h.remove(s.path)
 		return nil, err
 	}
 	s.check = startArrivalCheck(s.file)
@@ -63,7 +62,7 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 	}
 	for written < len(p) {
 		piece := p[written:min(len(p), written+writeBackStep)]
-		if cores.Tending.Do(func() { err = s.file.WriteAt(stepStageWrite, piece, s.offset) }); err != nil {
+		if err := s.file.WriteAt(stepStageWrite, piece, s.offset); err != nil {
 			return written, err
 		}
 		written += len(piece)
@@ -146,21 +145,21 @@ func (s *Staging) open(ctx context.Context) (*base, error) {
 	if err := s.check.stop(); err != nil {
 		return nil, err
 	}
-	b, err := h.dir.openFile(s.path)
+	b, err := h.openFile(s.path)
 	if errors.Is(err, btree.ErrOtherFormat) {
 		old, err := format2.Open(s.path)
 		if err != nil {
 			return nil, err
 		}
 		defer old.Close()
-		return h.dir.convert(ctx, old)
+		return h.convert(ctx, old)
 	} else if err != nil {
 		return nil, err
 	}
 	err = s.check.Finish(ctx, b.snapshot)
 	_ = s.file.Close() // it has been synced
 	if s.file = nil; err != nil {
-		h.dir.drop(b)
+		h.drop(b)
 		return nil, err
 	}
 	return b, nil
@@ -172,7 +171,7 @@ func (s *Staging) Discard() {
 		_ = s.check.stop() // its contents no longer matter
 		_ = s.file.Close()
 		s.file = nil
-		s.handle.workers.Go(func() { s.handle.dir.remove(s.path) })
+		s.handle.workers.Go(func() { s.handle.remove(s.path) })
 	}
 }
 
@@ -193,7 +192,7 @@ func startArrivalCheck(file *vfs.File) *arrivalCheck {
 		for last := false; !last && c.err == nil; {
 			<-c.grown
 			last = c.stopping.Load()
-			cores.Tending.Do(func() { c.err = c.Check(c.size.Load()) })
+			c.err = c.Check(c.size.Load())
 		}
 	}()
 	return c

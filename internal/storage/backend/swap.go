@@ -49,7 +49,7 @@ func (s *Staged) Commit() error {
 	if err != nil {
 		return err
 	}
-	if unsure, err := h.dir.commitAs(s.base.file, number, stepInstallRename, stepInstallSyncDir); err != nil {
+	if unsure, err := h.commitAs(s.base.file, number, stepInstallRename, stepInstallSyncDir); err != nil {
 		if unsure { // a restart might find either generation, so neither may go on
 			h.fail(err)
 		}
@@ -125,16 +125,7 @@ func (s *Staged) Discard() {
 	defer h.mu.Unlock()
 	if _, pending := h.staged[s]; pending {
 		delete(h.staged, s)
-		h.workers.Go(s.drop)
-	}
-}
-
-// drop closes the file. A committed one is deleted only if a later one is live, or else the next Open decides.
-func (s *Staged) drop() {
-	h, f := s.handle, s.base.file
-	h.dir.drop(s.base)
-	if f.number != 0 && h.stopped() == nil && h.view.Load().generation.file.number > f.number {
-		h.dir.remove(f.path)
+		h.workers.Go(func() { h.drop(s.base) })
 	}
 }
 

@@ -147,7 +147,7 @@ func TestCommitOfUnknownOutcomeStopsTheReplica(t *testing.T) {
 	r := newReplica(t)
 	staged := r.stage(snapshotAt(t, 500, 0))
 	// The rename fails, yet something has the name that it was to take.
-	check(t, os.Mkdir(r.Handle.dir.generationPath(2), 0o700))
+	check(t, os.Mkdir(r.generationPath(2), 0o700))
 	if staged.Commit() == nil {
 		t.Fatal("the commit succeeded")
 	}
@@ -247,23 +247,6 @@ swapline_snapshot_installs_total 1
 	if len(events) != 2 || events[0].Kind != Installed || events[0].Index != 500 ||
 		events[0].Bytes != int64(len(image)) || events[1].Kind != Defragmented {
 		t.Fatalf("history: %+v", events)
-	}
-}
-
-func TestWritesToTheFileAreCounted(t *testing.T) {
-	r := newReplica(t)
-	r.applyTo(5000)
-	r.flush()
-	families, err := r.registry.Gather()
-	check(t, err)
-	counters := map[string]float64{}
-	for _, f := range families {
-		counters[f.GetName()] = f.Metric[0].GetCounter().GetValue()
-	}
-	_, inUse := r.Size()
-	written, writes := counters["swapline_backend_written_bytes_total"], counters["swapline_backend_writes_total"]
-	if written < float64(inUse) || written > 1.1*float64(inUse) || writes < 3 || writes > 20 {
-		t.Fatalf("%v bytes in %v writes, for %d in use", written, writes, inUse)
 	}
 }
 

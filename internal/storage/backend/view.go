@@ -16,7 +16,7 @@ type View struct {
 }
 
 func newView(g *generation, l layers) *View {
-	l.expirable = true
+	l.mortal = true
 	l.base.retain()
 	l.base.noteView(l.overlayBytes(), 1)
 	v := &View{layers: l, generation: g}

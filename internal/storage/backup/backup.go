@@ -45,17 +45,6 @@ func Write(w io.Writer, c *backend.Checkpoint) error {
 	return err
 }
 
-// CheckDigest reads a backup through, and fails unless it ends in its checksum.
-func CheckDigest(ctx context.Context, path string) error {
-	s, err := openSource(ctx, path, false)
-	if errors.Is(err, errNoDigest) {
-		return fmt.Errorf("%w: it is cut short", vfs.ErrDamaged)
-	} else if err != nil {
-		return err
-	}
-	return s.file.Close()
-}
-
 // A source is an open backup or etcd snapshot.
 type source struct {
 	file   *os.File

@@ -31,10 +31,7 @@ import (
 // install and whose log goes on past it. Together, file and log hold the sample
 // history: in "early" all of it is in the log, and in "late" most is in the file.
 // TestMakingADirectory made them. Never replace one; add another.
-var directories = []string{
-	"directory-2-early", "directory-2-late", "directory-3-early", "directory-3-late",
-	"directory-3-log-2-early", "directory-3-log-2-late",
-}
+var directories = []string{"directory-2-early", "directory-2-late", "directory-3-early", "directory-3-late"}
 
 // unpack copies a recorded directory to a new path.
 func unpack(t *testing.T, name, to string) {

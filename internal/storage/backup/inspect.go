@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -27,17 +24,9 @@ type Status struct {
 	Keys            int64  `json:"totalKey"` // that exist at Revision
 	Size            int64  `json:"totalSize"`
 	Format          string `json:"format"`
-	AuthEnabled     bool   `json:"authEnabled"`
-	// LargestPut is the largest request that would write a key of an etcd snapshot again, in bytes.
-	LargestPut int `json:"-"`
 }
 
-// FromEtcd reports whether the file is a snapshot of etcd.
-func (s Status) FromEtcd() bool { return s.Format != ownFormat }
-
-const ownFormat = "swapline"
-
-// Inspect checks a whole file and describes it. It refuses one that Restore would.
+// Inspect checks a whole file and describes it.
 func Inspect(ctx context.Context, path string, skipHashCheck bool) (Status, error) {
 	s, err := openSource(ctx, path, skipHashCheck)
 	if err != nil {
@@ -67,32 +56,24 @@ func (s *Status) readBackup(ctx context.Context, path string) (err error) {
 	if err != nil {
 		return err
 	}
-	s.Format, s.Keys = ownFormat, all.(*pb.RangeResponse).Count
+	s.Format, s.Keys = "swapline", all.(*pb.RangeResponse).Count
 	s.Revision, s.CompactRevision = image.Mark().Revision, image.Mark().Floor
-	s.AuthEnabled, err = auth.Enabled(image)
-	return err
+	return nil
 }
 
 func (s *Status) readEtcd(ctx context.Context, f etcdFile) error {
 	s.Format = "etcd " + cmp.Or(f.version(), "3.5 or earlier")
 	s.Revision, s.CompactRevision = max(f.floor(), 1), f.floor()
-	s.AuthEnabled = f.authEnabled()
-	live := map[string]int{}
+	live := map[string]struct{}{}
 	err := f.changes(func(kv *mvccpb.KeyValue, _ uint32) error {
 		s.Revision = max(s.Revision, kv.ModRevision)
 		if kv.Version == 0 {
 			delete(live, string(kv.Key))
 		} else {
-			live[string(kv.Key)] = proto.Size(&pb.PutRequest{Key: kv.Key, Value: kv.Value, Lease: kv.Lease})
+			live[string(kv.Key)] = struct{}{}
 		}
-		return cmp.Or(state.CheckImported(kv), ctx.Err())
+		return ctx.Err()
 	})
 	s.Keys = int64(len(live))
-	for _, size := range live {
-		s.LargestPut = max(s.LargestPut, size)
-	}
-	return cmp.Or(err,
-		each(f, "lease", func([]byte, *pb.LeaseCheckpoint) error { return nil }),
-		each(f, "authUsers", func(_ []byte, u *authpb.User) error { return auth.CheckImportedName(u.Name) }),
-		each(f, "authRoles", func(_ []byte, r *authpb.Role) error { return auth.CheckImportedName(r.Name) }))
+	return err
 }

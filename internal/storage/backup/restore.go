@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,10 +32,6 @@ type Options struct {
 	// Founders maps each voter's name to its peer URLs. If it is empty, the
 	// flags of `swapline serve` say.
 	Founders map[string][]string
-	// Checked skips the checksum of one of Swapline's own backups, which has just passed CheckDigest.
-	Checked bool
-	// Advance, if set, changes the restored state before its revision is raised.
-	Advance func(context.Context, *backend.Handle) error
 }
 
 const (
@@ -58,10 +53,10 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 			err = fmt.Errorf("cannot restore %s: %w", path, err)
 		}
 	}()
-	if err := CheckTarget(dataDir); err != nil {
+	if err := requireEmpty(dataDir); err != nil {
 		return mark, err
 	}
-	s, err := opts.open(ctx, path)
+	s, err := openSource(ctx, path, opts.SkipHashCheck)
 	if err != nil {
 		return mark, err
 	}
@@ -84,30 +79,10 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 	return mark, err
 }
 
-func (o Options) open(ctx context.Context, path string) (*source, error) {
-	if !o.Checked {
-		return openSource(ctx, path, o.SkipHashCheck)
-	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.Open(path)
-	return &source{file: file, size: info.Size() - sha256.Size}, err
-}
-
-// CheckTarget returns why Restore could not use a data directory.
-func CheckTarget(dataDir string) error {
-	if _, err := datadir.RequireWritable(dataDir); err != nil {
-		return err
-	}
-	return requireEmpty(dataDir)
-}
-
 // requireEmpty allows for what a killed restore leaves, and for the root of a
 // file system.
 func requireEmpty(dataDir string) error {
-	entries, err := vfs.ReadDir(dataDir)
+	entries, err := os.ReadDir(dataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -170,9 +145,6 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	err = s.read(
 		func() error { return s.install(ctx, h) },
 		func(f etcdFile) error { return f.importInto(ctx, h, s.digest) })
-	if err == nil && opts.Advance != nil {
-		err = opts.Advance(ctx, h)
-	}
 	if err != nil {
 		return err
 	}

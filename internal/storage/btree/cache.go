@@ -53,8 +53,6 @@ func NewCache(limit int64) *Cache {
 // Size returns the bytes in the cache.
 func (c *Cache) Size() int64 { return c.bytes.Load() }
 
-func (c *Cache) nearlyFull() bool { return c.Size() > c.limit-c.limit/16 }
-
 func (c *Cache) set(hash uint64) []cacheSlot {
 	return c.slots[hash*cacheWays&uint64(len(c.slots)-1):][:cacheWays]
 }

@@ -1,17 +1,13 @@
 package btree
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // The cleaner gets back the room of dead records. It merges extents that are
 // neighbours in their heap, so the heap stays in order, and old records, which
 // seldom die, stay apart from new ones.
 type cleaner struct {
-	file     *File
-	died     [heapCount]int64 // bytes, since the last commit
-	rankings [heapCount]ranking
+	file *File
+	died [heapCount]int64 // bytes, since the last commit
 	// shrinking is set while extents are moved away from the end of the file.
 	shrinking bool
 	// stuck counts the commits since the last extent that could be moved, and no
@@ -19,14 +15,11 @@ type cleaner struct {
 	stuck       int
 	lastMovable uint64
 	purge       *purge
-	// cramped is set from a refused write until there is no more to clean. Each step is
-	// then committed by itself, so that the next refusal takes back only its own.
-	cramped bool
 }
 
 // garbageShares is how much garbage each heap may hold for each live byte. Less
 // costs more writing. The trees are small beside the records, and change faster.
-var garbageShares = [heapCount]float64{branchHeap: 1, leafHeap: 1, recordHeap: 0.17}
+var garbageShares = [heapCount]float64{branchHeap: 1, leafHeap: 0.5, recordHeap: 0.17}
 
 const (
 	// garbageSlack is garbage that no heap is cleaned for.
@@ -59,8 +52,6 @@ type Cleaning struct {
 	More bool
 	// Commit says that a commit should come before that call.
 	Commit bool
-	// Held says that an older snapshot is open, and that a call after its release may have work.
-	Held bool
 	// Freed is the garbage that was removed, out of an Excess that had to go. Both
 	// are zero for work that has no deadline.
 	Freed, Excess int64
@@ -73,45 +64,19 @@ const maxUncommitted = 64 << 20
 
 // Clean takes one step towards a file with little garbage and few holes, which
 // writes some megabytes at most. The next commit makes it count. If the disk is
-// full, the steps since the last commit are taken back and any purge is given up.
-// It must not follow a draft.
+// full, the step changes nothing and any purge is given up.
 func (f *File) Clean() (Cleaning, error) {
-	held := slices.ContainsFunc(f.pins.list(), func(p pin) bool { return p.commit < f.root.Commit })
 	f.reclaim()
 	before := f.written
 	step, err := f.cleaner.step()
 	if err != nil {
-		f.cleaner.takeBack()
+		f.cleaner.purge, f.cleaner.shrinking = nil, false
 		return Cleaning{}, err
 	}
 	step.Written = f.written - before
 	waiting := f.space.retiredBy(f.nextCommit(), f.nextCommit())
-	step.Commit = step.Commit || waiting >= maxUncommitted || waiting > 0 && (!step.More || f.cleaner.cramped)
-	step.Held, f.cleaner.cramped = held, f.cleaner.cramped && step.More
+	step.Commit = step.Commit || waiting >= maxUncommitted || waiting > 0 && !step.More
 	return step, nil
-}
-
-// takeBack undoes the merges since the last commit. A file system may accept a write,
-// drop it for lack of room, and say so only once, by refusing a later one. So after a
-// refusal no write that is not synced can be trusted.
-func (c *cleaner) takeBack() {
-	f := c.file
-	c.purge, c.shrinking, c.cramped = nil, false, true
-	for i := range f.heaps {
-		c.rankings[i].drop()
-		for _, e := range f.heaps[i].extents {
-			if e.born == f.nextCommit() {
-				f.retire(i, e)
-			}
-		}
-		f.heaps[i] = f.committed[i].clone()
-	}
-	f.space.retired = slices.DeleteFunc(f.space.retired, func(r retiredRun) bool {
-		if r.born == f.nextCommit() {
-			f.space.free(r.run)
-		}
-		return r.died == f.nextCommit()
-	})
 }
 
 func (c *cleaner) step() (Cleaning, error) {
@@ -130,8 +95,8 @@ func (c *cleaner) step() (Cleaning, error) {
 		}
 	}
 	for heap, n := range needs {
-		if w := c.rankings[heap].choose(&c.file.heaps[heap], n); w.end > 0 {
-			return Cleaning{More: true, Freed: min(w.garbage, excess), Excess: excess}, c.rewrite(heap, w.first, w.end)
+		if w := choose(c.file.heaps[heap].extents, n); w.end > 0 {
+			return Cleaning{More: true, Freed: min(w.garbage, excess), Excess: excess}, c.merge(heap, w.first, w.end)
 		}
 	}
 	return Cleaning{}, nil
@@ -141,7 +106,7 @@ func (c *cleaner) step() (Cleaning, error) {
 func (c *cleaner) committed() {
 	c.stuck++
 	for i, h := range c.file.heaps {
-		if c.rankings[i].drop(); c.died[i] == 0 {
+		if c.died[i] == 0 {
 			continue
 		}
 		decay := math.Exp2(-float64(c.died[i]) / (deathHalfLife * float64(max(measure(h.extents).live, 1))))
@@ -152,17 +117,40 @@ func (c *cleaner) committed() {
 	}
 }
 
-// A need is how much more garbage a heap has than it may, among the extents that are not spared.
+// A window is neighbouring extents of a heap.
+type window struct {
+	first, end    int
+	live, garbage int64
+	deaths        float64
+}
+
+func (w *window) grow(e *extent) {
+	w.end, w.live, w.garbage, w.deaths = w.end+1, w.live+e.live(), w.garbage+e.garbage(), w.deaths+e.deaths
+}
+
+func measure(extents []*extent) (w window) {
+	for _, e := range extents {
+		w.grow(e)
+	}
+	return w
+}
+
+// gain is the bytes that merging frees, counting the extents that it saves.
+func (w *window) gain() int64 {
+	return w.garbage + extentCost*(int64(w.end-w.first)-(w.live+usualExtent-1)/usualExtent)
+}
+
+// A need is how much more garbage a heap has than it may, among the extents that were written after a commit.
 type need struct {
 	excess int64
-	spared reach
+	after  uint64
 }
 
 func (c *cleaner) needOf(heap int) need {
-	extents, pinned := c.file.heaps[heap].extents, c.oldPins(heap)
+	extents, pinned := c.file.heaps[heap].extents, c.newestOldPin()
 	var all, unpinned window
 	for _, e := range extents {
-		if all.grow(e); !pinned.has(e) {
+		if all.grow(e); e.born > pinned {
 			unpinned.grow(e)
 		}
 	}
@@ -175,46 +163,52 @@ func (c *cleaner) needOf(heap int) need {
 	return need{over(unpinned, 1), pinned}
 }
 
-// A reach is the extents of a heap that were written by a commit, from an ID on. The zero reach has none.
-type reach struct {
-	commit uint64
-	from   ID
-}
-
-func (r reach) has(e *extent) bool { return e.born <= r.commit && e.First.compare(r.from) >= 0 }
-
-// oldPins returns a reach with all that old snapshots hold of a heap.
-func (c *cleaner) oldPins(heap int) reach {
-	all := reach{from: pastAll}
-	for _, p := range c.file.pins.list() {
-		if p.commit+recentCommits < c.file.root.Commit {
-			if all.commit = max(all.commit, p.commit); p.from[heap].compare(all.from) < 0 {
-				all.from = p.from[heap]
+// choose returns the window to merge next, if any.
+func choose(extents []*extent, n need) (best window) {
+	all := measure(extents)
+	// An extent whose records are still dying fast gets cheaper to clean by waiting.
+	// So the best window is not the emptiest, but the one that would gain least from that.
+	usualDeaths := (all.deaths + 1) / float64(all.live+1)
+	bestScore := 0.0
+	for first := range extents {
+		w := window{first: first, end: first}
+		for w.end < min(first+maxWindow, len(extents)) && extents[w.end].born > n.after {
+			w.grow(extents[w.end])
+			gain, written := w.gain(), float64(w.live+extentCost)
+			if gain <= 0 || (n.excess == 0 || w.garbage == 0) && gain < max(bargain*w.live, usualExtent/2) {
+				continue
+			}
+			if score := float64(gain) * float64(gain) / (written * (w.deaths + usualDeaths*written/4)); score > bestScore {
+				best, bestScore = w, score
 			}
 		}
 	}
-	return all
+	return best
 }
 
-// merge is rewrite for extents that the heap's ranking did not choose.
+// newestOldPin returns the last commit that an old snapshot holds, or zero.
+func (c *cleaner) newestOldPin() (commit uint64) {
+	for _, pin := range c.file.pins.list() {
+		if pin+recentCommits < c.file.root.Commit {
+			commit = pin
+		}
+	}
+	return commit
+}
+
+// merge rewrites the live records of a heap's extents from first to before end.
 func (c *cleaner) merge(heap, first, end int) error {
-	c.rankings[heap].drop()
-	return c.rewrite(heap, first, end)
-}
-
-// rewrite replaces a heap's extents from first to before end by new ones with their live records.
-func (c *cleaner) rewrite(heap, first, end int) error {
 	f := c.file
 	h := &f.heaps[heap]
 	written, err := c.copyLive(h.extents[first:end])
 	if err != nil {
 		for _, e := range written {
-			f.retire(heap, e)
+			f.retire(e)
 		}
 		return err
 	}
 	for _, e := range h.extents[first:end] {
-		f.retire(heap, e)
+		f.retire(e)
 	}
 	before := measure(h.extents[first:end])
 	for _, e := range written {
@@ -239,11 +233,8 @@ func (c *cleaner) copyLive(extents []*extent) (written []*extent, err error) {
 	return a.finish()
 }
 
-// allowedHoles is the room in holes from which a file shrinks. A small one is allowed a
-// larger share, since the next commits would fill it again.
-func allowedHoles(length int64) int64 {
-	return max(length/32, min(length/8, 256<<20), min(length/4, 64<<20), 8<<20)
-}
+// The file shrinks once holes are an eighth of it, and this much.
+const leastHoles = 64 << 20
 
 // shrink moves the extent that is nearest to the end of the file into a hole, so that the end can be cut off.
 func (c *cleaner) shrink() (Cleaning, error) {
@@ -253,8 +244,8 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	i := f.space.firstFit(int64(wholeBlocks(int(last.live()))))
 	fits := i >= 0 && f.space.holes[i].offset < last.Offset
 	if !c.shrinking {
-		if !fits || holes < allowedHoles(f.length) || c.oldPins(heap).commit != 0 {
-			cut := f.hasLongFreeEnd()
+		if !fits || holes < max(f.length/8, leastHoles) || c.newestOldPin() != 0 {
+			cut := f.length-f.space.end >= truncateStep/2
 			return Cleaning{More: cut, Commit: cut}, nil
 		}
 		c.startShrinking()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"sync"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -20,8 +22,6 @@ type File struct {
 	space    space
 	pins     pins
 	cleaner  cleaner
-
-	committed [heapCount]heap // as the last snapshot has them
 
 	extents   uint64   // how many have been given a number
 	deadPages []uint64 // that the commit being prepared has replaced
@@ -214,7 +214,7 @@ func (f *File) dropDeadExtents() {
 		h, kept := &f.heaps[i], 0
 		for _, e := range h.extents {
 			if e.LiveCount == 0 {
-				f.retire(i, e)
+				f.retire(e)
 			} else {
 				h.extents[kept], h.firsts[kept] = e, e.First
 				kept++
@@ -225,8 +225,8 @@ func (f *File) dropDeadExtents() {
 }
 
 // retire lets go of an extent as of the next commit.
-func (f *File) retire(heap int, e *extent) {
-	f.space.retired = append(f.space.retired, retiredRun{e.run(), e.born, f.nextCommit(), heap, e.First})
+func (f *File) retire(e *extent) {
+	f.space.retired = append(f.space.retired, retiredRun{e.run(), e.born, f.nextCommit()})
 	f.source().cache.drop(f.source().tableKey(e))
 }
 
@@ -258,7 +258,7 @@ func (f *File) writeRoot() (err error) {
 		return err
 	}
 	if f.durable > 0 {
-		f.space.retired = append(f.space.retired, retiredRun{run: f.root.manifestRun(), born: f.durable, died: next.Commit})
+		f.space.retired = append(f.space.retired, retiredRun{f.root.manifestRun(), f.durable, next.Commit})
 	}
 	f.root, f.durable = next, next.Commit
 	return nil
@@ -266,7 +266,9 @@ func (f *File) writeRoot() (err error) {
 
 // reclaim frees the space that has lost its last reader. A restart is a reader of the last commit.
 func (f *File) reclaim() {
-	f.space.reclaim(append(f.pins.list(), pin{commit: f.durable}), f.root.Commit)
+	reached := append(f.pins.list(), f.durable, f.root.Commit)
+	slices.Sort(reached)
+	f.space.reclaim(reached)
 }
 
 // truncateStep is the most that one commit cuts off, since freeing many blocks at once delays other files' syncs.
@@ -275,14 +277,12 @@ const truncateStep = 128 << 20
 // truncate cuts off the free end of the file, unless that is small enough to be needed again soon.
 func (f *File) truncate() error {
 	f.reclaim()
-	if f.length == f.space.end || !f.hasLongFreeEnd() && !f.cleaner.shrinking {
+	if free := f.length - f.space.end; free == 0 || free < min(f.length/4, truncateStep/2) && !f.cleaner.shrinking {
 		return nil
 	}
 	f.length = max(f.space.end, f.length-truncateStep)
 	return f.device.Truncate(stepTruncate, f.length)
 }
-
-func (f *File) hasLongFreeEnd() bool { return f.length-f.space.end >= min(f.length/4, truncateStep/2) }
 
 // snapshot pins the last commit, after which nothing may have changed.
 func (f *File) snapshot() *Snapshot {
@@ -294,7 +294,34 @@ func (f *File) snapshot() *Snapshot {
 			s.usage.Live, s.usage.Garbage = s.usage.Live+e.live(), s.usage.Garbage+e.garbage()
 		}
 	}
-	f.committed = s.heaps
-	s.pin = f.pins.add(pin{commit: f.root.Commit})
+	f.pins.add(f.root.Commit)
 	return s
+}
+
+// pins is the commits that have an open snapshot, in order.
+type pins struct {
+	mu      sync.Mutex
+	commits []uint64
+}
+
+func (p *pins) add(commit uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.commits = append(p.commits, commit)
+}
+
+func (p *pins) remove(commit uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.Index(p.commits, commit)
+	if i < 0 {
+		panic("btree: a snapshot was released twice")
+	}
+	p.commits = slices.Delete(p.commits, i, i+1)
+}
+
+func (p *pins) list() []uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.commits)
 }

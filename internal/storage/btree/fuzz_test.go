@@ -32,25 +32,6 @@ func readAll(t *testing.T, device *memoryDevice) {
 	}
 }
 
-// FuzzRoot replaces the fields that follow a root's magic number and version.
-func FuzzRoot(fuzz *testing.F) {
-	const fieldsAt, sumAt = len(rootMagic) + 4, rootSize - checksumSize
-	f := newFixture(fuzz, 1)
-	f.churn(20, 30)
-	f.commit()
-	fuzz.Add(f.device.data[fieldsAt:][:40])
-	fuzz.Fuzz(func(t *testing.T, fields []byte) {
-		device, block := deviceWith(f.device.data), f.last.root.encode()
-		copy(block[fieldsAt:sumAt], fields)
-		order.PutUint32(block[sumAt:], checksum(block[:sumAt]))
-		copy(device.data, bytes.Repeat(block, rootCopies))
-		if err := NewArrival(device).Check(int64(len(device.data))); err != nil && !errors.Is(err, vfs.ErrDamaged) {
-			t.Fatal(err)
-		}
-		readAll(t, device)
-	})
-}
-
 func FuzzManifest(fuzz *testing.F) {
 	f := newFixture(fuzz, 1)
 	for range 3 {

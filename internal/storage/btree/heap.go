@@ -79,8 +79,6 @@ func (h *heap) find(id ID) (place int, t table, c tableCursor, err error) {
 	if t, err = h.table(e); err != nil {
 		return 0, nil, c, err
 	}
-	prefetch(e.dead)
-	prefetch(t)
 	c, ok := t.seek(id)
 	if !ok || c.id != id || e.dead.has(c.index) {
 		return 0, nil, c, nil

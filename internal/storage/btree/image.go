@@ -3,7 +3,6 @@ package btree
 import (
 	"io"
 	"slices"
-	"sort"
 )
 
 // An Image is a snapshot as a file of its own: the roots, then every extent
@@ -13,21 +12,13 @@ import (
 type Image struct {
 	snapshot *Snapshot
 	root     root
-	parts    []part   // never changed
-	copy     contents // whose extents are those that have been made so far
-	made     int      // how many those are
+	copy     contents // whose extents are those that have been passed
+	skipTo   int64
 
-	next   int // the place in parts of the next piece: -1 for the roots, and past the end for the manifest
-	skipTo int64
-	table  tableBuilder
-	buffer buffer
-}
-
-// A part is an extent of the snapshot, and where its copy lies in the image.
-type part struct {
-	*extent
-	heap       int
-	start, end int64
+	offset      int64 // of the next piece
+	heap, place int   // of the next extent
+	table       tableBuilder
+	buffer      buffer
 }
 
 // ImageSize returns the length of the snapshot's image.
@@ -47,86 +38,65 @@ func (s *Snapshot) imageRoot() root {
 
 // Image starts to read the snapshot's image at an offset.
 func (s *Snapshot) Image(from int64) *Image {
-	im := &Image{snapshot: s, root: s.imageRoot(), copy: s.contents}
+	im := &Image{snapshot: s, root: s.imageRoot(), copy: s.contents, skipTo: from}
 	im.copy.heaps = [heapCount]heap{}
-	start := int64(rootsSize)
-	for heap, h := range s.heaps {
-		for _, e := range h.extents {
-			end := start + int64(wholeBlocks(int(e.live())))
-			im.parts, start = append(im.parts, part{e, heap, start, end}), end
-		}
-	}
-	im.MoveTo(from)
 	return im
-}
-
-// partAt returns the place of the first part that ends after an offset.
-func (im *Image) partAt(offset int64) int {
-	return sort.Search(len(im.parts), func(i int) bool { return im.parts[i].end > offset })
-}
-
-// MoveTo makes the next piece start at an offset, which must not be before one given to ReleaseBefore.
-func (im *Image) MoveTo(offset int64) {
-	// The manifest describes the copy of every extent, so each is made at least once.
-	if im.skipTo, im.next = offset, min(im.partAt(offset), im.made); offset < rootsSize {
-		im.next = -1
-	}
-}
-
-// ReleaseBefore lets the file reuse the extents whose copies end at or before an
-// offset, up to which the image must have been read. Nothing but this image may read
-// the snapshot afterwards. It may be called while Next runs.
-func (im *Image) ReleaseBefore(offset int64) {
-	heap, first := recordHeap, pastAll
-	if i := im.partAt(offset); i < len(im.parts) {
-		heap, first = im.parts[i].heap, im.parts[i].First
-	}
-	for earlier := range heap {
-		im.snapshot.narrow(earlier, pastAll)
-	}
-	im.snapshot.narrow(heap, first)
 }
 
 // Next returns the next piece, which is valid until the next call, or io.EOF.
 // The snapshot must be open during the call.
-func (im *Image) Next() (piece []byte, err error) {
+func (im *Image) Next() ([]byte, error) {
 	for {
-		var start int64
-		switch {
-		case im.next < 0:
-			piece = slices.Repeat(im.root.encode(), rootCopies)
-		case im.next < len(im.parts):
-			start = im.parts[im.next].start
-			if piece, err = im.repack(im.parts[im.next]); err != nil {
-				return nil, err
-			}
-		case im.next == len(im.parts):
-			start, piece = im.root.ManifestOffset, padded(im.copy.appendManifest(nil, im.root.Stamp))
-		default:
-			return nil, io.EOF
-		}
-		if im.next++; start+int64(len(piece)) > im.skipTo {
-			return piece[max(im.skipTo-start, 0):], nil
+		start := im.offset
+		piece, err := im.advance()
+		if err != nil || im.offset > im.skipTo {
+			return piece[min(max(im.skipTo-start, 0), int64(len(piece))):], err
 		}
 	}
 }
 
+// advance moves past the next piece. It may return none if that is skipped.
+func (im *Image) advance() (piece []byte, err error) {
+	heaps := &im.snapshot.heaps
+	for im.heap < heapCount && im.place == len(heaps[im.heap].extents) {
+		im.heap, im.place = im.heap+1, 0
+	}
+	switch {
+	case im.offset == 0:
+		piece = slices.Repeat(im.root.encode(), rootCopies)
+	case im.heap < heapCount:
+		im.place++
+		return im.repack(heaps[im.heap].extents[im.place-1])
+	case im.offset == im.root.ManifestOffset:
+		piece = padded(im.copy.appendManifest(nil, im.root.Stamp))
+	default:
+		return nil, io.EOF
+	}
+	im.offset += int64(len(piece))
+	return piece, nil
+}
+
 // repack returns an extent without its dead records. The table keeps its
 // length, so that the image's layout follows from the manifest alone.
-func (im *Image) repack(p part) ([]byte, error) {
+func (im *Image) repack(e *extent) (whole []byte, err error) {
 	im.table.reset()
-	whole, err := im.closeUp(p.extent)
+	size := wholeBlocks(int(e.live()))
+	if im.offset+int64(size) <= im.skipTo {
+		whole, err = im.listLive(e)
+	} else {
+		whole, err = im.closeUp(e)
+	}
 	if err != nil {
 		return nil, err
 	}
-	t := table(whole[:p.TableSize])
-	if im.table.size() > len(t) || im.table.count != int(p.LiveCount) {
-		return nil, damaged("the extent at offset %d has a bad table", p.Offset)
+	t := table(whole[:e.TableSize])
+	if im.table.size() > len(t) || im.table.count != int(e.LiveCount) {
+		return nil, damaged("the extent at offset %d has a bad table", e.Offset)
 	}
 	im.table.fill(t, t.salt())
-	if h := &im.copy.heaps[p.heap]; im.next == im.made {
-		h.extents, im.made = append(h.extents, &extent{descriptor: describe(t, p.start)}), im.made+1
-	}
+	h := &im.copy.heaps[im.heap]
+	h.extents = append(h.extents, &extent{descriptor: describe(t, im.offset)})
+	im.offset += int64(size)
 	return whole, nil
 }
 
@@ -145,4 +115,18 @@ func (im *Image) closeUp(e *extent) ([]byte, error) {
 		return nil
 	})
 	return padded(whole[:e.live()]), err
+}
+
+// listLive reads only the table of an extent that is skipped, which the manifest needs all the same.
+func (im *Image) listLive(e *extent) ([]byte, error) {
+	t, err := im.snapshot.source().table(e)
+	if err != nil {
+		return nil, err
+	}
+	for c := t.start(); c.next(); {
+		if !e.dead.has(c.index) {
+			im.table.add(c.id, c.size)
+		}
+	}
+	return slices.Clone(t), nil
 }

@@ -138,18 +138,17 @@ func (c *contents) branch(ref pageRef) (p page, err error) {
 	return parsePage(raw), nil
 }
 
-// A leaf that was read goes into the cache once in so many times, and more seldom if
-// it must displace another. A busy one gets there soon, and evenly spread reads make little garbage.
-const cacheOneLeafIn, displaceOneLeafIn = 4, 128
+// cacheOneLeafIn is how often a leaf that was read goes into the cache. A busy
+// one gets there soon, and evenly spread reads make little garbage.
+const cacheOneLeafIn = 8
 
 // leaf returns a leaf. If borrowed is set, its bytes are those of the buffer.
 func (c *contents) leaf(ref pageRef, b *buffer) (p page, borrowed bool, err error) {
 	s := c.source()
 	if raw := s.cache.get(s.pageKey(ref.serial)); raw != nil {
-		prefetch(raw)
 		return parsePage(raw), false, nil
 	}
-	if draw := rand.Uint32(); draw%cacheOneLeafIn != 0 || draw%displaceOneLeafIn != 0 && s.cache.nearlyFull() {
+	if rand.Uint32()%cacheOneLeafIn != 0 {
 		raw, err := c.readPage(0, ref, b)
 		return parsePage(raw), true, err
 	}

@@ -13,7 +13,6 @@ type Snapshot struct {
 	contents
 	file  *File
 	root  root
-	pin   *pin
 	usage Usage
 }
 
@@ -32,7 +31,7 @@ func (s *Snapshot) Label() Label { return s.label }
 func (s *Snapshot) Usage() Usage { return s.usage }
 
 // Release ends the use of the snapshot. It never waits for I/O.
-func (s *Snapshot) Release() { s.file.pins.remove(s.pin) }
+func (s *Snapshot) Release() { s.file.pins.remove(s.root.Commit) }
 
 // Through returns the same commit, read through another reader of the same file.
 // It is valid until s is released, and needs no release of its own.
@@ -71,33 +70,21 @@ func (s *Snapshot) ScanRecords(from ID, visit func(ID, []byte) bool) error {
 
 // Get returns a key's value and weight, or nil if it is absent. An empty value is not nil.
 func (s *Snapshot) Get(tree int, key []byte) (value []byte, weight uint32, err error) {
-	return s.Borrow(tree, key, nil)
-}
-
-// Borrow is Get, but with a window the value is valid only until the window's next Borrow.
-func (s *Snapshot) Borrow(tree int, key []byte, w *Window) (value []byte, weight uint32, err error) {
 	at := s.trees[tree].top
 	for range s.trees[tree].height {
 		buffered, err := s.branch(at.buffer)
 		if err != nil {
 			return nil, 0, err
 		}
-		branch, err := s.branch(at.page)
-		if err != nil {
-			return nil, 0, err
-		}
-		if at.buffer.serial != 0 {
-			branch.prefetch()
-			buffered.prefetch()
-		}
 		if i, found := buffered.search(key); found {
 			_, encoded := splitBuffered(buffered.value(i))
 			c := decodeCell(encoded)
 			return c.value, c.weight, nil
 		}
+		branch, err := s.branch(at.page)
 		i := branch.route(key)
 		if i < 0 {
-			return nil, 0, nil
+			return nil, 0, err
 		}
 		at = decodeChild(branch.value(i))
 	}
@@ -113,7 +100,7 @@ func (s *Snapshot) Borrow(tree int, key []byte, w *Window) (value []byte, weight
 	}
 	c := decodeCell(leaf.value(i))
 	if borrowed {
-		c.value = w.keep(c.value)
+		c.value = bytes.Clone(c.value)
 	}
 	return c.value, c.weight, nil
 }

@@ -33,9 +33,6 @@ type space struct {
 type retiredRun struct {
 	run
 	born, died uint64
-	// The extent that was there, if it was one.
-	heap  int
-	first ID
 }
 
 // newSpace returns the space around the runs in use, which it sorts.
@@ -104,16 +101,12 @@ func (s *space) free(r run) {
 	}
 }
 
-// reclaim frees the retired runs that neither the last commit or draft nor any of the pins reaches.
-func (s *space) reclaim(pins []pin, last uint64) {
+// reclaim frees the retired runs that none of the given commits reaches. Those
+// are in order, and the last of them is the one on disk.
+func (s *space) reclaim(commits []uint64) {
 	s.retired = slices.DeleteFunc(s.retired, func(r retiredRun) bool {
-		if r.died > last {
+		if i, _ := slices.BinarySearch(commits, r.born); r.died > commits[len(commits)-1] || i < len(commits) && commits[i] < r.died {
 			return false
-		}
-		for i := range pins {
-			if pins[i].holds(&r) {
-				return false
-			}
 		}
 		s.free(r.run)
 		return true

@@ -1,9 +1,6 @@
 package btree
 
-import (
-	"bytes"
-	"io"
-)
+import "io"
 
 // A Window is memory for reading records, each of which is valid until the next is read.
 //
@@ -19,17 +16,6 @@ type Window struct {
 	last  tableCursor
 	table table
 	place int
-
-	value [96]byte // room for the last value that was borrowed from a tree
-}
-
-// keep returns a copy of a tree's value, in the window if there is one and it fits.
-func (w *Window) keep(value []byte) []byte {
-	if w == nil || len(value) > len(w.value) {
-		return bytes.Clone(value)
-	}
-	n := copy(w.value[:], value)
-	return w.value[:n:n]
 }
 
 // A scan reads little at first, since many end soon.

@@ -14,9 +14,11 @@ package datadir
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -40,14 +42,14 @@ func (d Disk) State() string { return filepath.Join(string(d), "state") }
 
 // Exists reports whether the disk is there.
 func (d Disk) Exists() bool {
-	_, err := vfs.Type(string(d))
+	_, err := os.Lstat(string(d))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // Open creates the directory if need be, and locks it.
 func Open(path string) (*Dir, error) {
-	if err := refuseEtcd(path); err != nil {
-		return nil, err
+	if _, err := os.Lstat(filepath.Join(path, "member", "wal")); err == nil {
+		return nil, fmt.Errorf("%s is an etcd data directory: save a snapshot of it, and import that into a new directory with `swapline snapshot restore`", path)
 	}
 	if err := vfs.Mkdir("datadir.create", path); err != nil {
 		return nil, err

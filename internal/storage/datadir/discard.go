@@ -7,6 +7,7 @@ package datadir
 //  2. A disk is deleted only if its own cluster is known to have gone on from it.
 
 import (
+	"os"
 	"path/filepath"
 	"time"
 
@@ -20,7 +21,7 @@ const KeptName = "kept"
 
 // Kept lists what waits for an operator to delete it.
 func (d *Dir) Kept() (paths []string) {
-	entries, _ := vfs.ReadDir(filepath.Join(d.path, KeptName)) // there is usually no such directory
+	entries, _ := os.ReadDir(filepath.Join(d.path, KeptName)) // there is usually no such directory
 	for _, e := range entries {
 		paths = append(paths, filepath.Join(d.path, KeptName, e.Name()))
 	}
@@ -109,7 +110,7 @@ func eraseFrom(dir string, ours func(name string) bool) error {
 	if !isDir(dir) {
 		return nil
 	}
-	entries, err := vfs.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
@@ -129,6 +130,6 @@ func eraseFrom(dir string, ours func(name string) bool) error {
 
 // isDir is false for a link, which Swapline never makes.
 func isDir(path string) bool {
-	kind, err := vfs.Type(path)
-	return err == nil && kind.IsDir()
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir()
 }

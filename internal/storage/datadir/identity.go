@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 
 	"github.com/swapline/swapline/internal/compat"
@@ -97,7 +98,7 @@ func (d Disk) identityPath() string { return filepath.Join(string(d), identityNa
 
 // Identity reads the disk's identity. It returns fs.ErrNotExist if there is none.
 func (d Disk) Identity() (Identity, error) {
-	data, err := vfs.ReadFile(d.identityPath())
+	data, err := os.ReadFile(d.identityPath())
 	if err != nil {
 		return Identity{}, err
 	}

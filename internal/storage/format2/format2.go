@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -43,7 +44,7 @@ type Header struct {
 // are valid until Close.
 type File struct {
 	Header Header
-	raw    *vfs.File
+	raw    *os.File
 	pages  pages
 	roots  [headerBucket + 1]node
 }
@@ -51,7 +52,7 @@ type File struct {
 // Open opens a file for reading. Bytes after its last page are ignored.
 func Open(path string) (_ *File, err error) {
 	f := new(File)
-	if f.raw, err = vfs.OpenReadOnly(path); err != nil {
+	if f.raw, err = os.Open(path); err != nil {
 		return nil, err
 	}
 	if err := f.load(); err != nil {

@@ -180,14 +180,3 @@ func TestOtherVersionIsNotDamage(t *testing.T) {
 		t.Errorf("got %v, want an error of version", err)
 	}
 }
-
-// FuzzOverwrite puts any bytes near the start of a page, where its header and offsets are.
-func FuzzOverwrite(f *testing.F) {
-	f.Add(uint8(2), uint16(8), []byte{0xff, 0xff})
-	f.Add(uint8(5), uint16(16), make([]byte, 40))
-	f.Fuzz(func(t *testing.T, page uint8, within uint16, other []byte) {
-		s := newSample(t, 1)
-		offset := int(page)%len(s.pages())*pageSize + int(within)%2048
-		s.overwrite(offset, other[:min(len(other), 64)])
-	})
-}

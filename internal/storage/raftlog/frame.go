@@ -56,26 +56,14 @@ func (f *frame) numbers() [9]*uint64 {
 	return [...]*uint64{&f.flags, &f.prev.index, &f.prev.term, &f.count, &f.term, &s.term, &s.vote, &s.commit, &s.counter}
 }
 
-// appendHead encodes the part of the body that precedes the entries.
-func (f *frame) appendHead(buf []byte) []byte {
-	for _, n := range f.numbers() {
-		buf = binary.AppendUvarint(buf, *n)
-	}
-	return appendBytes(buf, f.note)
-}
-
-func (f *frame) decodeHead(d *decoder) {
-	for _, n := range f.numbers() {
-		*n = d.number()
-	}
-	f.note = d.bytes()
-}
-
 // appendFrame encodes f with its entries, to lie at f.start, and sets f.end.
 func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry) []byte {
 	at := len(buf)
 	buf = append(buf, make([]byte, frameHeaderSize)...)
-	buf = f.appendHead(buf)
+	for _, n := range f.numbers() {
+		buf = binary.AppendUvarint(buf, *n)
+	}
+	buf = appendBytes(buf, f.note)
 	for _, e := range entries {
 		buf = binary.AppendUvarint(buf, uint64(e.GetType()))
 		buf = appendBytes(buf, e.GetData())
@@ -122,7 +110,10 @@ func (s *segment) decodeFrame(data []byte, at int64) (f frame, ok bool) {
 	}
 	f = frame{start: at, end: at + size, batch: claimedBatch(data)}
 	d := decoder{rest: data[frameHeaderSize:size]}
-	f.decodeHead(&d)
+	for _, n := range f.numbers() {
+		*n = d.number()
+	}
+	f.note = d.bytes()
 	f.entries = d.rest
 	return f, !d.failed && f.count <= uint64(len(f.entries))
 }

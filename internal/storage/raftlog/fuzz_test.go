@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"errors"
-	"hash/crc32"
 	"math"
 	"os"
 	"testing"
@@ -44,34 +43,17 @@ func FuzzFrames(f *testing.F) {
 		dir := t.TempDir()
 		l := open(t, dir)
 		s := l.writer.segment
-		var data []byte
-		for i, body := range [][]byte{first, second} {
-			at := len(data)
-			data = append(append(data, make([]byte, frameHeaderSize)...), body...)
-			s.sealFrame(data[at:], int64(firstFrame+at), uint64(i+1))
-		}
-		_, err := s.write(stepWrite, nil, data, firstFrame)
-		must(t, errors.Join(err, l.Close(), os.Truncate(s.path, s.fileOffset(int64(firstFrame+len(data))))))
+		must(t, errors.Join(l.Close(), os.Truncate(s.path, firstFrame)))
+		edit(t, s.path, func(data []byte) []byte {
+			for i, body := range [][]byte{first, second} {
+				at := len(data)
+				data = append(append(data, make([]byte, frameHeaderSize)...), body...)
+				s.sealFrame(data[at:], int64(at), uint64(i+1))
+			}
+			return data
+		})
 		if l = openUnlessDamaged(t, dir); l != nil {
 			checkConsistent(t, l)
-		}
-	})
-}
-
-// FuzzSummary gives any summary a correct checksum. What a start makes of it must be
-// damage, or a log that can be read without a panic.
-func FuzzSummary(f *testing.F) {
-	seed := (&summary{1, []frame{{end: 5000, batch: 1, count: 2, term: 1}}}).encode(0)
-	f.Add(seed[:len(seed)-crc32.Size])
-	f.Fuzz(func(t *testing.T, body []byte) {
-		l := open(t, t.TempDir())
-		defer l.Close()
-		s := l.writer.segment
-		o := s.decodeSummary(le.AppendUint32(body, crc32.Update(s.salt, castagnoli, body)))
-		if err := (&replay{log: l}).skip(s, &o); err == nil {
-			checkConsistent(t, l)
-		} else if !errors.Is(err, vfs.ErrDamaged) {
-			t.Fatal(err)
 		}
 	})
 }

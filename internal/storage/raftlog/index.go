@@ -1,9 +1,12 @@
 package raftlog
 
 import (
+	"fmt"
 	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 const (
@@ -55,15 +58,15 @@ type span struct {
 
 // read adds the span's entries in [lo, hi) to out.
 func (s span) read(lo, hi uint64, out *page) error {
-	data, err := s.segment.read(nil, s.start, s.end-s.start)
-	if err != nil {
+	data := make([]byte, s.end-s.start)
+	if err := s.segment.readAt(data, s.start); err != nil {
 		return err
 	}
 	hi = min(hi, s.last+1)
 	for at := s.start; at < s.end && !out.full; {
 		f, ok := s.segment.decodeFrame(data[at-s.start:], at)
 		if !ok || !f.collect(lo, hi, out) {
-			return damage(s.segment, at, "bad frame")
+			return fmt.Errorf("%s: frame at byte %d: %w", s.segment.path, at, vfs.ErrDamaged)
 		}
 		at = f.end
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -19,29 +21,34 @@ const (
 	minSegmentBytes = 256 << 10
 	maxSegmentBytes = 16 << 20
 
-	// maxReusable files of the full size wait to become segments again.
-	maxReusable = 3
-	freeSuffix  = ".free"
+	// A sync that changes no file metadata takes half the time, so segments are
+	// filled with zeros first: fillBytes to a sync, with a rest after each. That
+	// keeps the extra writing under 40 MB/s, and out of the way of batches.
+	fillBytes = 1 << 20
+	fillRest  = 25 * time.Millisecond
 
 	// freeRest spreads out removals, whose discards delay other syncs.
 	freeRest = 10 * time.Millisecond
 
 	// retryRest is the wait after a failure, such as a full disk.
 	retryRest = time.Second
+
+	spareName = "next.tmp"
 )
 
-// keeper owns the segment files. It prepares the next one, summarises the finished
-// ones and frees the old ones in the background. Batches never wait for it, nor fail when it does.
-type keeper struct {
-	dir       string
-	fullBytes int64 // the size at which segments stop doubling
-	marks     *marks
-	logger    *slog.Logger
-	wake      wait.Signal
-	stop      context.CancelFunc
-	worker    sync.WaitGroup
+// zeros is small because the page cache makes folios the size of a write, and
+// each later sync pays for the whole folio that it touches.
+var zeros [32 << 10]byte
 
-	reusable []string // paths; the worker's own
+// keeper owns the segment files. It prepares the next one and removes the old
+// ones in the background. Batches never wait for it, nor fail when it does.
+type keeper struct {
+	dir    string
+	marks  *marks
+	logger *slog.Logger
+	wake   wait.Signal
+	stop   context.CancelFunc
+	worker sync.WaitGroup
 
 	mu        sync.Mutex
 	segments  []*segment // in order, the spare too
@@ -49,7 +56,6 @@ type keeper struct {
 	wantAfter uint64     // a spare should follow the segment with this number
 	wantBytes int64
 	oldest    uint64 // segments with a lower number are not needed
-	newest    uint64 // segments with a lower number are finished
 }
 
 func (k *keeper) start() {
@@ -76,7 +82,7 @@ func (k *keeper) wantSpare(s *segment, bytes int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.wantAfter < s.number {
-		k.wantAfter, k.wantBytes = s.number, min(max(bytes, minSegmentBytes), k.fullBytes)
+		k.wantAfter, k.wantBytes = s.number, min(max(bytes, minSegmentBytes), maxSegmentBytes)
 		k.wake.Raise()
 	}
 }
@@ -100,14 +106,6 @@ func (k *keeper) freeBefore(s *segment) {
 	}
 }
 
-// finishBefore says that s has a durable batch, so the segments before it get no more.
-func (k *keeper) finishBefore(s *segment) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.newest = s.number
-	k.wake.Raise()
-}
-
 // all returns the segments that exist now.
 func (k *keeper) all() []*segment {
 	k.mu.Lock()
@@ -122,7 +120,7 @@ func (k *keeper) run(ctx context.Context) {
 			return
 		case <-k.wake:
 		}
-		if err := errors.Join(k.free(ctx), k.prepare(ctx), k.saveSummaries(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(k.free(ctx), k.prepare(ctx)); err != nil && ctx.Err() == nil {
 			k.logger.Warn("log upkeep failed and will be tried again", "error", err)
 			if wait.Sleep(ctx, retryRest) {
 				k.wake.Raise()
@@ -131,7 +129,7 @@ func (k *keeper) run(ctx context.Context) {
 	}
 }
 
-// free lets go of the segments that are not needed. The directory is not synced:
+// free removes the segments that are not needed. The directory is not synced:
 // the mark tells a restart to ignore any that come back.
 func (k *keeper) free(ctx context.Context) error {
 	k.mu.Lock()
@@ -145,7 +143,7 @@ func (k *keeper) free(ctx context.Context) error {
 		return err
 	}
 	for _, s := range segments[:oldest-segments[0].number] {
-		if err := k.dispose(s); err != nil {
+		if err := removeIfThere(stepTrimRemove, s.path); err != nil {
 			return err
 		}
 		k.mu.Lock()
@@ -153,36 +151,6 @@ func (k *keeper) free(ctx context.Context) error {
 		k.mu.Unlock()
 		if err := errors.Join(s.file.Close(), rest(ctx, freeRest)); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// dispose removes a segment's files, or keeps its own for a later segment.
-func (k *keeper) dispose(s *segment) error {
-	if err := removeIfThere(stepTrimRemove, s.pathWith(summarySuffix)); err != nil {
-		return err
-	}
-	size, err := s.file.Size()
-	if err == nil && s.stampSize != 0 && k.fullBytes <= size && size <= 2*k.fullBytes && len(k.reusable) < maxReusable {
-		// If a rename that fails has taken effect, the next start removes it.
-		if path := s.pathWith(freeSuffix); vfs.Rename(stepTrimKeep, s.path, path) == nil {
-			k.reusable = append(k.reusable, path)
-			return nil
-		}
-	}
-	return removeIfThere(stepTrimRemove, s.path)
-}
-
-func (k *keeper) saveSummaries(ctx context.Context) error {
-	k.mu.Lock()
-	newest := k.newest
-	k.mu.Unlock()
-	for _, s := range k.all() {
-		if s.number < newest && len(s.summary.frames) > 0 && ctx.Err() == nil {
-			if err := s.saveSummary(); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
@@ -196,7 +164,7 @@ func (k *keeper) prepare(ctx context.Context) error {
 	if newest != after {
 		return nil
 	}
-	spare, err := k.create(ctx, newest+1, bytes)
+	spare, err := createSegment(ctx, k.dir, newest+1, bytes)
 	if err != nil {
 		return err
 	}
@@ -204,6 +172,50 @@ func (k *keeper) prepare(ctx context.Context) error {
 	defer k.mu.Unlock()
 	k.segments, k.spare = append(k.segments, spare), spare
 	return nil
+}
+
+// createSegment durably makes an empty segment, which takes its name only when
+// it is complete.
+func createSegment(ctx context.Context, dir string, number uint64, size int64) (*segment, error) {
+	tmp := filepath.Join(dir, spareName)
+	if err := removeIfThere(stepSegmentDiscard, tmp); err != nil {
+		return nil, err
+	}
+	file, err := vfs.Create(stepSegmentCreate, tmp)
+	if err != nil {
+		return nil, err
+	}
+	s := &segment{file: file, path: segmentPath(dir, number), number: number, salt: rand.Uint32(), size: size}
+	err = s.fill(ctx)
+	if err == nil {
+		err = vfs.Rename(stepSegmentRename, tmp, s.path)
+	}
+	if err == nil {
+		err = vfs.SyncDir(stepSegmentSyncDir, dir)
+	}
+	if err != nil {
+		// A segment that has its name already is replaced by the next attempt.
+		return nil, errors.Join(err, removeIfThere(stepSegmentDiscard, tmp), file.Close())
+	}
+	return s, nil
+}
+
+// fill writes and syncs the header and the zeros after it.
+func (s *segment) fill(ctx context.Context) error {
+	for at := int64(0); at < s.size; at += int64(len(zeros)) {
+		if at > 0 && at%fillBytes == 0 {
+			if err := errors.Join(s.file.Sync(stepSegmentSync), rest(ctx, fillRest)); err != nil {
+				return err
+			}
+		}
+		if err := s.file.WriteAt(stepSegmentFill, zeros[:min(int64(len(zeros)), s.size-at)], at); err != nil {
+			return err
+		}
+	}
+	if err := s.writeHeader(); err != nil {
+		return err
+	}
+	return s.file.Sync(stepSegmentSync)
 }
 
 func removeIfThere(step vfs.Step, path string) error {

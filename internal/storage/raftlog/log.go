@@ -8,7 +8,7 @@
 //  1. A batch is atomic: after a crash it is there whole or not at all.
 //  2. Batches are numbered without gaps, and one is written only after the one
 //     before it is durable. So only the last can be torn.
-//  3. Synced bytes never change, and the bytes after them read as zero. A
+//  3. Synced bytes never change, and the bytes after them are zero. A
 //     conflicting suffix is replaced by a later batch that says so.
 //  4. Each segment can be the oldest: its first batch holds the whole hard
 //     state, the counter, the note, and the index and term that it follows.
@@ -25,8 +25,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // MaxNote is the size of the largest note. Every segment repeats the note.
@@ -36,7 +34,6 @@ const MaxNote = 4096
 // Reset and Close must not overlap each other.
 type Log struct {
 	logger  *slog.Logger
-	fail    func(error) // may be nil
 	metrics *metrics
 	marks   *marks
 	keeper  *keeper
@@ -105,9 +102,6 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		if err := from.read(next, hi, &out); err != nil {
 			if first, _ := l.FirstIndex(); next < first {
 				return nil, raft.ErrCompacted // the segment was freed meanwhile
-			}
-			if l.fail != nil && errors.Is(err, vfs.ErrDamaged) {
-				l.fail(err)
 			}
 			return nil, err
 		}

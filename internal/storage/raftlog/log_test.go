@@ -66,7 +66,7 @@ func TestMemoryAndPreallocationAreBounded(t *testing.T) {
 	l := open(t, t.TempDir())
 	defer l.Close()
 	syncBatch(t, l, 100)
-	if s := l.keeper.all(); len(s) != 1 || s[0].fileOffset(s[0].size) != minSegmentBytes || l.keeper.wantAfter != 0 {
+	if s := l.keeper.all(); len(s) != 1 || s[0].size != minSegmentBytes || l.keeper.wantAfter != 0 {
 		t.Fatalf("a nearly empty log has %d segments", len(s))
 	}
 	const batches, each = 400, 16_000

@@ -173,7 +173,7 @@ func (m *machine) forgetTail(*rapid.T) {
 
 func (m *machine) reopen(t *rapid.T) {
 	must(t, m.log.Close())
-	m.log = openSmall(t, m.dir)
+	m.log = open(t, m.dir)
 	first, _ := m.log.FirstIndex()
 	if first > m.trimmed+1 {
 		t.Fatalf("the log starts at %d, but was trimmed to %d", first, m.trimmed)
@@ -211,7 +211,7 @@ func TestLogMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		dir, err := os.MkdirTemp(root, "")
 		must(t, err)
-		m := &machine{dir: dir, log: openSmall(t, dir)}
+		m := &machine{dir: dir, log: open(t, dir)}
 		defer func() { must(t, errors.Join(m.log.Close(), os.RemoveAll(dir))) }()
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.check, "append": m.append, "vote": m.vote, "note": m.setNote, "sync": m.sync,

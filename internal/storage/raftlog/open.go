@@ -1,14 +1,12 @@
 package raftlog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
+	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,23 +22,13 @@ type Options struct {
 	// not vote with such a log.
 	AllowCopy bool
 
-	// CheckAll has Open read the old segments too, so that it finds any damage.
-	CheckAll bool
-
-	// Fail, if set, is told of damage that any reader meets. A start does not read
-	// old segments, so nothing else may ever find it.
-	Fail func(error)
-
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-
-	fullBytes int64 // replaces maxSegmentBytes in tests
 }
 
-// Open opens the log in a directory, or creates an empty one. It checks the
-// newest batches and drops a torn last one. It fails with [vfs.ErrDamaged] if
-// anything that was synced is missing, or is among those and wrong, and then
-// changes no segment. Older batches are checked when they are read.
+// Open opens the log in a directory, or creates an empty one. It checks every
+// batch and drops a torn last one. It fails with [vfs.ErrDamaged] if anything
+// that was synced is missing or wrong, and then changes no segment.
 func Open(opts Options) (*Log, error) {
 	dir := filepath.Clean(opts.Dir)
 	if err := vfs.Mkdir(stepMkdir, dir); err != nil {
@@ -52,41 +40,29 @@ func Open(opts Options) (*Log, error) {
 	}
 	l := &Log{
 		logger: opts.Logger,
-		fail:   opts.Fail,
 		marks:  marks,
-		keeper: &keeper{
-			dir: dir, fullBytes: cmp.Or(opts.fullBytes, maxSegmentBytes),
-			marks: marks, logger: opts.Logger, wake: wait.NewSignal(),
-		},
-		terms: terms{{}},
+		keeper: &keeper{dir: dir, marks: marks, logger: opts.Logger, wake: wait.NewSignal()},
+		terms:  terms{{}},
 	}
-	if err := l.load(dir, &opts); err != nil {
+	if err := l.load(dir, opts.AllowCopy); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log: %w", err), l.keeper.close(), marks.file.Close())
 	}
 	l.metrics = newMetrics(opts.Metrics)
-	l.keeper.finishBefore(l.newest)
 	l.keeper.start()
 	return l, nil
 }
 
-// checkedSegments of the full size, and one more, are read at a start. Those are
-// the spare, the segment that a power cut can tear, and what must soon be applied.
-const checkedSegments = 2
-
-func (l *Log) load(dir string, opts *Options) error {
+func (l *Log) load(dir string, allowCopy bool) error {
 	synced, err := l.marks.get(markSynced)
 	if err != nil {
 		return err
 	}
-	leftovers, err := l.openSegments(dir, opts.AllowCopy, synced)
+	leftovers, err := l.openSegments(dir, allowCopy, synced)
 	if err != nil {
 		return err
 	}
-	r, checked := replay{log: l}, checkedSegments*l.keeper.fullBytes
-	if opts.CheckAll {
-		checked = math.MaxInt64
-	}
-	if err := r.run(l.keeper.segments, synced, checked); err != nil {
+	r := replay{log: l}
+	if err := r.run(l.keeper.segments, synced); err != nil {
 		return err
 	}
 	if err := l.removeLeftovers(dir, leftovers); err != nil {
@@ -98,20 +74,18 @@ func (l *Log) load(dir string, opts *Options) error {
 			return err
 		}
 	}
-	if w.dirtyTail {
-		l.logger.Info("dropping a log batch that was never synced", "segment", w.segment.path, "offset", w.segment.fileOffset(w.end))
+	if w.soiled {
+		l.logger.Info("dropping a log batch that was never synced", "segment", w.segment.path, "offset", w.end)
 		return w.cut()
 	}
 	return nil
 }
 
-func segmentPaths(dir string) ([]string, error) { return numberedPaths(dir, segmentSuffix) }
-
-func numberedPaths(dir, suffix string) ([]string, error) {
-	names, err := vfs.ReadDir(dir)
+func segmentPaths(dir string) ([]string, error) {
+	names, err := os.ReadDir(dir)
 	var paths []string
 	for _, name := range names {
-		if isNumbered(name.Name(), suffix) { // any other file is not ours
+		if isSegment(name.Name()) { // any other file is not ours
 			paths = append(paths, filepath.Join(dir, name.Name()))
 		}
 	}
@@ -151,7 +125,7 @@ func (l *Log) openSegments(dir string, allowCopy bool, synced uint64) (freed []s
 	if synced > 0 || next > 1 {
 		return nil, fmt.Errorf("%s has lost its segments: %w", dir, vfs.ErrDamaged)
 	}
-	first, err := k.create(context.Background(), 1, minSegmentBytes)
+	first, err := createSegment(context.Background(), dir, 1, minSegmentBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -159,8 +133,7 @@ func (l *Log) openSegments(dir string, allowCopy bool, synced uint64) (freed []s
 	return freed, nil
 }
 
-// removeLeftovers removes the freed segments at paths, the segments that hold no
-// batch, and the files that belong to no finished segment.
+// removeLeftovers removes the freed segments at paths, and the segments that hold no batch.
 func (l *Log) removeLeftovers(dir string, paths []string) error {
 	k := l.keeper
 	if len(paths) > 0 { // the run that freed them may have died before it synced the mark
@@ -176,15 +149,7 @@ func (l *Log) removeLeftovers(dir string, paths []string) error {
 			return err
 		}
 	}
-	free, err := numberedPaths(dir, freeSuffix)
-	summaries, summariesErr := numberedPaths(dir, summarySuffix)
-	if err := errors.Join(err, summariesErr); err != nil {
-		return err
-	}
-	summaries = slices.DeleteFunc(summaries, func(path string) bool {
-		return k.segments[0].pathWith(summarySuffix) <= path && path < l.writer.segment.pathWith(summarySuffix)
-	})
-	for _, path := range slices.Concat(paths, free, summaries) {
+	for _, path := range paths {
 		if err := removeIfThere(stepOpenRemove, path); err != nil {
 			return err
 		}
@@ -196,11 +161,11 @@ func (l *Log) removeLeftovers(dir string, paths []string) error {
 // may be in the page cache alone, and after a failed fsync it is marked clean
 // there, so it is written again before the sync.
 func (w *writer) secure(start int64) error {
-	data, err := w.segment.read(nil, start, w.end-start)
-	if err != nil {
+	data := make([]byte, w.end-start)
+	if err := w.segment.readAt(data, start); err != nil {
 		return err
 	}
-	if _, err := w.segment.write(stepOpenRewrite, nil, data, start); err != nil {
+	if err := w.segment.file.WriteAt(stepOpenRewrite, data, start); err != nil {
 		return err
 	}
 	return w.segment.file.Sync(stepOpenSync)

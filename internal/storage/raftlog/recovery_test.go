@@ -53,8 +53,6 @@ func fillSegments(t failer, l *Log, n uint64) (entries []*raftpb.Entry) {
 	return entries
 }
 
-func endInFile(l *Log) int64 { return l.writer.segment.fileOffset(l.writer.end) }
-
 // edit changes a file in place, so that it keeps its identity.
 func edit(t failer, path string, change func(data []byte) []byte) {
 	t.Helper()
@@ -94,8 +92,7 @@ func TestTornBatchIsDroppedWhole(t *testing.T) {
 			if l.writer.segment != before {
 				start = firstFrame
 			}
-			s := l.writer.segment
-			path, start, end := s.path, s.fileOffset(start), s.fileOffset(l.writer.end)
+			path, end := l.writer.segment.path, l.writer.end
 			must(t, l.Close())
 			staleMark(t, dir)
 			edit(t, path, func(data []byte) []byte {
@@ -127,7 +124,7 @@ func TestEveryFlippedByteIsDamage(t *testing.T) {
 	l := open(t, dir)
 	syncBatch(t, l, 10, 0, 300)
 	want := syncBatch(t, l, 200, 50)
-	path, end := l.writer.segment.path, endInFile(l)
+	path, end := l.writer.segment.path, l.writer.end
 	must(t, errors.Join(l.Close(), os.Truncate(path, 4096)))
 	staleMark(t, dir) // so that the last batch has no proof that it was synced
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -182,9 +179,9 @@ func TestLossesAreDamage(t *testing.T) {
 			at := layout{dir: t.TempDir()}
 			l := open(t, at.dir)
 			fillSegments(t, l, 3)
-			at.start = endInFile(l)
+			at.start = l.writer.end
 			syncBatch(t, l, 2_000)
-			at.end = endInFile(l)
+			at.end = l.writer.end
 			must(t, l.Close())
 			at.paths, _ = segmentPaths(at.dir)
 			if !c.needsMark {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -19,41 +20,22 @@ type replay struct {
 }
 
 // run applies every whole batch, and leaves the log's writer after the last.
-// synced is the number of a batch that must be among them. The newest segments are
-// read whatever their summaries say: as many as have over checked bytes.
-func (r *replay) run(segments []*segment, synced uint64, checked int64) error {
+// synced is the number of a batch that must be among them.
+func (r *replay) run(segments []*segment, synced uint64) error {
 	w := &r.log.writer
 	w.segment, w.end = segments[0], firstFrame
 	stops := make([]int64, len(segments))
-	newest := len(segments)
-	for ; newest > 0 && checked >= 0; newest-- {
-		checked -= segments[newest-1].size
-	}
-	var summarised *segment
 	for i, s := range segments {
+		for _, soon := range segments[i:min(i+3, len(segments))] {
+			soon.file.ReadAhead()
+		}
 		var err error
-		var o summary
-		if i < newest {
-			o = s.loadSummary()
-		}
-		if len(o.frames) > 0 {
-			summarised, err = s, r.skip(s, &o)
-			stops[i] = w.end
-		} else {
-			for _, soon := range segments[i:min(i+3, len(segments))] {
-				soon.file.ReadAhead()
-			}
-			stops[i], err = r.scan(s)
-		}
-		if err != nil {
+		if stops[i], err = r.scan(s); err != nil {
 			return err
 		}
 		if i > 0 && w.segment == s && stops[0] == firstFrame {
 			return damage(segments[0], firstFrame, "no batch")
 		}
-	}
-	if w.segment == summarised {
-		return damage(summarised, w.end, "the segment was finished, but no later one has a batch")
 	}
 	if w.batch < synced {
 		return damage(w.segment, w.end, fmt.Sprintf("the log ends at batch %d, but %d had been synced", w.batch, synced))
@@ -64,7 +46,7 @@ func (r *replay) run(segments []*segment, synced uint64, checked int64) error {
 			return err
 		}
 		if segments[i] == w.segment {
-			w.dirtyTail = !blank || stops[i] > w.end
+			w.soiled = !blank || stops[i] > w.end
 		}
 	}
 	r.log.newest, r.log.state = w.segment, w.state
@@ -72,28 +54,12 @@ func (r *replay) run(segments []*segment, synced uint64, checked int64) error {
 }
 
 func damage(s *segment, at int64, what string) error {
-	return fmt.Errorf("%s: at byte %d: %s: %w", s.path, s.fileOffset(at), what, vfs.ErrDamaged)
-}
-
-// checkNext fails unless a batch with this number comes next.
-func (r *replay) checkNext(batch uint64) error {
-	if w := &r.log.writer; w.batch != 0 && batch != w.batch+1 {
-		return damage(w.segment, w.end, fmt.Sprintf("batch %d is followed by %d", w.batch, batch))
-	}
-	return nil
-}
-
-// skip applies a segment's batches from its summary. Their entries are checked when they are read.
-func (r *replay) skip(s *segment, o *summary) error {
-	err := r.checkNext(o.firstBatch)
-	for i := 0; err == nil && i < len(o.frames); i++ {
-		err = r.apply(s, &o.frames[i])
-	}
-	return err
+	return fmt.Errorf("%s: at byte %d: %s: %w", s.path, at, what, vfs.ErrDamaged)
 }
 
 // scan applies a segment's whole batches and returns where its frames stop.
 func (r *replay) scan(s *segment) (stop int64, err error) {
+	w := &r.log.writer
 	var frames []frame
 	for at := int64(firstFrame); ; {
 		data, err := r.frameAt(s, at)
@@ -104,8 +70,8 @@ func (r *replay) scan(s *segment) (stop int64, err error) {
 		if !ok {
 			return at, nil
 		}
-		if err := r.checkNext(f.batch); err != nil {
-			return 0, err
+		if w.batch != 0 && f.batch != w.batch+1 {
+			return 0, damage(w.segment, w.end, fmt.Sprintf("batch %d is followed by %d", w.batch, f.batch))
 		}
 		f.note, f.entries = slices.Clone(f.note), nil
 		frames, at = append(frames, f), f.end
@@ -116,7 +82,6 @@ func (r *replay) scan(s *segment) (stop int64, err error) {
 			if err := r.apply(s, &frames[i]); err != nil {
 				return 0, err
 			}
-			s.summary.add(&frames[i])
 		}
 		r.lastStart, frames = frames[0].start, frames[:0]
 	}
@@ -161,7 +126,7 @@ func (r *replay) apply(s *segment, f *frame) error {
 // the next batch. It reports whether those bytes are all zero.
 //
 // A power cut leaves each sector as it was written or as it was before, which
-// reads as zero. So a bad frame with no blank sector is damaged. So is one that is
+// is zero. So a bad frame with no blank sector is damaged. So is one that is
 // followed by a later batch, which was only written after this one was synced.
 func (r *replay) checkTorn(s *segment, stop int64) (blank bool, err error) {
 	bad, err := r.frameAt(s, stop)
@@ -172,7 +137,7 @@ func (r *replay) checkTorn(s *segment, stop int64) (blank bool, err error) {
 	if !ok {
 		size = frameHeaderSize
 	}
-	if int64(len(bad)) == size && !s.hasBlankSector(bad, stop) {
+	if int64(len(bad)) == size && !hasBlankSector(bad, stop) {
 		return false, damage(s, stop, "wrong checksum")
 	}
 	blank = true
@@ -208,6 +173,21 @@ func (s *segment) hasBatchAfter(batch uint64, data []byte, at int64) bool {
 	return false
 }
 
+// hasBlankSector reports whether data, which lies at an offset, is zero in all
+// that it has of some sector.
+func hasBlankSector(data []byte, at int64) bool {
+	for n := int(sectorSize - at%sectorSize); len(data) > 0; n = sectorSize {
+		n = min(n, len(data))
+		if isZero(data[:n]) {
+			return true
+		}
+		data = data[n:]
+	}
+	return false
+}
+
+func isZero(p []byte) bool { return bytes.Equal(p, zeros[:len(p)]) }
+
 // window reads segments front to back through one buffer.
 type window struct {
 	segment *segment
@@ -220,8 +200,9 @@ type window struct {
 func (w *window) get(s *segment, at, n int64) ([]byte, error) {
 	n = min(n, s.size-at)
 	if s != w.segment || at < w.start || at+n > w.start+int64(len(w.data)) {
-		data, err := s.read(w.data, at, min(max(n, readBytes), s.size-at))
-		if w.segment, w.start, w.data = s, at, data; err != nil {
+		size := int(min(max(n, readBytes), s.size-at))
+		w.segment, w.start, w.data = s, at, slices.Grow(w.data[:0], size)[:size]
+		if err := s.readAt(w.data, at); err != nil {
 			return nil, err
 		}
 	}

@@ -18,11 +18,8 @@ var ErrCopied = errors.New("the log is a copy of the original files")
 
 const (
 	segmentMagic  = "swplnlog"
+	formatVersion = 1
 	segmentSuffix = ".log"
-
-	// The first version has no stamps. Its segments are read and appended to, but not used again.
-	firstVersion  = 1
-	formatVersion = 2
 
 	// sectorSize is the most that a disk is trusted to write atomically.
 	sectorSize = 512
@@ -49,10 +46,6 @@ type segment struct {
 	number uint64
 	salt   uint32
 	size   int64 // when it was opened or created; batches may run past it
-	// stampSize is how much of each sector its stamp takes.
-	stampSize int64
-	// summary is the writer's until the segment is finished, and then the keeper's until it is saved.
-	summary summary
 }
 
 func segmentPath(dir string, number uint64) string {
@@ -61,16 +54,12 @@ func segmentPath(dir string, number uint64) string {
 
 // Owns reports whether a log makes a file with this name.
 func Owns(name string) bool {
-	return isSegment(name) || isNumbered(name, summarySuffix) || isNumbered(name, freeSuffix) ||
-		name == spareName || name == marksName || name == marksName+".tmp"
+	return isSegment(name) || name == spareName || name == marksName || name == marksName+".tmp"
 }
 
-func isSegment(name string) bool { return isNumbered(name, segmentSuffix) }
-
-func isNumbered(name, suffix string) bool {
-	digits, found := strings.CutSuffix(name, suffix)
-	number, _ := strconv.ParseUint(digits, 10, 64)
-	return found && digits+segmentSuffix == segmentPath("", number)
+func isSegment(name string) bool {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
+	return name == segmentPath("", number)
 }
 
 // writeHeader records the file's identity. It does not sync.
@@ -104,7 +93,7 @@ func openSegment(path string, allowCopy bool) (*segment, error) {
 
 func (s *segment) readHeader(allowCopy bool) error {
 	sector := make([]byte, firstFrame)
-	if err := s.readFile(sector, 0); err != nil {
+	if err := s.readAt(sector, 0); err != nil {
 		return err
 	}
 	var header segmentHeader
@@ -117,24 +106,20 @@ func (s *segment) readHeader(allowCopy bool) error {
 		return err
 	case le.Uint32(sector[firstFrame-4:]) != checksum(sector[:firstFrame-4]) || string(header.Magic[:]) != segmentMagic:
 		return fmt.Errorf("%s: header: %w", s.path, vfs.ErrDamaged)
-	case header.Version != formatVersion && header.Version != firstVersion:
-		return fmt.Errorf("%s: version %d, and this build reads up to %d: %w", s.path, header.Version, formatVersion, vfs.ErrVersion)
+	case header.Version != formatVersion:
+		return fmt.Errorf("%s: version %d, want %d: %w", s.path, header.Version, formatVersion, vfs.ErrVersion)
 	case segmentPath(filepath.Dir(s.path), header.Number) != s.path:
 		return fmt.Errorf("%s: holds segment %d: %w", s.path, header.Number, vfs.ErrDamaged)
 	case !header.Identity.SameFile(identity) && !allowCopy:
 		return fmt.Errorf("%s: %w", s.path, ErrCopied)
 	}
 	s.number, s.salt = header.Number, header.Salt
-	if header.Version != firstVersion {
-		s.stampSize = stampSize
-	}
-	fileSize, err := s.file.Size()
-	s.setSize(fileSize)
+	s.size, err = s.file.Size()
 	return err
 }
 
-// readFile reads bytes of the file that must be there.
-func (s *segment) readFile(p []byte, at int64) error {
+// readAt reads bytes that must be there.
+func (s *segment) readAt(p []byte, at int64) error {
 	_, err := s.file.ReadAt(p, at)
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: ends before byte %d: %w", s.path, at+int64(len(p)), vfs.ErrDamaged)

@@ -22,20 +22,11 @@ const (
 	stepSegmentDiscard vfs.Step = "log.segment.discard"
 )
 
-// Saving a finished segment's summary.
-const (
-	stepSummaryRemove vfs.Step = "log.summary.remove"
-	stepSummaryCreate vfs.Step = "log.summary.create"
-	stepSummaryWrite  vfs.Step = "log.summary.write"
-	stepSummarySync   vfs.Step = "log.summary.sync"
-)
-
 // Freeing segments.
 const (
 	stepTrimMark   vfs.Step = "log.trim.mark"
 	stepTrimSync   vfs.Step = "log.trim.sync"
 	stepTrimRemove vfs.Step = "log.trim.remove"
-	stepTrimKeep   vfs.Step = "log.trim.keep" // renames a file that will be used again
 )
 
 // Opening and closing.

@@ -16,20 +16,20 @@ import (
 var ErrBroken = errors.New("the log can no longer be written")
 
 // writeBytes is how much of a batch is encoded before it is written. It bounds
-// the buffers that the writer keeps.
+// the buffer that the writer keeps.
 const writeBytes = 512 << 10
 
 // writer is the end of the log on disk.
 type writer struct {
-	segment   *segment
-	end       int64  // of the last durable batch in segment
-	batch     uint64 // its number
-	state     state  // its state
-	dirtyTail bool   // a failed write may have left bytes after end
-	broken    error
+	segment *segment
+	end     int64  // of the last durable batch in segment
+	batch   uint64 // its number
+	state   state  // its state
+	soiled  bool   // a failed write may have left bytes after end
+	broken  error
 
-	buf, sectors []byte
-	frames       []frame
+	buf    []byte
+	frames []frame
 }
 
 // batch is what has changed since the last Sync that succeeded.
@@ -104,12 +104,8 @@ func (l *Log) finishBatch(b *batch, durable bool) {
 		l.noted = l.noted || b.flags&flagNote != 0
 		return
 	}
-	if l.newest != l.writer.segment {
-		l.newest = l.writer.segment
-		l.keeper.finishBefore(l.newest)
-	}
+	l.newest = l.writer.segment
 	for i := range l.writer.frames {
-		l.newest.summary.add(&l.writer.frames[i])
 		l.spans.add(l.newest, &l.writer.frames[i])
 	}
 	l.stable, l.state.counter, l.reset = l.syncing, b.state.counter, false
@@ -118,7 +114,7 @@ func (l *Log) finishBatch(b *batch, durable bool) {
 
 func (l *Log) writeBatch(b *batch) error {
 	w := &l.writer
-	if w.dirtyTail {
+	if w.soiled {
 		if err := w.cut(); err != nil {
 			return w.fail(err)
 		}
@@ -134,7 +130,7 @@ func (l *Log) writeBatch(b *batch) error {
 	}
 	end, err := w.write(b)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		w.dirtyTail = true
+		w.soiled = true
 		return fmt.Errorf("log disk is full (%w): %w", syscall.ENOSPC, err)
 	}
 	if err != nil {
@@ -151,8 +147,8 @@ func (l *Log) writeBatch(b *batch) error {
 	if err := l.marks.set(stepMark, markSynced, w.batch); err != nil {
 		l.logger.Warn("could not mark a log batch as synced", "error", err)
 	}
-	if s := w.segment; end > max(s.size, minSegmentBytes)/2 {
-		l.keeper.wantSpare(s, 2*wholePages(s.fileOffset(max(end, s.size))))
+	if end > max(w.segment.size, minSegmentBytes)/2 {
+		l.keeper.wantSpare(w.segment, 2*max(end, w.segment.size))
 	}
 	return nil
 }
@@ -186,10 +182,10 @@ func (w *writer) write(b *batch) (end int64, err error) {
 		buf = w.segment.appendFrame(buf, &f, entries)
 		w.frames = append(w.frames, f)
 		if len(rest) == 0 || len(buf) >= writeBytes {
-			sectors, err := w.segment.write(stepWrite, w.sectors, buf, f.end-int64(len(buf)))
 			if cap(buf) <= 2*writeBytes {
-				w.buf, w.sectors = buf, sectors
+				w.buf = buf
 			}
+			err := w.segment.file.WriteAt(stepWrite, buf, f.end-int64(len(buf)))
 			if err != nil || len(rest) == 0 {
 				return f.end, err
 			}
@@ -214,14 +210,14 @@ func frameful(entries []*raftpb.Entry) []*raftpb.Entry {
 // cut durably erases all that follows the last durable batch. Otherwise a torn
 // write could mix with those bytes, and look like damage.
 func (w *writer) cut() error {
-	if err := w.segment.file.Truncate(stepCut, w.segment.fileOffset(w.end)); err != nil {
+	if err := w.segment.file.Truncate(stepCut, w.end); err != nil {
 		return err
 	}
 	w.segment.size = w.end
 	if err := w.segment.file.Sync(stepCutEnd); err != nil {
 		return err
 	}
-	w.dirtyTail = false
+	w.soiled = false
 	return nil
 }
 

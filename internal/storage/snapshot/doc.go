@@ -4,19 +4,14 @@
 // The replica that needs a file pulls it, over a connection of its own:
 //
 //	Receiver                    Donor
-//	request(least index,  ->
-//	  newest record held)
+//	request(least index)  ->
 //	                      <-    offer(index, term, size), or a refusal
-//	                      <-    piece or outline, ...   in file order, each checked by the donor
+//	                      <-    piece, piece, ...   in file order, each checked by the donor
 //	                      <-    end
 //
-// An outline stands for an extent whose records the receiver holds. The file comes out the
-// same either way, so the receiver can change its mind by resuming with another request.
-//
 // A donor of the first release sends a file of format 2, which the receiver converts.
-// Any other gives a ticket with its offer. The receiver then says wait now and then
-// while it reads, with the offset before which the donor may let go of its image,
-// and end once it wants no more. If the connection
+// Any other gives a ticket with its offer. The receiver then says wait
+// now and then while it reads, and end once it wants no more. If the connection
 // breaks first, both keep what they have for a while, and a request with the ticket
 // and an offset gets the rest. That relies only on an image's pieces coming in
 // order. Two donors' files differ in layout, so another donor starts afresh.

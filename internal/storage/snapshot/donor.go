@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
@@ -39,10 +38,10 @@ type DonorOptions struct {
 
 // A Donor sends this replica's file to others.
 type Donor struct {
-	opts         DonorOptions
-	patience     patience
-	slots        chan struct{}
-	reservations reservations
+	opts     DonorOptions
+	patience patience
+	slots    chan struct{}
+	loans    loans
 
 	sentBytes prometheus.Counter
 	sends     *prometheus.CounterVec
@@ -51,7 +50,7 @@ type Donor struct {
 // NewDonor returns a Donor.
 func NewDonor(opts DonorOptions) *Donor {
 	d := &Donor{opts: opts, patience: defaultPatience, slots: make(chan struct{}, maxSends)}
-	d.reservations.byTicket = map[uint64]*reservation{}
+	d.loans.byTicket = map[uint64]*loan{}
 	declare := metric.In(opts.Metrics)
 	d.sentBytes = declare.Counter("swapline_snapshot_sent_bytes_total", "Snapshot bytes put on the wire.")
 	d.sends = declare.Counters("swapline_snapshot_sends_total", "Requests for this replica's file that have ended.", "result")
@@ -77,7 +76,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 	if s.asked, err = decodeRequest(first); err != nil {
 		return s.refuse(err)
 	}
-	if !d.reservations.interrupt(s.asked.Resume.Ticket, d.patience.beat()) {
+	if !d.loans.interrupt(s.asked.Resume.Ticket, d.patience.beat()) {
 		return s.refuse(errors.New("the donor is still waiting for its disk"))
 	}
 	select {
@@ -86,7 +85,6 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 	default:
 		return errors.Join(ErrBusy, s.write(frame{kind: busyFrame}))
 	}
-	defer memory.Surge()()
 	return s.answer(ctx)
 }
 
@@ -118,7 +116,6 @@ type sender struct {
 	conn     net.Conn
 	asked    request
 	finished chan struct{}
-	packer   packer
 
 	mu     sync.Mutex
 	broken error
@@ -131,16 +128,16 @@ func (s *sender) answer(ctx context.Context) error {
 		return s.refuse(err)
 	}
 	heard := make(chan error, 1)
-	go func() { heard <- s.listen(l.image) }()
+	go func() { heard <- s.listen() }()
 	if err = s.send(ctx, l, from); err != nil {
 		err = s.refuse(err)
 	}
 	broken := <-heard
 	if broken == nil {
-		s.reservations.end(l)
+		s.loans.end(l)
 		return err
 	}
-	s.reservations.park(l, s.patience.keepAfter(time.Since(l.began)))
+	s.loans.park(l, s.patience.keepAfter(time.Since(l.began)))
 	if err != nil && errors.Is(broken, ErrStalled) {
 		return broken // which is why the connection was closed under the send
 	}
@@ -148,13 +145,13 @@ func (s *sender) answer(ctx context.Context) error {
 }
 
 // borrow returns the image to send, and the offset to start from.
-func (s *sender) borrow(ctx context.Context) (l *reservation, from int64, err error) {
+func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
 	least := s.asked.MinIndex
-	if l = s.reservations.resume(s.asked.Resume.Ticket, s); l != nil {
-		if from = s.asked.Resume.Offset; l.image.Mark().Index >= least && l.image.Has(from) {
-			return l, from, nil
+	if l = s.loans.resume(s.asked.Resume.Ticket, s); l != nil {
+		if l.image.Mark().Index >= least {
+			return l, s.asked.Resume.Offset, nil
 		}
-		s.reservations.end(l)
+		s.loans.end(l)
 	}
 	ctx, stop := s.reassure(ctx)
 	defer stop()
@@ -169,10 +166,10 @@ func (s *sender) borrow(ctx context.Context) (l *reservation, from int64, err er
 		image.Release()
 		return nil, 0, fmt.Errorf("the donor's file is at index %d, before %d", index, least)
 	}
-	return s.reservations.open(image, s), 0, nil
+	return s.loans.open(image, s), 0, nil
 }
 
-func (s *sender) send(ctx context.Context, l *reservation, from int64) error {
+func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 	offered := offer{
 		Mark: l.image.Mark(), DonorTerm: s.opts.Term(), Size: l.image.Size(),
 		Resume: resumption{Able: true, Ticket: l.ticket, Offset: from},
@@ -182,30 +179,18 @@ func (s *sender) send(ctx context.Context, l *reservation, from int64) error {
 	}
 	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
 	read := func(ctx context.Context, pass func(frame) error) error {
-		as := func(k kind) backend.PieceFunc {
-			return func(offset int64, body []byte) error { return pass(frame{k, offset, body}) }
-		}
-		return l.image.Difference(ctx, from, s.asked.Resume.Held, as(rawFrame), as(outlineFrame))
+		return l.image.Pieces(ctx, from, func(offset int64, piece []byte) error {
+			return pass(frame{kind: rawFrame, offset: offset, body: piece})
+		})
 	}
-	var idle time.Duration
-	write := func(f frame, starved time.Duration) error {
-		began := time.Now()
-		err := s.write(f)
-		if idle += starved; f.kind == outlineFrame {
-			s.packer.pause()
-		} else {
-			s.packer.note(starved, time.Since(began), time.Now())
-		}
-		return err
-	}
-	if err := (relay{source: read, convert: s.packer.pack, sink: write}).run(ctx); err != nil {
+	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {
 		return err
 	}
 	if err := s.write(frame{kind: endFrame}); err != nil {
 		return err
 	}
 	s.opts.Logger.Info("swap: send", "index", offered.Mark.Index, "bytes", offered.Size,
-		"duration", time.Since(l.began), "wire_bytes", s.bytes, "link_idle", idle)
+		"duration", time.Since(l.began), "wire_bytes", s.bytes)
 	return nil
 }
 
@@ -226,18 +211,15 @@ func (s *sender) reassure(ctx context.Context) (_ context.Context, stop func()) 
 
 // listen hears the receiver, until that is silent or gone, and closes
 // the connection. It returns nil if the receiver said that it wants no more.
-func (s *sender) listen(image *backend.Checkpoint) error {
+func (s *sender) listen() error {
 	defer s.conn.Close()
 	for {
 		if err := s.conn.SetReadDeadline(time.Now().Add(s.patience.send)); err != nil {
 			return err
 		}
-		f, err := readFrame(s.conn, nil)
-		if err != nil || f.kind != waitFrame && f.kind != hungryFrame {
+		if f, err := readFrame(s.conn, nil); err != nil || f.kind != waitFrame {
 			return stalledIfLate(err)
 		}
-		image.ReleaseBefore(f.offset)
-		s.packer.hungry.Store(f.kind == hungryFrame)
 		_ = s.conn.SetWriteDeadline(time.Now().Add(s.patience.send)) // the write in progress is getting through
 	}
 }

@@ -16,10 +16,6 @@ type partial struct {
 	began, advanced time.Time
 	// promising is set if its donor was sending well when the connection broke.
 	promising bool
-	course    course
-	// filled is how much of it was made from the old file, and idle how long its writer had nothing to write.
-	filled int64
-	idle   time.Duration
 }
 
 func (p *partial) write(f frame) error {

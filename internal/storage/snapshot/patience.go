@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"sync/atomic"
 	"time"
 )
 
@@ -41,8 +40,6 @@ type patience struct {
 	send time.Duration
 	// keep is the least time for which a broken transfer can be resumed.
 	keep time.Duration
-	// trial is how long a receiver times each way of getting the image; see course.
-	trial time.Duration
 }
 
 var defaultPatience = patience{
@@ -52,7 +49,6 @@ var defaultPatience = patience{
 	windowBytes: 256 << 10,
 	send:        30 * time.Second,
 	keep:        10 * time.Second,
-	trial:       2 * time.Second,
 }
 
 func (p patience) beat() time.Duration { return p.silence / 3 }
@@ -77,9 +73,6 @@ type watchedConn struct {
 	// reassures is set if the peer expects to hear that it is being read.
 	reassures bool
 	reassured time.Time
-	hunger    time.Duration // spent in reads since then
-	// written is the offset before which the peer will not be asked for its image again.
-	written atomic.Int64
 
 	waited   time.Duration
 	received int
@@ -91,21 +84,16 @@ func (w *watchedConn) Read(p []byte) (n int, err error) {
 	if w.waited > w.patience.window {
 		return 0, fmt.Errorf("%w: %d bytes in %v", errTooSlow, w.received, w.patience.window)
 	}
-	if since := time.Since(w.reassured); w.reassures && since > w.patience.beat() {
-		report := frame{kind: waitFrame, offset: w.written.Load()}
-		if w.hunger > since/2 {
-			report.kind = hungryFrame
-		}
-		w.reassured, w.hunger = time.Now(), 0
-		_ = writeFrame(w.conn, report, w.patience.silence) // there may be more to read all the same
+	if w.reassures && time.Since(w.reassured) > w.patience.beat() {
+		w.reassured = time.Now()
+		_ = writeFrame(w.conn, frame{kind: waitFrame}, w.patience.silence) // there may be more to read all the same
 	}
 	began := time.Now()
 	if err := w.conn.SetReadDeadline(began.Add(w.patience.silence)); err != nil {
 		return 0, err
 	}
 	n, err = w.conn.Read(p)
-	took := time.Since(began)
-	w.waited, w.hunger = w.waited+took, w.hunger+took
+	w.waited += time.Since(began)
 	if w.received += n; w.received >= w.patience.windowBytes {
 		w.newWindow()
 	}

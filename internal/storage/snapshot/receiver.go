@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -21,11 +20,8 @@ import (
 // ReceiverOptions configure a Receiver.
 type ReceiverOptions struct {
 	Backend *backend.Handle
-	// WholeFiles takes nothing from the old file. That gains nothing, so it is off, and no setting
-	// turns it on. Benchmarks and tests use it for the worst case; see journal/sending-the-difference.md.
-	WholeFiles bool
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A File is a fetched snapshot. The caller must Commit or Discard it.
@@ -57,7 +53,6 @@ type Receiver struct {
 	patience patience
 	fetches  *prometheus.CounterVec
 	resumed  prometheus.Counter
-	filled   prometheus.Counter
 	shelf    shelf
 	// silences counts the fetches that have met silence since one last succeeded.
 	silences int
@@ -72,7 +67,6 @@ func NewReceiver(opts ReceiverOptions) *Receiver {
 	declare := metric.In(opts.Metrics)
 	r.fetches = declare.Counters("swapline_snapshot_fetches_total", "Attempts to fetch a snapshot that have ended.", "result")
 	r.resumed = declare.Counter("swapline_snapshot_resumed_total", "Broken transfers that went on from where they had got to.")
-	r.filled = declare.Counter("swapline_snapshot_reused_bytes_total", "Bytes of snapshots that came from this replica's old file, and not over the link.")
 	declare.GaugeFunc("swapline_snapshot_transfer_received_bytes", "How much of the snapshot being fetched has arrived.",
 		func() float64 { return float64(r.Progress().Received) })
 	declare.GaugeFunc("swapline_snapshot_transfer_size_bytes", "Size of the snapshot being fetched, or zero.",
@@ -103,14 +97,8 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 	r.update(func(p *Progress) { *p = Progress{Active: true, Phase: PhaseWaiting, Started: time.Now()} })
 	defer r.update(func(p *Progress) { *p = Progress{} })
 
-	basis, err := r.opts.Backend.Basis()
-	if err != nil {
-		return File{}, fmt.Errorf("fetch a snapshot: %s", err.Error())
-	}
-	defer basis.Release()
-	defer memory.Surge()()
 	t := &transfer{
-		Receiver: r, basis: basis, from: &watchedConn{conn: conn, patience: r.patience.on(conn, r.silences)},
+		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience.on(conn, r.silences)},
 		buffer: make([]byte, backend.MaxPiece), file: r.shelf.take(),
 	}
 	file, err := t.run(ctx, minIndex)
@@ -119,9 +107,7 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		r.silences++
 	}
-	if !errors.Is(err, errNewCourse) {
-		r.fetches.WithLabelValues(result(err)).Inc()
-	}
+	r.fetches.WithLabelValues(result(err)).Inc()
 	switch {
 	case err == nil:
 		return file, nil
@@ -136,11 +122,9 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 // A transfer is one Fetch.
 type transfer struct {
 	*Receiver
-	from     *watchedConn
-	basis    *backend.Basis
-	unpacker unpacker
-	buffer   []byte
-	file     *partial // nil until there is one
+	from   *watchedConn
+	buffer []byte
+	file   *partial // nil until there is one
 }
 
 func (t *transfer) run(ctx context.Context, minIndex uint64) (File, error) {
@@ -175,13 +159,9 @@ func (t *transfer) shelve() {
 }
 
 func (t *transfer) ask(minIndex uint64) (offer, error) {
-	asking := request{Version: protocolVersion, MinIndex: minIndex, Resume: resumption{Able: true, Held: t.basis.Held(0)}}
+	asking := request{Version: protocolVersion, MinIndex: minIndex, Resume: resumption{Able: true}}
 	if p := t.file; p != nil {
-		asking.Resume = resumption{Able: true, Ticket: p.offer.Resume.Ticket, Offset: p.offset, Held: t.basis.Held(p.course.wholeUntil)}
-		p.promising, p.course.sample = false, sample{}
-	}
-	if t.opts.WholeFiles {
-		asking.Resume.Held = backend.Held{}
+		asking.Resume.Ticket, asking.Resume.Offset, p.promising = p.offer.Resume.Ticket, p.offset, false
 	}
 	if err := writeFrame(t.from.conn, encode(requestFrame, asking), t.from.patience.silence); err != nil {
 		return offer{}, err
@@ -227,67 +207,20 @@ func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err 
 		p.Phase, p.Index, p.Received, p.Total = PhaseReceiving, offered.Mark.Index, start, offered.Size
 	})
 	var unwritten error
-	write := func(f frame, starved time.Duration) error {
-		unwritten = t.write(f, starved)
+	write := func(f frame) error {
+		unwritten = file.write(f)
+		t.update(func(p *Progress) { p.Phase, p.Received = PhaseReceiving, file.offset })
 		return unwritten
 	}
-	t.from.written.Store(start)
-	switch err := (relay{source: t.readPieces, convert: t.open, sink: write}).run(ctx); {
-	case errors.Is(err, errNewCourse):
-		file.promising = true
-		return true, err
-	case err != nil:
+	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
 		file.promising = file.offset > start && !errors.Is(err, errTooSlow)
 		return t.from.failure != nil && unwritten == nil && !errors.Is(err, ErrCorrupt), err
 	}
 	return false, file.staging.Skip(offered.Size - file.offset)
 }
 
-// open returns the bytes of the file that a frame stands for. An outline that
-// cannot be filled in becomes a refusal, so that all before it is written first.
-func (t *transfer) open(f frame, scratch *[]byte) (frame, error) {
-	if f.kind != outlineFrame {
-		return t.unpacker.unpack(f, scratch)
-	}
-	extent, err := t.basis.Fill(*scratch, f.body)
-	if err != nil {
-		return frame{refusalFrame, f.offset, []byte(err.Error())}, nil //nolint:nilerr // write acts on it
-	}
-	*scratch = extent
-	return frame{outlineFrame, f.offset, extent}, nil
-}
-
-// write adds what open returned to the file.
-func (t *transfer) write(f frame, starved time.Duration) error {
-	file := t.file
-	if f.kind == refusalFrame {
-		if f.offset != file.offset || f.offset < file.course.wholeUntil {
-			return fmt.Errorf("%w: an outline that was not asked for", ErrCorrupt)
-		}
-		file.course.detour(f.offset)
-		t.opts.Logger.Warn("part of the snapshot cannot be made from the old file, and is fetched whole", "offset", f.offset, "reason", string(f.body))
-		return errNewCourse
-	}
-	if err := file.write(f); err != nil {
-		return err
-	}
-	t.from.written.Store(file.offset)
-	t.update(func(p *Progress) { p.Phase, p.Received = PhaseReceiving, file.offset })
-	outlined := f.kind == outlineFrame
-	if file.idle += starved; outlined {
-		file.filled += int64(len(f.body))
-		t.filled.Add(float64(len(f.body)))
-	}
-	if file.course.review(sample{file.advanced, file.offset, t.basis.DiskWait()}, outlined, t.patience.trial) {
-		return errNewCourse
-	}
-	return nil
-}
-
 func (t *transfer) verify(ctx context.Context, offered offer) (File, error) {
 	t.update(func(p *Progress) { p.Phase, p.Received = PhaseVerifying, p.Total })
-	t.opts.Logger.Info("swap: received", "index", offered.Mark.Index, "bytes", offered.Size,
-		"duration", t.file.spent(), "reused_bytes", t.file.filled, "disk_idle", t.file.idle)
 	staged, err := t.file.staging.Finish(ctx)
 	if err != nil {
 		return File{}, err
@@ -304,9 +237,6 @@ func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
 		f, err := t.next()
 		if err != nil || f.kind == endFrame {
 			return err
-		}
-		if f.kind == outlineFrame { // which is short, and worth a whole extent
-			t.from.newWindow()
 		}
 		if err := pass(f); err != nil {
 			return err

@@ -2,7 +2,7 @@ package snapshot
 
 import (
 	"context"
-	"time"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,68 +16,59 @@ type relay struct {
 	source func(ctx context.Context, pass func(frame) error) error
 	// convert may keep the new body in *scratch, which lasts until sink returns.
 	convert func(f frame, scratch *[]byte) (frame, error)
-	// sink is also told how long it had nothing to do before this frame.
-	sink func(f frame, starved time.Duration) error
+	sink    func(frame) error
 }
 
-// A frameBuffer is one frame on its way, and the buffers that later ones reuse.
-type frameBuffer struct {
+// A parcel is one frame on its way, and the buffers that later ones reuse.
+type parcel struct {
 	frame         frame
 	body, scratch []byte
 	converted     chan error
 }
 
-// converters is how many frames are converted at once. A transfer takes at most about half of the cores.
-func converters() int { return min(max(cores.Most()/2, 1), 4) }
+// relayWidth is how many frames are on their way at once. A transfer takes at
+// most about half of the cores.
+func relayWidth() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 4) }
 
 // run returns once the sink has had every frame, or at the first error.
 func (r relay) run(ctx context.Context) error {
-	// The source and the sink each need frames to work on while every converter has one.
-	depth := 2*converters() + 2
-	idle, unconverted, inOrder := make(chan *frameBuffer, depth), make(chan *frameBuffer, depth), make(chan *frameBuffer, depth)
-	for range depth {
-		idle <- &frameBuffer{converted: make(chan error, 1)}
+	width := relayWidth()
+	idle, busy := make(chan *parcel, width), make(chan *parcel, width)
+	for range width {
+		idle <- &parcel{converted: make(chan error, 1)}
 	}
-	defer cores.Borrow()() // for the end that is a socket
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		defer close(inOrder)
-		defer close(unconverted)
+		defer close(busy)
 		return r.source(ctx, func(f frame) error {
 			select {
 			case p := <-idle:
 				p.body = append(p.body[:0], f.body...)
-				p.frame = frame{f.kind, f.offset, p.body}
-				unconverted <- p
-				inOrder <- p
+				f.body = p.body
+				go func() {
+					var err error
+					p.frame, err = r.convert(f, &p.scratch)
+					p.converted <- err
+				}()
+				busy <- p
 				return nil
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		})
 	})
-	for range converters() {
-		group.Go(func() (err error) {
-			for p := range unconverted {
-				cores.Tending.Do(func() { p.frame, err = r.convert(p.frame, &p.scratch) })
-				p.converted <- err
-			}
-			return nil
-		})
-	}
 	group.Go(func() error {
-		// When the sink gives way, the rest soon run out of buffers.
-		yielder, since := cores.Yielder{Rank: cores.Upkeep}, time.Now()
-		for p := range inOrder {
+		// When the sink gives way, the rest soon run out of parcels.
+		turn := cores.Turn{Rank: cores.Upkeep}
+		for p := range busy {
+			turn.Stride()
 			if err := <-p.converted; err != nil {
 				return err
 			}
-			if err := r.sink(p.frame, time.Since(since)); err != nil {
+			if err := r.sink(p.frame); err != nil {
 				return err
 			}
 			idle <- p
-			yielder.Stride()
-			since = time.Now()
 		}
 		return nil
 	})

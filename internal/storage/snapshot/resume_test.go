@@ -42,11 +42,11 @@ func (r *replica) fetchPart(t *testing.T, donor *replica, bytes int, noisy bool)
 	return r.receiver.Fetch(t.Context(), &brittleConn{conn, bytes, noisy}, 0)
 }
 
-func (r *replica) awaitNoReservations(t *testing.T) {
+func (r *replica) awaitNoLoans(t *testing.T) {
 	waittest.Until(t, "the donor to let go of its images", func() bool {
-		r.donor.reservations.mu.Lock()
-		defer r.donor.reservations.mu.Unlock()
-		return len(r.donor.reservations.byTicket) == 0
+		r.donor.loans.mu.Lock()
+		defer r.donor.loans.mu.Unlock()
+		return len(r.donor.loans.byTicket) == 0
 	})
 }
 
@@ -72,7 +72,7 @@ func TestBrokenTransferResumes(t *testing.T) {
 		if resumed := testutil.ToFloat64(r.receiver.resumed); resumed < 2 {
 			t.Errorf("resumed %v times, want at least 2", resumed)
 		}
-		donor.awaitNoReservations(t)
+		donor.awaitNoLoans(t)
 	}
 }
 
@@ -107,12 +107,12 @@ func TestDonorThatIsStuckIsNotAskedAThirdTime(t *testing.T) {
 	expectError(t, err, io.ErrUnexpectedEOF)
 	stuck := &sender{finished: make(chan struct{})}
 	stuck.conn, _ = net.Pipe()
-	var l *reservation
+	var l *loan
 	waittest.Until(t, "the loan to be parked", func() bool {
-		l = donor.donor.reservations.resume(r.receiver.shelf.kept.offer.Resume.Ticket, stuck)
+		l = donor.donor.loans.resume(r.receiver.shelf.kept.offer.Resume.Ticket, stuck)
 		return l != nil
 	})
-	defer donor.donor.reservations.end(l)
+	defer donor.donor.loans.end(l)
 	defer r.receiver.Close()
 	_, err = r.fetchFrom(t, donor, 0)
 	expectError(t, err, ErrRefused)
@@ -127,7 +127,7 @@ func TestBrokenTransferLapsesAtBothEnds(t *testing.T) {
 	_, err := r.fetchPart(t, donor, 600<<10, true)
 	expectError(t, err, io.ErrUnexpectedEOF)
 	r.expectUntouched(t)
-	donor.awaitNoReservations(t)
+	donor.awaitNoLoans(t)
 }
 
 // Such a donor says wait whenever a piece is slow to leave, and its messages end before the resumption.

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -32,12 +34,9 @@ const (
 	rawFrame                     // bytes of the file, at the frame's offset
 	packedFrame                  // the same, as one S2 block
 	endFrame                     // nothing: the file is complete and sound, or its receiver wants no more
-	waitFrame                    // nothing: the donor is flushing, or the receiver is reading and has written up to the offset
+	waitFrame                    // nothing: the donor is flushing, or the receiver is reading
 	busyFrame                    // nothing: ErrBusy
 	refusalFrame                 // the reason, as text
-	outlineFrame                 // the outline of the extent at the frame's offset, whose records the receiver holds
-	hungryFrame                  // a receiver's waitFrame, while it mostly waits for bytes
-	denseFrame                   // a rawFrame's bytes as Zstandard, only for a receiver that has been hungry
 )
 
 type request struct {
@@ -58,8 +57,6 @@ type resumption struct {
 	Able   bool
 	Ticket uint64 // in a request, that of an earlier offer, or zero
 	Offset int64  // where the pieces start
-	// Held, in a request, lets the donor send outlines.
-	Held backend.Held
 }
 
 type frame struct {
@@ -92,6 +89,27 @@ func decode[T request | offer](f frame, want kind) (message T, err error) {
 		return message, fmt.Errorf("%w: expected a frame of kind %d, got %d bytes of kind %d", ErrCorrupt, want, len(f.body), f.kind)
 	}
 	return message, nil
+}
+
+// pack compresses a raw frame, if that makes it shorter.
+func pack(f frame, scratch *[]byte) (frame, error) {
+	if *scratch = s2.Encode((*scratch)[:cap(*scratch)], f.body); len(*scratch) < len(f.body) {
+		f.kind, f.body = packedFrame, *scratch
+	}
+	return f, nil
+}
+
+// unpack returns a piece of the file as a raw frame.
+func unpack(f frame, scratch *[]byte) (frame, error) {
+	if f.kind == rawFrame && len(f.body) > 0 {
+		return f, nil
+	}
+	if size, err := s2.DecodedLen(f.body); f.kind == packedFrame && err == nil && size > 0 && size <= backend.MaxPiece {
+		if *scratch, err = s2.Decode((*scratch)[:cap(*scratch)], f.body); err == nil {
+			return frame{kind: rawFrame, offset: f.offset, body: *scratch}, nil
+		}
+	}
+	return f, fmt.Errorf("%w: a frame of kind %d is not a piece of the file", ErrCorrupt, f.kind)
 }
 
 func (f frame) header() []byte {

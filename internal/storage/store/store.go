@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +27,6 @@ import (
 	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/storage/vfs"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // Options configures a Store.
@@ -35,7 +35,6 @@ type Options struct {
 	ReadReplica bool
 	Quota       int64
 	Retention   Retention
-	WholeFiles  bool // see [snapshot.ReceiverOptions]
 	// Fail is told of a failed flush, or of damage that any reader meets.
 	Fail    func(error)
 	Logger  *slog.Logger
@@ -55,7 +54,7 @@ type Store struct {
 	// lastDonor is the peer that Fetch last reached.
 	lastDonor peer.Address
 
-	identityMu wait.Mutex // orders updates
+	identityMu sync.Mutex // orders updates
 	identity   atomic.Pointer[datadir.Identity]
 }
 
@@ -93,7 +92,7 @@ func Open(o Options) (_ *Store, err error) {
 		}
 	}
 	// A read replica promises nothing, so a copy of its disk is as good as the original.
-	s.Log, err = raftlog.Open(raftlog.Options{Dir: live.Log(), AllowCopy: o.ReadReplica, Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics})
+	s.Log, err = raftlog.Open(raftlog.Options{Dir: live.Log(), AllowCopy: o.ReadReplica, Logger: o.Logger, Metrics: o.Metrics})
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +104,7 @@ func Open(o Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.Applier = apply.New(s.Backend, s.NoteVersion)
-	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, WholeFiles: o.WholeFiles, Logger: o.Logger, Metrics: o.Metrics})
+	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, Logger: o.Logger, Metrics: o.Metrics})
 	s.trimmer = trimmer{Retention: o.Retention, lastCut: s.Applier.Applied()}
 	if o.ReadReplica && id.Member != 0 {
 		id.Member = datadir.NewID() // copies of this disk may be running too
@@ -121,7 +120,7 @@ func Open(o Options) (_ *Store, err error) {
 	case id.Seed != nil && id.Seed.Contents.Index != s.Applier.Applied():
 		err = &Doubt{Reason: "the storage file is not the one that was restored or accepted"}
 	case id.Member == 0:
-		err = s.assignID(o.ReadReplica)
+		err = s.baptize(o.ReadReplica)
 	default:
 		err = s.checkWhole()
 	}
@@ -143,8 +142,8 @@ func roleMismatch(o Options) error {
 	return fmt.Errorf("%s belongs to a read replica: pass --follow, or give the member a new --data-dir", o.Dir.Path())
 }
 
-// assignID gives a new disk its random ID.
-func (s *Store) assignID(readReplica bool) error {
+// baptize gives a new disk its random ID.
+func (s *Store) baptize(readReplica bool) error {
 	used := s.Applier.Applied() > 0 || s.Log.HardState().GetTerm() > 0
 	if used && s.Identity().Seed == nil {
 		return &Doubt{Reason: "the identity file is missing"}

@@ -2,46 +2,59 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // Rename moves a file or directory, replacing a file at the destination.
-func Rename(step Step, from, to string) error { return holderOf(from).Rename(step, from, to) }
+func Rename(step Step, from, to string) error {
+	return change(step, func() error { return os.Rename(from, to) })
+}
 
-// Remove removes a file or an empty directory.
-func Remove(step Step, path string) error { return holderOf(path).Remove(step, path) }
+// Remove removes a file.
+func Remove(step Step, path string) error {
+	return change(step, func() error { return os.Remove(path) })
+}
 
 // RemoveAll removes path and all that it holds. A missing path is no error.
-func RemoveAll(step Step, path string) error { return holderOf(path).RemoveAll(step, path) }
+func RemoveAll(step Step, path string) error {
+	return change(step, func() error { return os.RemoveAll(path) })
+}
 
 // SyncDir makes the names in dir durable.
-func SyncDir(step Step, dir string) error { return holderOf(dir).SyncDir(step, dir) }
-
-// ReadDir lists a directory, in order of name.
-func ReadDir(dir string) ([]fs.DirEntry, error) { return holderOf(dir).ReadDir(dir) }
-
-// Type returns the type bits of what is at path. It does not follow a link.
-func Type(path string) (fs.FileMode, error) { return holderOf(path).Type(path, false) }
+func SyncDir(step Step, dir string) error {
+	return syncDir(step, dir, func() error {
+		d, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		return errors.Join(d.Sync(), d.Close())
+	})
+}
 
 // Mkdir durably makes dir and any missing parents. It may exist already. Its
 // steps are step, and step followed by ".syncdir".
 func Mkdir(step Step, dir string) error {
-	holder, parent := holderOf(dir), filepath.Dir(filepath.Clean(dir))
-	if _, err := holder.Type(dir, true); err == nil {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); err == nil {
 		// It may have been made just before a crash, unless that was not ours to do.
-		if !holder.Writable(parent) {
+		if ours := unix.Access(parent, unix.R_OK|unix.W_OK) == nil; !ours {
 			return nil
 		}
 		return SyncDir(step+".syncdir", parent)
 	}
-	if _, err := holder.Type(parent, true); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
 		if err := Mkdir(step, parent); err != nil {
 			return err
 		}
 	}
-	if err := holder.Mkdir(step, dir); err != nil && !errors.Is(err, fs.ErrExist) {
+	err := allocate(step, func() error { return os.Mkdir(dir, dirMode) })
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return SyncDir(step+".syncdir", parent)
@@ -51,10 +64,8 @@ func Mkdir(step Step, dir string) error {
 // step followed by ".create", ".write", ".sync", ".rename" and ".syncdir".
 func WriteFile(step Step, path string, data []byte) error {
 	tmp := path + ".tmp"
-	if _, err := Type(tmp); err == nil { // left by a crash
-		if err := Remove(step+".create", tmp); err != nil {
-			return err
-		}
+	if err := os.Remove(tmp); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	f, err := Create(step+".create", tmp)
 	if err != nil {
@@ -75,4 +86,16 @@ func WriteFile(step Step, path string, data []byte) error {
 
 // Lock takes the data directory for this process, until the result is closed
 // or the process ends. It fails at once with [ErrLocked] if another holds it.
-func Lock(dir string) (io.Closer, error) { return holderOf(dir).Lock(dir) }
+func Lock(dir string) (io.Closer, error) {
+	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), f.Close())
+	}
+	return f, nil
+}

@@ -35,10 +35,6 @@ func syncDir(step Step, dir string, op func() error) error {
 	return change(step, func() error { return fault.Self().SyncDir(dir, op) })
 }
 
-func countNames(f *os.File, links func() (int, error)) (int, error) {
-	return fault.Self().CountNames(f, links)
-}
-
 func room(free int64) int64 {
 	if fault.Self().NoRoom() {
 		return 0

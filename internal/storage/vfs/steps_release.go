@@ -13,4 +13,3 @@ func truncate(_ Step, _ *os.File, _ int64, op func() error) error     { return o
 func syncFile(_ Step, _ *os.File, op func() error) error              { return op() }
 func syncDir(_ Step, _ string, op func() error) error                 { return op() }
 func room(free int64) int64                                           { return free }
-func countNames(_ *os.File, links func() (int, error)) (int, error)   { return links() }

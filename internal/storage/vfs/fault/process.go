@@ -187,25 +187,6 @@ func (p *Process) SyncDir(dir string, op func() error) error {
 	return nil
 }
 
-// CountNames runs links, which counts the hard links to f, and leaves out those of the shadow.
-func (p *Process) CountNames(f *os.File, links func() (int, error)) (int, error) {
-	if p == nil {
-		return links()
-	}
-	id, err := fileID(f)
-	check(err)
-	defer p.lock("names")()
-	shadowed, err := filepath.Glob(filepath.Join(p.shadow().namesPath("*"), "*"))
-	check(err)
-	names, err := links()
-	for _, link := range shadowed {
-		if other, err := pathID(link); err == nil && other == id {
-			names--
-		}
-	}
-	return names, err
-}
-
 func (p *Process) lock(id string) (unlock func()) {
 	found, _ := p.locks.LoadOrStore(id, new(sync.Mutex))
 	mu := found.(*sync.Mutex)

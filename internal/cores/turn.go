@@ -1,0 +1,122 @@
+package cores
+
+import (
+	"runtime"
+	"time"
+)
+
+// A Rank says how much of a contended processor some bulk work gets.
+type Rank int
+
+const (
+	// Deferrable work can wait, and there may be any amount of it at once.
+	Deferrable Rank = iota
+	// Upkeep is the few tasks that keep the file up to date, or let clients in. Each gets a fifth of a processor or so.
+	Upkeep
+)
+
+var ranks = [...]struct{ leastTurn, longestRest time.Duration }{
+	Deferrable: {500 * time.Microsecond, 200 * time.Millisecond},
+	Upkeep:     {4 * time.Millisecond, 30 * time.Millisecond},
+}
+
+const (
+	// So that bulk work never starves, a turn lasts a fairShare of the wait for it, up to Go's own slice.
+	fairShare   = 4
+	longestTurn = 10 * time.Millisecond
+	// stepsPerLook spreads the cost of reading the clock.
+	stepsPerLook = 32
+
+	// Work that got a processor within contendedWait is in nobody's way, and does not rest.
+	contendedWait = time.Millisecond
+	restStep      = 5 * time.Millisecond
+)
+
+// queued has an element for each deferrable task in the scheduler's queue. The others wait outside.
+var queued = make(chan struct{}, max(Most()/2, 1))
+
+// A Turn makes one goroutine's bulk work give way to requests, which need a
+// processor about seven times each. Left alone, Go would run the work for 10 to
+// 20 ms each time. Worse, while goroutines keep waking one another, it takes
+// those that the network has woken only once in 61 such slices.
+//
+// While a processor is idle, giving way costs next to nothing.
+type Turn struct {
+	Rank  Rank
+	steps uint
+	ends  time.Time // zero until the first look, which short work never gets to
+}
+
+// Step counts a few microseconds of work, and lets others run if the turn is over.
+func (t *Turn) Step() {
+	if t.steps++; t.steps%stepsPerLook == 0 {
+		t.Stride()
+	}
+}
+
+// Stride is Step for larger pieces of work.
+func (t *Turn) Stride() {
+	var waited time.Duration
+	if !t.ends.IsZero() {
+		if time.Until(t.ends) > 0 {
+			return
+		}
+		waited = t.Rank.giveWay()
+	}
+	t.ends = time.Now().Add(t.Rank.turnAfter(waited))
+}
+
+func (r Rank) turnAfter(waited time.Duration) time.Duration {
+	return min(max(waited/fairShare, ranks[r].leastTurn), longestTurn)
+}
+
+// giveWay returns the wait that the next turn should make up for.
+func (r Rank) giveWay() time.Duration {
+	waited := r.yield()
+	if owed, rested := r.rest(waited); rested {
+		return owed + r.yield() // those that rested together must not return together
+	}
+	return waited
+}
+
+func (r Rank) yield() time.Duration {
+	if r == Deferrable {
+		queued <- struct{}{}
+		defer func() { <-queued }()
+	}
+	return yield()
+}
+
+func yield() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
+}
+
+// rest waits for the queue of requests to clear, up to the rank's limit. In the onset
+// of a shortage all work rests as long as deferrable work, and is owed nothing for it.
+func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
+	if waited < contendedWait || !pressed() {
+		return 0, false
+	}
+	began := time.Now()
+	onset := noteRest(began)
+	if onset {
+		r = Deferrable
+	}
+	for pressed() && time.Since(began) < ranks[r].longestRest {
+		time.Sleep(restStep)
+	}
+	if onset {
+		return 0, true
+	}
+	return waited + time.Since(began), true
+}
+
+// GiveWay is for one goroutine that hands out deferrable work. It lets every other
+// run that is ready, and then rests as that work would. It reports whether it found a
+// shortage that has outlasted its onset.
+func GiveWay() (lasting bool) {
+	owed, _ := Deferrable.rest(yield())
+	return owed > 0
+}

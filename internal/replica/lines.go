@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/wait"
+	"github.com/swapline/swapline/internal/watch"
+)
+
+const (
+	// A lender sends an empty frame every linePulse while it works, so a borrower can leave one that is silent for lineSilence.
+	linePulse   = 250 * time.Millisecond
+	lineSilence = time.Second
+	// A borrower closes a line that it has not used for lineIdle.
+	lineIdle = 2 * time.Second
+	// lineStuck ends a line whose borrower takes no excerpt, or asks for nothing, in that time.
+	lineStuck = 30 * time.Second
+	// lineRetry is how long a peer of the first release is not dialled for a line again.
+	lineRetry = 30 * time.Second
+)
+
+// eventLines are the connections over which this replica borrows events.
+type eventLines struct {
+	network *peer.Network
+
+	mu      sync.Mutex
+	idle    map[peer.Address]idleLine
+	refused map[peer.Address]time.Time
+}
+
+type idleLine struct {
+	conn   *peer.Conn
+	closer *time.Timer
+}
+
+func newEventLines(network *peer.Network) *eventLines {
+	return &eventLines{network: network, idle: map[peer.Address]idleLine{}, refused: map[peer.Address]time.Time{}}
+}
+
+// use lends out a line to a peer, and keeps it for the next time unless exchange fails.
+func (l *eventLines) use(ctx context.Context, to peer.Address, exchange func(watch.Line) error) error {
+	conn, err := l.take(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := exchange(newBorrowerLine(conn)); err != nil {
+		conn.Close()
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.idle[to] = idleLine{conn, time.AfterFunc(lineIdle, func() { conn.Close() })}
+	return nil
+}
+
+func (l *eventLines) take(ctx context.Context, to peer.Address) (*peer.Conn, error) {
+	l.mu.Lock()
+	kept, found := l.idle[to]
+	refused := time.Since(l.refused[to]) < lineRetry
+	delete(l.idle, to)
+	l.mu.Unlock()
+	if found && kept.closer.Stop() {
+		return kept.conn, nil
+	}
+	if refused {
+		return nil, watch.ErrNoLine
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.network.Stretch(to, lineSilence, 3))
+	defer cancel()
+	conn, err := l.network.Dial(ctx, to, peer.Events)
+	if errors.Is(err, peer.ErrNoService) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.refused[to], err = time.Now(), watch.ErrNoLine
+	}
+	return conn, err
+}
+
+// A borrowerLine skips the lender's pulses, and fails when even they stop.
+type borrowerLine struct {
+	conn    *peer.Conn
+	silence time.Duration
+}
+
+func newBorrowerLine(conn *peer.Conn) borrowerLine {
+	l := borrowerLine{conn, conn.Stretch(lineSilence, 2)}
+	conn.OnBytes(l.heard)
+	return l
+}
+
+func (l borrowerLine) heard() { _ = l.conn.SetReadDeadline(time.Now().Add(l.silence)) } // the read meets any error again
+
+func (l borrowerLine) ReadFrame() (frame []byte, err error) {
+	for l.heard(); len(frame) == 0 && err == nil; {
+		frame, err = l.conn.ReadFrame()
+	}
+	return frame, err
+}
+
+func (l borrowerLine) WriteFrames(frames ...[]byte) error {
+	return writeWithin(l.conn, excerptLimit, frames)
+}
+
+// A lenderLine limits how long a borrower can keep a view pinned without reading.
+type lenderLine struct{ *peer.Conn }
+
+func (l lenderLine) WriteFrames(frames ...[]byte) error {
+	return writeWithin(l.Conn, lineStuck, frames)
+}
+
+func writeWithin(conn *peer.Conn, limit time.Duration, frames [][]byte) error {
+	if err := conn.SetWriteDeadline(time.Now().Add(limit)); err != nil {
+		return err
+	}
+	return conn.WriteFrames(frames...)
+}
+
+// lendEvents serves one line. Closing it is the only refusal, as the borrower just asks another peer.
+func (r *Replica) lendEvents(ctx context.Context, conn *peer.Conn) {
+	if conn.Remote.Cluster == 0 || conn.Remote.Cluster != r.store.Identity().Cluster {
+		return
+	}
+	for line := (lenderLine{conn}); conn.SetReadDeadline(time.Now().Add(lineStuck)) == nil; {
+		request, err := conn.ReadFrame()
+		if err != nil {
+			return
+		}
+		working, done := context.WithCancel(ctx)
+		go func() {
+			for wait.Sleep(working, linePulse) && line.WriteFrames(nil) == nil {
+			}
+		}()
+		err = r.watches.Lend(line, request)
+		if done(); err != nil {
+			r.config.Logger.Debug("stopped lending events to a peer", "error", err)
+			return
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/serve/write"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// usualCallBytes has room for a batch of a fleet's writes.
+const usualCallBytes = 16 << 10
+
+func (r *Replica) wireWrites() {
+	r.writes = write.New(write.Options{
+		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
+		Weigh: func(command state.Command) (int, error) { return weigh(command, r.store) },
+		Show:  r.reads.ShowIndex, LastLong: r.store.Applier.LastLong, Forwarded: r.metrics.forwardedWrites,
+	})
+}
+
+// lingers are the spacings of relaxed batches, as multiples of [cores.Linger]: none at
+// a light load, and so many milliseconds at a heavy one. A request waits half as long on average.
+type lingers struct{ onLeader, elsewhere time.Duration }
+
+// A batch that the leader proposes costs every voter a sync and several wake-ups. One
+// that is passed on costs two messages. Keep-alives wait again among the leader's
+// writes. journal/write-waits.md has what other spacings cost.
+var (
+	writeLingers   = lingers{onLeader: 3}
+	renewalLingers = lingers{onLeader: 1, elsewhere: 3}
+)
+
+func (r *Replica) spacing(l lingers) batch.Spacing {
+	s := batch.Spacing{Prompt: cores.MostLinger, Last: r.leading, Linger: func() time.Duration {
+		if r.leading() {
+			return l.onLeader * cores.Linger()
+		}
+		return l.elsewhere * cores.Linger()
+	}}
+	if thrift := r.thrift(); thrift > 1 {
+		s.Relaxed = 2 * thrift * cores.MostLinger
+	}
+	return s
+}
+
+// Write commits any request that state.Apply knows, and returns its reply.
+func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	if _, enables := req.(*pb.AuthEnableRequest); enables {
+		if err := r.mayEnableAuth(ctx); err != nil {
+			return nil, err
+		}
+	}
+	command, err := state.Request(c, req)
+	if err != nil {
+		return nil, err
+	}
+	command.Bound(r.store.Version())
+	if command.Grows() {
+		if !r.throttle.BeginWrite(time.Now()) {
+			r.metrics.throttledWrites.Inc()
+			return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		defer r.throttle.EndWrite()
+	}
+	result := r.writes.Commit(ctx, command)
+	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {
+		if r.store.Backend.AwaitSwept(ctx, compact.Revision) != nil {
+			return nil, route.ErrUnknown
+		}
+	}
+	return result.Reply, result.Err
+}
+
+func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
+	return u.node.Propose(ctx, commands)
+}
+
+func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]byte, error) {
+	body := peer.AppendList(append(peer.Borrow(usualCallBytes), u.callHeader(pace)...), commands)
+	defer peer.Return(body) // the call has copied it
+	return u.network.Call(ctx, to, peer.CallWrite, body)
+}

@@ -1,0 +1,85 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/swapline/swapline/internal/cores"
+)
+
+const (
+	// A shortage is lasting after slowLaps laps in a row, each over slowLap. A pause
+	// of the process makes one slow lap, and its backlog is worked off in the next.
+	slowLap  = 200 * time.Millisecond
+	slowLaps = 2
+)
+
+// Bulk work rests while requests queue: see [cores.NoteQueue]. Laps over briskLap
+// in a row count as one queue for burstTime, so that a burst has the processors to
+// itself. After that each lap counts alone, and bulk work runs in the first part of it.
+const (
+	briskLap  = 20 * time.Millisecond
+	burstTime = 2 * time.Second
+)
+
+// Laps measures how long calls wait unread in their sockets. A lap is one visit to
+// every ready socket, in one or more passes, and includes the time that handlers
+// keep the poller off the processor. Only the poller may use it.
+type Laps struct {
+	// Throttle hears of each lap.
+	Throttle *Throttle
+
+	began  time.Time // zero between laps
+	visits int       // in this lap
+	slow   int       // laps in a row before this one
+	burst  time.Time // when it began; zero after a brisk lap
+}
+
+// BeginPass returns the wait of the calls that a pass will find.
+func (l *Laps) BeginPass(now time.Time) Wait {
+	if l.began.IsZero() {
+		l.began = now
+	}
+	cores.NoteQueue(l.queueingSince(now))
+	if l.slow < slowLaps {
+		return Wait{}
+	}
+	return Wait{Age: now.Sub(l.began), Lasting: true}
+}
+
+// EndPass ends the lap too, unless more sockets are ready and the lap has made fewer
+// visits than there are sockets. A busy one is always ready again.
+func (l *Laps) EndPass(now time.Time, visits, sockets int, more bool) (lap time.Duration, over bool) {
+	if l.visits += visits; more && l.visits < sockets {
+		return 0, false
+	}
+	lap = now.Sub(l.began)
+	if l.slow++; lap <= slowLap {
+		l.slow = 0
+	}
+	if lap <= briskLap {
+		l.burst = time.Time{}
+	} else if l.burst.IsZero() {
+		l.burst = l.began
+	}
+	l.began, l.visits = time.Time{}, 0
+	cores.NoteQueue(l.queueingSince(now))
+	l.Throttle.Note(InSockets, lap, now)
+	return lap, true
+}
+
+// Queueing reports whether the last lap was long enough for calls to have queued.
+func (l *Laps) Queueing() bool { return !l.burst.IsZero() }
+
+// Idle notes that no socket is ready, which a full pass cannot tell.
+func (l *Laps) Idle() {
+	l.began, l.visits, l.burst = time.Time{}, 0, time.Time{}
+	cores.NoteQueue(time.Time{})
+}
+
+// queueingSince returns when the present queue formed, or the zero time.
+func (l *Laps) queueingSince(now time.Time) time.Time {
+	if now.Sub(l.burst) < burstTime {
+		return l.burst
+	}
+	return l.began
+}

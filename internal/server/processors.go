@@ -1,0 +1,108 @@
+package server
+
+import (
+	"context"
+	"os"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// leastProcessors leaves room for a scan, a flush and a collection beside the requests.
+	leastProcessors = 6
+	// fitPeriod is how long a sudden load waits for each doubling.
+	fitPeriod = 250 * time.Millisecond
+	// Processors double when they are over busyShare in use. They halve after
+	// calmPeriods in which that would have left them under calmShare.
+	busyShare   = 0.7
+	calmShare   = 0.6
+	calmPeriods = 10
+	// They also double when over queuedShare of the goroutines wait longWait for one.
+	// On a machine that is short of cores, a processor is taken without being in use.
+	longWait    = 2 * time.Millisecond
+	queuedShare = 0.25
+)
+
+// fitProcessors keeps GOMAXPROCS near what the replica uses, until ctx ends.
+// The collector marks on every idle processor that the runtime has, so on a large
+// shared machine each collection would make the neighbours' requests wait. It
+// does nothing if GOMAXPROCS is set.
+func fitProcessors(ctx context.Context) {
+	most := cores.Most()
+	if os.Getenv("GOMAXPROCS") != "" || most > 1 && most <= leastProcessors {
+		return
+	}
+	defer cores.UseAll()
+	if most == 1 {
+		// With a second thread, the kernel lets requests past work that does not yield.
+		cores.Use(2)
+		<-ctx.Done()
+		return
+	}
+	fit := fitter{count: most, most: most}
+	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
+		now, total := time.Now(), processTime()
+		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing())
+		last, used = now, total
+		if changed && fit.count < fit.most {
+			cores.Use(fit.count)
+		} else if changed {
+			cores.UseAll()
+			fit.count, fit.most = cores.Most(), cores.Most()
+		}
+	}
+}
+
+type fitter struct {
+	count, most int
+	calm        int // periods in a row
+}
+
+// note takes the cores that were busy in one period, and reports whether count has changed.
+func (f *fitter) note(busy float64, queueing bool) bool {
+	was, half := f.count, max(f.count/2, min(leastProcessors, f.most))
+	switch {
+	case queueing || busy > busyShare*float64(f.count):
+		f.count, f.calm = min(2*f.count, f.most), 0
+	case busy > calmShare*float64(half):
+		f.calm = 0
+	default:
+		if f.calm++; f.calm >= calmPeriods {
+			f.count, f.calm = half, 0
+		}
+	}
+	return f.count != was
+}
+
+// waitMeter follows how long goroutines wait for a processor.
+type waitMeter struct {
+	sample    []metrics.Sample
+	all, long uint64 // waits so far
+}
+
+// queueing reports whether many waits were long since the last call.
+func (m *waitMeter) queueing() bool {
+	const fewest = 10 // the runtime samples one wait in eight, so an idle replica has too few to judge
+	metrics.Read(m.sample)
+	waits, before := m.sample[0].Value.Float64Histogram(), *m
+	m.all, m.long = 0, 0
+	for i, count := range waits.Counts {
+		if m.all += count; waits.Buckets[i] >= longWait.Seconds() {
+			m.long += count
+		}
+	}
+	long := m.long - before.long
+	return long >= fewest && float64(long) > queuedShare*float64(m.all-before.all)
+}
+
+func processTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Linux always has this clock
+	return time.Duration(used.Nano())
+}

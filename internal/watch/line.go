@@ -1,0 +1,98 @@
+package watch
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// polledExcerpts is how many are fetched in a row from a peer that has no lines.
+const polledExcerpts = 8
+
+// A Line is a connection between a borrower and a lender, for one request at a time.
+// Writes block while the other end is not reading, which is all the flow control there is.
+type Line interface {
+	ReadFrame() ([]byte, error)
+	WriteFrames(frames ...[]byte) error
+}
+
+// ErrNoLine says that a peer is of the first release, and must be asked for each excerpt.
+var ErrNoLine = errors.New("the peer does not stream events")
+
+var (
+	errStopped   = errors.New("the borrower wanted no more")
+	errBadRuling = errors.New("the peer's ruling does not match the request")
+)
+
+// A request starts a stream of excerpts.
+type request struct {
+	Want   Want
+	Claims []claim
+}
+
+// A source answers a request. It passes on the ruling, if its peer gives one,
+// and then consecutive excerpts until it has no more or take returns false.
+type source func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error
+
+// polled costs a round trip for each excerpt.
+func polled(fetch func(Want) ([]byte, error)) source {
+	return func(asked request, _ func(ruling), take func(*pb.WatchResponse) bool) error {
+		for range polledExcerpts {
+			excerpt, err := parseExcerpt(fetch(asked.Want))
+			if err != nil || !take(excerpt) || !excerpt.Fragment {
+				return err
+			}
+			asked.Want.From = excerpt.Header.GetRevision() + 1
+		}
+		return nil
+	}
+}
+
+// streamed is the other end of [Hub.Lend]. After an error the line is out of step.
+func streamed(line Line, asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+	frame, err := encode(asked)
+	if err != nil {
+		return err
+	}
+	if err := line.WriteFrames(frame); err != nil {
+		return err
+	}
+	if frame, err = line.ReadFrame(); err != nil {
+		return err
+	}
+	var r ruling
+	if err := decode(frame, &r); err != nil || len(r.Findings) != len(asked.Claims) {
+		return cmp.Or(err, errBadRuling)
+	}
+	for rule(r); ; {
+		excerpt, err := parseExcerpt(line.ReadFrame())
+		if err != nil {
+			return err
+		}
+		if wanted := take(excerpt); !excerpt.Fragment {
+			return nil
+		} else if !wanted {
+			return errStopped
+		}
+	}
+}
+
+func parseExcerpt(encoded []byte, err error) (*pb.WatchResponse, error) {
+	excerpt := &pb.WatchResponse{}
+	return excerpt, cmp.Or(err, proto.Unmarshal(encoded, excerpt))
+}
+
+// encode uses gob because it keeps names that are not valid UTF-8 as they are.
+func encode[T request | ruling](message T) ([]byte, error) {
+	var b bytes.Buffer
+	err := gob.NewEncoder(&b).Encode(message)
+	return b.Bytes(), err
+}
+
+func decode[T request | ruling](frame []byte, message *T) error {
+	return gob.NewDecoder(bytes.NewReader(frame)).Decode(message)
+}
