@@ -26,15 +26,19 @@ const (
 	failureLogLines = 60
 )
 
-// builds maps build flags to a func() (string, error) that builds once.
+// builds maps build flags, or a release's commit, to a func() (string, error) that builds once.
 var builds sync.Map
 
 // Binary returns the path of ./cmd/swapline, built with the given flags, such
 // as "-race" or "-tags=crashpoints". It is built once for each set of flags.
 func Binary(t testing.TB, buildFlags ...string) string {
 	t.Helper()
-	once, _ := builds.LoadOrStore(strings.Join(buildFlags, " "),
-		sync.OnceValues(func() (string, error) { return build(buildFlags) }))
+	return buildOnce(t, strings.Join(buildFlags, " "), func() (string, error) { return build(buildFlags) })
+}
+
+func buildOnce(t testing.TB, name string, build func() (string, error)) string {
+	t.Helper()
+	once, _ := builds.LoadOrStore(name, sync.OnceValues(build))
 	path, err := once.(func() (string, error))()
 	if err != nil {
 		t.Fatal(err)
