@@ -21,9 +21,14 @@ type Version uint16
 const (
 	// First is the first release's version.
 	First Version = 1
+	// Second is the second release's.
+	Second Version = 2
+	// Third is that of the release after it.
+	Third Version = 3
 	// Newest is the highest version that this build knows. A release raises it if
 	// it has a command, a file format or a message that the last would not understand.
-	Newest Version = 2
+	// What a version brought is tied to that version's own name, never to this one.
+	Newest = Third
 )
 
 // OrFirst returns v, or First if v was never set.

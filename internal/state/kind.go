@@ -33,12 +33,17 @@ const (
 	kindKeepAlives     kind = 40
 	kindOpenSession    kind = 48
 	kindExtendSessions kind = 49
+
+	// Any higher kind needs cluster version 3.
 )
 
 // since returns the cluster version that brought the kind.
 func (k kind) since() compat.Version {
-	if k >= kindRaiseVersion {
-		return 2
+	switch {
+	case k > kindExtendSessions:
+		return compat.Third
+	case k >= kindRaiseVersion:
+		return compat.Second
 	}
 	return compat.First
 }

@@ -18,16 +18,21 @@ import (
 // otherVersion is what the first release logs of a cluster that has left it behind.
 var otherVersion = fmt.Sprintf("the peer speaks another protocol version: it has version %d and this replica has 1", compat.Newest)
 
-// mixed is a cluster whose nodes each run the first release or this build.
+// mixed is a cluster whose nodes each run one release or this build.
 type mixed struct {
 	*stage
 	released, current string
-	builds            sync.Map // by node index; the first release if absent
+	builds            sync.Map // by node index; the release if absent
 }
 
 func layOutReleased(t *testing.T, size int, flags ...string) *mixed {
 	t.Helper()
-	m := &mixed{released: clustertest.Released(t), current: clustertest.Binary(t)}
+	return layOutBuilds(t, clustertest.Released(t), size, flags...)
+}
+
+func layOutBuilds(t *testing.T, released string, size int, flags ...string) *mixed {
+	t.Helper()
+	m := &mixed{released: released, current: clustertest.Binary(t)}
 	m.stage = layOut(t, cluster.Options{
 		Size: size, Flags: flags, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
 		NodeEnv: func(index int) []string {

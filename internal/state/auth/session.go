@@ -17,7 +17,7 @@ import (
 )
 
 // SessionsSince is the cluster version that brought sessions.
-const SessionsSince compat.Version = 2
+const SessionsSince = compat.Second
 
 const (
 	// A session's token is "2.INDEX.RANDOM.CLAIM".

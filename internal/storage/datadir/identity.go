@@ -83,7 +83,7 @@ func NewID() uint64 { return 1 + rand.Uint64N(1<<64-3) }
 
 // oldestReader is the oldest build that can read the storage file. An older one
 // would take it for damaged, and set the disk aside.
-const oldestReader compat.Version = 2
+const oldestReader = compat.Second
 
 // envelope is the file's outer form. A build refuses the disk if it does not know the Version.
 type envelope struct {
