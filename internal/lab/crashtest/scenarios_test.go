@@ -56,7 +56,7 @@ func writeFile(s string) []string {
 func mkdir(s string) []string { return []string{s, s + ".syncdir"} }
 
 var (
-	batchSteps   = []string{"log.write", "log.sync", "log.mark"}
+	batchSteps   = []string{"log.write", "log.sync", "log.mark", "log.mark.sync"}
 	segmentSteps = []string{
 		"log.segment.discard", "log.segment.create", "log.segment.fill", "log.segment.header",
 		"log.segment.sync", "log.segment.rename", "log.segment.syncdir",

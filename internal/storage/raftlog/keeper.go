@@ -64,13 +64,13 @@ func (k *keeper) start() {
 	k.worker.Go(func() { k.run(ctx) })
 }
 
-// close stops the work and closes every segment.
+// close stops the work and closes its files.
 func (k *keeper) close() error {
 	if k.stop != nil {
 		k.stop()
 	}
 	k.worker.Wait()
-	var errs []error
+	errs := []error{k.marks.file.Close()}
 	for _, s := range k.segments {
 		errs = append(errs, s.file.Close())
 	}

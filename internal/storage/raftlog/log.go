@@ -1,13 +1,15 @@
 // Package raftlog keeps raft's entries and hard state on disk.
 //
 // [Log.Append] changes memory only. [Log.Sync] writes all that has changed as
-// one batch, with one fdatasync, to the newest of a row of segment files.
+// one batch to the newest of a row of segment files, and syncs it. It then marks
+// the batch as synced in a file apart, and syncs that.
 //
 // Invariants:
 //
 //  1. A batch is atomic: after a crash it is there whole or not at all.
 //  2. Batches are numbered without gaps, and one is written only after the one
-//     before it is durable. So only the last can be torn.
+//     before it is durable. So only the last can be torn, and only if no Sync
+//     has returned it as durable.
 //  3. Synced bytes never change, and the bytes after them are zero. A
 //     conflicting suffix is replaced by a later batch that says so.
 //  4. Each segment can be the oldest: its first batch holds the whole hard

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -11,7 +12,9 @@ import (
 
 // marks is a small file that says how much log there must be. It exposes losses
 // at either end, which the segments alone would pass off as a trim or a torn
-// write. A mark may be out of date or unreadable; then it proves less.
+// write. It is made before the first segment, so its own loss is damage too.
+//
+// A failed write-back is reported once to each descriptor, so the writer and the keeper have one each.
 type marks struct {
 	file *vfs.File
 }
@@ -20,8 +23,8 @@ type marks struct {
 type mark int64
 
 const (
-	// markSynced is the number of a batch that is durable. It is written after
-	// each sync, and reaches the disk with the kernel's next write-back.
+	// markSynced is the number of a batch that is durable. It is synced after the
+	// batch, and before anyone hears of that.
 	markSynced mark = 0
 
 	// markOldest is the number of the oldest segment that is needed. It is
@@ -36,14 +39,14 @@ func openMarks(dir string) (*marks, error) {
 	path := filepath.Join(dir, marksName)
 	file, err := vfs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		blank := make([]byte, 2*sectorSize)
-		copy(blank[markOldest:], encodeMark(1))
 		if segments, err := segmentPaths(dir); err != nil {
 			return nil, err
 		} else if len(segments) > 0 {
-			clear(blank) // which of them must exist is no longer known
+			return nil, fmt.Errorf("%s is missing: %w", path, vfs.ErrDamaged)
 		}
-		if err := vfs.WriteFile(stepMarksCreate, path, blank); err != nil {
+		first := make([]byte, 2*sectorSize)
+		copy(first[markOldest:], encodeMark(1))
+		if err := vfs.WriteFile(stepMarksCreate, path, first); err != nil {
 			return nil, err
 		}
 		file, err = vfs.Open(path)
@@ -59,16 +62,23 @@ func encodeMark(value uint64) []byte {
 	return le.AppendUint32(p, checksum(p))
 }
 
-// get returns a mark's value, or 0 if it has none.
-func (m *marks) get(which mark) (uint64, error) {
-	p := make([]byte, markSize)
-	if _, err := m.file.ReadAt(p, int64(which)); err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
+// read returns both marks. One of them may be blank, which gives 0: a new log
+// has no batch, and earlier releases made a lost file anew without its oldest segment.
+func (m *marks) read() (synced, oldest uint64, err error) {
+	p := make([]byte, markOldest+markSize)
+	if _, err = m.file.ReadAt(p, 0); err != nil && !errors.Is(err, io.EOF) {
+		return 0, 0, err
 	}
-	if le.Uint32(p[8:]) != checksum(p[:8]) {
-		return 0, nil
+	synced, syncedOK := decodeMark(p[markSynced:][:markSize])
+	oldest, oldestOK := decodeMark(p[markOldest:])
+	if err != nil || !syncedOK || !oldestOK || synced == 0 && oldest == 0 {
+		return 0, 0, fmt.Errorf("%s is unreadable: %w", m.file.Name(), vfs.ErrDamaged)
 	}
-	return le.Uint64(p), nil
+	return synced, oldest, nil
+}
+
+func decodeMark(p []byte) (value uint64, ok bool) {
+	return le.Uint64(p), isZero(p) || le.Uint32(p[8:]) == checksum(p[:8])
 }
 
 func (m *marks) set(step vfs.Step, which mark, value uint64) error {

@@ -38,10 +38,14 @@ func Open(opts Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	keepersMarks, err := openMarks(dir)
+	if err != nil {
+		return nil, errors.Join(err, marks.file.Close())
+	}
 	l := &Log{
 		logger: opts.Logger,
 		marks:  marks,
-		keeper: &keeper{dir: dir, marks: marks, logger: opts.Logger, wake: wait.NewSignal()},
+		keeper: &keeper{dir: dir, marks: keepersMarks, logger: opts.Logger, wake: wait.NewSignal()},
 		terms:  terms{{}},
 	}
 	if err := l.load(dir, opts.AllowCopy); err != nil {
@@ -53,11 +57,11 @@ func Open(opts Options) (*Log, error) {
 }
 
 func (l *Log) load(dir string, allowCopy bool) error {
-	synced, err := l.marks.get(markSynced)
+	synced, oldest, err := l.marks.read()
 	if err != nil {
 		return err
 	}
-	leftovers, err := l.openSegments(dir, allowCopy, synced)
+	leftovers, err := l.openSegments(dir, allowCopy, synced, oldest)
 	if err != nil {
 		return err
 	}
@@ -73,6 +77,10 @@ func (l *Log) load(dir string, allowCopy bool) error {
 		if err := w.secure(r.lastStart); err != nil {
 			return err
 		}
+	}
+	// The mark may be in the page cache alone too, and the caller may acknowledge all that it finds.
+	if err := l.markLastBatch(); err != nil {
+		return err
 	}
 	if w.soiled {
 		l.logger.Info("dropping a log batch that was never synced", "segment", w.segment.path, "offset", w.end)
@@ -94,16 +102,12 @@ func segmentPaths(dir string) ([]string, error) {
 
 // openSegments gives the keeper an unbroken row of one or more segments. It
 // returns the paths of those that had been freed.
-func (l *Log) openSegments(dir string, allowCopy bool, synced uint64) (freed []string, err error) {
-	next, err := l.marks.get(markOldest)
-	if err != nil {
-		return nil, err
-	}
+func (l *Log) openSegments(dir string, allowCopy bool, synced, oldest uint64) (freed []string, err error) {
 	paths, err := segmentPaths(dir)
 	if err != nil {
 		return nil, err
 	}
-	k := l.keeper
+	k, next := l.keeper, oldest
 	for _, path := range paths {
 		if len(k.segments) == 0 && path < segmentPath(dir, next) {
 			freed = append(freed, path)

@@ -61,7 +61,7 @@ func edit(t failer, path string, change func(data []byte) []byte) {
 	must(t, os.WriteFile(path, change(data), 0o600))
 }
 
-// staleMark is what a power cut leaves of the unsynced mark, at worst.
+// staleMark stands for a power cut before the last batch was marked.
 func staleMark(t failer, dir string) {
 	edit(t, filepath.Join(dir, marksName), func(data []byte) []byte { clear(data[:markSize]); return data })
 }

@@ -25,6 +25,7 @@ type writer struct {
 	end     int64  // of the last durable batch in segment
 	batch   uint64 // its number
 	state   state  // its state
+	marked  uint64 // the last batch whose mark is known to be durable
 	soiled  bool   // a failed write may have left bytes after end
 	broken  error
 
@@ -54,12 +55,30 @@ func (l *Log) Sync() error {
 	if len(b.entries) > 0 || b.state.term != w.state.term || b.state.vote != w.state.vote {
 		b.state.counter++
 	}
-	if b.state == w.state && b.flags == 0 {
+	if b.state != w.state || b.flags != 0 {
+		err := l.writeBatch(&b)
+		if l.finishBatch(&b, err == nil); err != nil {
+			return err
+		}
+	}
+	return l.markLastBatch()
+}
+
+// markLastBatch durably records that the last batch is whole. Nothing else could tell
+// its loss from a power cut during its write. One sync for both might save the mark alone.
+func (l *Log) markLastBatch() error {
+	w := &l.writer
+	if w.marked == w.batch {
 		return nil
 	}
-	err := l.writeBatch(&b)
-	l.finishBatch(&b, err == nil)
-	return err
+	if err := l.marks.set(stepMark, markSynced, w.batch); err != nil {
+		return w.failWrite(err)
+	}
+	if err := l.marks.file.Sync(stepMarkSync); err != nil {
+		return w.fail(err)
+	}
+	w.marked = w.batch
+	return nil
 }
 
 // Reset durably drops every entry, so that the log follows (index, term). It
@@ -129,12 +148,9 @@ func (l *Log) writeBatch(b *batch) error {
 		b.flags |= flagNote
 	}
 	end, err := w.write(b)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		w.soiled = true
-		return fmt.Errorf("log disk is full (%w): %w", syscall.ENOSPC, err)
-	}
 	if err != nil {
-		return w.fail(err)
+		w.soiled = true
+		return w.failWrite(err)
 	}
 	began := time.Now()
 	if err := w.segment.file.Sync(stepSync); err != nil {
@@ -143,10 +159,6 @@ func (l *Log) writeBatch(b *batch) error {
 	l.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	l.metrics.writtenBytes.Add(float64(end - w.end))
 	w.end, w.batch, w.state = end, w.batch+1, b.state
-
-	if err := l.marks.set(stepMark, markSynced, w.batch); err != nil {
-		l.logger.Warn("could not mark a log batch as synced", "error", err)
-	}
 	if end > max(w.segment.size, minSegmentBytes)/2 {
 		l.keeper.wantSpare(w.segment, 2*max(end, w.segment.size))
 	}
@@ -219,6 +231,14 @@ func (w *writer) cut() error {
 	}
 	w.soiled = false
 	return nil
+}
+
+// failWrite breaks the log, unless the write can be tried again once there is room.
+func (w *writer) failWrite(cause error) error {
+	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
+		return fmt.Errorf("log disk is full (%w): %w", syscall.ENOSPC, cause)
+	}
+	return w.fail(cause)
 }
 
 // fail breaks the log. The cause is kept as text alone: an ENOSPC from fsync
