@@ -52,6 +52,9 @@ func (s Share) Run(ctx context.Context) error {
 	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
 		return err
 	}
+	if err := s.holdPlaces(all); err != nil {
+		return err
+	}
 	here := slices.DeleteFunc(slices.Clone(all), func(r Replica) bool { return r.Host != s.Index })
 	var running sync.WaitGroup
 	for _, r := range here {
