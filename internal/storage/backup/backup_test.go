@@ -189,7 +189,7 @@ func TestBadFilesLeaveNothingBehind(t *testing.T) {
 
 func TestRestoreNeverOverwrites(t *testing.T) {
 	path, dataDir := saved(t, sample(t, "swapline-2")), t.TempDir()
-	check(t, os.MkdirAll(filepath.Join(dataDir, unfinished, "state", "left by a kill"), 0o700))
+	check(t, os.MkdirAll(filepath.Join(dataDir, "restoring", "state", "left by a kill"), 0o700))
 	_, err := Restore(t.Context(), path, dataDir, Options{})
 	check(t, err)
 	if _, err := Restore(t.Context(), path, dataDir, Options{}); err == nil || !strings.Contains(err.Error(), "not empty") {

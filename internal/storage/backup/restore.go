@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,9 +40,7 @@ const (
 	stepRename vfs.Step = "restore.rename"
 	stepSync   vfs.Step = "restore.syncdir"
 
-	// unfinished holds a restore until one rename makes it the live disk.
-	unfinished = "restoring"
-	lockName   = "lock"
+	lockName = "lock"
 )
 
 // Restore makes a data directory from which a member will found a new cluster,
@@ -53,14 +52,9 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 			err = fmt.Errorf("cannot restore %s: %w", path, err)
 		}
 	}()
-	if err := requireEmpty(dataDir); err != nil {
+	if err := cmp.Or(context.Cause(ctx), requireEmpty(dataDir)); err != nil {
 		return mark, err
 	}
-	s, err := openSource(ctx, path, opts.SkipHashCheck)
-	if err != nil {
-		return mark, err
-	}
-	defer s.file.Close()
 	created := missingDirs(dataDir)
 	dir, err := datadir.Open(dataDir)
 	if err != nil {
@@ -70,8 +64,10 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 	if err := requireEmpty(dataDir); err != nil { // again, now that it is locked
 		return mark, err
 	}
-	if mark, err = s.restoreInto(ctx, dir, opts); err != nil {
-		err = errors.Join(err, dir.Discard(workDisk(dir)), dir.Discard(dir.Live()), os.Remove(filepath.Join(dataDir, lockName)))
+	cutShortBefore := dir.Restoring().Exists()
+	mark, err = restoreInto(ctx, path, dir, opts)
+	if err != nil && ctx.Err() == nil && !cutShortBefore { // otherwise what is left keeps a replica from starting empty
+		err = errors.Join(err, dir.Discard(dir.Restoring()), dir.Discard(dir.Live()), os.Remove(filepath.Join(dataDir, lockName)))
 		for _, path := range created {
 			_ = os.Remove(path) // unless something else has been put there
 		}
@@ -87,7 +83,7 @@ func requireEmpty(dataDir string) error {
 		return nil
 	}
 	for _, e := range entries {
-		if !slices.Contains([]string{unfinished, lockName, datadir.KeptName, "lost+found"}, e.Name()) {
+		if !slices.Contains([]string{datadir.RestoringName, lockName, datadir.KeptName, "lost+found"}, e.Name()) {
 			return fmt.Errorf("%s is not empty: move it aside, or give another --data-dir", dataDir)
 		}
 	}
@@ -102,15 +98,16 @@ func missingDirs(path string) (missing []string) {
 	return missing
 }
 
-func workDisk(dir *datadir.Dir) datadir.Disk {
-	return datadir.Disk(filepath.Join(dir.Path(), unfinished))
-}
-
-func (s *source) restoreInto(ctx context.Context, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
-	work := workDisk(dir)
-	if err := vfs.Do(stepClear, func() error { return dir.Discard(work) }); err != nil {
+func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
+	work := dir.Restoring()
+	if err := vfs.Do(stepClear, dir.BeginRestore); err != nil {
 		return mark, err
 	}
+	s, err := openSource(ctx, path, opts.SkipHashCheck)
+	if err != nil {
+		return mark, err
+	}
+	defer s.file.Close()
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}

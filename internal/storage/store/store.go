@@ -65,6 +65,9 @@ var blankNote = []byte("{}")
 // Open opens the live disk, or creates it. If the disk cannot be trusted, the
 // error is one for which Doubted is true.
 func Open(o Options) (_ *Store, err error) {
+	if err := o.Dir.RequireNoRestore(); err != nil {
+		return nil, err
+	}
 	live := o.Dir.Live()
 	id, err := live.Identity()
 	hasIdentity := !errors.Is(err, fs.ErrNotExist)
