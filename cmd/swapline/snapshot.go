@@ -58,6 +58,9 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
+	if c.SkipHashCheck {
+		fmt.Println("A file from a data directory lacks the last writes, which are in the log, unless `swapline accept` was run on a copy of that directory first.")
+	}
 	c.explain()
 	return nil
 }

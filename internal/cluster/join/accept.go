@@ -30,9 +30,9 @@ type Accepted struct {
 	Kept []string
 }
 
-// Accept turns a stopped member's disk, doubted or not, into the seed of a new
-// cluster. When the founders meet, the most advanced seed wins. An empty disk, or
-// one whose storage file is damaged, becomes a blank seed.
+// Accept turns a stopped member's newest disk, doubted or not, into the seed of a
+// new cluster. When the founders meet, the most advanced seed wins. An empty disk,
+// or one whose storage file is damaged, becomes a blank seed.
 //
 // The whole log is applied, since the disk may not have noted how much of it
 // was committed. A write whose outcome was unknown can so take effect. Unless
@@ -43,16 +43,19 @@ func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Lo
 		return Accepted{}, err
 	}
 	defer dir.Close()
+	if err := dir.RequireNoRestore(); err != nil {
+		return Accepted{}, err
+	}
 	live := dir.Live()
 	if id, _ := live.Identity(); id.ReadReplica {
 		return Accepted{}, errors.New("this is a read replica's directory: it needs no accepting, and fetches a new file by itself")
 	}
-	if _, mark, err := live.Origin(); err != nil && !store.Doubted(err) {
+	newest, err := newestDisk(ctx, dir, logger)
+	if err == nil {
+		err = dir.Reinstate(newest)
+	}
+	if err != nil {
 		return Accepted{}, err
-	} else if err == nil && mark.Index == 0 && dir.Doubted().Exists() {
-		if err := dir.Reinstate(); err != nil {
-			return Accepted{}, err
-		}
 	}
 
 	err = makeSeed(ctx, dir, datadir.Seed{Raise: !keepRevision, Accepted: true}, logger)
@@ -73,6 +76,17 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if errors.Is(err, vfs.ErrVersion) {
 		return err
 	}
+	cluster, outline, err := live.Outline()
+	if err != nil {
+		return err
+	}
+	if cluster != 0 && old.OtherThan(cluster) && datadir.Disk(live.Log()).Exists() {
+		logger.Warn("the log is of another cluster than the storage file, so it is kept")
+		if err := dir.Keep(live.Log()); err != nil {
+			return err
+		}
+	}
+	old.Outline = &outline
 	if err := applyLog(ctx, live, old, logger); err != nil {
 		return err
 	}
@@ -94,7 +108,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if err != nil {
 		return err
 	}
-	return live.SaveIdentity(datadir.Identity{Seed: &seed})
+	return live.SaveIdentity(datadir.Identity{Seed: &seed, Outline: &outline})
 }
 
 // applyLog applies what follows the storage file in the log.
@@ -110,7 +124,7 @@ func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger 
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
 	disown := func(v compat.Version) error {
-		return d.SaveIdentity(datadir.Identity{Members: old.Members, Version: v})
+		return d.SaveIdentity(datadir.Identity{Members: old.Members, Outline: old.Outline, Version: v})
 	}
 	mark := file.Flushed()
 	if err := disown(old.Version); err != nil || mark.Index == 0 {

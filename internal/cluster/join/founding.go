@@ -13,7 +13,7 @@ import (
 
 // found starts a cluster if every founder is free to, and this is the one to
 // decide: the first by name of those with the most advanced contents.
-func (j *Joiner) found(answers []answer) error {
+func (j *Joiner) found(ctx context.Context, answers []answer) error {
 	self, err := j.standing()
 	if err != nil {
 		return err
@@ -24,6 +24,9 @@ func (j *Joiner) found(answers []answer) error {
 	members := asMembers(j.founders())
 	founders, err := gather(self, names(j.founders()), answers)
 	if err != nil {
+		return err
+	}
+	if err := j.requireFellows(ctx, self); err != nil {
 		return err
 	}
 	best, err := choose(founders)
@@ -99,6 +102,9 @@ func choose(founders []Standing) (Standing, error) {
 			return best, notYetf("%q has the data of cluster %x at revision %d, and %q that of cluster %x at revision %d: "+
 				"move away each data directory of the cluster that you do not want, and accept an empty one in its place",
 				best.Name, best.Origin, best.Revision, s.Name, s.Origin, s.Revision)
+		case !best.supersedes(s):
+			return best, notYetf("%q at revision %d and %q at revision %d may each have writes that the other lacks: "+
+				"move away the data directory that you do not want, and accept an empty one in its place", best.Name, best.Revision, s.Name, s.Revision)
 		}
 	}
 	return best, nil

@@ -125,7 +125,7 @@ func (j *Joiner) step(ctx context.Context) error {
 		}
 		return ErrStranded
 	}
-	return j.found(answers)
+	return j.found(ctx, answers)
 }
 
 // remember notes on a blank disk that it has been invited, so that it founds

@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 )
 
 const standingTimeout = 500 * time.Millisecond
@@ -48,6 +49,8 @@ type Standing struct {
 	Origin   uint64 `json:",omitempty"`
 	Revision int64  `json:",omitempty"`
 	Accepted bool   `json:",omitempty"` // see datadir.Seed
+	// Outline has the entries that an accepted disk's Contents came from.
+	Outline *raftlog.Outline `json:",omitempty"`
 	// Listening is set while it waits to hear from a surviving member.
 	Listening bool `json:",omitempty"`
 	// Stranded is set by a replica that is about to stop with ErrStranded.
@@ -80,6 +83,7 @@ func (j *Joiner) standing() (Standing, error) {
 		return s, nil
 	}
 	s.Contents, s.Raise, s.Accepted, s.Revision = id.Seed.Contents, id.Seed.Raise, id.Seed.Accepted, j.store.Backend.Flushed().Revision
+	s.Outline = id.Outline
 	var err error
 	s.Origin, err = j.store.FileCluster()
 	return s, err

@@ -6,6 +6,7 @@
 //	replica/state/          the storage file
 //	doubted/                an earlier replica/ that could not be trusted
 //	kept/                   what only an operator may delete
+//	restoring/              a restore, until one rename makes it replica/
 //	next/                   for a moment, the disk that will replace replica/
 //
 // Everything that one raft ID has promised is under replica/, so one rename
@@ -17,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,18 +77,19 @@ func (d *Dir) Live() Disk { return Disk(filepath.Join(d.path, "replica")) }
 // Doubted is the disk that was set aside, if it exists.
 func (d *Dir) Doubted() Disk { return Disk(filepath.Join(d.path, "doubted")) }
 
-// doubtedAgain holds a disk that was doubted before it had caught up. The
-// first doubted disk is the one more likely to hold saved writes, so it stays.
+// doubtedAgain holds a disk that was doubted before it had caught up. Either of
+// the two may be the newer.
 func (d *Dir) doubtedAgain() Disk { return d.Doubted() + "-again" }
+
+// Disks returns the live disk and those that were set aside. Any may be missing.
+func (d *Dir) Disks() []Disk { return []Disk{d.Live(), d.Doubted(), d.doubtedAgain()} }
 
 // SetAside disowns the live disk, which must be closed, and keeps its files.
 func (d *Dir) SetAside() error {
 	to := d.Doubted()
 	if to.Exists() {
 		to = d.doubtedAgain()
-		// The live disk came after that one, which never caught up.
-		live, _ := d.Live().Identity()
-		if err := d.release(to, live.Cluster, math.MaxUint64); err != nil {
+		if err := d.vacate(to); err != nil {
 			return err
 		}
 	}
@@ -125,12 +126,28 @@ func (d *Dir) settleNext() error {
 	return move(d.next(), d.Live())
 }
 
-// Reinstate makes the doubted disk the live one again. The live one must be blank.
-func (d *Dir) Reinstate() error {
-	if err := d.Discard(d.Live()); err != nil {
+// Reinstate makes a disk of this directory the live one.
+func (d *Dir) Reinstate(disk Disk) (err error) {
+	switch {
+	case disk == d.Live():
+		return nil
+	case d.Live().Exists() && !d.Doubted().Exists():
+		err = d.SetAside() // so that, after a crash, the directory does not pass for a new one
+	default:
+		err = d.vacate(d.Live())
+	}
+	if err != nil {
 		return err
 	}
-	return move(d.Doubted(), d.Live())
+	return move(disk, d.Live())
+}
+
+// vacate frees a disk's name. Nothing is known to have gone on from it, so it is kept unless it is blank.
+func (d *Dir) vacate(disk Disk) error {
+	if disk.blank() {
+		return d.Discard(disk)
+	}
+	return d.Keep(string(disk))
 }
 
 // move renames a directory durably.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -28,6 +29,8 @@ type Identity struct {
 	Founding *Founding `json:",omitempty"`
 	// Seed marks a storage file that waits to start a new cluster.
 	Seed *Seed `json:",omitempty"`
+	// Outline is set on an accepted disk, whose file has entries that may never have been committed.
+	Outline *raftlog.Outline `json:",omitempty"`
 	// Genesis is set until the founding has been written to the storage file.
 	Genesis bool `json:",omitempty"`
 	// ReadReplica marks a disk that is outside raft.
@@ -41,6 +44,9 @@ type Identity struct {
 	// Outdated is set if the first release wrote the file, and so would open the disk.
 	Outdated bool `json:"-"`
 }
+
+// OtherThan reports whether the disk, and so its log, is known to be of another cluster than this.
+func (id Identity) OtherThan(cluster uint64) bool { return id.Cluster != 0 && id.Cluster != cluster }
 
 // Received says that the file at Index was a copy of what the member Origin had applied.
 type Received struct{ Origin, Index uint64 }

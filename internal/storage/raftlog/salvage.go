@@ -19,7 +19,7 @@ import (
 // whichever frames are lost.
 func Salvage(dir string, index, term uint64) iter.Seq2[[]*raftpb.Entry, error] {
 	return func(yield func([]*raftpb.Entry, error) bool) {
-		c := chain{start: position{index, term}, last: index, terms: terms{{index, term}}}
+		c := newChain(index, term)
 		defer c.close()
 		err := c.scanAll(dir)
 		for next := index + 1; err == nil && next <= c.last; {
@@ -39,10 +39,15 @@ func Salvage(dir string, index, term uint64) iter.Seq2[[]*raftpb.Entry, error] {
 type chain struct {
 	start    position
 	last     uint64
+	commit   uint64 // as of the last frame
 	terms    terms
 	spans    spans
 	segments []*segment
 	reader   replay
+}
+
+func newChain(index, term uint64) *chain {
+	return &chain{start: position{index, term}, last: index, terms: terms{{index, term}}}
 }
 
 func (c *chain) close() {
@@ -104,5 +109,5 @@ func (c *chain) add(s *segment, f *frame) {
 		c.terms.add(f.prev.index+1, f.term)
 	}
 	c.spans.add(s, f)
-	c.last = end
+	c.last, c.commit = end, f.state.commit
 }

@@ -1,0 +1,85 @@
+package join
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// candidate is a disk with data, which Accept may use.
+type candidate struct {
+	disk    datadir.Disk
+	cluster uint64
+	raftlog.Outline
+}
+
+func (c candidate) String() string {
+	return fmt.Sprintf("%s (cluster %x, term %d, index %d)", c.disk, c.cluster, c.Last().Term, c.Last().Index)
+}
+
+// newestDisk returns the sound disk of a directory that has every saved write
+// that its others may have. That is the live one if none has data.
+func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (datadir.Disk, error) {
+	all, err := candidates(dir, logger)
+	if err != nil || len(all) == 0 {
+		return dir.Live(), err
+	}
+	slices.SortStableFunc(all, func(a, b candidate) int { return b.Last().Compare(a.Last()) })
+	for ; len(all) > 1; all = all[1:] { // Accept verifies the one that is left
+		if err := all[0].disk.Verify(ctx); err == nil {
+			break
+		} else if !store.Doubted(err) {
+			return "", err
+		} else {
+			logger.Warn("a disk's storage file is damaged, so it is not used", "disk", all[0], "error", err)
+		}
+	}
+	for _, other := range all[1:] {
+		if other.cluster != all[0].cluster || !all[0].Covers(other.Outline) {
+			return "", fmt.Errorf("%v and %v may each have writes that the other lacks: "+
+				"move the one that you do not want out of %s, and accept again", all[0], other, dir.Path())
+		}
+	}
+	return all[0].disk, nil
+}
+
+// candidates returns the live disk and those that were set aside, if they have data.
+// Kept disks count if they are of the same cluster as one of those.
+func candidates(dir *datadir.Dir, logger *slog.Logger) (all []candidate, err error) {
+	clusters := map[uint64]bool{}
+	add := func(disk datadir.Disk) error {
+		id, _ := disk.Identity() // it may be missing or damaged
+		cluster, outline, err := disk.Outline()
+		clusters[id.Cluster], clusters[cluster] = true, true
+		switch {
+		case store.Doubted(err):
+			logger.Warn("a disk's storage file is damaged, so it is not used", "disk", disk, "error", err)
+		case err != nil:
+			return err
+		case id.Keep && disk != dir.Live():
+			logger.Warn("a disk differed from the majority of its cluster, so it is not used: to go on from it, put it in the place of "+string(dir.Live()), "disk", disk)
+		case outline.Last().Index > 0:
+			all = append(all, candidate{disk, cluster, outline})
+		}
+		return nil
+	}
+	for _, disk := range dir.Disks() {
+		if err := add(disk); err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range dir.Kept() {
+		if cluster, _, err := datadir.Disk(path).Origin(); err != nil || cluster == 0 || !clusters[cluster] {
+			continue
+		}
+		if err := add(datadir.Disk(path)); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,59 @@
+package raftlog
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Position names an entry.
+type Position struct{ Index, Term uint64 }
+
+// Compare orders the ends of logs as raft does, the most advanced last.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// An Outline says which entries a log has, so that two of one cluster can be compared.
+type Outline struct {
+	// Committed is the last entry that is known to be committed.
+	Committed Position
+	// Ends has the last entry of each term after that, in order.
+	Ends []Position `json:",omitempty"`
+}
+
+// Survey outlines what [Salvage] would yield after a committed entry.
+func Survey(dir string, after Position) (Outline, error) {
+	c := newChain(after.Index, after.Term)
+	defer c.close()
+	err := c.scanAll(dir)
+	committed := max(min(c.commit, c.last), after.Index)
+	o := Outline{Committed: Position{committed, c.terms.at(committed)}}
+	for i, first := range c.terms {
+		end := Position{c.last, first.term}
+		if i+1 < len(c.terms) {
+			end.Index = c.terms[i+1].index - 1
+		}
+		if end.Index > committed {
+			o.Ends = append(o.Ends, end)
+		}
+	}
+	return o, err
+}
+
+// Last returns the log's last entry.
+func (o Outline) Last() Position {
+	if len(o.Ends) == 0 {
+		return o.Committed
+	}
+	return o.Ends[len(o.Ends)-1]
+}
+
+// Covers reports whether the log has every entry of the other that may have been
+// committed. A later last term shows that only among a majority of the logs: the
+// leader of that term may have been followed by nobody.
+func (o Outline) Covers(other Outline) bool {
+	last := other.Last()
+	holdsLast := func(end Position) bool { return end.Term == last.Term && end.Index >= last.Index }
+	// What differs from a committed entry, or follows it with an earlier term, can never commit.
+	return last.Index <= o.Committed.Index || last.Term < o.Committed.Term || slices.ContainsFunc(o.Ends, holdsLast)
+}
