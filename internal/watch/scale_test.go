@@ -33,8 +33,7 @@ func TestLargeDeletionIsHeldOnceAndGivenBack(t *testing.T) {
 		t.Errorf("%d events of %d bytes in all are charged %d bytes", len(first.Events), size, charged)
 	}
 	for _, c := range clients[1:] {
-		c.End(ErrResume)
-		c.out.closed.Store(true)
+		c.out.end(ErrResume)
 		c.out.queue.Wait()
 	}
 	clients[0].out.queue.Wait()

@@ -25,7 +25,9 @@ import (
 )
 
 // nginxConfig pools its connections to the replicas. By default nginx shuns a
-// replica for ten seconds after one reply that it cannot parse.
+// replica for ten seconds after one reply that it cannot parse. It also closes a
+// client's connection after 1,000 requests, which fails a large call in flight
+// whatever the server is.
 const nginxConfig = `
 daemon off;
 master_process off;
@@ -33,6 +35,7 @@ pid nginx.pid;
 events {}
 http {
 	access_log off;
+	keepalive_requests 100000000;
 	client_max_body_size 0;
 	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
 	upstream replicas { %s keepalive 8; }
