@@ -38,17 +38,48 @@ func (j *Joiner) roster() (Roster, error) {
 	return Roster{members, index}, err
 }
 
-// quorum returns how many others a member needs for a majority, and how many other voters there are.
-func (r Roster) quorum(self uint64) (needed, others int) {
+// quorum returns how many others a member needs for a majority, and the other voters.
+func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
 	voters := slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
 	needed = len(voters) / 2
-	return needed, len(slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self }))
+	return needed, slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self })
+}
+
+func (r Roster) hasVoter(id uint64) bool {
+	return slices.ContainsFunc(r.Members, func(m state.Member) bool { return m.ID == id && !m.Learner })
+}
+
+// Alone reports whether this disk takes itself for the only voter.
+func (j *Joiner) Alone() bool {
+	known, err := j.roster() // the store is told of a failed read
+	_, others := known.quorum(j.store.Identity().Member)
+	return err == nil && len(others) == 0
+}
+
+// Informants returns the peer URLs of those who may know a later membership than
+// this disk does: the members that have lately invited it, as they look for another
+// ID at its address, and those whom its settings name, if it has no voter to ask.
+func (j *Joiner) Informants() []string {
+	inviters, recent := j.listener.invitation()
+	if !recent {
+		inviters = nil
+	}
+	if j.Alone() {
+		return j.othersURLs(j.Founders, inviters)
+	}
+	return j.othersURLs(nil, inviters)
 }
 
 // AwaitVetting returns once a majority of the voters has found nothing wrong with
-// this disk. No election or write could have used it any sooner. It calls link
-// with the members to greet, and again if it applies a change to them.
+// this disk. No election or write could have used it any sooner. A sole voter may
+// be an old state of one that has peers by now, so it listens for them as a founder
+// does. It calls link with the members to greet, and again if it applies a change to them.
 func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)) error {
+	if j.Alone() { // the log may know better than the file
+		if _, err := j.applyMemberChanges(ctx); err != nil {
+			return err
+		}
+	}
 	known, err := j.roster()
 	if err != nil {
 		return err
@@ -58,8 +89,9 @@ func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)
 	var majoritySince time.Time
 	for inquired := time.Now(); ; {
 		needed, others := known.quorum(j.store.Identity().Member)
-		switch passes := w.passes(); {
-		case passes >= others:
+		switch passes := w.passes(others); {
+		case len(others) == 0 && j.listener.listening():
+		case passes == len(others):
 			return nil
 		case passes >= needed && majoritySince.IsZero():
 			majoritySince = time.Now()
@@ -102,8 +134,12 @@ func (j *Joiner) inquire(ctx context.Context, known Roster, link func(Roster)) (
 	}
 	id, answers := j.store.Identity(), j.survey(ctx, j.othersURLs(nil, known.Members))
 	for _, a := range answers {
-		if a.Cluster == id.Cluster && a.AsOf >= id.Since && a.AsOf > known.Index {
-			known = Roster{a.Members, a.AsOf}
+		switch theirs := (Roster{a.Members, a.AsOf}); {
+		case a.Cluster != id.Cluster:
+		case a.AsOf >= id.Since && a.AsOf > known.Index:
+			known = theirs
+		case a.Newest == 0 && theirs.hasVoter(a.ID) && !known.hasVoter(a.ID):
+			known.Members = a.Members // the first release gives no index, but it has got its vote since
 		}
 	}
 	return known, answers, nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/store"
 )
@@ -27,6 +28,9 @@ type Witness struct {
 // heard is the highest counter heard from a peer, and from which of its runs.
 type heard struct{ Boot, Counter uint64 }
 
+// exposes reports whether a run began with less than another had synced.
+func (h heard) exposes(boot, counter uint64) bool { return h.Boot != boot && h.Counter > counter }
+
 // Testimony opens a link. The first release sends only Boot and Counter.
 type Testimony struct {
 	// Boot is drawn at each start, and Counter is what the log's counter was then.
@@ -35,6 +39,8 @@ type Testimony struct {
 	Latest uint64 `json:",omitempty"`
 	// Heard is the highest counter that the sender has heard from the receiver.
 	Heard uint64 `json:",omitempty"`
+	// HeardBoot is the run that told it. The second release leaves it out.
+	HeardBoot uint64 `json:",omitempty"`
 }
 
 // NewWitness loads what the log's note remembers.
@@ -50,7 +56,7 @@ func NewWitness(log *raftlog.Log) (*Witness, error) {
 func (w *Witness) Testify(to uint64) Testimony {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return Testimony{Boot: w.boot, Counter: w.bootCounter, Latest: w.log.Counter(), Heard: w.heard[to].Counter}
+	return Testimony{Boot: w.boot, Counter: w.bootCounter, Latest: w.log.Counter(), Heard: w.heard[to].Counter, HeardBoot: w.heard[to].Boot}
 }
 
 // Record notes a counter that a peer has told in one of its runs.
@@ -66,7 +72,7 @@ func (w *Witness) Record(from, boot, counter uint64) {
 func (w *Witness) RolledBack(from uint64, t Testimony) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.heard[from].Boot != t.Boot && w.heard[from].Counter > t.Counter
+	return w.heard[from].exposes(t.Boot, t.Counter)
 }
 
 // Fell reports whether a peer has told of more than it says that it has now. That
@@ -80,9 +86,9 @@ func (w *Witness) Fell(from uint64, t Testimony) bool {
 // Stale reports whether the log has grown since this replica gave t.
 func (w *Witness) Stale(t Testimony) bool { return w.log.Counter() != t.Latest }
 
-// Check returns a doubt of this disk if a peer has heard of more than it has.
+// Check returns a doubt of this disk if a peer has heard of more than it has, or than it started with.
 func (w *Witness) Check(from uint64, t Testimony) error {
-	if t.Heard > w.log.Counter() {
+	if t.Heard > w.log.Counter() || t.HeardBoot != 0 && (heard{t.HeardBoot, t.Heard}).exposes(w.boot, w.bootCounter) {
 		return RolledBack(from)
 	}
 	return nil
@@ -100,10 +106,16 @@ func (w *Witness) PassedBy(id uint64) {
 	w.passed[id] = true
 }
 
-func (w *Witness) passes() int {
+// passes counts those of the voters that have passed this disk.
+func (w *Witness) passes(voters []state.Member) (count int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.passed)
+	for _, m := range voters {
+		if w.passed[m.ID] {
+			count++
+		}
+	}
+	return count
 }
 
 // Forget drops a former member.

@@ -4,13 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
 )
+
+// consultInterval is how often a member greets its informants, if it has any.
+const consultInterval = time.Second
 
 // greeting opens a link.
 type greeting struct {
@@ -18,7 +24,7 @@ type greeting struct {
 	// Since is an index at which the sender was a member.
 	Since    uint64
 	PeerURLs []string
-	// Refill marks a second link, which carries old entries for a while. Its end says nothing about the sender.
+	// Refill marks a second link, which carries old entries for a while, or nothing. Its end says nothing about the sender.
 	Refill bool `json:"Feed,omitempty"`
 	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
 	Unpacks bool `json:",omitempty"`
@@ -77,7 +83,7 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
-	hello.Testimony = n.witness.Testify(to.Member)
+	hello.Testimony = n.witness.Testify(conn.Remote.Member)
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)
@@ -86,8 +92,8 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 		err = errors.New("the greeting was out of date")
 	}
 	if err == nil {
-		if err = answer.err(to.Member); err != nil {
-			n.stop(err)
+		if err = answer.err(conn.Remote.Member); err != nil {
+			n.yield(err)
 		}
 	}
 	if err != nil {
@@ -95,8 +101,35 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 		return nil, err
 	}
 	_ = conn.SetDeadline(time.Time{})
-	n.witness.PassedBy(to.Member)
+	n.witness.PassedBy(conn.Remote.Member)
 	return conn, nil
+}
+
+// yield stops the node on a peer's word. A sole voter commits by itself, so its disk
+// may hold writes that it has acknowledged and nobody else has.
+func (n *Node) yield(why error) {
+	if doubt, ok := errors.AsType[*store.Doubt](why); ok {
+		doubt.Keep = n.joiner.Alone()
+	}
+	n.stop(why)
+}
+
+// consult greets those who may know that this disk is out of date, only to hear their verdicts.
+func (n *Node) consult() {
+	urls, hello := n.joiner.Informants(), n.greeting()
+	if !slices.ContainsFunc(n.PeerURLs, unencrypted) { // anybody could give a verdict there
+		urls = slices.DeleteFunc(urls, unencrypted)
+	}
+	hello.Refill = true
+	var greetings sync.WaitGroup
+	for _, url := range urls {
+		greetings.Go(func() {
+			if conn, err := n.greet(n.ctx, peer.Address{URL: url}, hello); err == nil {
+				_ = conn.Close()
+			}
+		})
+	}
+	greetings.Wait()
 }
 
 // hearGreeting answers a greeting, and reports whether its sender is welcome.
@@ -113,7 +146,7 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	}
 	from := conn.Remote.Member
 	if err := n.witness.Check(from, hello.Testimony); err != nil {
-		n.stop(err)
+		n.yield(err)
 		return greeting{}, false
 	}
 	answer := n.listed(from, hello)
@@ -142,12 +175,22 @@ func (n *Node) listed(id uint64, hello greeting) verdict {
 
 // awaitVetting opens the links, and returns once enough peers have welcomed them.
 func (n *Node) awaitVetting() error {
-	return n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
+	n.tasks.Go(func() {
+		for wait.Beat(n.ctx, consultInterval) {
+			n.consult()
+		}
+	})
+	err := n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
 		if known.Index != 0 {
 			n.peers.membership.Store(&roster{known.Members, known.Index})
 		}
 		n.links.setMembers(known.Members, known.Index)
 	})
+	if err != nil {
+		return err
+	}
+	n.consult()
+	return context.Cause(n.ctx)
 }
 
 // saveEvidence hands the log what has been heard of the peers' disks.

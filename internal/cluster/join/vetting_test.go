@@ -1,0 +1,66 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// startVetting returns the witness of the first member's disk, and a way to wait that long for its vetting.
+func startVetting(t *testing.T, members ...state.Member) (*Witness, func(time.Duration) error) {
+	t.Parallel()
+	disk, logger := storetest.Found(t, store.Retention{}, members...), slog.New(slog.DiscardHandler)
+	network := peer.New(peer.Options{
+		Identity: func() peer.Identity { return peer.Identity{Cluster: storetest.Cluster, Member: members[0].ID} },
+		Logger:   logger, Metrics: prometheus.NewRegistry(),
+	})
+	t.Cleanup(network.Close)
+	j := New(Settings{}, disk.Store, network, logger)
+	w, err := NewWitness(disk.Log)
+	storetest.Must(t, err)
+	return w, func(limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		return j.AwaitVetting(ctx, w, func(Roster) {})
+	}
+}
+
+func TestOnlyVotersVouchForADisk(t *testing.T) {
+	w, vet := startVetting(t, state.Member{ID: 1}, state.Member{ID: 2}, state.Member{ID: 3}, state.Member{ID: 4, Learner: true})
+	w.PassedBy(4)
+	w.PassedBy(5) // no member at all
+	if err := vet(2 * vettingGrace); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("with no voter's pass, the vetting gave %v", err)
+	}
+	w.PassedBy(2)
+	began := time.Now()
+	storetest.Must(t, vet(time.Minute))
+	if took := time.Since(began); took < vettingGrace {
+		t.Errorf("it waited only %v for the third voter", took)
+	}
+}
+
+// A sole voter syncs without its peers, so its counter can pass what they remember.
+func TestADiskThatStartedWithLessThanAPeerHadHeardIsDoubted(t *testing.T) {
+	w, _ := startVetting(t, state.Member{ID: 1})
+	for term := range uint64(3) {
+		hard := w.log.HardState()
+		hard.Term = new(2 + term)
+		w.log.Append(nil, hard)
+		storetest.Must(t, w.log.Sync())
+	}
+	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot}))
+	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter, HeardBoot: w.boot + 1}))
+	if err := w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot + 1}); !store.Doubted(err) {
+		t.Errorf("got %v, want doubt", err)
+	}
+}
