@@ -140,6 +140,10 @@ func (n *Node) receive(m *raftpb.Message) {
 			n.stop(&store.Doubt{Reason: fmt.Sprintf("the leader knows that this replica saved index %d, but its log ends at %d", m.GetCommit(), last)})
 			return
 		}
+		if err := n.checkHistory(m); err != nil {
+			n.stop(err)
+			return
+		}
 	}
 	switch {
 	case m.GetType() == raftpb.MsgSnap:

@@ -224,7 +224,11 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 		if len(numbers) > 4 {
 			t.voters = numbers[4:]
 		}
-		n.drive(func() { n.hearAnswer(from, t) })
+		n.drive(func() {
+			if n.sharesHistory(t) {
+				n.hearAnswer(from, t)
+			}
+		})
 	default:
 		return errBadFrame
 	}

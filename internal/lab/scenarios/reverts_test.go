@@ -1,0 +1,126 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/lab/torture"
+)
+
+// grownStore returns three voters, the first of them, and a picture of its disk from when it was alone.
+func grownStore(t *testing.T) (*stage, *node, *torture.Disk) {
+	s := start(t, 1)
+	first := s.Node(0)
+	s.put(first, "saved", "alone")
+	first.Kill()
+	disk, err := torture.SaveDisk(first.DataDir)
+	s.must(err)
+	s.runWith(joinOnly, first)
+	for range 2 {
+		s.must(s.tryToGrow(s.nextNode()))
+	}
+	s.lead(s.Node(1))
+	s.put(first, "saved", "together")
+	return s, first, disk
+}
+
+// everyVoter returns a flag that lists them all.
+func (s *stage) everyVoter() string {
+	flag := "--initial-cluster="
+	for _, n := range s.Voters() {
+		flag += n.Name + "=" + n.PeerURL + ","
+	}
+	return flag[:len(flag)-1]
+}
+
+// Its settings name nobody, and its peers look for another ID at its address.
+func TestFirstVoterThatWasReplacedAndThenRevertedHeals(t *testing.T) {
+	s, first, disk := grownStore(t)
+	old := s.whole(first)
+	s.must(first.Wipe())
+	s.runWith(joinOnly, first)
+	s.awaitNewID(first, old)
+
+	first.Kill()
+	s.Partition(cluster.Reset, first)
+	s.must(disk.RollBack())
+	s.runWith(joinOnly, first)
+	s.put(first, "unseen", "no peer is in reach")
+	s.Heal()
+	s.awaitNewID(first, old)
+	s.expect("saved", "together", s.Nodes()...)
+	s.kept(first, "*doubted")
+}
+
+// The links are slow, so that no peer's greeting comes before it could elect itself.
+func TestRevertedFirstVoterAsksBeforeItServes(t *testing.T) {
+	s, first, disk := grownStore(t)
+	first.Kill()
+	s.must(disk.RollBack())
+	s.SetLinks(s.Others(first), []*node{first}, cluster.Link{Delay: 50 * time.Millisecond})
+	s.must(first.StartWith([]string{joinOnly, s.everyVoter()}, nil))
+	s.expect("saved", "together", first)
+}
+
+// Nobody dials it any more, so only its settings lead to those who know.
+func TestFirstVoterThatWasRemovedAndThenRevertedStaysOut(t *testing.T) {
+	s, first, disk := grownStore(t)
+	_, err := pb.NewClusterClient(s.Node(1).Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: s.whole(first)})
+	s.must(err)
+	s.awaitRefusal(first, "has been removed")
+	s.must(disk.RollBack())
+	s.must(first.StartWith([]string{joinOnly, s.everyVoter()}, nil))
+	s.awaitRefusal(first, "has been removed")
+}
+
+// unwitnessedRevert saves a write on three of five disks. One of those forgets it, and
+// runs again with the two that never had it. The other two are returned, and are down.
+func unwitnessedRevert(t *testing.T) (s *stage, trio, witnesses []*node) {
+	s = start(t, 5)
+	leader, followers := s.roles()
+	trio, witnesses = followers[:3], []*node{leader, followers[3]}
+	s.put(leader, "saved", "before")
+	trio[1].Kill()
+	trio[2].Kill()
+	disk := s.picture(trio[0])
+	s.put(leader, "saved", "on three disks")
+	s.put(leader, "later", "so that each knows of the commit")
+	s.converged(trio[0], leader, followers[3])
+	s.KillAll()
+	s.must(disk.RollBack())
+	s.run(trio...)
+	return s, trio, witnesses
+}
+
+// No fix is possible: the three disks are those of a run without the write, in which they must resume.
+func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
+	s, trio, _ := unwitnessedRevert(t)
+	var fault error
+	s.eventually("an answer", func() error {
+		got, err := s.tryGet(trio[1], "saved", false)
+		if err == nil && got != "on three disks" {
+			fault = fmt.Errorf("a read gave %q after a later write was acknowledged", got)
+		}
+		return err
+	})
+	knownbug.Fails(t, fault)
+}
+
+// The witness cannot reach the reverted voter, which therefore stays in the majority.
+func TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory(t *testing.T) {
+	s, trio, witnesses := unwitnessedRevert(t)
+	witness := witnesses[0]
+	s.lead(trio[1])
+	s.put(trio[1], "saved", "in the other history")
+	s.SetLink(witness, trio[0], cluster.Link{Cut: cluster.Reset})
+	s.SetLink(trio[0], witness, cluster.Link{Cut: cluster.Reset})
+	s.run(witness)
+	s.expect("saved", "in the other history", witness)
+	s.awaitLog(witness, "has lost acknowledged writes")
+	s.kept(witness, "*doubted")
+}
