@@ -43,6 +43,9 @@ type report struct {
 	Ballot Ballot
 	// Origin is that of the file as it is now, which may not be the one that was hashed.
 	Origin uint64
+	// Committed is the last entry that it knows to be committed, in Term.
+	Committed position
+	Term      uint64
 }
 
 func (r report) frame() []byte {
@@ -130,11 +133,12 @@ func (p *peers) hold() uint64 {
 }
 
 func (n *Node) report() report {
-	own := n.Health.Report()
+	own, status := n.Health.Report(), n.raft.BasicStatus()
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
+		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(),
 	}
 }
 
@@ -156,6 +160,7 @@ func (n *Node) hearReport(from uint64, r report) {
 	address, _ := n.links.address(from)
 	address.Member = from
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})
+	n.learnCommit(from, r)
 }
 
 // justHeard reports whether a peer has sent a raft message within the last few heartbeats.

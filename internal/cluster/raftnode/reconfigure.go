@@ -2,7 +2,6 @@ package raftnode
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -10,15 +9,11 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // The state machine decides membership, and raft's configuration follows it.
 // A change travels in a configuration entry only so that raft lets just one be
 // under way, and does not campaign with one unapplied.
-
-// farewellDelay lets a removed leader tell the others that the removal is committed.
-const farewellDelay = time.Second
 
 func packMemberChange(command state.Command) (*raftpb.Entry, error) {
 	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: command})
@@ -72,13 +67,16 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 		}
 	}
 	n.members, n.voters, n.membersIndex = members, confState(members).GetVoters(), index
+	n.writer.saveCommit(index)
 	n.peers.membership.Store(&roster{members, index})
 	n.links.setMembers(members, index)
-	if err := membership(members, n.id, n.PeerURLs).err(n.id); err != nil {
-		n.tasks.Go(func() {
-			wait.Sleep(n.ctx, farewellDelay+2*n.Routes.Distance())
-			n.stop(err)
-		})
+	switch own := membership(members, n.id, n.PeerURLs); own {
+	case verdictWelcome:
+	case verdictRemoved: // it may be the only one that knows (see commits.go)
+		n.Logger.Info("this member has been removed, and stops once another has saved that")
+		return
+	default:
+		n.stop(own.err(n.id))
 		return
 	}
 	n.tasks.Go(func() {

@@ -151,6 +151,8 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	}
 	answer := n.listed(from, hello)
 	switch {
+	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
+		return greeting{}, false // it would leave, and a crash could make this node need it again
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):
 		answer = verdictRolledBack

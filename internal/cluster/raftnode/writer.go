@@ -18,6 +18,8 @@ type writer struct {
 	wake wait.Signal
 	// synced is the log's last index as of the last sync.
 	synced atomic.Uint64
+	// unsavedChange is the index of the last change of members, until a sync has saved that it is committed.
+	unsavedChange atomic.Uint64
 
 	term, vote uint64
 	dirty      bool              // the log has something that must be synced
@@ -33,7 +35,7 @@ func newWriter(n *Node) *writer {
 }
 
 // append adds to the log. A new commit index alone is not worth a sync: it can
-// be learned again.
+// be learned again. But see saveCommit.
 func (w *writer) append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 	voted := hard != nil && (hard.GetTerm() != w.term || hard.GetVote() != w.vote)
 	if voted {
@@ -45,6 +47,12 @@ func (w *writer) append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 	if len(entries) > 0 || voted {
 		w.syncSoon()
 	}
+}
+
+// saveCommit syncs the commit index for a change of members, since those who could tell it again may leave.
+func (w *writer) saveCommit(change uint64) {
+	w.unsavedChange.Store(change)
+	w.syncSoon()
 }
 
 func (w *writer) syncSoon() {
@@ -108,13 +116,14 @@ func (w *writer) run() {
 func (w *writer) sync() error {
 	n := w.node
 	var (
-		dirty bool
-		file  *fetchedFile
+		dirty  bool
+		file   *fetchedFile
+		change uint64
 	)
 	n.drive(func() {
 		if dirty = w.dirty; dirty {
 			w.dirty, w.syncing, w.covered, w.held = false, true, w.held, nil
-			file = n.transfer.takeAccepted()
+			file, change = n.transfer.takeAccepted(), w.unsavedChange.Load()
 		}
 	})
 	if !dirty {
@@ -136,6 +145,7 @@ func (w *writer) sync() error {
 		return err
 	}
 	w.synced.Store(last)
+	w.unsavedChange.CompareAndSwap(change, 0)
 	n.drive(func() {
 		covered := w.covered
 		w.syncing, w.covered = false, nil

@@ -1,0 +1,63 @@
+package raftnode
+
+// Raft counts a change of members once it knows of its commit, and learns that only
+// from a leader. If the leader goes first, those who do not know may need the vote of
+// a member that has left, or that refuses it, and never elect another. So every member
+// reports its commit index, and one with no leader takes that from any peer. A removed
+// member stays until a peer says "removed", which that does only once it has saved it.
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// positionOf returns an entry's position, which is zero if the log lacks it.
+func (n *Node) positionOf(index uint64) position {
+	term, err := n.Store.Log.Term(index)
+	if err != nil || n.transfer.swapping { // the log is then the old one
+		return position{}
+	}
+	return position{index, term}
+}
+
+// learnCommit takes a peer's word that a change of members is committed.
+func (n *Node) learnCommit(from uint64, r report) {
+	// An earlier entry of the same term is from the same leader's log.
+	known := position{min(r.Committed.Index, n.Store.LastIndex()), r.Committed.Term}
+	if way, _ := n.Routes.Get(); way.Leader != raft.None || !n.holdsChange(n.Store.Log.HardState().GetCommit(), known.Index) {
+		return
+	}
+	n.drive(func() {
+		status := n.raft.BasicStatus()
+		if status.Lead != raft.None || status.GetCommit() >= known.Index || n.positionOf(known.Index) != known {
+			return
+		}
+		// Raft has no call for this, but an empty append does just that. The peer's
+		// term shuts out any leader from before the commit, which may lack the entries.
+		n.needlessAck = true
+		n.step(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &from, To: &n.id, Term: new(max(status.GetTerm(), r.Term)),
+			Index: &known.Index, LogTerm: &known.Term, Commit: &known.Index,
+		})
+		_ = n.raft.ForgetLeader()
+		n.settle()
+		n.needlessAck = false
+		n.Logger.Info("a peer knows that a change of members is committed", "peer", hexID(from), "index", known.Index)
+	})
+}
+
+// holdsChange reports whether the entries after one index, up to another, include a change of members.
+func (n *Node) holdsChange(after, last uint64) bool {
+	for after < last {
+		entries, _ := n.Store.Log.Entries(after+1, last+1, changeScanBytes) // raft reads them too, and reports a failure
+		if len(entries) == 0 {
+			break
+		}
+		if after += uint64(len(entries)); slices.ContainsFunc(entries, isChange) {
+			return true
+		}
+	}
+	return false
+}
