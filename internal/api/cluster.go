@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
@@ -21,9 +21,12 @@ type clusterService struct {
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	list, err := query[*pb.MemberListResponse](ctx, s.server, request, consistencyOf(!request.Linearizable))
 	if err == nil {
-		s.replica.SettleMembers(ctx)
+		err = s.replica.SettleMembers(ctx)
 	}
-	return list, err
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
 }
 
 func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
@@ -74,8 +77,8 @@ func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPro
 func (s clusterService) change(ctx context.Context, change state.MemberChange) ([]*pb.Member, error) {
 	// The log has the last word. But the leader vets a change before that, and a stranger must learn nothing from its refusals.
 	credential := s.credential(ctx)
-	if err := s.reads.MayAdminister(ctx, credential); read.Provisional(err) {
-		return nil, err
+	if err := s.reads.MayAdminister(ctx, credential); err != nil {
+		return nil, replica.AsStatus(err)
 	}
 	members, err := s.replica.ChangeMembers(ctx, credential, change)
 	return wireMembers(members), err

@@ -3,7 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -11,7 +17,13 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
+
+// farewellPause lets a removed member's last replies leave.
+const farewellPause = 200 * time.Millisecond
+
+var errUnsettled = status.Error(codes.Unavailable, "swapline: a majority has yet to save the last change of members")
 
 // knownMembers returns the last membership that this replica has heard of.
 func (r *Replica) knownMembers() []state.Member {
@@ -21,12 +33,28 @@ func (r *Replica) knownMembers() []state.Member {
 	return r.store.Identity().Members
 }
 
-// SettleMembers waits until the membership that was last read here would outlast a crash
-// of every voter. Without a majority it gives up, since an operator then needs the list most.
-func (r *Replica) SettleMembers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*r.config.ElectionTimeout)
+// SettleMembers returns nil once the membership that was last read here would outlast a crash of every voter.
+func (r *Replica) SettleMembers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, write.Limit(r.config.ElectionTimeout))
 	defer cancel()
-	_ = raftnode.AwaitMarker(ctx, r.store)
+	view := r.PinLocal() // the applier's index trails it
+	index := view.Mark().Index
+	view.Release()
+	if r.store.AwaitMarker(ctx, index) != nil {
+		return errUnsettled
+	}
+	return nil
+}
+
+// runSource lets a member that is removed answer the call that removed it, before it stops.
+func (r *Replica) runSource(ctx context.Context) error {
+	err := r.source.Run(ctx)
+	if errors.Is(err, raftnode.ErrRemoved) {
+		r.changing.Lock()
+		wait.Sleep(ctx, farewellPause)
+		r.changing.Unlock()
+	}
+	return err
 }
 
 // ChangeMembers has the leader make a change, and returns the new membership.
@@ -55,6 +83,10 @@ func respell(urls []string, id uint64, members []state.Member) []string {
 }
 
 func (r *Replica) changeMembers(ctx context.Context, command state.Command) (result state.Result, err error) {
+	if !r.changing.TryRLock() {
+		return result, rpctypes.ErrGRPCStopped
+	}
+	defer r.changing.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, write.Limit(r.config.ElectionTimeout))
 	defer cancel()
 	err = r.courier.Run(ctx, route.Errand{

@@ -83,6 +83,8 @@ type Replica struct {
 	roundTimes roundTimes
 	// unsettled is read-locked by each write that another replica waits for.
 	unsettled sync.RWMutex
+	// changing is read-locked by each change of members that goes through this replica.
+	changing sync.RWMutex
 	// outvoted is set once an audit has found this replica's state wrong.
 	outvoted atomic.Bool
 }
@@ -209,7 +211,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		start(func(ctx context.Context) { r.stop(task(ctx)) })
 	}
 	vital(func(ctx context.Context) error { return r.store.Applier.Run(ctx, observer{r}) })
-	vital(r.source.Run)
+	vital(r.runSource)
 	for _, listener := range r.listeners {
 		tasks.Go(func() {
 			if err := r.network.Serve(r.peerPort, listener); err != nil {

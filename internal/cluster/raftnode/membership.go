@@ -8,6 +8,9 @@ package raftnode
 //  3. Another marker. An entry is synced together with the commit index that it came
 //     with, so once this one has committed, any majority that restarts knows of the
 //     change. Only then is the change reported.
+//
+// Any entry serves as that last marker, except a leader's first: it may have been
+// appended while the change, which an earlier leader had proposed, had yet to commit.
 
 import (
 	"context"
@@ -20,9 +23,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -44,9 +45,11 @@ type changes struct {
 
 	// The rest is used inside drive.
 
-	// index and term are those of the last change of voters that this node proposed.
+	// index and term are those of the last change of voters that this node proposed, or found unmarked when it was elected.
 	index, term uint64
-	// promotedAt is the index of the entry that made this node a voter, if it was the last one applied then.
+	// markerOwed is set from the commit of a change until raft has taken its marker.
+	markerOwed bool
+	// promotedAt is the index of the entry that made this node a voter, until that has its marker.
 	promotedAt uint64
 }
 
@@ -79,6 +82,11 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 	if err != nil {
 		return state.Result{}, err
 	}
+	if changesVoters && change.ID == n.id {
+		// A leader that had removed itself would hear of no later commit, so its successor does it.
+		_ = n.HandOver(ctx) // if that fails, the change comes here again
+		return state.Result{}, ErrNotLeader
+	}
 	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error {
 		err := c.vet(change, status)
 		if err == nil {
@@ -93,8 +101,8 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 		return state.Result{}, err
 	}
 	result := results[0]
-	// A leader that has removed itself hears of no later commit.
-	if result.Err == nil && changesVoters && change.ID != n.id && n.Store.Applier.Await(ctx, result.Index+1) != nil {
+	// This leader owes a marker whatever the cluster's version.
+	if result.Err == nil && changesVoters && (n.Store.Applier.Await(ctx, result.Index+1) != nil || n.Store.AwaitMarker(ctx, result.Index+1) != nil) {
 		return state.Result{}, errUnknown
 	}
 	return result, result.Err
@@ -124,7 +132,7 @@ func (c *changes) vet(change state.MemberChange, status raft.BasicStatus) error 
 	if voters, differ := c.votersAfter(change); differ && !hasMajority(voters, c.isUp) {
 		return rpctypes.ErrGRPCUnhealthy
 	}
-	return nil
+	return c.admitWrites(status) // the caller of the last change may have given up on it
 }
 
 // votersAfter returns who would vote after a change, and whether that is anybody new or fewer.
@@ -181,43 +189,45 @@ func (c *changes) appendMarker() error {
 	return nil
 }
 
-// admitWrites refuses writes while a change of voters has yet to commit. They
+// admitWrites refuses writes and other changes while a change of voters has yet to commit. They
 // would follow it in the log with an older commit index, and pass for its marker.
 func (c *changes) admitWrites(status raft.BasicStatus) error {
-	if status.GetCommit() < c.index && status.GetTerm() == c.term && c.node.Store.LastIndex() >= c.index {
+	if c.term != status.GetTerm() {
+		c.index, c.term = c.node.Store.UnmarkedChange(c.node.termStart), status.GetTerm()
+	}
+	if status.GetCommit() < c.index && c.node.Store.LastIndex() >= c.index {
 		return ErrNotLeader
 	}
 	return nil
 }
 
 // committed follows each change among these entries with a marker, on the leader.
+// It does the same for a change that only leaders' first entries follow.
 func (c *changes) committed(entries []*raftpb.Entry) {
-	if slices.ContainsFunc(entries, isChange) {
-		_ = c.appendMarker() // if another leads, its first entry serves
+	n := c.node
+	needsMarker := func(e *raftpb.Entry) bool {
+		return isChange(e) || e.GetIndex() == n.termStart && n.Store.UnmarkedChange(n.termStart) != 0
+	}
+	c.markerOwed = c.markerOwed || slices.ContainsFunc(entries, needsMarker)
+	c.payMarker()
+}
+
+// payMarker appends the marker that is owed. Raft drops it during a hand-over, which may
+// yet fail, so it is tried at every heartbeat. Another leader finds the debt in its log.
+func (c *changes) payMarker() {
+	if c.markerOwed && (c.node.raft.BasicStatus().RaftState != raft.StateLeader || c.appendMarker() == nil) {
+		c.markerOwed = false
 	}
 }
 
 func isChange(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
 
-// AwaitMarker waits while the last entry that any kind of replica has applied is
-// a membership change, so that the membership may be reported.
-func AwaitMarker(ctx context.Context, s *store.Store) error {
-	applied := s.Applier.Applied()
-	if !sendsMarkers(s) || applied < s.FirstIndex() || applied > s.LastIndex() {
-		return nil
-	}
-	if entries, _ := s.Log.Entries(applied, applied+1, 0); !slices.ContainsFunc(entries, isChange) { // or it was trimmed
-		return nil
-	}
-	return s.Applier.Await(ctx, applied+1)
-}
-
-// sendsMarkers reports whether any leader of the cluster would.
-func sendsMarkers(s *store.Store) bool { return s.Version() > compat.First }
-
 // newlyPromoted reports whether this node's promotion still lacks its marker.
 func (c *changes) newlyPromoted(status raft.BasicStatus) bool {
-	return c.promotedAt != 0 && status.Applied <= c.promotedAt && sendsMarkers(c.node.Store)
+	if c.promotedAt != 0 && c.node.Store.PendingChange(max(status.Applied, c.promotedAt)) != c.promotedAt {
+		c.promotedAt = 0
+	}
+	return c.promotedAt != 0
 }
 
 // isUp reports whether a member has answered this leader lately.

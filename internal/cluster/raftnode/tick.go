@@ -74,6 +74,7 @@ func (n *Node) upkeep() {
 	n.reviewHealth(status)
 	if status.RaftState == raft.StateLeader {
 		n.expireOffers()
+		n.changes.payMarker()
 		n.changes.promoteLearners()
 		n.handOverIfStalled(status)
 	}

@@ -41,6 +41,13 @@ func (f *file) await(ctx context.Context, index uint64, limit time.Duration) boo
 	return f.store.Applier.Await(ctx, index) == nil && f.sound()
 }
 
+// mayListMembers reports whether the membership as of index may be reported within limit.
+func (f *file) mayListMembers(ctx context.Context, index uint64, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return f.store.AwaitMarker(ctx, index) == nil
+}
+
 // lagging reports whether a wait has failed, and what it waited for is still ahead.
 func (f *file) lagging() bool { return !f.holds(f.missed.Load()) }
 

@@ -31,7 +31,12 @@ func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	claim, settle := r.claimForPeer(ctx)
 	defer settle()
-	return r.encode(ctx, r.query(memory.WithClaim(ctx, claim), c, req))
+	result := r.query(memory.WithClaim(ctx, claim), c, req)
+	// The asker cannot wait for a change's marker itself, since its log lacks the change.
+	if _, lists := req.(*pb.MemberListRequest); lists && !r.file.mayListMembers(ctx, result.Index, helperLimit) {
+		return nil, ErrBehind
+	}
+	return r.encode(ctx, result)
 }
 
 // claimForPeer returns the claim for a reply to a peer. Once settle has been called, it ends when the reply has been sent.

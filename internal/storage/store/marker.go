@@ -1,0 +1,50 @@
+package store
+
+// A change of members is reported only once a marker has followed it in the log,
+// on any kind of replica. raftnode/membership.go says why.
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/compat"
+)
+
+// UnmarkedChange returns the index of a change of members after which the log, up
+// to index, has nothing but the first entries of leaders. It is zero if there is none.
+func (s *Store) UnmarkedChange(index uint64) uint64 {
+	for ; index >= s.FirstIndex() && index <= s.LastIndex(); index-- {
+		entries, _ := s.Log.Entries(index, index+1, 0) // or it has just been trimmed
+		if len(entries) == 0 {
+			break
+		}
+		if entries[0].GetType() == raftpb.EntryConfChange {
+			return index
+		}
+		if before, err := s.Log.Term(index - 1); err != nil || before == entries[0].GetTerm() {
+			break
+		}
+	}
+	return 0
+}
+
+// PendingChange is UnmarkedChange, if any leader of the cluster would append the marker.
+// The first release has none, and the second takes a leader's first entry for one.
+func (s *Store) PendingChange(index uint64) uint64 {
+	change, version := s.UnmarkedChange(index), s.Version()
+	if version >= compat.Third || version == compat.Second && change == index {
+		return change
+	}
+	return 0
+}
+
+// AwaitMarker returns once the membership as of an applied index may be reported.
+func (s *Store) AwaitMarker(ctx context.Context, index uint64) error {
+	for ; s.PendingChange(index) != 0; index++ {
+		if err := s.Applier.Await(ctx, index+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
