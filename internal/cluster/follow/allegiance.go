@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs
@@ -51,37 +52,48 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string) (uint64, err
 
 // successor returns the cluster that has taken the place of the one with these
 // members, or zero. It has if it answers at most of the voters' addresses under
-// those voters' names, as after a restore.
+// those voters' names, and was founded with data, as after a restore. One that was
+// founded empty is another store, or has lost what this replica still has.
 func successor(ctx context.Context, network *peer.Network, own uint64, members []state.Member) uint64 {
 	voters := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Learner })
-	found := make([]uint64, len(voters))
+	found := make([]namesake, len(voters))
 	var asking sync.WaitGroup
 	for i, voter := range voters {
-		asking.Go(func() { found[i] = clusterInPlaceOf(ctx, network, voter) })
+		asking.Go(func() { found[i] = namesakeOf(ctx, network, voter) })
 	}
 	asking.Wait()
 	places := map[uint64]int{}
-	for _, cluster := range found {
-		if places[cluster]++; cluster != 0 && cluster != own && 2*places[cluster] > len(voters) {
-			return cluster
+	for _, n := range found {
+		places[n.Cluster]++
+	}
+	for _, n := range found {
+		if n.Cluster != own && n.foundedWithData() && 2*places[n.Cluster] > len(voters) {
+			return n.Cluster
 		}
 	}
 	return 0
 }
 
-// clusterInPlaceOf returns the cluster of whoever has a voter's address and name, or zero.
-func clusterInPlaceOf(ctx context.Context, network *peer.Network, voter state.Member) uint64 {
+// namesake is part of the standing of whoever has a voter's address and name.
+type namesake struct {
+	Name     string
+	Cluster  uint64
+	Founding *datadir.Founding
+}
+
+// foundedWithData is false of all but founders, as only they can tell.
+func (n namesake) foundedWithData() bool { return n.Founding != nil && n.Founding.Contents.Index > 0 }
+
+// namesakeOf returns the zero namesake if none answers.
+func namesakeOf(ctx context.Context, network *peer.Network, voter state.Member) namesake {
 	for _, url := range voter.PeerURLs {
 		asking, cancel := context.WithTimeout(ctx, network.Stretch(peer.Address{URL: url}, handshakeTimeout, askTrips))
 		reply, err := network.Inquire(asking, url, peer.CallStanding)
 		cancel()
-		var standing struct {
-			Name    string
-			Cluster uint64
-		}
+		var standing namesake
 		if err == nil && json.Unmarshal(reply, &standing) == nil && standing.Name == voter.Name {
-			return standing.Cluster
+			return standing
 		}
 	}
-	return 0
+	return namesake{}
 }

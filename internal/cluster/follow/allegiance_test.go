@@ -7,6 +7,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // occupant is who answers at a voter's address. The zero occupant is silent.
@@ -20,7 +21,10 @@ func (o occupant) url(t *testing.T) string {
 		return silentVoter(t)
 	}
 	network := networkOf(t, o.Cluster)
-	network.HandleCall(peer.CallStanding, func(context.Context, peer.Identity, []byte) ([]byte, error) { return json.Marshal(o) })
+	network.HandleCall(peer.CallStanding, func(context.Context, peer.Identity, []byte) ([]byte, error) {
+		restored := &datadir.Founding{Contents: datadir.Contents{Index: 1}}
+		return json.Marshal(namesake{Name: o.Name, Cluster: o.Cluster, Founding: restored})
+	})
 	listener, err := network.Listen("http://127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -41,7 +45,7 @@ func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
 		"two stores took an address each":   {[]occupant{{}, {third, "b"}, {other, "c"}}, 0},
 		"a store with other names took all": {[]occupant{{other, "x"}, {other, "y"}, {other, "z"}}, 0},
 		"one old voter was left on":         {[]occupant{{own, "a"}, {other, "b"}, {other, "c"}}, other},
-		"the only voter started new":        {[]occupant{{other, "a"}}, other},
+		"the only voter was restored":       {[]occupant{{other, "a"}}, other},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -212,18 +212,6 @@ func TestACutOffReadReplicaRefusesAndThenSwapsOnce(t *testing.T) {
 	}
 }
 
-func TestAReadReplicaDropsItsFileWhenTheClusterIsFoundedAgain(t *testing.T) {
-	tr, replicas := grow(t, cluster.Options{Size: 1}, 1)
-	for range 10 {
-		tr.write(tr.Node(0))
-	}
-	tr.Node(0).Kill()
-	tr.must(errors.Join(tr.Node(0).Wipe(), tr.Node(0).Start()))
-	tr.write(tr.Node(0))
-	// The old file has a higher index than the new cluster, and an older value.
-	tr.expectLatest(replicas...)
-}
-
 func TestAReadReplicaOnASlowLinkTakesALargeEntry(t *testing.T) {
 	tr, replicas := grow(t, cluster.Options{Size: 1, Proxy: true}, 1)
 	// The entry takes longer to arrive than either end waits for a silent peer.

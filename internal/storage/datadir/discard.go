@@ -7,8 +7,10 @@ package datadir
 //  2. A disk is deleted only if its own cluster is known to have gone on from it.
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -76,15 +78,15 @@ func (d *Dir) release(disk Disk, cluster, index uint64) error {
 
 // supersededBy reports whether a cluster that has reached index has every saved
 // write that the disk may hold. That is never known of another cluster, even one
-// that was founded from the same data. A read replica's disk is only a copy.
+// that was founded from the same data: a read replica's disk may then be the last copy.
 func (d Disk) supersededBy(cluster, index uint64) bool {
 	id, _ := d.Identity() // either part may be missing or damaged
-	if id.Keep || id.ReadReplica {
-		return !id.Keep
+	if id.Keep {
+		return false
 	}
 	fileCluster, mark, _ := d.Origin()
 	ours := func(named uint64) bool { return named == 0 || named == cluster }
-	return id.Cluster|fileCluster != 0 && ours(id.Cluster) && ours(fileCluster) && mark.Index <= index
+	return (id.ReadReplica || id.Cluster|fileCluster != 0) && ours(id.Cluster) && ours(fileCluster) && mark.Index <= index
 }
 
 // EraseLog deletes the closed disk's log.
@@ -125,7 +127,10 @@ func eraseFrom(dir string, ours func(name string) bool) error {
 	if others > 0 {
 		return nil
 	}
-	return vfs.Remove("rejoin.drop", dir)
+	if err := vfs.Remove("rejoin.drop", dir); !errors.Is(err, syscall.EBUSY) {
+		return err
+	}
+	return nil // a mount point stays, and is empty
 }
 
 // isDir is false for a link, which Swapline never makes.
