@@ -16,13 +16,13 @@ type Founder struct {
 }
 
 // Resolve checks the flags as `swapline serve` would, and returns the data
-// directory and each voter's peer URLs. There are no voters if no flag names any.
+// directory and each voter's peer URLs. There are no voters without --initial-cluster.
 func (f Founder) Resolve() (dataDir string, voters map[string][]string, err error) {
 	if f.Name == "" {
 		return "", nil, errors.New("--name is empty: give this replica's name")
 	}
 	dataDir = cmp.Or(f.DataDir, f.Name+".swapline")
-	if len(f.InitialCluster) == 0 && len(f.InitialAdvertisePeerURLs) == 0 {
+	if len(f.InitialCluster) == 0 {
 		return dataDir, nil, nil
 	}
 	cluster := Membership{InitialCluster: f.InitialCluster, HeartbeatInterval: 1, ElectionTimeout: minHeartbeats}

@@ -39,6 +39,8 @@ type Config struct {
 	InitialCluster map[string][]string
 	Existing       bool
 	Token          string
+	// Unlisted is set if InitialCluster is only the default, this replica alone.
+	Unlisted bool
 	// Follow, if not empty, makes this a read replica of the cluster that
 	// answers at these peer URLs.
 	Follow []string

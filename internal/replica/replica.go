@@ -33,9 +33,9 @@ import (
 	"github.com/swapline/swapline/internal/watch"
 )
 
-// ErrRejoin means that the disk was set aside. Open the replica again, and it
-// rejoins its cluster as a new member.
-var ErrRejoin = errors.New("the disk was set aside")
+// ErrRejoin means that the disk was set aside, or its cluster contested. Open the
+// replica again, and it looks for its cluster afresh.
+var ErrRejoin = errors.New("the replica must find its cluster again")
 
 // source is where a replica's committed entries come from.
 type source interface {
@@ -189,7 +189,7 @@ func (r *Replica) wireMember() (err error) {
 	})
 	r.node, err = raftnode.New(raftnode.Options{
 		Settings: join.Settings{
-			Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, Founders: c.InitialCluster, Existing: c.Existing, Token: c.Token,
+			Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, Founders: c.InitialCluster, Existing: c.Existing, Unlisted: c.Unlisted, Token: c.Token,
 		},
 		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, QuickElections: c.QuickElections, Hold: r.feeds.Hold,
 		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Logger: c.Logger, Metrics: c.Metrics,
@@ -263,6 +263,9 @@ func (r *Replica) close(cause error) error {
 // release unlocks the data directory, after setting the disk aside if cause casts doubt on it.
 func (r *Replica) release(dir *datadir.Dir, cause error) error {
 	defer dir.Close()
+	if errors.Is(cause, join.ErrContested) {
+		return fmt.Errorf("%w: %w", ErrRejoin, cause)
+	}
 	if !store.Doubted(cause) {
 		return cause
 	}

@@ -144,6 +144,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		ClientURLs:            set.AdvertiseClientURLs.Strings(),
 		InitialCluster:        set.Voters,
 		Existing:              set.InitialClusterState == "existing",
+		Unlisted:              set.InitialCluster == "",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
 		FanOut:                int(set.FanOut),

@@ -52,9 +52,12 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 }
 
 func (j *Joiner) whyNotFounding(self Standing) notYet {
+	if j.lacksFounders() {
+		return notYetf("this disk was restored or accepted, and nothing says with whom it founds a cluster: list every voter in --initial-cluster")
+	}
 	obstacle := notYet{reason: "no peer that answers belongs to a cluster, and this replica may not found one", majorityLost: self.HasDoubted}
 	if len(j.store.Identity().Members) > 0 && !self.HasDoubted {
-		obstacle.reason += ", since a member of one has called it: to start with no data, move its data directory away"
+		obstacle.reason += ", since a member of one has called it or answered it: to start with no data, move its data directory away"
 		obstacle.majorityLost = true
 	}
 	return obstacle
@@ -75,6 +78,9 @@ func gather(self Standing, names []string, answers []answer) (founders []Standin
 		case answers[i].Charter != self.Charter:
 			return nil, notYetf("the founders' flags differ: %q has %s, and this replica %s", name, answers[i].Charter, self.Charter)
 		}
+		if slices.ContainsFunc(founders, func(s Standing) bool { return s.ID == answers[i].ID }) {
+			return nil, notYetf("%q has the ID of another founder, as its disk is a copy: move its data directory away", name)
+		}
 		founders = append(founders, answers[i].Standing)
 	}
 	return founders, nil
@@ -85,9 +91,9 @@ func gather(self Standing, names []string, answers []answer) (founders []Standin
 // another refuses to found.
 func choose(founders []Standing) (Standing, error) {
 	best := slices.MaxFunc(founders, func(a, b Standing) int { return a.Contents.Compare(b.Contents) })
-	if !best.hasData() && slices.ContainsFunc(founders, func(s Standing) bool { return s.HasDoubted }) {
+	if !best.hasData() && slices.ContainsFunc(founders, func(s Standing) bool { return s.HasDoubted || s.Accepted }) {
 		// An empty cluster would deny all that was saved.
-		return best, notYetf("every accepted disk is empty or damaged: restore a backup, or move each doubted/ directory away to start with no data")
+		return best, notYetf("every accepted disk is empty or damaged: restore a backup, or move each data directory away to start with no data")
 	}
 	for _, s := range founders {
 		switch {
@@ -112,10 +118,17 @@ func choose(founders []Standing) (Standing, error) {
 
 // raisedRevision is above any that the file's old cluster can have reached, and
 // any cluster founded from the same file before: none makes a revision every
-// microsecond. With a clock that is far behind, it is still leastRaise higher.
+// microsecond. It is the time wherever that can be right, since a start in the future
+// would be overtaken by the next. A clock that is behind gives blindRaise more than the file has.
 func raisedRevision(kept int64, now time.Time) int64 {
-	const leastRaise = 1_000_000_000
-	return max(kept+leastRaise, now.UnixMicro())
+	const (
+		blindRaise = 1_000_000_000
+		firstYear  = 2020
+	)
+	if now.Year() >= firstYear && now.UnixMicro() > kept {
+		return now.UnixMicro()
+	}
+	return max(kept+blindRaise, now.UnixMicro())
 }
 
 // becomeFounder records the founding. A founder without the founding contents

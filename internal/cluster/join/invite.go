@@ -41,12 +41,16 @@ type invitation struct{ Members []state.Member }
 func (j *Joiner) Invite(ctx context.Context, member uint64) {
 	known, _ := j.roster() // the store is told of a failed read
 	body, _ := json.Marshal(invitation{known.Members})
-	others := func(m state.Member) bool { return m.ID != member }
-	for _, url := range j.othersURLs(nil, slices.DeleteFunc(slices.Clone(known.Members), others)) {
+	for _, url := range j.othersURLs(nil, known.only(member)) {
 		ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
 		_, _ = j.network.Call(ctx, peer.Address{URL: url}, peer.CallInvite, body) // the next failed dial repeats it
 		cancel()
 	}
+}
+
+// only returns the member with this ID, if it is listed.
+func (r Roster) only(id uint64) []state.Member {
+	return slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.ID != id })
 }
 
 // listener takes invitations.

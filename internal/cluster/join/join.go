@@ -4,7 +4,7 @@
 // A disk with no cluster surveys its peers, again and again, until one of these holds:
 //
 //	a founding lists its ID          it is a founder
-//	a peer belongs to a cluster      it applies to that cluster's leader
+//	a peer belongs to a cluster      it applies there, if that cluster is its own (belonging.go)
 //	every founder is free to found   one of them founds (founding.go)
 //	no voter has a trusted disk      it stops, for an operator to run Accept
 //
@@ -23,8 +23,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
@@ -51,6 +54,8 @@ type Settings struct {
 	// Founders maps each founder's name to its peer URLs. Existing forbids founding.
 	Founders map[string][]string
 	Existing bool
+	// Unlisted is set if nobody has listed the founders, which are then this replica alone.
+	Unlisted bool
 	Token    string
 }
 
@@ -65,11 +70,16 @@ type Joiner struct {
 	former   datadir.Identity
 	listener listener
 	stranded atomic.Bool
+	// chosen is set once the disk has found itself in a founding, before that is recorded.
+	chosen atomic.Bool
+	// survivor names the last replica to have contested this one's cluster.
+	survivor atomic.Pointer[string]
+	contests rate.Sometimes
 }
 
 // New prepares a Joiner and registers its calls with the network.
 func New(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Joiner {
-	j := &Joiner{Settings: settings, store: disk, network: network, logger: logger}
+	j := &Joiner{Settings: settings, store: disk, network: network, logger: logger, contests: rate.Sometimes{Interval: complaintInterval}}
 	j.former, _ = disk.Dir.Doubted().Identity()
 	j.listener.period = network.Stretch(peer.Address{}, listeningPeriod(settings.PeerURLs), 0)
 	network.HandleCall(peer.CallStanding, j.serveStanding)
@@ -80,6 +90,9 @@ func New(settings Settings, disk *store.Store, network *peer.Network, logger *sl
 // Join returns once the disk belongs to a cluster.
 func (j *Joiner) Join(ctx context.Context) error {
 	if err := j.vetSettings(ctx); err != nil {
+		return err
+	}
+	if err := j.drawOwnID(); err != nil {
 		return err
 	}
 	j.listener.start()
@@ -95,7 +108,20 @@ func (j *Joiner) Join(ctx context.Context) error {
 			return err
 		}
 	}
-	return j.writeGenesis(ctx)
+	if err := j.writeGenesis(ctx); err != nil {
+		return err
+	}
+	return j.awaitUncontested(ctx)
+}
+
+// drawOwnID gives a disk with no cluster a new ID, unless it drew its own under this
+// name and address. Every machine from one image has the ID of the image's first start.
+func (j *Joiner) drawOwnID() error {
+	holder := j.Name + "=" + strings.Join(j.PeerURLs, ",")
+	if id := j.store.Identity(); id.Cluster != 0 || id.Holder == holder {
+		return nil
+	}
+	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Member, id.Holder = datadir.NewID(), holder })
 }
 
 // step surveys the peers once, and acts on their answers.
@@ -105,15 +131,17 @@ func (j *Joiner) step(ctx context.Context) error {
 		return err
 	}
 	id := j.store.Identity()
-	answers := j.survey(ctx, j.othersURLs(j.founders(), j.former.Members, id.Members, inviters))
+	urls := j.othersURLs(j.founders(), j.former.Members, id.Members, inviters)
+	answers := j.survey(ctx, urls)
 	for _, a := range answers {
 		if a.Founding != nil && slices.ContainsFunc(a.Founding.Members, func(m state.Member) bool { return m.ID == id.Member }) {
+			j.chosen.Store(true)
 			return j.becomeFounder(a.Cluster, a.Founding)
 		}
 	}
 	switch _, invited := j.listener.invitation(); {
 	case slices.ContainsFunc(answers, answer.inCluster):
-		return j.rejoin(ctx, slices.DeleteFunc(answers, func(a answer) bool { return !a.inCluster() }))
+		return j.rejoin(ctx, urls, slices.DeleteFunc(answers, func(a answer) bool { return !a.inCluster() }))
 	case invited:
 		return notYetf("a member of a cluster calls this address, and cannot be called back")
 	case j.listener.listening():
@@ -128,13 +156,13 @@ func (j *Joiner) step(ctx context.Context) error {
 	return j.found(ctx, answers)
 }
 
-// remember notes on a blank disk that it has been invited, so that it founds
-// nothing after a restart either. Restoring or accepting overrules that.
-func (j *Joiner) remember(inviters []state.Member) error {
-	if id := j.store.Identity(); len(inviters) == 0 || id.Seed != nil || len(id.Members) > 0 {
+// remember notes on a blank disk that it has been invited or has met its cluster, so
+// that it founds nothing after a restart either. Restoring or accepting overrules that.
+func (j *Joiner) remember(members []state.Member) error {
+	if id := j.store.Identity(); len(members) == 0 || id.Seed != nil || len(id.Members) > 0 {
 		return nil
 	}
-	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Members = inviters })
+	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Members = members })
 }
 
 // nobodyHasADisk reports whether every voter is known to be blank or in doubt,

@@ -36,31 +36,26 @@ type Admission struct {
 	Members                []state.Member
 }
 
-// rejoin applies for a place in the cluster of those that have answered.
-func (j *Joiner) rejoin(ctx context.Context, members []answer) error {
+// rejoin applies for a place in this disk's cluster, if that is among those that answered at the URLs asked.
+func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) error {
 	if seed := j.store.Identity().Seed; seed != nil && seed.Contents != (datadir.Contents{}) {
 		return notYetf("this disk was restored or accepted, but %q still runs in cluster %x: to found a new cluster, "+
 			"stop it and do the same to its disk; to join that one, move this data directory away", members[0].Name, members[0].Cluster)
 	}
-	isFormer := func(a answer) bool { return a.Cluster == j.former.Cluster }
-	foundFormer := slices.ContainsFunc(members, isFormer)
-	var (
-		urls   []string
-		listed []state.Member
-	)
-	for _, a := range members {
-		if isFormer(a) || !foundFormer {
-			urls, listed = append(urls, a.url), append(listed, a.Members...)
-		}
+	own, err := j.ownCluster(members)
+	if err != nil {
+		return err
 	}
-	urls = append(urls, j.othersURLs(nil, listed)...)
-	slices.Sort(urls)
-	consent, refusal := j.apply(ctx, slices.Compact(urls))
+	cluster := own[0].Cluster
+	if err := j.remember(own[0].Members); err != nil {
+		return err
+	}
+	consent, refusal := j.apply(ctx, cluster, j.addressesOf(ctx, own, asked))
 	switch {
 	case refusal != "":
 		return notYet{reason: refusal}
 	case consent.Cluster == 0:
-		return notYet{reason: "the cluster has no leader", majorityLost: foundFormer || j.former.Cluster == 0}
+		return notYet{reason: "the cluster has no leader", majorityLost: j.former.Cluster == cluster || j.former.Cluster == 0}
 	}
 	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
 	return j.store.UpdateIdentity(func(id *datadir.Identity) {
@@ -68,8 +63,21 @@ func (j *Joiner) rejoin(ctx context.Context, members []answer) error {
 	})
 }
 
+// addressesOf returns the URLs at which a cluster answers. The others that it lists may lead to another store.
+func (j *Joiner) addressesOf(ctx context.Context, cluster []answer, asked []string) (urls []string) {
+	var listed []state.Member
+	for _, a := range cluster {
+		listed = append(listed, a.Members...)
+	}
+	unasked := slices.DeleteFunc(j.othersURLs(nil, listed), func(url string) bool { return slices.Contains(asked, url) })
+	for _, a := range slices.Concat(cluster, answersOf(cluster[0].Cluster, j.survey(ctx, unasked))) {
+		urls = append(urls, a.url)
+	}
+	return urls
+}
+
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
-func (j *Joiner) apply(ctx context.Context, urls []string) (consent Admission, refusal string) {
+func (j *Joiner) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
 	body, _ := json.Marshal(Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs}) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte
@@ -87,7 +95,7 @@ func (j *Joiner) apply(ctx context.Context, urls []string) (consent Admission, r
 	for range urls {
 		switch o := <-outcomes; status.Code(o.err) {
 		case codes.OK:
-			if json.Unmarshal(o.reply, &consent) == nil {
+			if json.Unmarshal(o.reply, &consent) == nil && consent.Cluster == cluster {
 				return consent, ""
 			}
 		case codes.NotFound, codes.FailedPrecondition:

@@ -55,6 +55,8 @@ type Standing struct {
 	Listening bool `json:",omitempty"`
 	// Stranded is set by a replica that is about to stop with ErrStranded.
 	Stranded bool `json:",omitempty"`
+	// Token is its --initial-cluster-token.
+	Token string `json:",omitempty"`
 	// WouldFoundWith names the founders that its settings allow it on an empty disk.
 	WouldFoundWith []string `json:",omitempty"`
 }
@@ -66,7 +68,7 @@ func (s Standing) hasData() bool { return s.Contents.Index > 0 }
 
 func (j *Joiner) standing() (Standing, error) {
 	id := j.store.Identity()
-	s := Standing{Name: j.Name, ID: id.Member, ClientURLs: j.ClientURLs, Cluster: id.Cluster, Founding: id.Founding, Newest: compat.Newest}
+	s := Standing{Name: j.Name, ID: id.Member, ClientURLs: j.ClientURLs, Cluster: id.Cluster, Founding: id.Founding, Newest: compat.Newest, Token: j.Token}
 	if !j.Existing {
 		s.WouldFoundWith = names(j.Founders)
 	}
@@ -77,7 +79,8 @@ func (j *Joiner) standing() (Standing, error) {
 	}
 	_, invited := j.listener.invitation()
 	s.HasDoubted, s.Listening, s.Stranded = j.store.Dir.Doubted().Exists(), j.listener.listening(), j.stranded.Load()
-	s.MayFound = !s.Listening && !invited && (id.Seed != nil || !j.Existing && !s.HasDoubted && len(id.Members) == 0)
+	s.MayFound = !s.Listening && !invited && !j.chosen.Load() && !j.lacksFounders() &&
+		(id.Seed != nil || !j.Existing && !s.HasDoubted && len(id.Members) == 0)
 	s.Charter = fmt.Sprintf("token %q, members %s", j.Token, strings.Join(names(j.founders()), ","))
 	if id.Seed == nil {
 		return s, nil
@@ -147,6 +150,13 @@ func (j *Joiner) founders() map[string][]string {
 		return seed.Peers
 	}
 	return j.Founders
+}
+
+// lacksFounders reports whether this is a seed that has been told that there are
+// other voters, and not who they are. Each of them would found a cluster alone.
+func (j *Joiner) lacksFounders() bool {
+	seed := j.store.Identity().Seed
+	return seed != nil && len(seed.Peers) == 0 && j.Existing && j.Unlisted
 }
 
 func names(founders map[string][]string) []string { return slices.Sorted(maps.Keys(founders)) }

@@ -58,7 +58,12 @@ func (n *Network) CallInto(ctx context.Context, to Address, m Method, body, room
 // Inquire is Call from a replica that names no cluster, so whoever is at the URL
 // takes it. Only the methods that serve blank replicas answer.
 func (n *Network) Inquire(ctx context.Context, url string, m Method) ([]byte, error) {
-	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, nil, nil)
+	return n.Tell(ctx, url, m, nil)
+}
+
+// Tell is Inquire with a body.
+func (n *Network) Tell(ctx context.Context, url string, m Method, body []byte) ([]byte, error) {
+	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, body, nil)
 }
 
 func (n *Network) call(ctx context.Context, key linkKey, m Method, body, room []byte) ([]byte, error) {

@@ -18,6 +18,7 @@ const (
 	CallExposure      Method = 21 // could a stranger use your peer port?
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
 	CallInvite        Method = 30 // a member of my cluster is missing at your address
+	CallContest       Method = 33 // you were founded empty, and I have the data
 	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
 	CallScan          Method = 70 // one piece of a range in key order

@@ -79,12 +79,12 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 // placeOf returns the member at whose address the applicant answers. One that
 // cannot be dialled may only have a place that was added for its URL and never held.
 func (a admissions) placeOf(ctx context.Context, applicant join.Application, members []state.Member) (state.Member, error) {
-	if place, ok := firstMember(members, func(m state.Member) bool { return m.Claim == applicant.Disk }); ok {
-		return place, nil
-	}
 	place, ok := memberAt(members, applicant.PeerURLs)
 	if !ok {
 		return a.searchPlaces(ctx, applicant.Disk, members)
+	}
+	if place.Claim == applicant.Disk {
+		return place, nil
 	}
 	switch err := a.answersAt(ctx, applicant.Disk, place.PeerURLs); {
 	case errors.Is(err, errPlaceTaken):

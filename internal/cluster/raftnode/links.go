@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -220,10 +221,22 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 		if errors.Is(err, peer.ErrOtherMember) {
 			n.joiner.Invite(ctx, l.id)
 		}
+		if errors.Is(err, peer.ErrOtherCluster) {
+			n.joiner.Contest(ctx, l.id)
+		}
 		if !wait.Sleep(ctx, redialPause-time.Since(began)) || ctx.Err() != nil {
 			return
 		}
 	}
+}
+
+// serveContest stops a node whose cluster a survivor of an earlier one has contested.
+func (n *Node) serveContest(_ context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+	err := n.joiner.HearContest(body)
+	if errors.Is(err, join.ErrContested) {
+		n.stop(err)
+	}
+	return nil, err
 }
 
 // carry lends a connection to senders until it breaks.

@@ -147,6 +147,7 @@ func New(o Options) (*Node, error) {
 	o.Network.HandleCall(peer.CallLiftBarrier, n.Barrier.serve)
 	o.Network.Handle(peer.Raft, n.inlets.serve)
 	o.Network.HandleCall(peer.CallAdmit, admissions{n}.serve)
+	o.Network.HandleCall(peer.CallContest, n.serveContest)
 	return n, nil
 }
 

@@ -20,10 +20,12 @@ type Identity struct {
 	// Member is drawn at random when the disk is created. Cluster is zero
 	// until the disk has founded or joined one.
 	Member, Cluster uint64
+	// Holder is the name and address under which a disk with no cluster drew Member.
+	Holder string `json:",omitempty"`
 	// Since is a log index at which the membership listed Member.
 	Since uint64
 	// Members is the last membership seen: whom to call when the storage file
-	// is blank or cannot be trusted. On a disk with no cluster, they have invited it.
+	// is blank or cannot be trusted. On a disk with no cluster, it has met them.
 	Members []state.Member `json:",omitempty"`
 	// Founding is kept by founders, for fellow founders that ask late.
 	Founding *Founding `json:",omitempty"`
@@ -33,6 +35,8 @@ type Identity struct {
 	Outline *raftlog.Outline `json:",omitempty"`
 	// Genesis is set until the founding has been written to the storage file.
 	Genesis bool `json:",omitempty"`
+	// Contested is set if the cluster was founded empty, and a member of an earlier one has called.
+	Contested bool `json:",omitempty"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.

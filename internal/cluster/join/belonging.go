@@ -1,0 +1,100 @@
+package join
+
+// Addresses pass from one store to another, and a cluster keeps dialling a member
+// that is gone. So that a cluster answers, or invites, does not make it this
+// disk's. The disk's settings, or the disk that it has set aside, must describe it.
+
+import (
+	"slices"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// usualToken is the token of a replica that was given none.
+const usualToken = "etcd-cluster"
+
+// tokensDiffer reports whether two replicas were told that they are of different
+// stores. An added member needs no token, and earlier releases do not tell theirs.
+func tokensDiffer(a, b string) bool {
+	given := func(token string) bool { return token != "" && token != usualToken }
+	return given(a) && given(b) && a != b
+}
+
+// evidence is the reason to take a cluster for this disk's, the strongest last.
+type evidence int
+
+const (
+	noEvidence evidence = iota
+	// hasItsPlace: it has a place under this replica's name, or one that nobody has held.
+	hasItsPlace
+	// hasItsPeers: another member has the name and address that the settings give it.
+	hasItsPeers
+	// hadItsDisk: the disk that was set aside belongs to it.
+	hadItsDisk
+)
+
+// ownCluster returns the answers of the one cluster that this disk may join.
+func (j *Joiner) ownCluster(members []answer) ([]answer, error) {
+	best, strongest := members[0], noEvidence
+	for _, a := range members {
+		if e := j.evidenceFor(a, members); e > strongest {
+			best, strongest = a, e
+		}
+	}
+	if strongest == noEvidence {
+		return nil, notYetf("%q at %s belongs to cluster %x, which this replica's --name, --initial-cluster and --initial-cluster-token do not describe: "+
+			"to join it, correct those; if it is another store, remove this address from its members, and its addresses from --initial-cluster", best.Name, best.url, best.Cluster)
+	}
+	for _, a := range members {
+		if a.Cluster != best.Cluster && j.evidenceFor(a, members) == strongest {
+			return nil, notYetf("%q belongs to cluster %x and %q to cluster %x, and --initial-cluster fits both: stop the one that you do not want",
+				best.Name, best.Cluster, a.Name, a.Cluster)
+		}
+	}
+	return answersOf(best.Cluster, members), nil
+}
+
+func answersOf(cluster uint64, answers []answer) []answer {
+	return slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.Cluster != cluster })
+}
+
+// evidenceFor weighs one of the answers of a survey.
+func (j *Joiner) evidenceFor(a answer, survey []answer) evidence {
+	listed := func(m state.Member) bool { return m.Name != j.Name && peer.Overlap(j.founders()[m.Name], m.PeerURLs) }
+	sharesPeers := listed(state.Member{Name: a.Name, PeerURLs: []string{a.url}}) || slices.ContainsFunc(a.Members, listed)
+	switch {
+	case a.Cluster == j.former.Cluster:
+		return hadItsDisk
+	case sharesPeers && j.Existing: // only founders have ever had to agree on a token
+		return hasItsPeers
+	case tokensDiffer(a.Token, j.Token):
+		return noEvidence
+	case sharesPeers:
+		return hasItsPeers
+	case slices.ContainsFunc(j.placesIn(a, survey), func(m state.Member) bool { return j.fits(m, a) }):
+		return hasItsPlace
+	}
+	return noEvidence
+}
+
+// placesIn returns the member that a cluster lists at this replica's address. As it
+// may know the address by another name, those are otherwise all that have not answered.
+func (j *Joiner) placesIn(a answer, survey []answer) []state.Member {
+	if i := slices.IndexFunc(a.Members, func(m state.Member) bool { return peer.Overlap(m.PeerURLs, j.PeerURLs) }); i >= 0 {
+		return a.Members[i : i+1]
+	}
+	return slices.DeleteFunc(slices.Clone(a.Members), func(m state.Member) bool {
+		return slices.ContainsFunc(survey, func(other answer) bool { return other.ID == m.ID })
+	})
+}
+
+// fits reports whether a place in the cluster that gave this answer can be meant for this replica.
+func (j *Joiner) fits(place state.Member, a answer) bool {
+	if place.Name != "" {
+		return place.Name == j.Name && j.former.Cluster == 0
+	}
+	// It was added, and has yet to serve. Settings that list others must lead to its cluster.
+	others := j.othersURLs(j.founders())
+	return j.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
+}

@@ -1,0 +1,46 @@
+package join
+
+import (
+	"testing"
+	"time"
+
+	"fmt"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+var today = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Each cluster makes a revision every ten microseconds, for a minute.
+const (
+	lifetime  = time.Minute
+	revisions = int64(lifetime / (10 * time.Microsecond))
+)
+
+func TestRestoresInQuickSuccessionRepeatNoRevision(t *testing.T) {
+	backups, seen, now := []int64{5}, int64(9), today
+	for _, backup := range []int{0, 1, 1, 0, 2} {
+		start := raisedRevision(backups[backup], now)
+		if start <= seen {
+			t.Errorf("backup %d starts at revision %d, after %d was seen", backup, start, seen)
+		}
+		backups, seen, now = append(backups, start+1), start+revisions, now.Add(lifetime)
+	}
+}
+
+func TestRevisionIsRaisedUnderAClockThatIsBehind(t *testing.T) {
+	for kept, now := range map[int64]time.Time{5: time.Unix(1, 0), today.UnixMicro(): today.Add(-time.Hour)} {
+		if start := raisedRevision(kept, now); start <= kept+revisions {
+			t.Errorf("at %v, a file at revision %d starts at %d", now, kept, start)
+		}
+	}
+}
+
+// Neither the backup nor the clock has any trace of the cluster in between.
+func TestRestoreAfterOneUnderAClockThatWasAheadRepeatsNoRevision(t *testing.T) {
+	const kept = 5
+	var fault error
+	if seen, start := raisedRevision(kept, today.Add(time.Hour)), raisedRevision(kept, today.Add(lifetime)); start <= seen {
+		fault = fmt.Errorf("it starts at revision %d, after %d was seen", start, seen)
+	}
+	knownbug.Fails(t, fault)
+}

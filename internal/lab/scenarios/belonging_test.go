@@ -1,0 +1,239 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+const (
+	noList       = "--initial-cluster="
+	defaultToken = "--initial-cluster-token=etcd-cluster"
+)
+
+func (s *stage) startWith(n *node, flags ...string) {
+	s.t.Helper()
+	s.must(n.StartWith(flags, nil))
+}
+
+func logged(n *node, text string) error {
+	if !strings.Contains(n.Log(), text) {
+		return fmt.Errorf("no line has %q", text)
+	}
+	return nil
+}
+
+// awaitLogNotService waits for a line in a node's log, and fails as soon as the node answers a read.
+func (s *stage) awaitLogNotService(n *node, text string) {
+	s.t.Helper()
+	s.eventually(n.Name+" logs", func() error {
+		if value, err := s.tryGet(n, "saved", true); err == nil {
+			s.t.Fatalf("%s answered a read, with %q", n.Name, value)
+		}
+		return logged(n, text)
+	})
+}
+
+func (s *stage) dropMember(through, n *node) {
+	s.t.Helper()
+	id := s.whole(n)
+	s.eventually("a removal", func() error {
+		_, err := pb.NewClusterClient(through.Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: id})
+		return err
+	})
+}
+
+func TestRestoredVotersFoundOnlyWithFoundersThatSomebodyListed(t *testing.T) {
+	s := start(t, 3)
+	s.put(s.Node(0), "saved", "yes")
+	backup := s.saveBackup(s.Node(0))
+	s.KillAll()
+	for _, n := range s.Nodes() {
+		s.restore(n, backup, "--initial-advertise-peer-urls", n.PeerURL) // which lists nobody either
+		s.startWith(n, noList, joinOnly)
+	}
+	for _, n := range s.Nodes() {
+		s.awaitLogNotService(n, "list every voter in --initial-cluster")
+	}
+	s.KillAll()
+	s.runWith(joinOnly, s.Nodes()...)
+	s.expect("saved", "yes", s.Nodes()...)
+	s.allServe(s.Nodes()...)
+}
+
+func TestAcceptedDisksThatAreAllEmptyFoundNothing(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3})
+	for _, n := range s.Nodes() {
+		s.must(os.Mkdir(n.DataDir, 0o700))
+		s.operate(n, "accept")
+	}
+	s.runWith(joinOnly, s.Nodes()...)
+	for _, n := range s.Nodes() {
+		s.awaitLogNotService(n, "every accepted disk is empty or damaged")
+	}
+}
+
+// The store still lists a member whose address has gone to a replica of another.
+func TestBlankDiskJoinsOnlyTheClusterThatItsSettingsDescribe(t *testing.T) {
+	s := start(t, 3)
+	s.put(s.Node(0), "saved", "yes")
+	reused, absent := s.Node(2), "absent="+s.spareURL()
+	for _, flags := range [][]string{
+		{"--name=other", "--initial-cluster=other=" + reused.PeerURL, defaultToken},
+		{"--name=other", "--initial-cluster=other=" + reused.PeerURL + "," + absent, defaultToken, joinOnly},
+		{"--name=" + s.Node(0).Name, "--initial-cluster=" + s.Node(0).Name + "=" + reused.PeerURL, defaultToken},
+		{foundersFlag(reused) + "," + absent, "--initial-cluster-token=other", joinOnly},
+		{"--initial-cluster-token=other"},
+	} {
+		s.must(errors.Join(reused.Wipe(), os.Remove(reused.LogPath)))
+		s.startWith(reused, flags...)
+		s.awaitLogNotService(reused, "do not describe")
+	}
+	s.must(reused.Wipe())
+	s.startWith(reused, noList, joinOnly, defaultToken)
+	s.expect("saved", "yes", reused)
+}
+
+func TestAddedMemberNeedsNoListAndNoToken(t *testing.T) {
+	s := start(t, 3)
+	s.put(s.Node(0), "saved", "yes")
+	added := s.nextNode()
+	s.eventually("MemberAdd", func() error {
+		_, err := pb.NewClusterClient(s.Node(0).Conn()).MemberAdd(s.within(patience), &pb.MemberAddRequest{PeerURLs: []string{added.PeerURL}})
+		return err
+	})
+	s.startWith(added, noList, defaultToken)
+	s.expect("saved", "yes", added)
+}
+
+// No member calls a removed founder, so only what it has seen for itself can hold it back.
+func TestRemovedFounderThatHasMetItsClusterFoundsNothing(t *testing.T) {
+	s := start(t, 2)
+	last, removed := s.Node(0), s.Node(1)
+	s.must(s.tryToGrow(s.nextNode()))
+	s.dropMember(last, removed)
+	s.must(errors.Join(removed.Wipe(), removed.Start()))
+	s.awaitLog(removed, "no member has this replica's peer URL")
+	s.KillAll()
+	s.must(last.Wipe())
+	s.run(last, removed)
+	s.awaitLogNotService(last, "has been in a cluster")
+}
+
+func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
+	s := start(t, 2)
+	founders, survivor := s.Nodes(), s.nextNode()
+	s.must(s.tryToGrow(survivor))
+	s.put(survivor, "saved", "yes")
+	s.expect("saved", "yes", survivor)
+	s.must(survivor.Terminate(s.within(patience)))
+	s.must(errors.Join(founders[0].Wipe(), founders[1].Wipe()))
+	s.run(founders...)
+	s.put(founders[0], "between", "yes") // nothing can tell this from a first start
+
+	s.run(survivor)
+	s.awaitLog(survivor, "was founded empty in place of")
+	for _, n := range founders {
+		s.awaitLog(n, "refusing clients")
+	}
+	survivor.Kill() // its silence proves nothing
+	for _, n := range founders {
+		s.status(n)
+		if value, err := s.tryGet(n, "saved", true); err == nil {
+			t.Fatalf("%s answered a read, with %q", n.Name, value)
+		}
+	}
+
+	for _, n := range founders { // the operator has chosen the new cluster
+		s.must(n.Restart())
+	}
+	s.expect("between", "yes", founders...)
+}
+
+// The image was taken after a first start, which drew an ID and joined nothing.
+func (s *stage) imageOfABlankDisk(n *node) (identity []byte) {
+	s.t.Helper()
+	s.run(n)
+	s.awaitLog(n, "not in a cluster yet")
+	n.Kill()
+	identity, err := os.ReadFile(filepath.Join(n.DataDir, "replica", "identity.json"))
+	s.must(err)
+	return identity
+}
+
+// startFromImage gives a node a blank disk with that identity, as a copy of the block device would.
+func (s *stage) startFromImage(n *node, identity []byte) {
+	s.t.Helper()
+	s.must(n.Wipe())
+	s.startWith(n, "--name=unknown", "--initial-cluster=unknown="+n.PeerURL, joinOnly, "--initial-cluster-token=other")
+	s.eventually("a blank disk", func() error {
+		_, err := datadir.Disk(filepath.Join(n.DataDir, "replica")).Identity()
+		return err
+	})
+	n.Kill()
+	s.must(os.WriteFile(filepath.Join(n.DataDir, "replica", "identity.json"), identity, 0o600))
+	s.run(n)
+}
+
+func TestBlankDisksFromOneImageFoundAndHealUnderIDsOfTheirOwn(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3})
+	first := s.Node(0)
+	image := s.imageOfABlankDisk(first)
+	s.startFromImage(s.Node(1), image)
+	s.startFromImage(s.Node(2), image)
+	s.run(first)
+	id := s.whole(s.Node(2), s.Node(1), first)
+
+	s.startFromImage(s.Node(2), image)
+	if s.whole(s.Node(2)) == id || s.whole(first) != id {
+		t.Errorf("a copy of its blank disk has taken the place of %s", first.Name)
+	}
+}
+
+func TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	s.put(voter, "saved", "yes")
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.expect("saved", "yes", reader)
+	s.awaitMetric(reader, installs, 1)
+	voter.Kill()
+	s.startWith(voter, "--data-dir="+t.TempDir())
+	s.put(voter, "saved", "theirs")
+	s.eventually("the read replica says why it stays", func() error {
+		if value, err := s.tryGet(reader, "saved", true); err == nil && value != "yes" {
+			t.Fatalf("the read replica answered %q", value)
+		}
+		return logged(reader, "which it keeps to")
+	})
+	if value, err := s.tryGet(reader, "saved", false); err == nil {
+		t.Fatalf("the read replica answered a linearizable read, with %q", value)
+	}
+	s.must(voter.Restart())
+	s.allServe(voter, reader)
+}
+
+func TestReadReplicaKeepsItsFileFromBeforeARestore(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	s.put(voter, "saved", "in the backup")
+	backup := s.saveBackup(voter)
+	s.put(voter, "saved", "later")
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.awaitMetric(reader, installs, 1)
+	s.expect("saved", "later", reader)
+	s.restore(voter, backup)
+	s.run(voter)
+	s.expect("saved", "in the backup", voter, reader)
+	s.kept(reader, "*/state/state-*.db")
+}
