@@ -80,8 +80,8 @@ func TestFirstVoterThatWasRemovedAndThenRevertedStaysOut(t *testing.T) {
 
 // unwitnessedRevert saves a write on three of five disks. One of those forgets it, and
 // runs again with the two that never had it. The other two are returned, and are down.
-func unwitnessedRevert(t *testing.T) (s *stage, trio, witnesses []*node) {
-	s = start(t, 5)
+func unwitnessedRevert(t *testing.T, flags ...string) (s *stage, trio, witnesses []*node) {
+	s = start(t, 5, flags...)
 	leader, followers := s.roles()
 	trio, witnesses = followers[:3], []*node{leader, followers[3]}
 	s.put(leader, "saved", "before")
@@ -111,15 +111,19 @@ func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
 	knownbug.Fails(t, fault)
 }
 
-// The witness cannot reach the reverted voter, which therefore stays in the majority.
+// runApart starts a witness that cannot reach the reverted voter, which therefore stays in the majority.
+func (s *stage) runApart(witness, reverted *node) {
+	s.SetLink(witness, reverted, cluster.Link{Cut: cluster.Reset})
+	s.SetLink(reverted, witness, cluster.Link{Cut: cluster.Reset})
+	s.run(witness)
+}
+
 func TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory(t *testing.T) {
 	s, trio, witnesses := unwitnessedRevert(t)
 	witness := witnesses[0]
 	s.lead(trio[1])
 	s.put(trio[1], "saved", "in the other history")
-	s.SetLink(witness, trio[0], cluster.Link{Cut: cluster.Reset})
-	s.SetLink(trio[0], witness, cluster.Link{Cut: cluster.Reset})
-	s.run(witness)
+	s.runApart(witness, trio[0])
 	s.expect("saved", "in the other history", witness)
 	s.awaitLog(witness, "has lost acknowledged writes")
 	s.kept(witness, "*doubted")
