@@ -5,14 +5,15 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/token"
 )
 
 // DefaultTokenTTL is how long a token may be idle.
@@ -22,20 +23,17 @@ type authService struct {
 	pb.UnimplementedAuthServer
 	*server
 	tokenTTL time.Duration
-	// hashing has a slot for each password being hashed, which takes tens of
-	// milliseconds of CPU. A fleet that logs in at once must not starve reads.
-	hashing *semaphore.Weighted
+	gate     *token.Gate
 }
 
 func newAuthService(s *server, tokenTTL time.Duration) authService {
-	slots := max(1, cores.Most()/2)
-	return authService{server: s, tokenTTL: tokenTTL, hashing: semaphore.NewWeighted(int64(slots))}
+	return authService{server: s, tokenTTL: tokenTTL, gate: token.NewGate(max(1, cores.Most()/2), s.replica.HoldsUpRenewals)}
 }
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	reply, err := s.checkPassword(ctx, request)
+	reply, err := s.checkPassword(ctx, auth.Login(request, time.Now().Add(s.tokenTTL)))
 	if err == nil {
-		reply.Token, err = s.tokens.Issue(ctx, reply.Token)
+		reply.Token, err = s.tokens.Issue(ctx, reply.Token, request.Password)
 	}
 	if refused(err) {
 		return nil, postponeLogin(err)
@@ -43,12 +41,29 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	return reply, err
 }
 
-func (s authService) checkPassword(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.hashing.Acquire(ctx, 1); err != nil {
-		return nil, status.FromContextError(err).Err()
+// checkPassword holds no view while it waits or hashes, unless it has to go through a peer.
+func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthenticateRequest) (reply *pb.AuthenticateResponse, err error) {
+	credential := s.credential(ctx)
+	view, err := s.reads.PinLinearizable(ctx)
+	if err != nil {
+		return nil, replica.AsStatus(err)
 	}
-	defer s.hashing.Release(1)
-	return query[*pb.AuthenticateResponse](ctx, s.server, auth.Login(request, time.Now().Add(s.tokenTTL)), read.Linearizable)
+	if view == nil {
+		err = s.gate.CheckBy(ctx, login.Name, func(ctx context.Context) (err error) {
+			reply, err = query[*pb.AuthenticateResponse](ctx, s.server, login, read.Linearizable)
+			return err
+		})
+		return reply, err
+	}
+	attempt, err := auth.BeginLogin(view, credential, login)
+	revision := view.Mark().Revision
+	if view.Release(); err == nil {
+		err = s.gate.Check(ctx, login.Name, attempt)
+	}
+	if err != nil {
+		return nil, replica.AsStatus(err)
+	}
+	return &pb.AuthenticateResponse{Header: s.header(revision), Token: attempt.Answer}, nil
 }
 
 // postponeLogin returns the error for a login that may work later. etcd's Go client
@@ -72,11 +87,18 @@ func (s authService) UserChangePassword(ctx context.Context, request *pb.AuthUse
 	return writePassword[*pb.AuthUserChangePasswordResponse](ctx, s, request)
 }
 
+// writePassword hashes only for root, so that no stranger takes the slots from logins.
 func writePassword[R response](ctx context.Context, s authService, request proto.Message) (none R, _ error) {
-	if err := s.hashing.Acquire(ctx, 1); err != nil {
-		return none, status.FromContextError(err).Err()
+	if err := s.reads.MayAdminister(ctx, s.credential(ctx)); err != nil {
+		return none, replica.AsStatus(err)
 	}
-	defer s.hashing.Release(1)
+	err := s.gate.Hash(ctx, func() (err error) {
+		request, err = auth.HashPassword(request)
+		return err
+	})
+	if err != nil {
+		return none, err
+	}
 	return write[R](ctx, s.server, request)
 }
 

@@ -92,7 +92,7 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 	err = r.courier.Run(ctx, route.Errand{
 		Patience: 3 * r.config.ElectionTimeout,
 		Here: func(ctx context.Context) (err error) {
-			result, err = r.node.ChangeMembers(ctx, command)
+			result, err = r.node.ChangeMembers(ctx, command.WithoutTokens(r.store.Version()))
 			return err
 		},
 		There: func(ctx context.Context, to peer.Address) (err error) {

@@ -66,6 +66,7 @@ func (r renewals) carry(ctx context.Context, w state.Warrant, all []state.KeepAl
 	err = r.courier.Run(ctx, route.Errand{
 		Repeatable: true,
 		Here: func(ctx context.Context) error {
+			command := command.WithoutTokens(r.store.Version()) // already, since the forecaster knows the entry by its bytes
 			result = r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
 			return result.Err
 		},

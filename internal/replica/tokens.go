@@ -15,3 +15,12 @@ func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 		Member:   func() uint64 { return r.store.Identity().Member },
 	})
 }
+
+// HoldsUpRenewals is called as a client starts to wait for what it needs in order to renew its leases.
+// Leases age slowly if such waits are long.
+func (r *Replica) HoldsUpRenewals() (ended func()) {
+	if r.node == nil {
+		return func() {}
+	}
+	return renewals{r}.watchLateness()
+}

@@ -81,7 +81,11 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 }
 
 func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
-	return u.node.Propose(ctx, commands)
+	logged, version := make([]state.Command, len(commands)), u.store.Version()
+	for i, command := range commands {
+		logged[i] = command.WithoutTokens(version)
+	}
+	return u.node.Propose(ctx, logged)
 }
 
 func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]byte, error) {

@@ -17,8 +17,8 @@ type Credential = auth.Credential
 var Server = auth.Server
 
 // OpenSession encodes a login: see [auth.NewSession].
-func OpenSession(now auth.ClockReading, claim string, life time.Duration) (_ Command, token func(index uint64) string) {
-	login, token := auth.NewSession(now, claim, life)
+func OpenSession(now auth.ClockReading, claim, proof string, life time.Duration) (_ Command, token func(index uint64) string) {
+	login, token := auth.NewSession(now, claim, proof, life)
 	return append(envelope{kind: kindOpenSession, credential: Server}.seal(len(login)), login...), token
 }
 

@@ -57,7 +57,7 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 	}
 	k := keyspaceOf(r)
 	if login, ok := req.(*pb.InternalAuthenticateRequest); ok {
-		return orNil(auth.Authenticate(r, login, k.header()))
+		return orNil(auth.Authenticate(r, c, login, k.header()))
 	}
 	if err := mayQuery(r, c, req); err != nil {
 		return nil, err

@@ -68,7 +68,7 @@ func (n *node) forge(name, expiry string) string {
 
 // openSession returns a token that lasts an hour.
 func (n *node) openSession(claim string) string {
-	command, token := OpenSession(auth.ClockReading{TTL: time.Hour}, claim, time.Hour)
+	command, token := OpenSession(auth.ClockReading{TTL: time.Hour}, claim, "", time.Hour)
 	result := n.applyCommand(command, true)
 	n.check(result.Err)
 	return token(result.Index)
@@ -114,7 +114,7 @@ func TestLoginsAloneClearOldSessions(t *testing.T) {
 	n := withAlice(newUpgradedNode(t))
 	claim := n.forge("alice", forSession)
 	for i := range 1000 {
-		command, _ := OpenSession(auth.ClockReading{Now: time.Duration(i) * time.Second}, claim, 100*time.Second)
+		command, _ := OpenSession(auth.ClockReading{Now: time.Duration(i) * time.Second}, claim, "", 100*time.Second)
 		n.check(n.applyCommand(command, false).Err)
 	}
 	if left := n.entries(schema.SessionBucket); left < 100 || left > 150 {

@@ -33,6 +33,8 @@ const (
 	startPause = 20 * time.Millisecond
 	// voteWait is how long after its first report a voter waits for the others' wall clocks to bear its own out.
 	voteWait = 5 * time.Second
+	// replaceWait is how long a login waits to swap a good token for one with a proof. The log may be busy with a long write.
+	replaceWait = 300 * time.Millisecond
 
 	// tokensInCommand keeps the applier for a few milliseconds.
 	tokensInCommand = 1024
@@ -83,11 +85,31 @@ func NewKeeper(opts Options) *Keeper {
 	return &Keeper{opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, logins: map[string]logins{}}
 }
 
-// Issue returns a token for the claim of a user whose password has been checked.
-func (k *Keeper) Issue(ctx context.Context, claim string) (string, error) {
-	if !auth.NeedsSession(claim) {
-		return claim, nil
+// Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
+func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, error) {
+	if auth.NeedsSession(answer) {
+		return k.open(ctx, answer, k.prove(answer, password))
 	}
+	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
+		claim := auth.ClaimIn(answer)
+		if proof := k.prove(claim, password); proof != "" {
+			ctx, cancel := context.WithTimeout(ctx, replaceWait)
+			defer cancel()
+			if token, err := k.open(ctx, claim, proof); err == nil {
+				return token, nil
+			}
+		}
+	}
+	return answer, nil
+}
+
+func (k *Keeper) prove(claim, password string) string {
+	view := k.opts.Pin()
+	defer view.Release()
+	return auth.Prove(view, claim, password)
+}
+
+func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) {
 	k.mu.Lock()
 	earlier := k.logins[claim]
 	k.mu.Unlock()
@@ -99,7 +121,7 @@ func (k *Keeper) Issue(ctx context.Context, claim string) (string, error) {
 		return "", err
 	}
 	reading, _ := k.read()
-	command, tokenAt := state.OpenSession(reading, claim, k.opts.TTL+slackPeriods*k.period)
+	command, tokenAt := state.OpenSession(reading, claim, proof, k.opts.TTL+slackPeriods*k.period)
 	result := k.opts.Commit(ctx, command)
 	if result.Err != nil {
 		return "", result.Err

@@ -53,25 +53,34 @@ type passwordCache struct {
 	key []byte // of this process alone
 
 	mu    sync.Mutex
-	pairs map[[sha256.Size]byte]bool // keyed digests of a hash and its password
+	right map[Guess]bool
 }
 
-func (c *passwordCache) matches(hash []byte, password string) bool {
+// A Guess is a keyed digest of a hash and a password.
+type Guess [sha256.Size]byte
+
+func (c *passwordCache) guess(hash []byte, password string) Guess {
 	mac := hmac.New(sha256.New, c.key)
 	mac.Write(schema.AppendBytes(schema.AppendBytes(nil, hash), password))
-	pair := [sha256.Size]byte(mac.Sum(nil))
+	return Guess(mac.Sum(nil))
+}
 
+func (c *passwordCache) has(g Guess) bool {
 	c.mu.Lock()
-	known := c.pairs[pair]
-	c.mu.Unlock()
-	if known || bcrypt.CompareHashAndPassword(hash, []byte(password)) != nil {
-		return known
+	defer c.mu.Unlock()
+	return c.right[g]
+}
+
+// compare runs bcrypt, and remembers a match.
+func (c *passwordCache) compare(hash []byte, password string) bool {
+	if bcrypt.CompareHashAndPassword(hash, []byte(password)) != nil {
+		return false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pairs == nil || len(c.pairs) == cacheShards*entriesInShard {
-		c.pairs = map[[sha256.Size]byte]bool{}
+	if c.right == nil || len(c.right) == cacheShards*entriesInShard {
+		c.right = map[Guess]bool{}
 	}
-	c.pairs[pair] = true
+	c.right[c.guess(hash, password)] = true
 	return true
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -20,8 +21,9 @@ import (
 const SessionsSince = compat.Second
 
 const (
-	// A session's token is "2.INDEX.RANDOM.CLAIM".
+	// A session's token is "2.INDEX.RANDOM.CLAIM". RANDOM may end in a proof: see [Prove].
 	sessionPrefix = "2."
+	randomBytes   = 26 // of [rand.Text]
 
 	// Commands look at so many sessions, in turn, and delete the expired ones.
 	// A login looks at more than it adds, so they cannot pile up.
@@ -54,14 +56,31 @@ type sessionRef struct {
 // HasSession reports whether the credential's token is of the kind that use extends.
 func (c Credential) HasSession() bool { return strings.HasPrefix(c.Token, sessionPrefix) }
 
-// splitSessionToken returns what cannot be found in any file if the token is malformed.
+// splitSessionToken also takes a hidden token. It returns what cannot be found in any file if the token is malformed.
 func splitSessionToken(token string) (ref sessionRef, claim string) {
-	digits, private, _ := strings.Cut(strings.TrimPrefix(token, sessionPrefix), ".")
+	rest, digest := strings.TrimPrefix(token, sessionPrefix), digestOf
+	if isHidden(token) {
+		rest, digest = token[len(hiddenPrefix):], digestIn
+	}
+	digits, private, _ := strings.Cut(rest, ".")
 	if index, err := strconv.ParseUint(digits, 10, 64); err == nil && digits[0] != '0' {
-		ref = sessionRef{index, digestOf(private)}
+		ref = sessionRef{index, digest(private)}
 	}
 	_, claim, _ = strings.Cut(private, ".")
 	return ref, claim
+}
+
+// ClaimIn returns the claim in a session's token.
+func ClaimIn(token string) string {
+	_, claim := splitSessionToken(token)
+	return claim
+}
+
+// ProofIn returns the proof in a session's token, if it has one.
+func ProofIn(token string) string {
+	_, private, _ := strings.Cut(strings.TrimPrefix(token, sessionPrefix), ".")
+	random, _, _ := strings.Cut(private, ".")
+	return random[min(len(random), randomBytes):]
 }
 
 func sessionKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
@@ -94,6 +113,17 @@ func findSession(r backend.Reader, ref sessionRef) (session, error) {
 		return session{}, err
 	}
 	return s, err
+}
+
+// lifeLeft is zero for a session that is not live.
+func lifeLeft(r backend.Reader, ref sessionRef) (session, time.Duration, error) {
+	s, sessionErr := findSession(r, ref)
+	cluster, clusterErr := schema.ClusterID(r)
+	clock, clockErr := loadTokenClock(r)
+	if err := cmp.Or(sessionErr, clusterErr, clockErr); err != nil || !s.live(cluster, clock.now) {
+		return s, 0, err
+	}
+	return s, s.expires - clock.now, nil
 }
 
 // A holder is a checked token. Its session may have been extended since, and is never shortened.
@@ -130,8 +160,8 @@ func (a settings) sessionHolder(token string) (*Principal, error) {
 
 // NewSession encodes the login of the user in a claim, for [ApplyLogin]. The session ends when
 // it has gone unextended for life. token makes the client's token, given the login's log index.
-func NewSession(now ClockReading, claim string, life time.Duration) (login []byte, token func(index uint64) string) {
-	private := rand.Text() + "." + claim
+func NewSession(now ClockReading, claim, proof string, life time.Duration) (login []byte, token func(index uint64) string) {
+	private := rand.Text()[:randomBytes] + proof + "." + claim
 	digest := digestOf(private)
 	login = append(appendMillis(now.encode(), life), digest[:]...)
 	return login, func(index uint64) string { return sessionPrefix + strconv.FormatUint(index, 10) + "." + private }

@@ -8,15 +8,9 @@ import (
 	"strings"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A claim is "1.EXPIRY.NAME.SIGNATURE": a version, Unix seconds, and two fields
@@ -35,12 +29,7 @@ const (
 	rejectedToken = "-"
 )
 
-var (
-	tokenEncoding = base64.RawURLEncoding
-
-	// etcd has no gRPC form of this one.
-	errNoPasswordUser = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
-)
+var tokenEncoding = base64.RawURLEncoding
 
 // A Credential is what a client presented. Make it with [Present]. The token
 // counts if there is one, and otherwise the name in the verified certificate.
@@ -105,6 +94,9 @@ func (a settings) bearer(token string) (*Principal, error) {
 	if strings.HasPrefix(token, sessionPrefix) {
 		return a.sessionHolder(token)
 	}
+	if isHidden(token) {
+		return a.hiddenHolder(token)
+	}
 	if taken, err := a.takesBareClaims(); err != nil {
 		return nil, err
 	} else if !taken {
@@ -134,44 +126,4 @@ func (a settings) claimant(claim string) (*Principal, error) {
 		claimants.put(a.epoch, strings.Clone(claim), p)
 	}
 	return p, err
-}
-
-// Login makes the request with which a query checks a password, and answers with an
-// AuthenticateResponse whose token is a claim: see [NeedsSession]. That can take tens of
-// milliseconds of CPU. The view must be linearizable, or an old password could still work.
-// The expiry counts only at the first cluster version.
-func Login(req *pb.AuthenticateRequest, expiry time.Time) proto.Message {
-	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
-}
-
-// NeedsSession reports whether a claim from [Login] is no token until [NewSession] has made it one.
-func NeedsSession(claim string) bool {
-	expiry, _, _ := splitClaim(claim)
-	return expiry == noExpiry
-}
-
-// Authenticate answers the request made by [Login].
-func Authenticate(r backend.Reader, req *pb.InternalAuthenticateRequest, header *pb.ResponseHeader) (*pb.AuthenticateResponse, error) {
-	a, err := loadSettings(r)
-	if err != nil {
-		return nil, err
-	}
-	if !a.enabled {
-		return nil, rpctypes.ErrGRPCAuthNotEnabled
-	}
-	u, err := findUser(r, req.Name)
-	switch {
-	case err != nil:
-		return nil, err
-	case u != nil && u.Options.GetNoPassword():
-		return nil, errNoPasswordUser
-	case u == nil || !verified.matches(u.Password, req.Password):
-		return nil, rpctypes.ErrGRPCAuthFailed
-	}
-	expiry := noExpiry
-	version, err := schema.ClusterVersion(r)
-	if version == compat.First {
-		expiry = req.SimpleToken
-	}
-	return &pb.AuthenticateResponse{Header: header, Token: signClaim(a.secret, u, expiry)}, err
 }

@@ -98,7 +98,7 @@ func (r restored) completeLogin(claim string) (token string) {
 	if !auth.NeedsSession(claim) {
 		return claim
 	}
-	command, tokenAt := state.OpenSession(auth.ClockReading{TTL: time.Hour}, claim, time.Hour)
+	command, tokenAt := state.OpenSession(auth.ClockReading{TTL: time.Hour}, claim, "", time.Hour)
 	b := r.Begin()
 	result, err := state.Apply(b, b.Mark().Index+1, b.Mark().Term, command, true, new(state.Effects))
 	check(r.t, errors.Join(err, result.Err))

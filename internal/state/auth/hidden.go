@@ -1,0 +1,45 @@
+package auth
+
+import (
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
+)
+
+// A hidden token is "3.INDEX.DIGEST.CLAIM". It names the same session to the state
+// machine, holds nothing that the file does not, and [Present] refuses it from a client.
+const hiddenPrefix = "3."
+
+// Hide returns the hidden form of a session's token, if a cluster at that version applies it.
+// A proof shows that the cluster has got that far, even if this replica has yet to learn it.
+func Hide(token string, cluster compat.Version) (_ string, hidden bool) {
+	if !strings.HasPrefix(token, sessionPrefix) || cluster < compat.Third && ProofIn(token) == "" {
+		return token, false
+	}
+	ref, claim := splitSessionToken(token)
+	return hiddenPrefix + strconv.FormatUint(ref.index, 10) + "." + tokenEncoding.EncodeToString(ref.digest[:]) + "." + claim, true
+}
+
+func isHidden(token string) bool { return strings.HasPrefix(token, hiddenPrefix) }
+
+// digestIn returns the digest in the part of a hidden token after its index.
+func digestIn(private string) (digest tokenDigest) {
+	encoded, _, _ := strings.Cut(private, ".")
+	decoded, _ := tokenEncoding.DecodeString(encoded) // a wrong one names no session
+	copy(digest[:], decoded)
+	return digest
+}
+
+// hiddenHolder refuses what a replica of an earlier release would.
+func (a settings) hiddenHolder(token string) (*Principal, error) {
+	if version, err := schema.ClusterVersion(a.r); err != nil {
+		return nil, err
+	} else if version < compat.Third {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return a.sessionHolder(token)
+}

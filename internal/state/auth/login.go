@@ -1,0 +1,134 @@
+package auth
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"strconv"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// etcd has no gRPC form of this one.
+var errNoPasswordUser = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
+
+// Login makes the request with which a query checks a password, and answers with an
+// AuthenticateResponse that has [Attempt.Answer] for a token. That can take tens of
+// milliseconds of CPU. The view must be linearizable, or an old password could still work.
+// The expiry counts only at the first cluster version.
+func Login(req *pb.AuthenticateRequest, expiry time.Time) *pb.InternalAuthenticateRequest {
+	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
+}
+
+// Authenticate answers the request made by [Login].
+func Authenticate(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequest, header *pb.ResponseHeader) (*pb.AuthenticateResponse, error) {
+	attempt, err := BeginLogin(r, c, req)
+	if err != nil {
+		return nil, err
+	}
+	if !attempt.Known() && !attempt.Verify() {
+		return nil, rpctypes.ErrGRPCAuthFailed
+	}
+	return &pb.AuthenticateResponse{Header: header, Token: attempt.Answer}, nil
+}
+
+// An Attempt is a login whose password is yet to be checked. It holds nothing of the view that it came from.
+type Attempt struct {
+	// Answer is for a right password: the token that came with the login, if that has half
+	// of its life left, and otherwise a claim. See [NeedsSession].
+	Answer string
+	// Held is the token that came with the login, if it is a live one of the same user.
+	Held string
+
+	hash     []byte
+	password string
+	proven   bool // by Held
+}
+
+// BeginLogin looks up all that a login depends on, and hashes nothing. etcd's client
+// logs in before every stream, and sends the token that it has, which is c's.
+func BeginLogin(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequest) (Attempt, error) {
+	a, err := loadSettings(r)
+	if err != nil {
+		return Attempt{}, err
+	}
+	if !a.enabled {
+		return Attempt{}, rpctypes.ErrGRPCAuthNotEnabled
+	}
+	u, err := findUser(r, req.Name)
+	switch {
+	case err != nil:
+		return Attempt{}, err
+	case u == nil:
+		return Attempt{}, rpctypes.ErrGRPCAuthFailed
+	case u.Options.GetNoPassword():
+		return Attempt{}, errNoPasswordUser
+	}
+	expiry := noExpiry
+	version, err := schema.ClusterVersion(r)
+	if version == compat.First {
+		expiry = req.SimpleToken
+	}
+	attempt := Attempt{Answer: signClaim(a.secret, u, expiry), hash: bytes.Clone(u.Password), password: req.Password}
+	if err != nil || !c.HasSession() {
+		return attempt, err
+	}
+	ref, claim := splitSessionToken(c.Token)
+	s, left, err := lifeLeft(r, ref)
+	if left > 0 && hmac.Equal([]byte(claim), []byte(attempt.Answer)) {
+		attempt.Held, attempt.proven = c.Token, hmac.Equal([]byte(ProofIn(c.Token)), []byte(a.proof(claim, req.Password)))
+		if left > s.life/2 {
+			attempt.Answer = c.Token
+		}
+	}
+	return attempt, err
+}
+
+// Known reports whether the password is known to be right without bcrypt. It is so
+// quick that the caller must limit how often a guesser may ask.
+func (a Attempt) Known() bool { return a.proven || verified.has(a.Guess()) }
+
+// Verify reports whether the password is right. It takes tens of milliseconds of CPU.
+func (a Attempt) Verify() bool { return verified.compare(a.hash, a.password) }
+
+// Guess is equal for attempts that try one password against one hash.
+func (a Attempt) Guess() Guess { return verified.guess(a.hash, a.password) }
+
+// A token's proof ties it to the password that it was issued for. So a replica that
+// has just started knows the password of a client that logs in again, and a fleet
+// does not queue for bcrypt while its leases run out. Testing a guess against a proof
+// takes the secret as well, so a token has one only if it will stay out of the log.
+func (a settings) proof(claim, password string) string {
+	mac := hmac.New(sha256.New, a.secret)
+	mac.Write(schema.AppendBytes(schema.AppendBytes([]byte("proof"), claim), password))
+	return tokenEncoding.EncodeToString(mac.Sum(nil)[:16])
+}
+
+// Prove returns the proof of a password that has been checked, for [NewSession].
+// It is empty before cluster version 3, and if r is too old to know the claim.
+func Prove(r backend.Reader, claim, password string) string {
+	a, authErr := loadSettings(r)
+	version, versionErr := schema.ClusterVersion(r)
+	if cmp.Or(authErr, versionErr) != nil || version < compat.Third {
+		return ""
+	}
+	if _, err := a.claimant(claim); err != nil {
+		return ""
+	}
+	return a.proof(claim, password)
+}
+
+// NeedsSession reports whether an [Attempt.Answer] is no token until [NewSession] has made it one.
+func NeedsSession(answer string) bool {
+	expiry, _, _ := splitClaim(answer)
+	return expiry == noExpiry
+}
