@@ -1,0 +1,120 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+// startReader adds a read replica, and waits until it serves.
+func (s *stage) startReader() *node {
+	s.t.Helper()
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.must(reader.WaitHealthy(s.within(patience)))
+	return reader
+}
+
+// longestSilence reads a key at a node until done, and returns the longest time without an answer.
+func (s *stage) longestSilence(n *node, done func() bool) (longest time.Duration) {
+	for last := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		_, err := s.tryGet(n, "k", false)
+		if longest = max(longest, time.Since(last)); err == nil {
+			last = time.Now()
+		}
+	}
+	return longest
+}
+
+// Each voter sends one file at a time, so one of four read replicas has to wait for its own.
+func TestReadReplicaThatWaitsForAFileKeepsAnswering(t *testing.T) {
+	s := start(t, 3, shortLog...)
+	leader, _ := s.roles()
+	s.fill(leader, "k/", fileBytes>>16, 1<<16)
+	readers := []*node{s.startReader(), s.startReader(), s.startReader(), s.startReader()}
+	s.lag(readers...)
+	s.SetLinks(s.Nodes(), readers, cluster.Link{BytesPerSecond: 1 << 20})
+	s.SetLinks(readers, s.Nodes(), cluster.Link{})
+	var faults []error
+	until := time.Now().Add(4 * longEnough)
+	for _, n := range readers {
+		_, err := s.tryGet(n, "k", false)
+		for ; err != nil && time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+			_, err = s.tryGet(n, "k", false)
+		}
+		if err != nil {
+			_, put := s.tryPut(n, &pb.PutRequest{Key: []byte("k")})
+			faults = append(faults, fmt.Errorf("%s reaches every voter, but has answered no read for %v: %w; a write gets: %v", n.Name, 4*longEnough, err, put))
+		}
+	}
+	knownbug.Fails(t, errors.Join(faults...))
+}
+
+func TestReadReplicaInsideALongCommandLeavesADeadUpstream(t *testing.T) {
+	s, _, _ := startCrowded(t, 250_000)
+	reader := s.startReader()
+	leader, followers := s.roles()
+	var upstream int
+	s.eventually("a follower feeds the read replica", func() error {
+		if upstream = slices.IndexFunc(followers, func(n *node) bool { return s.metric(n, "swapline_downstream_replicas") > 0 }); upstream < 0 {
+			return errors.New("none does")
+		}
+		return nil
+	})
+	reply, err := pb.NewKVClient(leader.Conn()).Txn(s.within(2*patience), compareCrowd())
+	s.must(err)
+	s.awaitMetric(followers[upstream], currentRevision, float64(reply.Header.Revision))
+	for range 40 { // more frames than may wait for the read replica's applier
+		s.put(leader, "k", "")
+		time.Sleep(5 * time.Millisecond)
+	}
+	followers[upstream].Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	go func() {
+		defer cancel()
+		_ = reader.WaitMetric(ctx, currentRevision, float64(reply.Header.Revision))
+	}()
+	began := time.Now()
+	var fault error
+	silence := s.longestSilence(reader, func() bool { return ctx.Err() != nil })
+	if t.Logf("the command went on for %v, and reads stopped for %v", time.Since(began), silence); silence > 2*longestReadGap {
+		fault = fmt.Errorf("the read replica answered no read for %v, while the leader and another follower were up", silence)
+	}
+	knownbug.FailsAtTimes(t, fault)
+}
+
+func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T) {
+	s := start(t, 3, shortLog...)
+	leader, followers := s.roles()
+	behind := followers[0]
+	lease, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{TTL: 3600})
+	s.must(err)
+	s.fill(leader, "k/", fileBytes>>16, 1<<16)
+	s.beginTransfer(behind)
+	shown := s.put(behind, "k", "")
+	s.must(behind.Restart())
+	var reply *pb.LeaseKeepAliveResponse
+	s.eventually("a keep-alive is answered", func() error {
+		renewals, err := pb.NewLeaseClient(behind.Conn()).LeaseKeepAlive(s.within(requestTimeout))
+		if err == nil {
+			_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}) // Recv reports the error
+			reply, err = renewals.Recv()
+		}
+		return err
+	})
+	var fault error
+	if reply.Header.Revision < shown {
+		fault = fmt.Errorf("%s renewed a lease at revision %d, after it had acknowledged a write at %d", behind.Name, reply.Header.Revision, shown)
+	}
+	knownbug.FailsAtTimes(t, fault)
+}
