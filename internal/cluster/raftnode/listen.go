@@ -82,7 +82,7 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 func (ins *inlets) add(in *inlet) {
 	n := ins.node
 	n.links.introduce(in.sighting())
-	if old, ok := ins.newest.Swap(in.conn.Remote.Member, in); ok && old.(*inlet).hello.Boot != in.hello.Boot {
+	if old, ok := ins.newest.Swap(in.conn.Remote.Member, in); ok {
 		_ = old.(*inlet).conn.Close() // if that process lives, it must greet again
 	}
 	n.Network.Directory.SetInbound(in.conn)
@@ -107,10 +107,12 @@ func (in *inlet) sighting() peer.Sighting {
 	return peer.Sighting{Member: in.conn.Remote.Member, PeerURLs: in.hello.PeerURLs, Since: in.hello.Since}
 }
 
-// hasTwin reports whether another process is running under the ID of one that greets.
+// hasTwin reports whether another process is running under the ID of one that greets. A process
+// closes its link before it greets again, so an answer on the old link is another's, even under
+// the same Boot, which a machine that was cloned with its memory has.
 func (ins *inlets) hasTwin(ctx context.Context, id uint64, hello greeting) bool {
 	in := ins.node.inlet(id)
-	return in != nil && in.hello.Boot != hello.Boot && ins.node.prober.provesAlive(ctx, in, twinPatience+2*in.conn.RoundTrip())
+	return in != nil && (in.hello.Boot != hello.Boot || !hello.Refill) && ins.node.prober.provesAlive(ctx, in, twinPatience+2*in.conn.RoundTrip())
 }
 
 var errBadFrame = errors.New("malformed frame on a raft link")

@@ -30,9 +30,10 @@ func (s *stage) cloneDisk(from, to *node) {
 	}
 }
 
+func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) { start(t, 3).turnAwayAClone() }
+
 // The cluster is idle, so no peer has seen a later state of the disk than the clone has.
-func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) {
-	s := start(t, 3)
+func (s *stage) turnAwayAClone() {
 	original, members := s.Node(0), s.Nodes()
 	id := s.whole(original)
 	s.put(original, "saved", "yes")
@@ -44,7 +45,7 @@ func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) {
 	s.awaitLog(clone, "another process with this member's ID")
 	s.awaitLog(clone, "no member has this replica's peer URL")
 	if now := s.whole(original); now != id {
-		t.Errorf("the original was %x and is %x", id, now)
+		s.t.Errorf("the original was %x and is %x", id, now)
 	}
 	s.allServe(members...)
 }
