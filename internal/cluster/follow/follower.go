@@ -20,6 +20,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
@@ -172,7 +173,10 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 			return found, nil
 		}
 		if next := f.replacedBy(ctx, s); next != 0 {
-			return nil, &store.Doubt{Reason: fmt.Sprintf("cluster %x has taken the voters' places, and this file is from before", next)}
+			return nil, &store.Doubt{
+				Reason:    fmt.Sprintf("cluster %x has taken the voters' places, and this file is from before", next),
+				Successor: &datadir.Identity{Cluster: next, Members: f.members(), ReadReplica: true}, // the seeds may lead there no longer
+			}
 		}
 		if s.mayBeReplaced() && f.received.Load() == 0 { // it has no file yet, so its seeds decide
 			if err := f.setCluster(0); err != nil {
@@ -209,12 +213,19 @@ func (f *Follower) newSearch() *search {
 func (f *Follower) entryPoints() []string {
 	urls := slices.Clone(f.Seeds)
 	if f.searches++; f.searches > 1 {
-		members, _, _ := f.Store.Members() // only a hint
-		for _, m := range members {
+		for _, m := range f.members() {
 			urls = append(urls, m.PeerURLs...)
 		}
 	}
 	return urls
+}
+
+// members returns those in the file or, while there is none, those in the file before. They are only a hint.
+func (f *Follower) members() []state.Member {
+	if members, _, _ := f.Store.Members(); len(members) > 0 {
+		return members
+	}
+	return f.Store.Identity().Members
 }
 
 // chooseCluster returns once a replica that has no cluster has the one of its seeds.
