@@ -14,12 +14,11 @@ import (
 // usualToken is the token of a replica that was given none.
 const usualToken = "etcd-cluster"
 
-// tokensDiffer reports whether two replicas were told that they are of different
-// stores. An added member needs no token, and earlier releases do not tell theirs.
-func tokensDiffer(a, b string) bool {
-	given := func(token string) bool { return token != "" && token != usualToken }
-	return given(a) && given(b) && a != b
-}
+// given reports whether a token says anything. An added member needs none, and earlier releases do not tell theirs.
+func given(token string) bool { return token != "" && token != usualToken }
+
+// tokensDiffer reports whether two replicas were told that they are of different stores.
+func tokensDiffer(a, b string) bool { return given(a) && given(b) && a != b }
 
 // evidence is the reason to take a cluster for this disk's, the strongest last.
 type evidence int
@@ -44,7 +43,8 @@ func (j *Joiner) ownCluster(members []answer) ([]answer, error) {
 	}
 	if strongest == noEvidence {
 		return nil, notYetf("%q at %s belongs to cluster %x, which this replica's --name, --initial-cluster and --initial-cluster-token do not describe: "+
-			"to join it, correct those; if it is another store, remove this address from its members, and its addresses from --initial-cluster", best.Name, best.url, best.Cluster)
+			"to join it, list its members in --initial-cluster and set --initial-cluster-state existing; "+
+			"if it is another store, remove this address from its members, and its addresses from --initial-cluster", best.Name, best.url, best.Cluster)
 	}
 	for _, a := range members {
 		if a.Cluster != best.Cluster && j.evidenceFor(a, members) == strongest {
@@ -72,7 +72,7 @@ func (j *Joiner) evidenceFor(a answer, survey []answer) evidence {
 		return noEvidence
 	case sharesPeers:
 		return hasItsPeers
-	case slices.ContainsFunc(j.placesIn(a, survey), func(m state.Member) bool { return j.fits(m, a) }):
+	case j.settingsLeadTo(a) && slices.ContainsFunc(j.placesIn(a, survey), j.fits):
 		return hasItsPlace
 	}
 	return noEvidence
@@ -89,12 +89,14 @@ func (j *Joiner) placesIn(a answer, survey []answer) []state.Member {
 	})
 }
 
-// fits reports whether a place in the cluster that gave this answer can be meant for this replica.
-func (j *Joiner) fits(place state.Member, a answer) bool {
-	if place.Name != "" {
-		return place.Name == j.Name && j.former.Cluster == 0
-	}
-	// It was added, and has yet to serve. Settings that list others must lead to its cluster.
+// fits reports whether a place can be meant for this replica. One with no name was added, and has yet to serve.
+func (j *Joiner) fits(place state.Member) bool {
+	return place.Name == "" && j.Existing || place.Name == j.Name && j.former.Cluster == 0
+}
+
+// settingsLeadTo reports whether the settings point to the cluster that gave this answer, and to
+// no other, although they name none of its members. Stores often use the same names.
+func (j *Joiner) settingsLeadTo(a answer) bool {
 	others := j.othersURLs(j.founders())
-	return j.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
+	return given(j.Token) && a.Token == j.Token || j.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
@@ -89,8 +90,10 @@ func TestBlankDiskJoinsOnlyTheClusterThatItsSettingsDescribe(t *testing.T) {
 	for _, flags := range [][]string{
 		{"--name=other", "--initial-cluster=other=" + reused.PeerURL, defaultToken},
 		{"--name=other", "--initial-cluster=other=" + reused.PeerURL + "," + absent, defaultToken, joinOnly},
-		{"--name=" + s.Node(0).Name, "--initial-cluster=" + s.Node(0).Name + "=" + reused.PeerURL, defaultToken},
-		{foundersFlag(reused) + "," + absent, "--initial-cluster-token=other", joinOnly},
+		{"--name=" + s.Node(0).Name, noList, defaultToken, joinOnly},
+		{noList, defaultToken},
+		{foundersFlag(reused) + "," + absent, defaultToken, joinOnly},
+		{noList, "--initial-cluster-token=other", joinOnly},
 		{"--initial-cluster-token=other"},
 	} {
 		s.must(errors.Join(reused.Wipe(), os.Remove(reused.LogPath)))
@@ -236,4 +239,35 @@ func TestReadReplicaKeepsItsFileFromBeforeARestore(t *testing.T) {
 	s.run(voter)
 	s.expect("saved", "in the backup", voter, reader)
 	s.kept(reader, "*/state/state-*.db")
+}
+
+// Only the file that it sets aside has the voter's address.
+func TestReadReplicaWhoseSeedsAreRetiredFollowsARestore(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.put(voter, "saved", "yes")
+	url := s.spareURL()
+	s.relist(voter, url)
+	s.converged(voter, reader)
+	s.restartAt(voter, url)
+	s.restore(voter, s.saveBackup(voter))
+	s.run(voter)
+	s.put(voter, "restored", "yes")
+	s.expect("restored", "yes", reader)
+}
+
+// Their disks, their settings and all that they hear are those of a first start.
+func TestWipedFoundersThatHearNoSurvivorDenyNothing(t *testing.T) {
+	s := start(t, 1)
+	founder := s.Node(0)
+	s.put(founder, "saved", "yes")
+	s.must(errors.Join(founder.Wipe(), founder.Start()))
+	var fault error
+	if founder.WaitHealthy(s.within(patience)) == nil {
+		s.expect("saved", "", founder)
+		fault = errors.New("it founded an empty cluster, and says that a saved key does not exist")
+	}
+	knownbug.Fails(t, fault)
 }
