@@ -131,10 +131,12 @@ func TestRemovedFounderThatHasMetItsClusterFoundsNothing(t *testing.T) {
 	s.awaitLogNotService(last, "has been in a cluster")
 }
 
+// The survivor no longer lists one of the founders, and must tell that one too.
 func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
 	s := start(t, 2)
 	founders, survivor := s.Nodes(), s.nextNode()
 	s.must(s.tryToGrow(survivor))
+	s.dropMember(survivor, founders[1])
 	s.put(survivor, "saved", "yes")
 	s.expect("saved", "yes", survivor)
 	s.must(survivor.Terminate(s.within(patience)))
@@ -159,6 +161,34 @@ func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
 		s.must(n.Restart())
 	}
 	s.expect("between", "yes", founders...)
+}
+
+func TestOldDiskStopsNoClusterThatItIsNotASurvivorOf(t *testing.T) {
+	s := start(t, 2)
+	founders, old := s.Nodes(), s.nextNode()
+	s.must(s.tryToGrow(old))
+	s.put(old, "saved", "old")
+	s.expect("saved", "old", old)
+	s.must(old.Terminate(s.within(patience)))
+	s.KillAll()
+	for _, c := range []struct {
+		founders []*node
+		flags    []string
+	}{
+		{founders, []string{"--initial-cluster-token=other"}},
+		{s.Nodes(), []string{foundersFlag(s.Nodes()...), "--initial-cluster-state=new"}}, // it turns up at a founder's address
+	} {
+		for _, n := range c.founders {
+			s.startWith(n, append(c.flags, "--data-dir="+t.TempDir())...)
+		}
+		s.put(founders[0], "saved", "new")
+		s.whole(c.founders...)
+		old.Kill()
+		s.must(errors.Join(os.Remove(old.LogPath), old.Start()))
+		s.awaitLog(old, "this disk belongs to cluster")
+		s.expect("saved", "new", founders...)
+		s.KillAll()
+	}
 }
 
 // The image was taken after a first start, which drew an ID and joined nothing.
