@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
@@ -48,6 +49,9 @@ func (s *stage) dropMember(through, n *node) {
 	id := s.whole(n)
 	s.eventually("a removal", func() error {
 		_, err := pb.NewClusterClient(through.Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: id})
+		if errors.Is(err, rpctypes.ErrGRPCMemberNotFound) { // the answer to an earlier try was lost
+			return nil
+		}
 		return err
 	})
 }
