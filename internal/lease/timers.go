@@ -39,8 +39,6 @@ const (
 	// pass between them.
 	expiryBatch = 256
 	expiryPause = 5 * time.Millisecond
-	// expiryTimeout bounds the wait for one entry; what is still due is proposed again.
-	expiryTimeout = 5 * time.Second
 	// MostSlowdown is how many times slower leases age while most renewals are held
 	// up. The clock never stops for that, so an abandoned lease ends in any overload.
 	MostSlowdown = 10
@@ -58,7 +56,7 @@ type TimerOptions struct {
 	// Slowdown says how many times slower than real time leases should age just
 	// now: at least 1. It must not wait either.
 	Slowdown func() int
-	// Expire proposes the end of these leases and waits until that is applied.
+	// Expire proposes the end of these leases and waits, for a limited time, until that is applied.
 	Expire  func(context.Context, []state.LeaseStamp) error
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -238,8 +236,6 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	if len(due) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
-	defer cancel()
 	if err := t.opts.Expire(ctx, due); err != nil {
 		t.opts.Logger.Debug("lease expiry will be retried", "leases", len(due), "error", err)
 		return false

@@ -34,8 +34,11 @@ func (r *Replica) wireUpkeep() {
 	})
 	metric.In(c.Metrics).GaugeFunc("swapline_kept_directories", "Directories under kept/, which only an operator may delete.",
 		func() float64 { return float64(len(r.store.Dir.Kept())) })
+	// No keep-alive can be answered past a change of version, so that must not wait in the log.
+	upgrader := self
+	upgrader.Propose = r.proposeInTurn
 	r.chores = []chore{
-		r.publish, upkeep.NewUpgrade(self, r.Survey).Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
+		r.publish, upkeep.NewUpgrade(upgrader, r.Survey).Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
 	}
 }
 

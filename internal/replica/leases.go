@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -24,11 +23,12 @@ func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 	if err != nil {
 		return err
 	}
-	results, err := r.node.Propose(ctx, commands)
-	for _, result := range results {
-		err = cmp.Or(err, result.Err)
+	for _, command := range commands {
+		if err := r.proposeInTurn(ctx, command); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // leaderPatience is how long TimeToLive looks for a leader: about as long as a read does.

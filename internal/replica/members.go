@@ -87,7 +87,7 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 		return result, rpctypes.ErrGRPCStopped
 	}
 	defer r.changing.RUnlock()
-	ctx, cancel := context.WithTimeout(ctx, write.Limit(r.config.ElectionTimeout))
+	ctx, cancel := r.writes.WithLimit(ctx, time.Now())
 	defer cancel()
 	err = r.courier.Run(ctx, route.Errand{
 		Patience: 3 * r.config.ElectionTimeout,

@@ -18,3 +18,10 @@ func weigh(command state.Command, s *store.Store) (size int, err error) {
 	// The smallest budget has room for write.MaxBatchCost, so no command counts for more.
 	return len(command) + int(min(command.Expansion(view, write.MaxBatchCost), write.MaxBatchCost)), nil
 }
+
+// work guesses how much work the applier will have with a command.
+func (r *Replica) work(command state.Command) int64 {
+	view := r.PinLocal()
+	defer view.Release()
+	return command.Work(view)
+}

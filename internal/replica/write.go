@@ -23,7 +23,7 @@ func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
 		Weigh: func(command state.Command) (int, error) { return weigh(command, r.store) },
-		Show:  r.reads.ShowIndex, LastLong: r.store.Applier.LastLong, Forwarded: r.metrics.forwardedWrites,
+		Work:  r.work, Show: r.reads.ShowIndex, Applier: r.store.Applier, Forwarded: r.metrics.forwardedWrites,
 	})
 }
 
@@ -78,6 +78,16 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 		}
 	}
 	return result.Reply, result.Err
+}
+
+// proposeInTurn commits a command of the leader's own, once the window admits it.
+func (r *Replica) proposeInTurn(ctx context.Context, command state.Command) error {
+	leave, err := r.writes.Admit(ctx, command)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return r.proposeAhead(ctx, command)
 }
 
 func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {

@@ -28,6 +28,7 @@ const (
 	flagGrows   = 1 << 0
 	flagServer  = 1 << 1
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
+	flagWide    = 1 << 3 // likewise, for the first two
 )
 
 // An envelope is a Command taken apart. Its slices point into the command.
@@ -35,6 +36,7 @@ type envelope struct {
 	kind       kind
 	grows      bool
 	expands    bool
+	wide       bool
 	bounded    bool // a kindTxn that came as kindBoundedTxn
 	credential Credential
 	secret     []byte
@@ -51,6 +53,9 @@ func (e envelope) seal(bodySize int) Command {
 	}
 	if e.expands {
 		flags |= flagExpands
+	}
+	if e.wide {
+		flags |= flagWide
 	}
 	if c.IsServer() {
 		flags |= flagServer
@@ -127,7 +132,7 @@ func (e envelope) borrowedRequest() (proto.Message, error) {
 // The password of a new user or of a password change is replaced by its bcrypt
 // hash here, which takes tens of milliseconds. req itself is left as it is.
 func Request(c Credential, req proto.Message) (Command, error) {
-	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req)}
+	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req), wide: wide(req)}
 	if e.kind == kindNone {
 		return nil, schema.ErrUnknownRequest
 	}

@@ -10,6 +10,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -21,9 +22,9 @@ import (
 var ErrLong = errors.New("the command is long")
 
 // Work is counted in visits to an entry of the index. A command is long past
-// longWork, which is some tens of milliseconds, or about 8,000 deletions.
+// LongWork, which is some tens of milliseconds, or about 8,000 deletions.
 const (
-	longWork     = 1 << 17
+	LongWork     = 1 << 17
 	readWork     = 4
 	deletionWork = 16
 	// So many bytes of a deleted key, or of a value, count as one visit more.
@@ -39,10 +40,14 @@ type effort struct {
 }
 
 func (e *effort) exert(work int) error {
-	if e.work += int64(work); e.limited && e.work > longWork {
+	if e.work += int64(work); e.limited && e.work > LongWork {
 		return ErrLong
 	}
 	return nil
+}
+
+func (e *effort) exertForDeletion(key []byte) error {
+	return e.exert(deletionWork + len(key)/deletedBytesPerVisit)
 }
 
 // ApplyShort is [Apply], but gives up with ErrLong.
@@ -64,6 +69,22 @@ func (u *update) exertForReply(req *pb.RangeRequest) error {
 	return u.exert(readWork * keys)
 }
 
+// exertForRange counts the entries that answering a range visits. The index spares
+// that only for a count at the newest revision, and for what follows a full page there.
+func (q *query) exertForRange(req *pb.RangeRequest) error {
+	newest, left := req.Revision <= 0, int64(math.MaxInt64)
+	if len(req.RangeEnd) == 0 || newest && req.CountOnly {
+		return nil
+	}
+	if newest && req.Limit > 0 && InKeyOrder(req) && !hasFilters(req) {
+		left = req.Limit
+	}
+	return q.eachCurrent(req.Key, req.RangeEnd, func(*version) (bool, error) {
+		left--
+		return left >= 0, q.exert(readWork - 1) // the visit has counted one
+	})
+}
+
 // foreseeDeletion gives up before a deletion that would be given up part of the way through.
 func (u *update) foreseeDeletion(req *pb.DeleteRangeRequest) error {
 	keys, err := u.keysAhead(req.Key, req.RangeEnd)
@@ -81,7 +102,7 @@ func (u *update) keysAhead(key, end []byte) (int, error) {
 		return 0, nil
 	}
 	keys, err := u.batch.Count(schema.IndexBucket, s.From, s.To)
-	return int(min(keys, longWork)), err
+	return int(min(keys, LongWork)), err
 }
 
 // deleteAll deletes the live keys that scan visits, in order, from a key on.
@@ -96,7 +117,7 @@ func (u *update) deleteAll(from []byte, scan func(from []byte, visit func(*versi
 			}
 			u.change(v, &version{key: v.key})
 			deleted++
-			return true, u.exert(deletionWork + len(v.key)/deletedBytesPerVisit)
+			return true, u.exertForDeletion(v.key)
 		})
 		if err != nil || !full {
 			return deleted, err

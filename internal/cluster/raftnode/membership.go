@@ -78,6 +78,11 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 	if err := n.joiner.VetGrowth(ctx, change); err != nil {
 		return state.Result{}, err
 	}
+	leave, err := n.Admit(ctx, command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	defer leave()
 	changesVoters, err := c.confirmMajority(ctx, change)
 	if err != nil {
 		return state.Result{}, err

@@ -46,6 +46,8 @@ type Options struct {
 
 	// Hold returns the index past which read replicas need the log.
 	Hold func() uint64
+	// Admit keeps a change of members out of the log while a long command is in it.
+	Admit func(context.Context, state.Command) (leave func(), err error)
 
 	Store   *store.Store
 	Network *peer.Network

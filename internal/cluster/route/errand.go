@@ -55,6 +55,9 @@ func (c Courier) Run(ctx context.Context, e Errand) error {
 		if !Refused(err) {
 			return err
 		}
+		if !e.Repeatable && way.Leader != 0 && valid.Err() != nil {
+			began = time.Now() // that leader may have kept it waiting, and the search starts only now
+		}
 		if e.Patience > 0 && time.Since(began) > e.Patience {
 			return c.giveUp(e)
 		}

@@ -24,15 +24,6 @@ func (p *Path) run(writes []write, info batch.Info) {
 		p.batches.Add(batch.Prompt, writes[n:]...)
 		writes = writes[:n]
 	}
-	// Keep-alives must not wait for the leader's window or quota, nor share a reply with writes that do.
-	if way, _ := p.opts.Courier.Routes.Get(); !way.Leading || p.window.crowded() || p.opts.Quota.Undecided() {
-		if leases, others := partLeases(writes); len(leases) > 0 && len(others) > 0 {
-			var apart sync.WaitGroup
-			defer apart.Wait()
-			apart.Go(func() { p.deliver(leases, info) })
-			writes = others
-		}
-	}
 	p.deliver(writes, info)
 }
 
@@ -47,36 +38,42 @@ func fitting(writes []write) int {
 	return len(writes)
 }
 
-func partLeases(writes []write) (leases, others []write) {
-	if !slices.ContainsFunc(writes, write.keepsLeases) {
-		return nil, writes
-	}
-	for _, w := range writes {
-		if w.keepsLeases() {
-			leases = append(leases, w)
-		} else {
-			others = append(others, w)
-		}
-	}
-	return leases, others
-}
-
 // A delivery is one batch, from its start until each of its writes has a result.
 type delivery struct {
 	*Path
 	batch.Info
 	// writes are those that have none yet.
 	writes []write
+	// apart delivers the keep-alives that have left the batch.
+	apart sync.WaitGroup
+}
+
+// partLeases lets the batch's keep-alives go ahead, and reports whether any have left it. They
+// must not wait for the leader's window or quota, nor share a reply with writes that do.
+func (d *delivery) partLeases() bool {
+	if !slices.ContainsFunc(d.writes, write.keepsLeases) || !slices.ContainsFunc(d.writes, write.ordinary) {
+		return false
+	}
+	leases := slices.DeleteFunc(slices.Clone(d.writes), write.ordinary)
+	d.writes = slices.DeleteFunc(d.writes, write.keepsLeases)
+	d.apart.Go(func() { d.deliver(leases, d.Info) })
+	return true
 }
 
 func (p *Path) deliver(writes []write, info batch.Info) {
-	courier, d := p.opts.Courier, delivery{p, info, writes}
-	ctx, cancel := withLimit(courier.Life, info.Opened, Limit(courier.ElectionTimeout), p.opts.LastLong)
+	courier, d := p.opts.Courier, delivery{Path: p, Info: info, writes: writes}
+	defer d.apart.Wait()
+	ctx, cancel := p.WithLimit(courier.Life, info.Opened)
 	defer cancel()
 	err := courier.Run(ctx, route.Errand{Here: d.propose, There: d.forward, Patience: 3 * courier.ElectionTimeout})
 	for _, w := range d.writes {
 		p.finish(w, state.Result{Err: err})
 	}
+}
+
+// WithLimit returns a context that ends when the outcome of a command, given at that time, counts as unknown.
+func (p *Path) WithLimit(parent context.Context, given time.Time) (_ context.Context, stop func()) {
+	return withLimit(parent, given, Limit(p.opts.Courier.ElectionTimeout), p.opts.Applier.LastLong)
 }
 
 // withLimit returns a context that ends once a batch has waited for limit. Time
@@ -97,13 +94,40 @@ func withLimit(parent context.Context, opened time.Time, limit time.Duration, la
 	}
 }
 
+// propose commits the batch, in several pieces if it is too much work for one.
 func (d *delivery) propose(ctx context.Context) error {
-	_, leading := d.opts.Courier.Routes.Get()
-	leave, err := d.window.enter(leading, d.writes, d.Opened)
-	if err != nil {
-		return err
+	way, leading := d.opts.Courier.Routes.Get()
+	if !way.Leading {
+		return rpctypes.ErrGRPCNotLeader
 	}
-	defer leave()
+	if d.opts.Quota.Undecided() || slices.ContainsFunc(d.writes, write.wide) {
+		d.partLeases()
+	}
+	for len(d.writes) > 0 {
+		count, cost := nextPiece(d.writes, d.opts.Work)
+		switch {
+		case d.window.tryEnter(cost):
+		case d.partLeases():
+			continue
+		case d.writes[0].keepsLeases():
+			cost = 0
+		default:
+			if err := d.window.enter(leading, cost, d.Opened); err != nil {
+				return err
+			}
+		}
+		rest := d.writes[count:]
+		d.writes = d.writes[:count]
+		err := d.proposeAll(ctx, leading)
+		d.window.leave(cost)
+		if d.writes = append(d.writes, rest...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *delivery) proposeAll(ctx, leading context.Context) error {
 	if err := d.awaitQuota(leading); err != nil {
 		return err
 	}
@@ -119,6 +143,7 @@ func (d *delivery) propose(ctx context.Context) error {
 }
 
 func (d *delivery) forward(ctx context.Context, to peer.Address) error {
+	d.partLeases()
 	commands := d.wanted()
 	if len(commands) == 0 {
 		return nil
@@ -142,7 +167,7 @@ func (d *delivery) awaitQuota(leading context.Context) error {
 	if !quota.Undecided() || !slices.ContainsFunc(d.writes, write.grows) || slices.ContainsFunc(d.writes, write.keepsLeases) {
 		return nil
 	}
-	return awaitOutsideLog(leading, d.Opened, quota.AwaitDecision)
+	return d.window.awaitOutsideLog(leading, d.Opened, quota.AwaitDecision)
 }
 
 // wanted drops the writes whose callers have given up, and returns the others' commands.

@@ -5,7 +5,8 @@
 // Invariants:
 //  1. A write is only sent again after a definite refusal.
 //  2. Every write that is taken gets exactly one result.
-//  3. Keep-alives and expiries wait for no room that other writes hold.
+//  3. Keep-alives wait for no room that other writes hold. Nor do expiries, unless they are long.
+//  4. No other write enters the log behind a command that is known or expected to be long.
 package write
 
 import (
@@ -61,8 +62,9 @@ type Options struct {
 	// Weigh returns about the memory that applying a command takes, up to
 	// MaxBatchCost more than its own, or why it must not enter the log.
 	Weigh func(state.Command) (size int, err error)
-	// LastLong returns when this replica was last applying a long command.
-	LastLong func() time.Time
+	// Work is [state.Command.Work], going by this replica's file.
+	Work    func(state.Command) int64
+	Applier LongCommands
 	// Show is told an index before any client of this replica hears of it.
 	Show      func(index uint64)
 	Forwarded prometheus.Counter
@@ -90,6 +92,10 @@ func (w write) grows() bool { return w.command.Grows() }
 
 func (w write) keepsLeases() bool { return w.command.KeepsLeases() }
 
+func (w write) ordinary() bool { return !w.keepsLeases() }
+
+func (w write) wide() bool { return w.command.Wide() }
+
 // weight counts the command twice, since the message that carries it on is a copy.
 func (w write) weight() int64 { return int64(w.size+len(w.command)) + overhead }
 
@@ -104,7 +110,7 @@ type request struct {
 
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
-	p := &Path{opts: opts, waiting: opts.Memory.NewAccount(), window: newWindow()}
+	p := &Path{opts: opts, waiting: opts.Memory.NewAccount(), window: newWindow(opts.Applier)}
 	p.batches = batch.New(opts.Spacing, p.run)
 	return p
 }
@@ -131,6 +137,24 @@ func (p *Path) Serve(ctx context.Context, body []byte) ([]byte, error) {
 	p.submit(r, commands, results)
 	<-r.done
 	return encodeResults(results)
+}
+
+// Admit waits until the leader may propose a command that does not come this way.
+// The caller leaves once that is applied.
+func (p *Path) Admit(ctx context.Context, command state.Command) (leave func(), err error) {
+	w := write{command: command, size: len(command)}
+	_, cost := nextPiece([]write{w}, p.opts.Work)
+	if w.keepsLeases() && cost < windowBytes {
+		return func() {}, nil
+	}
+	_, valid := p.opts.Courier.Routes.Get()
+	leading, cancel := context.WithCancel(valid)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	if err := p.window.enter(leading, cost, time.Now()); err != nil {
+		return nil, err
+	}
+	return func() { p.window.leave(cost) }, nil
 }
 
 // Drain returns once every write has its result. It is for shutting down.

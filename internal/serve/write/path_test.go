@@ -25,6 +25,7 @@ type hop struct {
 	propose func(state.Command) state.Result
 	next    *Path
 	shown   uint64
+	applier
 }
 
 func (h *hop) Propose(_ context.Context, commands []state.Command) (results []state.Result, _ error) {
@@ -47,9 +48,9 @@ func (h *hop) path(t *testing.T) *Path {
 	p := New(Options{
 		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
-		Weigh:     func(command state.Command) (int, error) { return len(command), nil },
-		Show:      func(index uint64) { h.shown = max(h.shown, index) },
-		LastLong:  func() time.Time { return time.Time{} },
+		Weigh: func(command state.Command) (int, error) { return len(command), nil },
+		Show:  func(index uint64) { h.shown = max(h.shown, index) },
+		Work:  work, Applier: &h.applier,
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})
 	t.Cleanup(p.Drain)

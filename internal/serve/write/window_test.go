@@ -2,7 +2,9 @@ package write
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,27 +15,22 @@ import (
 )
 
 func TestAFullWindowHoldsBackOnlyOrdinaryWrites(t *testing.T) {
-	w, longAgo := newWindow(), time.Now().Add(-windowPatience)
-	small, huge := []write{{command: storetest.Put(1)}}, make([]write, windowBytes/windowOverhead)
-	for i := range huge {
-		huge[i] = small[0]
-	}
-	leave, err := w.enter(t.Context(), huge, longAgo)
-	storetest.Must(t, err)
-	_, err = w.enter(t.Context(), huge, longAgo)
-	storetest.Must(t, err)
-	storetest.Equal(t, "crowded", w.crowded(), true)
+	synctest.Test(t, func(t *testing.T) {
+		p := (&hop{propose: func(state.Command) state.Result { return state.Result{} }}).path(t)
+		w, longAgo := p.window, time.Now().Add(-windowPatience)
+		huge := slices.Repeat([]write{{command: storetest.Put(1)}}, windowBytes/windowOverhead)
+		_, cost := nextPiece(huge, work)
+		storetest.Must(t, w.enter(t.Context(), cost, longAgo.Add(time.Second)))
+		storetest.Equal(t, "a second batch fits", w.tryEnter(cost), true)
+		storetest.Equal(t, "a write more fits", w.tryEnter(windowOverhead), false)
 
-	_, err = w.enter(t.Context(), small, longAgo)
-	storetest.Equal(t, "a write that has waited too long", err, rpctypes.ErrGRPCRequestTooManyRequests)
-	deposed, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err = w.enter(deposed, small, time.Now())
-	storetest.Equal(t, "a write on a deposed leader", err, raftnode.ErrNotLeader)
-	_, err = w.enter(t.Context(), []write{{command: state.Expire(nil)}}, longAgo)
-	storetest.Must(t, err)
+		storetest.Equal(t, "a write that has waited too long", w.enter(t.Context(), windowOverhead, longAgo), rpctypes.ErrGRPCRequestTooManyRequests)
+		deposed, cancel := context.WithCancel(t.Context())
+		cancel()
+		storetest.Equal(t, "a write on a deposed leader", w.enter(deposed, windowOverhead, time.Now()), raftnode.ErrNotLeader)
+		storetest.Must(t, p.Commit(t.Context(), state.Expire(nil)).Err)
 
-	go leave()
-	_, err = w.enter(t.Context(), small, time.Now().Add(time.Minute))
-	storetest.Must(t, err)
+		go w.leave(cost)
+		storetest.Must(t, w.enter(t.Context(), windowOverhead, time.Now().Add(time.Minute)))
+	})
 }

@@ -77,7 +77,7 @@ type Applier struct {
 
 	turn cores.Turn // restarts when the queue empties
 
-	inLong    atomic.Bool
+	long      atomic.Uint64 // the index of the long command that is being applied, or zero
 	longEnded atomic.Pointer[time.Time]
 }
 

@@ -14,9 +14,15 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+// InLong reports whether the applier is at work on a long command.
+func (a *Applier) InLong() bool { return a.long.Load() != 0 }
+
+// AwaitLong returns once the long command that the applier is at work on, if any, is applied.
+func (a *Applier) AwaitLong(ctx context.Context) error { return a.Await(ctx, a.long.Load()) }
+
 // LastLong returns when the applier was last at work on a long command, or the zero time.
 func (a *Applier) LastLong() time.Time {
-	if a.inLong.Load() {
+	if a.InLong() {
 		return time.Now()
 	}
 	if ended := a.longEnded.Load(); ended != nil {
@@ -29,10 +35,10 @@ func (a *Applier) LastLong() time.Time {
 func (a *Applier) applyLong(ctx context.Context, t *task, observer Observer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	a.inLong.Store(true)
+	a.long.Store(t.entries[0].Index)
 	defer func() {
 		a.longEnded.Store(new(time.Now()))
-		a.inLong.Store(false)
+		a.long.Store(0)
 	}()
 	done := make(chan error, 1)
 	go func() { done <- a.applyAlone(ctx, t, observer) }()
