@@ -37,13 +37,15 @@ const (
 )
 
 // A keepAliveStream sends each keep-alive to the log as it arrives, so that none
-// waits for another's answer, and gives the answers in order.
+// waits for another's answer. It gives the answers in order, but for those that it sets aside.
 type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
 	call     *rpc.Stream
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
+	aside    aside
+	sending  sync.Mutex
 }
 
 // A keepAlive is one request. The rest is set once done is.
@@ -52,22 +54,32 @@ type keepAlive struct {
 	done          sync.WaitGroup
 	ttl, revision int64
 	err           error
+	// retried is set once the log has left it unsettled a second time, while the stream's client could renew.
+	retried bool
 }
 
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
-	k.asked.Init(func(asked []*keepAlive) {
-		if err := k.answer(asked); err != nil {
-			k.call.End(replica.AsStatus(err))
-		}
-	})
-	return s.streams.park(k.call, k.receive, k.asked.Wait)
+	k.asked.Init(func(asked []*keepAlive) { k.endOn(k.answer(asked)) })
+	k.aside.leases.Init(func(ids []int64) { k.endOn(k.answerAside(ids)) })
+	return s.streams.park(k.call, k.receive, k.drain)
+}
+
+func (k *keepAliveStream) endOn(err error) {
+	if err != nil {
+		k.call.End(replica.AsStatus(err))
+	}
+}
+
+func (k *keepAliveStream) drain() {
+	k.asked.Wait()
+	k.aside.leases.Wait()
 }
 
 func (k *keepAliveStream) receive() error {
 	request, err := k.stream.Recv()
 	if errors.Is(err, io.EOF) {
-		k.asked.Wait()
+		k.drain()
 		k.call.End(nil)
 		return nil
 	}
@@ -126,27 +138,38 @@ func (k *keepAliveStream) firstImpression(id int64) standing {
 
 // answer answers up to the first keep-alive that the client may not make.
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
-	for len(asked) > 0 {
+	for ; len(asked) > 0; asked = asked[1:] {
 		next := asked[0]
-		if next.done.Wait(); next.err == nil && next.ttl == state.Unsettled {
+		if next.done.Wait(); next.err == nil && k.aside.join(next.id) {
+			continue
+		}
+		if next.err == nil && next.ttl == state.Unsettled && !next.retried {
 			next.err = k.settle(asked)
 		}
 		if next.err != nil {
 			return next.err
 		}
-		// The log's revision would put this replica behind what it has shown. Only the end of a lease is worth that.
-		if next.ttl > 0 {
-			next.revision = k.reads.Revision()
-		}
-		if err := k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(next.revision), ID: next.id, TTL: next.ttl}); err != nil {
+		if next.ttl == state.Unsettled {
+			k.aside.add(next.id)
+		} else if err := k.send(next.id, next.ttl, next.revision); err != nil {
 			return err
 		}
-		asked = asked[1:]
 	}
 	return nil
 }
 
-// settle gives the first keep-alive its TTL, or says why not. It renews the unsettled ones after it too, as far as it can.
+// send gives an answer that the log gave at a revision.
+func (k *keepAliveStream) send(id, ttl, revision int64) error {
+	k.sending.Lock()
+	defer k.sending.Unlock()
+	// The log's revision may put this replica behind what it has shown. Only the end of a lease is worth that.
+	if present := k.reads.Revision(); ttl > 0 || present > revision {
+		revision = present
+	}
+	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})
+}
+
+// settle renews the first keep-alive again, or says why not. It renews the unsettled ones after it too, as far as it can.
 func (k *keepAliveStream) settle(asked []*keepAlive) error {
 	if err := k.stream.Context().Err(); err != nil {
 		return err
@@ -173,11 +196,11 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
 	}
 	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), warrant, all)
-	if err != nil || ttls[0] == state.Unsettled {
+	if err != nil {
 		return lease.ErrCannotRenew
 	}
 	for i, one := range asked {
-		one.ttl, one.revision = ttls[i], revision
+		one.ttl, one.revision, one.retried = ttls[i], revision, true
 	}
 	return nil
 }
