@@ -14,9 +14,13 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// applyPatience is how long keep-alives wait for the applier before their answers
-// are forecast, and the time between forecasts. Two fit in a lease's slack.
-const applyPatience = 200 * time.Millisecond
+const (
+	// applyPatience is how long keep-alives wait for the applier before their answers
+	// are forecast. Two fit in a lease's slack.
+	applyPatience = 200 * time.Millisecond
+	// scanPause is the time between forecasts, for as long as the applier is that late.
+	scanPause = 5 * time.Millisecond
+)
 
 // ForecastOptions connects a Forecaster to its replica.
 type ForecastOptions struct {
@@ -40,9 +44,17 @@ type Forecaster struct {
 	mu      sync.Mutex
 	waiting []*forecast // oldest first
 
-	// These belong to Run. The backlog has the entries up to scanned.
-	backlog state.Backlog
-	scanned uint64
+	// These belong to Run. The backlog has the entries after trimmed, up to scanned.
+	backlog          state.Backlog
+	trimmed, scanned uint64
+	// unapplied are the keep-alives that were forecast. They show how late the applier is.
+	unapplied []arrival
+}
+
+// An arrival says when the keep-alives at an index came.
+type arrival struct {
+	index uint64
+	at    time.Time
 }
 
 // A forecast waits for a command to be committed after an index, and in one term.
@@ -103,20 +115,24 @@ func (f *Forecaster) Run(ctx context.Context) {
 			}
 		default:
 			f.scan()
-			if !wait.Sleep(ctx, applyPatience) {
+			if !wait.Sleep(ctx, scanPause) {
 				return
 			}
 		}
 	}
 }
 
+// oldest returns since when keep-alives have waited for the applier, if any wait for an answer.
 func (f *Forecaster) oldest() (since time.Time, found bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.waiting) == 0 {
 		return since, false
 	}
-	return f.waiting[0].since, true
+	if since = f.waiting[0].since; len(f.unapplied) > 0 && f.unapplied[0].at.Before(since) {
+		since = f.unapplied[0].at
+	}
+	return since, true
 }
 
 // scan reads the entries that have been committed since the last scan and are not
@@ -124,7 +140,10 @@ func (f *Forecaster) oldest() (since time.Time, found bool) {
 func (f *Forecaster) scan() {
 	view := f.opts.Pin()
 	defer view.Release()
-	f.backlog.Trim(view.Mark().Index)
+	if applied := view.Mark().Index; applied != f.trimmed {
+		f.backlog.Trim(applied)
+		f.trimmed, f.unapplied = applied, slices.DeleteFunc(f.unapplied, func(a arrival) bool { return a.index <= applied })
+	}
 	for f.scanned = max(f.scanned, view.Mark().Index); ; {
 		entries, err := f.opts.Committed(f.scanned + 1)
 		if err != nil || len(entries) == 0 {
@@ -152,6 +171,7 @@ func (f *Forecaster) answer(view *backend.View, e *raftpb.Entry) {
 	if w == nil {
 		return
 	}
+	f.unapplied = append(f.unapplied, arrival{e.GetIndex(), w.since})
 	if ttls, _ := f.backlog.Foresee(view, all); ttls != nil {
 		for i, ttl := range ttls {
 			if ttl > 0 {

@@ -68,6 +68,7 @@ type Timers struct {
 	wake    wait.Signal
 	expired prometheus.Counter
 	applier applierWatch
+	cutoff  *cutoff // nil unless leases are due; it belongs to Run
 
 	mu         sync.Mutex
 	clock      clock
@@ -79,6 +80,13 @@ type Timers struct {
 type timer struct {
 	state.LeaseStamp
 	deadline time.Duration // on the lease clock
+}
+
+// A cutoff is a moment at which leases were due. Their renewals may have been
+// committed by then, so they are judged once the applier has reached that index.
+type cutoff struct {
+	at        time.Duration
+	committed uint64
 }
 
 // A rebuild reads leases from a view while the applier moves on. Whatever the
@@ -231,10 +239,25 @@ func (t *Timers) finishRebuild() error {
 
 // expireDue proposes one batch of expiries and reports whether more may be due.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
-	t.applier.look(t.opts.Progress())
-	due := t.due()
-	if len(due) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
+	now := t.now()
+	applied, committed := t.opts.Progress()
+	t.applier.look(applied, committed)
+	if len(t.due(now)) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
+		t.cutoff = nil
 		return false
+	}
+	if t.cutoff == nil {
+		t.cutoff = &cutoff{now, committed}
+	}
+	if applied < t.cutoff.committed {
+		return true
+	}
+	due := t.due(min(t.cutoff.at, now))
+	if len(due) < expiryBatch {
+		t.cutoff = nil
+	}
+	if len(due) == 0 {
+		return true
 	}
 	if err := t.opts.Expire(ctx, due); err != nil {
 		t.opts.Logger.Debug("lease expiry will be retried", "leases", len(due), "error", err)
@@ -244,12 +267,17 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	return len(due) == expiryBatch
 }
 
-func (t *Timers) due() (due []state.LeaseStamp) {
+func (t *Timers) now() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := t.clock.now()
+	return t.clock.now()
+}
+
+func (t *Timers) due(at time.Duration) (due []state.LeaseStamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.byDeadline.Scan(func(running timer) bool {
-		if running.deadline > now {
+		if running.deadline > at {
 			return false
 		}
 		due = append(due, running.LeaseStamp)
