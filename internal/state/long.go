@@ -14,6 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -57,9 +58,20 @@ func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply boo
 	return u.run(term, cmd)
 }
 
-// exertForReply counts the reading of a whole range, whether or not this replica reads it.
+// everyRangeCountsSince is the cluster version from which pages and counts are work too.
+const everyRangeCountsSince compat.Version = 3
+
+// exertForReply counts the reading of a range, whether or not this replica reads it.
 func (u *update) exertForReply(req *pb.RangeRequest) error {
-	if req.CountOnly || req.Limit > 0 && InKeyOrder(req) {
+	if !u.limited || len(req.RangeEnd) == 0 {
+		return nil
+	}
+	switch version, err := ClusterVersion(u.r); {
+	case err != nil:
+		return err
+	case version >= everyRangeCountsSince:
+		return u.exertForRange(req)
+	case req.CountOnly || req.Limit > 0 && InKeyOrder(req):
 		return nil
 	}
 	keys, err := u.keysAhead(req.Key, req.RangeEnd)

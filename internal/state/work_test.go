@@ -1,10 +1,13 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 func (n *node) looksLong(command Command) bool {
@@ -48,4 +51,30 @@ func TestLeaderForeseesLongCommands(t *testing.T) {
 	same(t, "the expiry of a lease with no keys", n.looksLong(Expire([]LeaseStamp{{ID: 2}})), false)
 	n.do(del("k", "l"))
 	same(t, "comparisons of deleted keys", n.looksLong(n.command(Server, comparisons)), true)
+}
+
+// A replica of the second release must agree on which commands are long.
+func TestPagesAndCountsAreWorkFromVersion3(t *testing.T) {
+	for _, version := range []compat.Version{2, 3} {
+		n := newNode(t)
+		b := n.Begin()
+		n.check(SetClusterVersion(b, version))
+		b.Publish()
+		n.crowd(2000)
+		filled := n.mark().Revision
+		check := func(name string, req *pb.RangeRequest, long bool) {
+			req.Key, req.RangeEnd = []byte("k"), []byte("l")
+			for _, wantReply := range []bool{false, true} {
+				same(t, fmt.Sprint(name, " at version ", version), n.isLong(hundredTimes(req), wantReply), long && version == 3)
+			}
+		}
+		check("counts", &pb.RangeRequest{CountOnly: true}, false)
+		check("pages", &pb.RangeRequest{Limit: 1}, false)
+		check("past counts", &pb.RangeRequest{CountOnly: true, Revision: filled}, true)
+		check("past pages", &pb.RangeRequest{Limit: 1, Revision: filled}, true)
+		check("filtered pages", &pb.RangeRequest{Limit: 1, MinModRevision: filled + 1}, true)
+		n.do(del("k", "l"))
+		check("pages of deleted keys", &pb.RangeRequest{Limit: 1}, true)
+		check("past lists of deleted keys", &pb.RangeRequest{Revision: filled}, true)
+	}
 }
