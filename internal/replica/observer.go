@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -24,17 +25,17 @@ func (o observer) Applied(view *backend.View, effects state.Effects) {
 	}
 }
 
-func (o observer) BeginsLong(index, term uint64) {
+func (o observer) BeginsLong(long apply.Long) {
 	if o.node != nil {
-		o.node.Barrier.Raise(index, term)
+		o.node.Barrier.Raise(long)
 	}
 }
 
-func (o observer) MayPublish(ctx context.Context, index, term uint64) error {
+func (o observer) MayPublish(ctx context.Context, long apply.Long) error {
 	if o.node == nil {
 		return nil
 	}
-	return o.node.Barrier.Lift(ctx, index, term)
+	return o.node.Barrier.Lift(ctx, long)
 }
 
 func (o observer) Audited(view *backend.View) { o.audit.Offer(view) }

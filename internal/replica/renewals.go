@@ -142,7 +142,7 @@ func (r renewals) logEnd() (index, term uint64) {
 }
 
 func (r renewals) committed(from uint64) ([]*raftpb.Entry, error) {
-	return r.store.Log.Entries(from, max(from, r.node.Status().Committed+1), backlogPiece)
+	return r.store.Log.Committed(from, backlogPiece)
 }
 
 func (r renewals) slowElsewhere() bool {

@@ -59,7 +59,7 @@ func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply boo
 }
 
 // everyRangeCountsSince is the cluster version from which pages and counts are work too.
-const everyRangeCountsSince compat.Version = 3
+const everyRangeCountsSince = compat.Third
 
 // exertForReply counts the reading of a range, whether or not this replica reads it.
 func (u *update) exertForReply(req *pb.RangeRequest) error {

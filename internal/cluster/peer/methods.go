@@ -21,12 +21,15 @@ const (
 	CallContest       Method = 33 // you were founded empty, and I have the data
 	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
+	CallMarkBarrier   Method = 51 // I have finished this long command; from cluster version 3
 	CallScan          Method = 70 // one piece of a range in key order
 	CallEndScan       Method = 71 // no more pieces will be asked for
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.
-func (m Method) urgent() bool { return m == CallLiftBarrier || m == CallKeepAlives }
+func (m Method) urgent() bool {
+	return m == CallLiftBarrier || m == CallMarkBarrier || m == CallKeepAlives
+}
 
 // borrowsReply is true if the handler takes its reply from Borrow, and leaves it to be returned.
 func (m Method) borrowsReply() bool { return m == CallScan }

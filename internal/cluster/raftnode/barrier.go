@@ -5,25 +5,33 @@ package raftnode
 // leader gives the index before the command as the read index, and in return no
 // member publishes a long command until the leader has stopped doing that.
 //
-// Only the leader of the command's own term holds reads back, since a later one
-// cannot know what has been published. It stops for good at the first of these:
+// A leader stops holding reads back, for good, at the first of these:
 //
 //  1. A member has applied the command, and says so. That may be the leader.
 //  2. It proposes a change of members. Raft holds no election until a change is
 //     applied, so a member that has one to apply must not wait for a leader.
 //     (Of a change ahead of the command, raft has heard already: see Node.apply.)
 //
+// A later leader must know whether the command may have been published. So from
+// cluster version 3 a member first has the leader append a marker, which is an empty
+// entry that does not open a term, and waits until that is committed. A leader that
+// is elected with neither a marker nor a change after the command holds reads back
+// too. Below that version only the leader of the command's own term does.
+//
 // Read replicas take no part. They get an entry only once it is published upstream.
 
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -32,8 +40,10 @@ const (
 	liftPause = 20 * time.Millisecond
 	// liftTimeout bounds one attempt.
 	liftTimeout = time.Second
-	// changeScanBytes is how much of the log is read at once, in the search for a change of members.
-	changeScanBytes = 1 << 20
+	// searchBytes is how much of the log a search reads at once.
+	searchBytes = 1 << 20
+	// markedSince is the cluster version from which a long command needs a marker.
+	markedSince = compat.Third
 )
 
 // A Barrier keeps the read index below a long command until it may be published.
@@ -41,53 +51,103 @@ type Barrier struct {
 	node *Node
 
 	// These are guarded by node.mu.
-	index, term uint64 // of the last long command that this node began to apply
-	lifted      uint64 // entries up to here may be published
+	long   apply.Long // the last that this node began to apply
+	lifted uint64     // entries up to here may be published
+	// released is at or after the last marker or change in the log. Any entry from before the start may be one.
+	released uint64
+	// marker and markerTerm are those of the last marker that this node appended for a long command.
+	marker, markerTerm uint64
 }
 
 // Raise takes a long command that the applier begins on. All before it are published.
-func (b *Barrier) Raise(index, term uint64) {
+func (b *Barrier) Raise(long apply.Long) {
 	b.node.mu.Lock()
 	defer b.node.mu.Unlock()
-	b.index, b.term = index, term
+	b.long = long
 }
 
 // readIndex returns the read index of a leader that has committed in its term.
 func (b *Barrier) readIndex(term, commit uint64) uint64 {
-	if b.term == term && b.index > b.lifted {
-		return b.index - 1
+	// A swapped-in file may have brought the command, and its marker with it.
+	if l := b.long; l.Index > max(b.lifted, b.node.Store.Applier.Applied()) && (l.Term == term || l.Version >= markedSince) {
+		return l.Index - 1
 	}
 	return commit
 }
 
 func (b *Barrier) liftTo(index uint64) { b.lifted = max(b.lifted, index) }
 
-// Lift returns once every read index that is asked for from then on covers a long command.
-func (b *Barrier) Lift(ctx context.Context, index, term uint64) error {
-	for scanned := index; ; {
-		if b.askLeader(ctx, index, term) || b.findChange(&scanned) {
-			return nil
+// appended takes the entries that have just entered the log.
+func (b *Barrier) appended(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if len(e.GetData()) > 0 && !isChange(e) {
+			continue
 		}
-		if !wait.Sleep(ctx, liftPause) {
-			return ctx.Err()
+		if before, err := b.node.Store.Log.Term(e.GetIndex() - 1); err != nil || releases(e, before) {
+			b.released = max(b.released, e.GetIndex())
 		}
 	}
 }
 
-func (b *Barrier) askLeader(ctx context.Context, index, term uint64) bool {
+// releases reports whether an entry, which follows one of that term, is a marker or a change of members.
+func releases(e *raftpb.Entry, termBefore uint64) bool {
+	return isChange(e) || len(e.GetData()) == 0 && e.GetTerm() == termBefore
+}
+
+// Lift returns once every read index that is asked for from then on covers a long command.
+func (b *Barrier) Lift(ctx context.Context, long apply.Long) error {
+	after := search{log: b.node.Store.Log, index: long.Index, term: long.Term}
+	if long.Version >= markedSince {
+		if err := b.awaitRelease(ctx, long, &after); err != nil {
+			return err
+		}
+	}
+	// No leader after this term holds reads back.
+	for last := after.term; !after.changed && !b.liftedAfter(ctx, long.Index, last); {
+		for after.next() && !after.changed {
+		}
+		if !after.changed && !wait.Sleep(ctx, liftPause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// awaitRelease takes a search to the first marker or change, and has the leader append a marker if there is none.
+func (b *Barrier) awaitRelease(ctx context.Context, long apply.Long, after *search) error {
+	for asked := (time.Time{}); !after.next(); {
+		if time.Since(asked) >= liftPause {
+			b.askLeader(ctx, peer.CallMarkBarrier, b.markIfLeading, long.Index, long.Term)
+			asked = time.Now()
+		}
+		if !wait.Sleep(ctx, markerPoll) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// liftedAfter reports whether the leader of a term has lifted its barrier, or has been replaced.
+func (b *Barrier) liftedAfter(ctx context.Context, index, term uint64) bool {
+	way, _ := b.node.Routes.Get()
+	return way.Leader != raft.None && way.Term > term || b.askLeader(ctx, peer.CallLiftBarrier, b.liftIfLeading, index, term)
+}
+
+// A barrierStep is what a member asks of the leader of a term, or of a later one, for the long command at an index.
+type barrierStep func(index, term uint64) (done bool)
+
+func (b *Barrier) askLeader(ctx context.Context, method peer.Method, here barrierStep, index, term uint64) (done bool) {
 	n := b.node
 	way, _ := n.Routes.Get()
 	switch {
 	case way.Leader == raft.None:
 		return false
-	case way.Term > term:
-		return true
 	case way.Leading:
-		return b.liftIfLeading(index, term)
+		return here(index, term)
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.Network.Stretch(way.Upstream, liftTimeout, 3))
 	defer cancel()
-	_, err := n.Network.Call(ctx, way.Upstream, peer.CallLiftBarrier, appendNumbers(nil, index, term))
+	_, err := n.Network.Call(ctx, way.Upstream, method, appendNumbers(nil, index, term))
 	return err == nil
 }
 
@@ -101,28 +161,52 @@ func (b *Barrier) liftIfLeading(index, term uint64) (leading bool) {
 	return leading
 }
 
-// findChange looks for a change of members among the committed entries after scanned, and moves that on.
-func (b *Barrier) findChange(scanned *uint64) bool {
-	log := b.node.Store.Log
-	for commit := max(b.node.Status().Committed, log.HardState().GetCommit()); *scanned < commit; {
-		entries, _ := log.Entries(*scanned+1, commit+1, changeScanBytes) // raft reads them too, and reports a failure
-		if len(entries) == 0 {
-			break
+func (b *Barrier) markIfLeading(index, term uint64) (marked bool) {
+	n := b.node
+	n.drive(func() {
+		status, next := n.raft.BasicStatus(), n.Store.LastIndex()+1
+		if marked = b.markerTerm == status.GetTerm() && b.marker > index; marked {
+			return
 		}
-		if *scanned += uint64(len(entries)); slices.ContainsFunc(entries, isChange) {
-			return true
+		if marked = status.GetTerm() >= term && n.changes.admitWrites(status) == nil && n.changes.appendMarker() == nil; marked {
+			b.marker, b.markerTerm = next, status.GetTerm()
 		}
-	}
-	return false
+	})
+	return marked
 }
 
-func (b *Barrier) serve(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
-	var command struct{ Index, Term uint64 }
-	if _, err := binary.Decode(body, binary.BigEndian, &command); err != nil {
-		return nil, err
+func (b *Barrier) serve(step barrierStep) func(context.Context, peer.Identity, []byte) ([]byte, error) {
+	return func(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
+		var command struct{ Index, Term uint64 }
+		if _, err := binary.Decode(body, binary.BigEndian, &command); err != nil {
+			return nil, err
+		}
+		if from.Cluster != b.node.Store.Identity().Cluster || !step(command.Index, command.Term) {
+			return nil, ErrNotLeader
+		}
+		return nil, nil
 	}
-	if from.Cluster != b.node.Store.Identity().Cluster || !b.liftIfLeading(command.Index, command.Term) {
-		return nil, ErrNotLeader
+}
+
+// A search goes through the committed entries after a long command.
+type search struct {
+	log         *raftlog.Log
+	index, term uint64 // of the last entry that it has seen
+	changed     bool   // that one is a change of members
+}
+
+// next moves on to the next marker or change, and reports whether there is one yet.
+func (s *search) next() bool {
+	for {
+		entries, _ := s.log.Committed(s.index+1, searchBytes) // raft reads them too, and reports a failure
+		if len(entries) == 0 {
+			return false
+		}
+		for _, e := range entries {
+			found := releases(e, s.term)
+			if s.index, s.term, s.changed = e.GetIndex(), e.GetTerm(), isChange(e); found {
+				return true
+			}
+		}
 	}
-	return nil, nil
 }

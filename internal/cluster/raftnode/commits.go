@@ -51,7 +51,7 @@ func (n *Node) learnCommit(from uint64, r report) {
 // holdsChange reports whether the entries after one index, up to another, include a change of members.
 func (n *Node) holdsChange(after, last uint64) bool {
 	for after < last {
-		entries, _ := n.Store.Log.Entries(after+1, last+1, changeScanBytes) // raft reads them too, and reports a failure
+		entries, _ := n.Store.Log.Entries(after+1, last+1, searchBytes) // raft reads them too, and reports a failure
 		if len(entries) == 0 {
 			break
 		}

@@ -36,9 +36,14 @@ func (n *Node) checkHistory(m *raftpb.Message) error {
 }
 
 // sharesHistory reports whether an answer to a poll may confirm a read from this file. It
-// can come before any append. A leader's read index is that of an entry of its own term.
+// can come before any append. A leader's read index is that of an entry of its own term, unless
+// a barrier holds it lower. Then the file is not past it, and the leader's later entries are committed here.
 func (n *Node) sharesHistory(t testimony) bool {
-	return t.Commit == 0 || n.checkLeaderHas(position{t.Commit, t.Term}) == nil
+	if t.Commit == 0 || n.checkLeaderHas(position{t.Commit, t.Term}) == nil {
+		return true
+	}
+	term, err := n.Store.Log.Term(n.raft.BasicStatus().GetCommit())
+	return err == nil && term == t.Term && n.Store.Applier.Applied() <= t.Commit
 }
 
 // checkLeaderHas compares an entry of the leader's with what is committed here.

@@ -146,7 +146,8 @@ func New(o Options) (*Node, error) {
 	n.writer = newWriter(n)
 	n.storage = &storage{node: n}
 	n.Barrier = &Barrier{node: n}
-	o.Network.HandleCall(peer.CallLiftBarrier, n.Barrier.serve)
+	o.Network.HandleCall(peer.CallLiftBarrier, n.Barrier.serve(n.Barrier.liftIfLeading))
+	o.Network.HandleCall(peer.CallMarkBarrier, n.Barrier.serve(n.Barrier.markIfLeading))
 	o.Network.Handle(peer.Raft, n.inlets.serve)
 	o.Network.HandleCall(peer.CallAdmit, admissions{n}.serve)
 	o.Network.HandleCall(peer.CallContest, n.serveContest)
@@ -237,6 +238,7 @@ func (n *Node) startRaft() error {
 	}
 	n.mu.Lock()
 	n.raft, n.members, n.voters, n.membersIndex = raw, members, confState(members).GetVoters(), applied
+	n.Barrier.released = n.Store.LastIndex()
 	n.mu.Unlock()
 	n.drive(func() {
 		n.publishRoute()

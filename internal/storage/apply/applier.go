@@ -37,8 +37,8 @@ type Observer interface {
 	Audited(view *backend.View)
 	// BeginsLong names a long command, once all before it are published. It is
 	// published when MayPublish has returned nil.
-	BeginsLong(index, term uint64)
-	MayPublish(ctx context.Context, index, term uint64) error
+	BeginsLong(Long)
+	MayPublish(context.Context, Long) error
 }
 
 // task is a run of consecutive entries.

@@ -27,6 +27,6 @@ type Unobserved struct{}
 func (Unobserved) Applied(*backend.View, state.Effects) {}
 func (Unobserved) Swapped()                             {}
 func (Unobserved) Audited(*backend.View)                {}
-func (Unobserved) BeginsLong(_, _ uint64)               {}
+func (Unobserved) BeginsLong(Long)                      {}
 
-func (Unobserved) MayPublish(context.Context, uint64, uint64) error { return nil }
+func (Unobserved) MayPublish(context.Context, Long) error { return nil }

@@ -14,6 +14,12 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+// A Long names a long command, and the cluster's version just before it.
+type Long struct {
+	Index, Term uint64
+	Version     compat.Version
+}
+
 // InLong reports whether the applier is at work on a long command.
 func (a *Applier) InLong() bool { return a.long.Load() != 0 }
 
@@ -62,16 +68,17 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 	if err != nil {
 		return err
 	}
+	long := Long{e.Index, e.Term, version}
 	announced := version > compat.First // a replica of the first release would not wait
 	if announced {
-		observer.BeginsLong(e.Index, e.Term)
+		observer.BeginsLong(long)
 	}
 	out := outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
 	if err := out.add(b, e, state.Apply); err != nil {
 		return err
 	}
 	if announced {
-		if err := observer.MayPublish(ctx, e.Index, e.Term); err != nil {
+		if err := observer.MayPublish(ctx, long); err != nil {
 			return err
 		}
 	}
