@@ -1,0 +1,67 @@
+package lease
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/statetest"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+func TestOnlyTheFirstForecastWaitsForALateApplier(t *testing.T) {
+	withStuckLeader(t, func(t *testing.T, l *stuckLeader) {
+		keepAlive := state.KeepAlives([]state.KeepAlive{{ID: 1}})
+		for i := range 5 {
+			began := time.Now()
+			l.Commit(keepAlive, func() state.Result {
+				l.commit(1, keepAlive)
+				<-t.Context().Done()
+				return state.Result{}
+			})
+			if took := time.Since(began); i > 0 && took > applyPatience/10 {
+				t.Errorf("forecast %d took %v", i, took)
+			}
+		}
+	})
+}
+
+// The applier keeps moving, ten seconds behind the log. Lease 1 is renewed in time, and lease 2 is abandoned.
+func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
+	const ttl, lag = 3, 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		store, began := statetest.New(t), time.Now()
+		var proposed [3]atomic.Bool
+		timers := NewTimers(TimerOptions{
+			Pin: store.Pin, HasLeader: func() bool { return true }, IsLeader: func() bool { return true }, Slowdown: func() int { return 1 },
+			Progress: func() (applied, committed uint64) { return uint64(time.Since(began)), uint64(time.Since(began) + lag) },
+			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
+				for _, s := range stamps {
+					proposed[s.ID].Store(true)
+				}
+				return store.Apply(state.Expire(stamps)).Err
+			},
+			Metrics: prometheus.NewRegistry(),
+		})
+		store.Published = func(_ *backend.View, fx state.Effects) { timers.Observe(fx.Leases) }
+		var running sync.WaitGroup
+		running.Go(func() { timers.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		store.Do(&pb.LeaseGrantRequest{ID: 1, TTL: ttl}, &pb.LeaseGrantRequest{ID: 2, TTL: ttl})
+		time.Sleep(lag)
+		for range 2 * ttl {
+			time.Sleep(time.Second)
+			store.Apply(state.Renew(state.Authorised, []int64{1}))
+		}
+		if proposed[1].Load() || !proposed[2].Load() {
+			t.Errorf("an expiry was proposed for the renewed lease: %v; for the abandoned one: %v", proposed[1].Load(), proposed[2].Load())
+		}
+	})
+}
