@@ -162,8 +162,10 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 func (k *keepAliveStream) send(id, ttl, revision int64) error {
 	k.sending.Lock()
 	defer k.sending.Unlock()
-	// The log's revision may put this replica behind what it has shown. Only the end of a lease is worth that.
-	if present := k.reads.Revision(); ttl > 0 || present > revision {
+	// The log's revision may put this replica behind what it has shown. Only the end of a lease is
+	// worth that, or a start, after which it does not know what it has shown.
+	known := k.reads.CaughtUp()
+	if present := k.reads.Revision(); ttl > 0 && known || present > revision {
 		revision = present
 	}
 	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})

@@ -112,9 +112,7 @@ func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T)
 		}
 		return err
 	})
-	var fault error
 	if reply.Header.Revision < shown {
-		fault = fmt.Errorf("%s renewed a lease at revision %d, after it had acknowledged a write at %d", behind.Name, reply.Header.Revision, shown)
+		t.Errorf("%s renewed a lease at revision %d, after it had acknowledged a write at %d", behind.Name, reply.Header.Revision, shown)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
