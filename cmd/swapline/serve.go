@@ -6,6 +6,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/swapline/swapline/internal/certs"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/server"
 )
@@ -24,6 +25,11 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 	certificates, err := c.OpenCertificates(logger)
 	if err != nil {
 		return err
+	}
+	if err := certificates.CheckDates(); err != nil && c.Check {
+		return err
+	} else if err != nil { // a new one is loaded without a restart, and the other side may be working
+		logger.Warn(certs.DatesWarning, "error", err)
 	}
 	if c.Check {
 		_, err := fmt.Print(config.Describe(command.Selected().Flags))

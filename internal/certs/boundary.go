@@ -93,17 +93,17 @@ func overlap(peers, clients *contents) bool {
 			}
 		}
 	}
-	return clients.vouchesFor(peers.chainsOf(peers.server)) || clients.vouchesFor(peers.chainsOf(peers.client))
+	return slices.ContainsFunc([]*tls.Config{peers.server, peers.client}, func(own *tls.Config) bool {
+		return clients.vouchesFor(peers.chainsOf(own)) || len(clients.chainsOf(own)) > 0
+	})
 }
 
 // chainsOf returns the ways from the certificate that config presents to c's authorities.
 func (c *contents) chainsOf(config *tls.Config) [][]*x509.Certificate {
 	own := config.Certificates[0]
 	options := x509.VerifyOptions{Roots: c.client.RootCAs, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	for _, der := range own.Certificate[1:] {
-		if intermediate, err := x509.ParseCertificate(der); err == nil {
-			options.Intermediates.AddCert(intermediate)
-		}
+	for _, intermediate := range intermediatesOf(own) {
+		options.Intermediates.AddCert(intermediate)
 	}
 	chains, _ := own.Leaf.Verify(options) // no peer accepts one that fails
 	return chains
@@ -111,9 +111,7 @@ func (c *contents) chainsOf(config *tls.Config) [][]*x509.Certificate {
 
 // vouchesFor reports whether any chain passes through one of c's authorities.
 func (c *contents) vouchesFor(chains [][]*x509.Certificate) bool {
-	return slices.ContainsFunc(slices.Concat(chains...), func(link *x509.Certificate) bool {
-		return slices.ContainsFunc(c.authorities, func(authority *x509.Certificate) bool { return sameKey(link, authority) })
-	})
+	return anyKeyOf(c.authorities, slices.Concat(chains...))
 }
 
 // sameKey also matches an authority that has been renewed or cross-signed.

@@ -30,6 +30,8 @@ type Files struct {
 	// If Names or Hosts is set, the other end's certificate must have one of these
 	// common names or be valid for one of these hosts.
 	Names, Hosts []string
+	// Peers is set for the side that asks for no password. Without Names or Hosts, it trusts no issuer below an authority but its own.
+	Peers bool
 
 	MinVersion, MaxVersion uint16
 	CipherSuites           []uint16
@@ -85,7 +87,7 @@ func (s *Store) admit(state tls.ConnectionState) error {
 	if s.files.Authorities == "" {
 		return nil
 	}
-	return cmp.Or(s.files.allow(state.PeerCertificates[0]), s.boundary.check(s, state))
+	return cmp.Or(s.files.allow(state.PeerCertificates[0]), s.boundary.check(s, state), s.checkIssuer(state))
 }
 
 // refreshed is latest, after a look at the clients' files, on which the peers' may be waiting.
@@ -118,6 +120,9 @@ func (s *Store) latest() *contents {
 		return s.current
 	}
 	s.logger.Info("reloaded certificates", "file", s.files.Cert, "expires", loaded.server.Certificates[0].Leaf.NotAfter)
+	if err := loaded.checkDates(s.files); err != nil {
+		s.logger.Warn(DatesWarning, "error", err)
+	}
 	s.current = loaded
 	s.reloads.Add(1)
 	if b := s.boundary; b != nil && s == b.clients {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 type contents struct {
 	server, client *tls.Config
 	authorities    []*x509.Certificate
+	ownIssuers     []*x509.Certificate // as far as the certificates' own files have them
 }
 
 func load(files Files, admit func(tls.ConnectionState) error) (*contents, error) {
@@ -30,7 +32,7 @@ func load(files Files, admit func(tls.ConnectionState) error) (*contents, error)
 	if err != nil {
 		return nil, err
 	}
-	c := &contents{}
+	c := &contents{ownIssuers: append(issuersOf(listening[0]), issuersOf(dialling[0])...)}
 	c.client = &tls.Config{
 		MinVersion: files.MinVersion, MaxVersion: files.MaxVersion, CipherSuites: files.CipherSuites,
 		NextProtos: files.Protocols, Certificates: dialling,
@@ -66,11 +68,22 @@ func (f Files) allow(other *x509.Certificate) error {
 }
 
 func loadPair(cert, key string) ([]tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(cert, key)
+	pair, err := readPair(cert, key)
 	if err != nil {
 		return nil, fmt.Errorf("certificate %s with key %s: %w", cert, key, err)
 	}
 	return []tls.Certificate{pair}, nil
+}
+
+// readPair is tls.LoadX509KeyPair, but refuses a chain that is cut short.
+func readPair(cert, key string) (none tls.Certificate, _ error) {
+	chain, chainErr := os.ReadFile(cert)
+	private, keyErr := os.ReadFile(key)
+	_, blocksErr := pemBlocks(chain, "CERTIFICATE")
+	if err := cmp.Or(chainErr, keyErr, blocksErr); err != nil {
+		return none, err
+	}
+	return tls.X509KeyPair(chain, private)
 }
 
 func loadAuthorities(path string) ([]*x509.Certificate, error) {
@@ -105,6 +118,9 @@ func pemBlocks(text []byte, kind string) (blocks [][]byte, err error) {
 		uncommented, _, _ := bytes.Cut(line, []byte("#"))
 		begun += bytes.Count(uncommented, []byte("-----BEGIN "+kind+"-----"))
 	}
+	if last := bytes.TrimSpace(text[bytes.LastIndexByte(text, '\n')+1:]); len(last) > 0 && len(blocks) > 0 && bytes.HasPrefix([]byte("-----BEGIN "+kind+"----"), last) {
+		begun++ // it ends inside a BEGIN line
+	}
 	if len(blocks) < begun {
 		return nil, fmt.Errorf("only %d of its %d %s blocks can be read: each must be whole, with its BEGIN and END alone on their lines", len(blocks), begun, kind)
 	}
@@ -133,6 +149,7 @@ func loadRevocations(path string) (revocations, error) {
 	}
 	revoked := revocations{}
 	for _, der := range lists {
+		der = asSecondVersion(der)
 		list, err := x509.ParseRevocationList(der)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -145,6 +162,21 @@ func loadRevocations(path string) (revocations, error) {
 		}
 	}
 	return revoked, nil
+}
+
+// asSecondVersion adds the version field to a list that has none, which is what openssl makes
+// without a crlnumber. Package x509 requires it. The file is trusted, so its signature does not matter.
+func asSecondVersion(der []byte) []byte {
+	var list struct{ Body, Algorithm, Signature asn1.RawValue }
+	rest, err := asn1.Unmarshal(der, &list)
+	if err != nil || bytes.HasPrefix(list.Body.Bytes, []byte{asn1.TagInteger}) {
+		return der
+	}
+	list.Body.Bytes, list.Body.FullBytes = append([]byte{asn1.TagInteger, 1, 1}, list.Body.Bytes...), nil
+	if versioned, err := asn1.Marshal(list); err == nil {
+		return append(versioned, rest...)
+	}
+	return der
 }
 
 func (r revocations) check(state tls.ConnectionState) error {

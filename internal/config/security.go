@@ -66,6 +66,10 @@ func (s *Security) checkTLS(m *Member) error {
 	need(len(s.PeerCertAllowedCN) > 0, "--peer-cert-allowed-cn", peerCA, "--peer-trusted-ca-file")
 	need(len(s.PeerCertAllowedHostname) > 0, "--peer-cert-allowed-hostname", peerCA, "--peer-trusted-ca-file")
 	need(s.TLSMinVersion == "TLS1.3", "--tls-min-version TLS1.3", s.TLSMaxVersion == "TLS1.3", "--tls-max-version TLS1.3")
+	need(s.TLSMinVersion == "TLS1.3", "--tls-min-version", clientTLS || peerTLS, "an https URL")
+	need(s.TLSMaxVersion == "TLS1.2", "--tls-max-version", clientTLS || peerTLS, "an https URL")
+	need(len(s.CipherSuites) > 0, "--cipher-suites", clientTLS || peerTLS, "an https URL")
+	need(len(s.CipherSuites) > 0, "--cipher-suites", s.TLSMinVersion != "TLS1.3", "--tls-min-version TLS1.2")
 
 	_, err := s.cipherSuites()
 	return errors.Join(append(mistakes, err)...)
@@ -94,6 +98,9 @@ func (s *Security) cipherSuites() (ids []uint16, err error) {
 		i := slices.IndexFunc(known, func(suite *tls.CipherSuite) bool { return suite.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("--cipher-suites: %q is unknown or insecure: use names such as TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", name)
+		}
+		if !slices.Contains(known[i].SupportedVersions, tls.VersionTLS12) {
+			return nil, fmt.Errorf("--cipher-suites: %q is a suite of TLS 1.3, whose suites cannot be chosen: leave it out", name)
 		}
 		ids = append(ids, known[i].ID)
 	}
@@ -128,11 +135,20 @@ func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err er
 	if c.Peer, err = open(certs.Files{
 		Cert: s.PeerCertFile, Key: s.PeerKeyFile, ClientCert: s.PeerClientCertFile, ClientKey: s.PeerClientKeyFile,
 		Authorities: s.PeerTrustedCAFile, Revocations: s.PeerCRLFile, Names: s.PeerCertAllowedCN, Hosts: s.PeerCertAllowedHostname,
+		Peers: true,
 	}); err != nil {
 		return c, fmt.Errorf("peer TLS (--peer-cert-file and its companions): %w", err)
 	}
 	c.Boundary = certs.Separate(c.Peer, c.Client)
+	if issuer, found := c.Peer.UnlistedIssuer(); found {
+		logger.Warn("only replicas whose certificates have the same issuer will admit this one: list every replica's issuer in --peer-trusted-ca-file, or set --peer-cert-allowed-cn", "issuer", issuer)
+	}
 	return c, nil
+}
+
+// CheckDates fails if a certificate has expired, or is not valid yet.
+func (c Certificates) CheckDates() error {
+	return errors.Join(c.Client.CheckDates(), c.Peer.CheckDates())
 }
 
 // ExpectsNoPeers reports whether the settings are those of a one-replica store

@@ -105,6 +105,9 @@ func (s *Server) greet(accepted *countedConn, from Listener) {
 	}
 	if err != nil {
 		s.opts.Logger.Debug("dropped a new connection", "client", raw.RemoteAddr(), "error", err)
+		if errors.As(err, new(*tls.CertificateVerificationError)) { // the client is told only "bad certificate"
+			s.complaints.Do(func() { s.opts.Logger.Warn("refused a client's certificate", "client", raw.RemoteAddr(), "error", err) })
+		}
 		accepted.Close()
 	}
 }

@@ -13,12 +13,16 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )
+
+// complaintGap is the least time between warnings about clients' certificates.
+const complaintGap = 10 * time.Second
 
 // Options configures a Server. A zero limit takes its default.
 type Options struct {
@@ -59,6 +63,7 @@ type Server struct {
 	http1      *http1Server
 	refusal    encodedStatus
 	handshakes *handshakeSlots
+	complaints rate.Sometimes
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge
@@ -84,6 +89,7 @@ func NewServer(opts Options) (*Server, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	s.handshakes = newHandshakeSlots()
+	s.complaints.Interval = complaintGap
 	s.refusal = newEncodedStatus(opts.Refusal)
 	s.metrics = newMetrics(s)
 	s.http1 = newHTTP1Server(opts)
