@@ -42,6 +42,8 @@ const (
 	maxWriteBytes = 1536 << 10
 	// drainTimeout bounds the wait for calls in flight when the server stops.
 	drainTimeout = 5 * time.Second
+	// lastReportTimeout then bounds the report of the tokens that they showed.
+	lastReportTimeout = 500 * time.Millisecond
 	// maxMessageBytes is etcd's limit on any one message from a client.
 	maxMessageBytes = maxWriteBytes + 512<<10
 )
@@ -89,7 +91,11 @@ func Serve(ctx context.Context, opts Options) error {
 	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	front.Shutdown(deadline)
-	return group.Wait()
+	err = group.Wait()
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportTimeout)
+	defer cancel()
+	s.tokens.Flush(last)
+	return err
 }
 
 func reportTraffic(front *rpc.Server, registry prometheus.Registerer) {

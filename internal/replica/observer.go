@@ -23,6 +23,9 @@ func (o observer) Applied(view *backend.View, effects state.Effects) {
 	if effects.AuthChanged {
 		o.recheckAuth()
 	}
+	if effects.AuthChanged || effects.MembersChanged || effects.Version != 0 {
+		o.wakeTokenKeeper()
+	}
 }
 
 func (o observer) BeginsLong(long apply.Long) {
@@ -46,6 +49,7 @@ func (o observer) Swapped() {
 	}
 	o.watches.Swapped()
 	o.recheckAuth()
+	o.wakeTokenKeeper()
 }
 
 func (o observer) recheckAuth() {

@@ -29,6 +29,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/token"
 	"github.com/swapline/swapline/internal/upkeep"
 	"github.com/swapline/swapline/internal/watch"
 )
@@ -68,6 +69,7 @@ type Replica struct {
 	chores     []chore
 	metrics    metrics
 	memory     *memory.Pool
+	tokens     atomic.Pointer[token.Keeper]
 
 	// life ends when the replica stops, and its cause says why.
 	life context.Context

@@ -9,11 +9,20 @@ import (
 
 // NewTokenKeeper returns a keeper that reports through this replica. The caller runs it.
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
-	return token.NewKeeper(token.Options{
+	keeper := token.NewKeeper(token.Options{
 		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: time.Now,
 		Upgraded: func() error { return AsStatus(r.store.NoteVersion(auth.SessionsSince)) },
 		Member:   func() uint64 { return r.store.Identity().Member },
 	})
+	r.tokens.Store(keeper)
+	return keeper
+}
+
+// wakeTokenKeeper is called when this replica may have become a voter on the token clock.
+func (r *Replica) wakeTokenKeeper() {
+	if keeper := r.tokens.Load(); keeper != nil {
+		keeper.Wake()
+	}
 }
 
 // HoldsUpRenewals is called as a client starts to wait for what it needs in order to renew its leases.

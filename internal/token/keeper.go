@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +32,8 @@ const (
 	longestPause = 5 * time.Second
 	// startPause is the pause until the first report after a start.
 	startPause = 20 * time.Millisecond
-	// voteWait is how long after its first report a voter waits for the others' wall clocks to bear its own out.
-	voteWait = 5 * time.Second
+	// wakePause is the least time between reports that are made before they are due.
+	wakePause = 50 * time.Millisecond
 	// replaceWait is how long a login waits to swap a good token for one with a proof. The log may be busy with a long write.
 	replaceWait = 300 * time.Millisecond
 
@@ -63,6 +64,7 @@ type Keeper struct {
 	opts   Options
 	period time.Duration
 	uses   uses
+	wake   wait.Signal
 	// settled is set once the token clock has made up for any time that this replica was stopped.
 	settled atomic.Bool
 	// asked is set once a token has been held back for that.
@@ -82,7 +84,7 @@ type logins struct {
 
 // NewKeeper returns a Keeper that extends nothing until Run is called.
 func NewKeeper(opts Options) *Keeper {
-	return &Keeper{opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, logins: map[string]logins{}}
+	return &Keeper{opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, wake: wait.NewSignal(), logins: map[string]logins{}}
 }
 
 // Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
@@ -135,10 +137,13 @@ func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) 
 
 // Use notes that a client has presented a credential.
 func (k *Keeper) Use(c state.Credential) {
-	if c.HasSession() {
-		k.uses.note(c.Token)
+	if c.HasSession() && k.uses.note(c.Token) {
+		k.Wake()
 	}
 }
+
+// Wake has the keeper look at once whether a report is due. It never blocks.
+func (k *Keeper) Wake() { k.wake.Raise() }
 
 // Unsure reports whether a token may have expired while the cluster was stopped,
 // though the token clock does not show it yet. That lasts for moments after a start.
@@ -181,9 +186,9 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 func (k *Keeper) Run(ctx context.Context) {
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
-	for next := min(pause, startPause); wait.Beat(ctx, next); {
+	for next := min(pause, startPause); k.rest(ctx, next); {
 		var used []string
-		if time.Since(usesTaken) >= pause/2 {
+		if time.Since(usesTaken) >= pause/2 || k.anyAtRisk(k.uses.peek()) {
 			used, usesTaken = k.uses.take(), time.Now()
 		}
 		if time.Since(periodBegan) >= k.period {
@@ -193,7 +198,34 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.report(ctx, used)
 		if k.settled.Load() {
 			next = pause
+			wait.Sleep(ctx, min(pause/2, wakePause))
 		}
+	}
+}
+
+// rest is [wait.Beat], unless the keeper is woken.
+func (k *Keeper) rest(ctx context.Context, period time.Duration) bool {
+	select {
+	case <-time.After(wait.UntilBeat(period)):
+	case <-k.wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// anyAtRisk reports whether a token that was just used would end in less than a TTL, if a crash lost that use.
+func (k *Keeper) anyAtRisk(used []string) bool {
+	reading, _ := k.read()
+	view := k.opts.Pin()
+	defer view.Release()
+	return slices.ContainsFunc(used, func(token string) bool { return auth.EndsBefore(view, token, reading.Now+k.opts.TTL) })
+}
+
+// Flush reports the uses that are left, once Run has returned.
+func (k *Keeper) Flush(ctx context.Context) {
+	if used := k.uses.take(); len(used) > 0 {
+		reading, _ := k.read()
+		k.extend(ctx, reading, used)
 	}
 }
 
@@ -209,7 +241,7 @@ func (k *Keeper) report(ctx context.Context, used []string) {
 	reading, t := k.read()
 	switch {
 	case !reading.Restarted:
-		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= voteWait { // only this goroutine changes reported
+		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= auth.VoteWait { // only this goroutine changes reported
 			k.settled.Store(true)
 		}
 	case t.Voter || k.asked.Load():
@@ -222,6 +254,10 @@ func (k *Keeper) report(ctx context.Context, used []string) {
 	if len(used) == 0 && t.Voter && caughtUp && k.tickDue(reading, t) {
 		k.opts.Commit(ctx, state.ExtendSessions(reading, nil))
 	}
+	k.extend(ctx, reading, used)
+}
+
+func (k *Keeper) extend(ctx context.Context, reading auth.ClockReading, used []string) {
 	for len(used) > 0 {
 		batch := used[:min(len(used), tokensInCommand)]
 		if k.opts.Commit(ctx, state.ExtendSessions(reading, batch)).Err != nil {
@@ -250,7 +286,7 @@ func (k *Keeper) noteReported() {
 	k.reported = time.Now()
 }
 
-// tickDue is true when no other replica has moved the clock for a period, or this one's wall clock has been set.
+// tickDue is true when no other replica has moved the clock for a period, or this one's wall clock is unknown or has been set.
 func (k *Keeper) tickDue(reading auth.ClockReading, t auth.TokenTime) bool {
-	return reading.Now-t.Now >= k.period || (t.ByWall-reading.Now).Abs() >= k.period
+	return !t.Compared || reading.Now-t.Now >= k.period || (t.ByWall-reading.Now).Abs() >= k.period
 }

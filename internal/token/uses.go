@@ -25,31 +25,40 @@ type shard struct {
 	seen    map[uint64]struct{} // by hash, so that a look-up touches no other memory
 	pending []string
 	bytes   int // in pending
+	peeked  int // how many of pending
 }
 
-func (u *uses) note(token string) {
+// note reports whether the token is news.
+func (u *uses) note(token string) bool {
 	hash := maphash.String(u.seed, token)
 	s := &u.shards[hash%shards]
 	s.mu.RLock()
 	_, seen := s.seen[hash]
 	s.mu.RUnlock()
 	if seen {
-		return
+		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.pending) == tokensInShard || s.bytes >= bytesInShard {
-		return // it has not been seen, so its next use counts
+		return false // it has not been seen, so its next use counts
 	}
 	if s.seen == nil || len(s.seen) == tokensInShard {
 		s.seen = map[uint64]struct{}{}
 	}
 	s.seen[hash], s.pending, s.bytes = struct{}{}, append(s.pending, strings.Clone(token)), s.bytes+len(token)
+	return true
 }
 
 // take returns the tokens that have been noted since the last call.
 func (u *uses) take() (tokens []string) {
-	u.each(func(s *shard) { tokens, s.pending, s.bytes = append(tokens, s.pending...), nil, 0 })
+	u.each(func(s *shard) { tokens, s.pending, s.bytes, s.peeked = append(tokens, s.pending...), nil, 0, 0 })
+	return tokens
+}
+
+// peek returns the tokens that have been noted since the last peek or take, and keeps them.
+func (u *uses) peek() (tokens []string) {
+	u.each(func(s *shard) { tokens, s.peeked = append(tokens, s.pending[s.peeked:]...), len(s.pending) })
 	return tokens
 }
 

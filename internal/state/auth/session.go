@@ -126,6 +126,13 @@ func lifeLeft(r backend.Reader, ref sessionRef) (session, time.Duration, error) 
 	return s, s.expires - clock.now, nil
 }
 
+// EndsBefore reports whether a token is live, but will not be at a time on the token clock.
+func EndsBefore(r backend.Reader, token string, deadline time.Duration) bool {
+	ref, _ := splitSessionToken(token)
+	s, left, _ := lifeLeft(r, ref)
+	return left > 0 && s.expires < deadline
+}
+
 // A holder is a checked token. Its session may have been extended since, and is never shortened.
 type holder struct {
 	*Principal

@@ -127,13 +127,28 @@ func tick(b *backend.Batch, voters []uint64, reading ClockReading) (s sessionUpd
 	if err != nil {
 		return s, err
 	}
-	s.clock.now = max(s.clock.now, reading.Now)
-	if i := slices.IndexFunc(clocks, func(c wallClock) bool { return c.member == reading.Member }); i >= 0 {
-		if reading.Restarted {
-			clocks[i].vote = max(clocks[i].vote, clocks[i].shows(reading.Wall))
-			s.clock.now = max(s.clock.now, majorityTime(clocks))
+	version, err := schema.ClusterVersion(b)
+	if err != nil {
+		return s, err
+	}
+	step := max(reading.Now-s.clock.now, 0)
+	s.clock.now += step
+	sender, before := slices.IndexFunc(clocks, func(c wallClock) bool { return c.member == reading.Member }), slices.Clone(clocks)
+	votes := sender >= 0 && reading.Restarted
+	if votes {
+		clocks[sender].vote = max(clocks[sender].vote, clocks[sender].shows(reading.Wall))
+	}
+	if version >= compat.Third && len(clocks) > 0 {
+		if err := s.settleVotes(clocks, reading, step); err != nil {
+			return s, err
 		}
-		clocks[i].zero, s.vote = reading.Wall.Add(-s.clock.now), clocks[i].vote
+	} else if votes {
+		s.clock.now = max(s.clock.now, majorityTime(clocks))
+	}
+	if sender >= 0 {
+		clocks[sender].zero, s.vote = reading.Wall.Add(-s.clock.now), clocks[sender].vote
+	}
+	if sender >= 0 || !slices.Equal(clocks, before) {
 		storeWallClocks(b, clocks)
 	}
 	grace, err := loadClaimGrace(b)
@@ -156,7 +171,9 @@ type TokenTime struct {
 	Now     time.Duration
 	// The rest is set only for a voter.
 	Voter bool
-	// ByWall is Now as the voter's wall clock has it, or zero if the two have never been compared.
+	// Compared is false until the voter's first report, and so long its wall clock has no vote.
+	Compared bool
+	// ByWall is Now as the voter's wall clock has it, or zero if the two have not been compared.
 	ByWall time.Duration
 	// Vote is the latest time that its wall clock has shown after a restart.
 	Vote time.Duration
@@ -174,7 +191,7 @@ func ReadTokenTime(r backend.Reader, voters []uint64, member uint64, wall time.T
 	clocks, err := loadWallClocks(r, voters)
 	for _, c := range clocks {
 		if c.member == member {
-			t.Voter, t.ByWall, t.Vote = true, c.shows(wall), c.vote
+			t.Voter, t.Compared, t.ByWall, t.Vote = true, !c.zero.IsZero(), c.shows(wall), c.vote
 		}
 	}
 	return t, err

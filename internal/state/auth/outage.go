@@ -1,0 +1,111 @@
+package auth
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// VoteWait is how long a vote on the length of an outage waits for the others' wall clocks to bear it out.
+const VoteWait = 5 * time.Second
+
+var outageKey = []byte("outage")
+
+// An outage is time that the token clock may have missed, on which voters are still voting. Meanwhile
+// the cluster may be serving. So from cluster version 3, a majority ages only the sessions that
+// have not been used since, and a vote that finds no majority lapses. The zero value is no outage.
+type outage struct {
+	// By the token clock, the log went on at ended, and the votes lapse after lapses.
+	ended, lapses time.Duration
+}
+
+func loadOutage(r backend.Reader) (o outage, err error) {
+	stored, err := r.Get(schema.MetaBucket, outageKey)
+	if stored == nil {
+		return o, err
+	}
+	d := schema.Decoder{Rest: stored}
+	if o.ended, o.lapses = takeMillis(&d), takeMillis(&d); d.Bad {
+		return o, schema.Damaged("malformed outage")
+	}
+	return o, nil
+}
+
+func (o outage) open() bool { return o != outage{} }
+
+func (o outage) store(b *backend.Batch) {
+	if o.open() {
+		b.Put(schema.MetaBucket, outageKey, appendMillis(appendMillis(nil, o.ended), o.lapses))
+	} else {
+		b.Delete(schema.MetaBucket, outageKey)
+	}
+}
+
+// settleVotes moves the clock to what a majority has voted. The clock has just gone forward by step, to a reading.
+func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, step time.Duration) error {
+	before, err := loadOutage(u.batch)
+	if err != nil {
+		return err
+	}
+	// A session's life has slack for less than a tenth of the TTL, and a running clock ticks several times in a fifth.
+	ahead := func(c wallClock) bool { return c.vote > u.clock.now+reading.TTL/10 }
+	resumed := step > reading.TTL/5
+	o := before
+	switch {
+	case !reading.Restarted && !resumed:
+		if u.clock.now > o.lapses {
+			o = outage{}
+			for i := range clocks {
+				if ahead(clocks[i]) {
+					clocks[i].vote = 0
+				}
+			}
+		}
+	case o.open():
+		o.lapses = u.clock.now + VoteWait
+	case resumed:
+		o = outage{u.clock.now, u.clock.now + VoteWait}
+	case slices.ContainsFunc(clocks, ahead):
+		u.clock.now += time.Millisecond // tells the uses that follow from those before
+		o = outage{u.clock.now, u.clock.now + VoteWait}
+	}
+	if missed := majorityTime(clocks) - u.clock.now; reading.Restarted && missed > 0 {
+		if o.open() {
+			err = u.spare(o.ended, missed)
+		}
+		if u.clock.now += missed; !slices.ContainsFunc(clocks, ahead) {
+			o = outage{}
+		}
+	}
+	if o != before {
+		o.store(u.batch)
+	}
+	return err
+}
+
+// spare adds missed to the live sessions that were opened or extended at or after since.
+func (u *sessionUpdate) spare(since, missed time.Duration) error {
+	type indexed struct {
+		index uint64
+		session
+	}
+	var used []indexed
+	err := schema.Scan(u.batch, schema.SessionBucket, schema.Span{}, func(key, stored []byte) (bool, error) {
+		s, err := decodeSession(stored)
+		if err != nil || len(key) != len(sessionKey(0)) {
+			return false, schema.Damaged("malformed session")
+		}
+		if s.live(u.cluster, u.clock.now) && s.expires-s.life >= since {
+			used = append(used, indexed{binary.BigEndian.Uint64(key), s})
+		}
+		return true, nil
+	})
+	for _, s := range used {
+		s.expires += missed
+		s.store(u.batch, s.index)
+	}
+	return err
+}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/state/auth"
+)
+
+// An outageNode is the state of three voters, whose wall clocks were compared at the start.
+type outageNode struct{ *node }
+
+func newOutageNode(t *testing.T) outageNode {
+	n := outageNode{withAlice(newNode(t))}
+	n.refound(8, 3)
+	for member := range uint64(3) {
+		n.report(auth.ClockReading{Member: member + 1, Wall: loginTime})
+	}
+	return n
+}
+
+const (
+	outage = 3 * time.Hour
+	// quarter is how far a replica that ran through the outage has carried the token clock.
+	quarter = 15 * time.Minute
+)
+
+func (n outageNode) returns(member uint64, after time.Duration) {
+	n.report(auth.ClockReading{Member: member, Wall: loginTime.Add(outage + after), Restarted: true})
+}
+
+func (n outageNode) survivorReports(after time.Duration, used ...string) {
+	n.report(auth.ClockReading{Member: 1, Now: quarter + after, Wall: loginTime.Add(outage + after)}, used...)
+}
+
+func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
+	n := newOutageNode(t)
+	n.returns(2, 0)
+	n.survivorReports(0)
+	token := n.login("alice").Token
+	n.survivorReports(time.Minute, token)
+	n.returns(3, time.Minute)
+	n.expectToken(token, nil)
+	n.survivorReports(time.Minute + time.Hour)
+	n.expectToken(token, invalid)
+}
+
+func TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince(t *testing.T) {
+	for name, resume := range map[string]func(n outageNode, busy string){
+		"a vote comes first":       func(n outageNode, busy string) { n.returns(2, 0); n.report(auth.ClockReading{Member: 99}, busy) },
+		"the survivor comes first": func(n outageNode, busy string) { n.survivorReports(0, busy); n.returns(2, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newOutageNode(t)
+			busy, idle := n.login("alice").Token, n.login("alice").Token
+			resume(n, busy)
+			fresh := n.login("alice").Token
+			n.returns(3, 0)
+			n.expectToken(idle, invalid)
+			for _, step := range []struct {
+				after time.Duration
+				want  error
+			}{{59 * time.Minute, nil}, {61 * time.Minute, invalid}} {
+				n.report(auth.ClockReading{Now: outage + step.after})
+				n.expectToken(busy, step.want)
+				n.expectToken(fresh, step.want)
+			}
+		})
+	}
+}
+
+func TestOldVoteOfAWrongClockSparesNoTokenFromALaterOutage(t *testing.T) {
+	n := newOutageNode(t)
+	n.returns(2, 100*time.Hour)
+	n.report(auth.ClockReading{Member: 1, Now: time.Minute, Wall: loginTime.Add(time.Minute)})
+	token := n.login("alice").Token
+	n.returns(1, 0)
+	n.returns(3, 0)
+	n.expectToken(token, invalid)
+}
