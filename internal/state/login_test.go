@@ -90,3 +90,20 @@ func TestBackupSignsNoTokenJustAfterAnUpgradeFromTheFirstRelease(t *testing.T) {
 	}
 	knownbug.Fails(t, fault)
 }
+
+// A proof would let a reader of that version's log test passwords quickly.
+func TestTokenFromBeforeTheThirdVersionProvesItsPassword(t *testing.T) {
+	const password = "known to the token alone"
+	n := withAlice(newNode(t))
+	n.check(n.applyCommand(RaiseVersion(compat.Second), true).Err)
+	claim := n.forge("alice", forSession)
+	command, tokenAt := OpenSession(auth.ClockReading{}, claim, n.prove(claim, password), time.Hour)
+	token := tokenAt(n.applyCommand(command, true).Index)
+	n.upgrade()
+	n.expectToken(token, nil)
+	var fault error
+	if !n.beginLogin("alice", password, token).Known() {
+		fault = errors.New("its holder must queue for bcrypt at a replica that has just started")
+	}
+	knownbug.Fails(t, fault)
+}

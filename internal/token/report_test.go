@@ -1,13 +1,14 @@
 package token
 
 import (
-	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -65,8 +66,24 @@ func TestOnlyAUseThatACrashMustNotLoseIsReportedAtOnce(t *testing.T) {
 	if k.Use(old); !k.anyAtRisk(k.uses.peek()) || len(k.wake) == 0 {
 		t.Error("a token with less than a TTL left waits for the next report")
 	}
-	k.Flush(context.Background())
+	k.Flush(t.Context())
 	if !c.lastsUntil(old, 100*time.Minute) {
 		t.Error("the last report left a use out")
 	}
+}
+
+func TestUseAtAReplicaThatCannotReportItExtendsAToken(t *testing.T) {
+	c := newTrio(t, time.Hour)
+	k, stop := c.run(1, new(atomic.Int64))
+	token := c.login(k)
+	c.closed.Store(true) // it is cut off, and the others move the clock
+	c.tick(40 * time.Minute)
+	k.Use(token)
+	stop()
+	k.Flush(t.Context())
+	var fault error
+	if !c.lastsUntil(token, 100*time.Minute) {
+		fault = errors.New("the token ends less than a TTL after its use")
+	}
+	knownbug.Fails(t, fault)
 }

@@ -13,7 +13,14 @@ import (
 )
 
 func TestTokensLastThroughARollingUpgrade(t *testing.T) {
-	m := startReleased(t, 3, "--corrupt-check-time=1s")
+	rollWithTokens(t, startReleased(t, 3, "--corrupt-check-time=1s"))
+}
+
+func TestTokensLastThroughARollingUpgradeFromTheSecondRelease(t *testing.T) {
+	rollWithTokens(t, startSecondRelease(t, 3, "--corrupt-check-time=1s"))
+}
+
+func rollWithTokens(t *testing.T, m *mixed) {
 	reader := m.addReader()
 	m.enableRootLogin(m.Node(0))
 	var tokens []context.Context
