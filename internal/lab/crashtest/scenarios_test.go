@@ -128,7 +128,7 @@ func swapScenarios() []scenario {
 		)},
 		{name: "recovery of an install", voters: 3, prepare: dieInInstall, points: at("open.syncdir", "open.remove", "log.write", "log.sync")},
 		{name: "defragmentation", voters: 1, prepare: defragment(0), points: slices.Concat(
-			passes(2, "clean.extent"), at("clean.truncate", "clean.punch"), passes(4, "flush.root"),
+			passes(2, "clean.extent"), at("clean.sync", "clean.truncate", "clean.punch"), passes(4, "flush.root"),
 		)},
 		{name: "retiring a large file", voters: 3, prepare: retireLargeFile, points: at("retire.truncate")},
 	}

@@ -31,6 +31,7 @@ type Checkpoint struct {
 	mu       sync.Mutex
 	base     *base // nil once released
 	stopWait func() bool
+	transfer bool
 }
 
 // Checkpoint flushes and pins the live file. The caller must Release the result.
@@ -49,6 +50,17 @@ func (h *Handle) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 	defer c.mu.Unlock()
 	c.stopWait = context.AfterFunc(b.life, c.Release)
 	return c, nil
+}
+
+// ForTransfer says that another replica is taking the image. The room that old pins
+// hold is then never got back at its cost. It may be called once.
+func (c *Checkpoint) ForTransfer() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.base != nil {
+		c.transfer = true
+		c.base.transfers.Add(1)
+	}
 }
 
 // pinFile pins the live file's last commit, without the changes on top.
@@ -76,6 +88,9 @@ func (c *Checkpoint) Release() {
 	if c.base != nil {
 		c.stopWait()
 		c.base.checkpoints.Add(-1)
+		if c.transfer {
+			c.base.transfers.Add(-1)
+		}
 		c.base.release()
 		c.base = nil
 	}

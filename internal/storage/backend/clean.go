@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
 // Compaction leaves dead records in the file, and the engine's cleaner gets their
@@ -41,13 +41,11 @@ func (g *generation) clean(flushed int) error {
 	return nil
 }
 
+func (g *generation) cleanSoon() { g.cleaning.More, g.nextCleaning = true, time.Time{} }
+
 func (g *generation) cleanOnce() (err error) {
-	// The file's holes are room too, but the last of the disk is left to the log.
-	if u := g.base.usage; u.File-u.Live-u.Garbage-u.Pinned < 2*reservedBytes && vfs.Free(g.handle.opts.Dir) < reservedBytes {
-		return fmt.Errorf("clean the state file: %w", syscall.ENOSPC)
-	}
 	began := time.Now()
-	if g.cleaning, err = g.file.engine.Clean(); err != nil {
+	if g.cleaning, err = g.cleanWithinRoom(); err != nil {
 		return err
 	}
 	c := g.cleaning
@@ -59,4 +57,17 @@ func (g *generation) cleanOnce() (err error) {
 	}
 	g.nextCleaning = began.Add(min(interval, longestCleaningPause))
 	return nil
+}
+
+// cleanWithinRoom leaves the last of the disk to the log. The file's holes are room too, unless they have been punched.
+func (g *generation) cleanWithinRoom() (btree.Cleaning, error) {
+	engine, u, free := g.file.engine, g.base.usage, g.handle.limits.freeBytes(g.handle.opts.Dir)
+	switch {
+	case free >= reservedBytes:
+		return engine.Clean()
+	case u.File-u.Live-u.Garbage-u.Pinned >= 2*reservedBytes && g.file.device.Unallocated() <= free/2:
+		return engine.CleanInPlace()
+	}
+	engine.StopCleaning()
+	return btree.Cleaning{}, fmt.Errorf("clean the state file: %w", syscall.ENOSPC)
 }

@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"time"
 )
@@ -16,47 +17,103 @@ var ErrSuperseded = errors.New("the file was replaced by a snapshot during defra
 type defragmentation struct {
 	// floor is the compaction floor when it was asked for. It waits for the sweep
 	// to get there, or compacted values would stay.
-	floor  int64
+	floor int64
+	// whole is unset if it only has to erase what was held back from an earlier one.
+	whole  bool
 	began  time.Time
 	before int64 // the file's length then
 
 	done chan struct{}
 	err  error
+	// heldBack says that old pins kept some of what it removed.
+	heldBack bool
 }
 
 // Defragment makes the live file as small as it can be, while reads and writes
 // go on. Calls made during one defragmentation share the next. It goes on if ctx
-// ends first.
+// ends first. It leaves what a pin holds, unless that is an inspection's.
 func (h *Handle) Defragment(ctx context.Context) error {
-	h.mu.Lock()
-	v := h.view.Load()
-	g, err := v.generation, h.err
-	if g.queuedDefrag == nil {
-		g.queuedDefrag = &defragmentation{done: make(chan struct{})}
-	}
-	d := g.queuedDefrag
-	d.floor = v.mark.Floor
-	h.mu.Unlock()
-	if err != nil {
+	g := h.view.Load().generation
+	heldBack, err := g.defragment(ctx, true)
+	if err != nil || !heldBack {
 		return err
+	}
+	if err := h.awaitInspections(ctx); err != nil {
+		return err
+	}
+	_, err = g.defragment(ctx, false)
+	return err
+}
+
+func (g *generation) defragment(ctx context.Context, whole bool) (heldBack bool, err error) {
+	d, err := g.queueDefragmentation(whole)
+	if err != nil {
+		return false, err
 	}
 	g.urgent.Raise()
 	select {
 	case <-d.done:
-		return d.err
+		return d.heldBack, d.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return false, ctx.Err()
 	}
+}
+
+func (g *generation) queueDefragmentation(whole bool) (*defragmentation, error) {
+	h := g.handle
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.err != nil:
+		return nil, h.err
+	case g.ended():
+		return nil, ErrSuperseded
+	case g.queuedDefrag == nil:
+		g.queuedDefrag = &defragmentation{done: make(chan struct{})}
+	}
+	d := g.queuedDefrag
+	if whole {
+		d.whole, d.floor = true, h.view.Load().mark.Floor
+	}
+	return d, nil
+}
+
+// BeginInspection says that the replica holds a pin for a check of its own, until it calls end. An
+// operator cannot know of such a pin, so a defragmentation waits for it rather than leave what it holds.
+func (h *Handle) BeginInspection() (end func()) {
+	ended := make(chan struct{})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.inspections[ended] = struct{}{}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.inspections, ended)
+		close(ended)
+	}
+}
+
+// awaitInspections waits for those that have begun by now.
+func (h *Handle) awaitInspections(ctx context.Context) error {
+	h.mu.Lock()
+	begun := maps.Clone(h.inspections)
+	h.mu.Unlock()
+	for ended := range begun {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // tendDefragmentation ends a defragmentation that the cleaner has finished, and starts the next.
 func (g *generation) tendDefragmentation() {
-	h := g.handle
 	if d := g.defrag; d != nil && !g.file.engine.Purging() {
-		event := Event{Kind: Defragmented, Index: g.base.mark.Index, Bytes: g.base.usage.File, Build: time.Since(d.began)}
-		h.history.add(event)
-		h.metrics.defragSeconds.Observe(event.Build.Seconds())
-		h.opts.Logger.Info("defragmented the state file", "index", event.Index, "bytes", event.Bytes, "bytes_before", d.before, "duration", event.Build)
+		if d.heldBack = g.base.usage.Pinned > 0; d.whole {
+			g.recordDefragmentation(d)
+		}
 		g.endDefragmentation(nil)
 	}
 	if g.defrag != nil {
@@ -64,9 +121,21 @@ func (g *generation) tendDefragmentation() {
 	}
 	if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag != nil {
 		g.defrag.began, g.defrag.before = time.Now(), g.base.usage.File
-		g.file.engine.Purge()
-		g.cleaning.More, g.nextCleaning = true, time.Time{}
+		if g.defrag.whole {
+			g.file.engine.Purge()
+		} else {
+			g.file.engine.PurgeHoles()
+		}
+		g.cleanSoon()
 	}
+}
+
+func (g *generation) recordDefragmentation(d *defragmentation) {
+	h := g.handle
+	event := Event{Kind: Defragmented, Index: g.base.mark.Index, Bytes: g.base.usage.File, Build: time.Since(d.began)}
+	h.history.add(event)
+	h.metrics.defragSeconds.Observe(event.Build.Seconds())
+	h.opts.Logger.Info("defragmented the state file", "index", event.Index, "bytes", event.Bytes, "bytes_before", d.before, "duration", event.Build)
 }
 
 // takeQueuedDefrag returns the queued defragmentation, if any, unless it waits

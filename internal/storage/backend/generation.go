@@ -29,10 +29,11 @@ type generation struct {
 	steps wait.Steps // of the flusher
 
 	// Under Handle.mu.
-	flushesBegun, flushesDone uint64
-	swept                     int64 // the floor that compaction has finished
-	queuedDefrag              *defragmentation
-	loan                      *loan // asked for by the applier, and not yet begun
+	flushesBegun, flushesDone            uint64
+	swept                                int64 // the floor that compaction has finished
+	drainsAsked, drainsBegun, drainsDone uint64
+	queuedDefrag                         *defragmentation
+	loan                                 *loan // asked for by the applier, and not yet begun
 
 	// The flusher's own.
 	base         *base // the file's last commit
@@ -110,6 +111,7 @@ func (g *generation) work(flush bool) (err error) {
 		return err
 	}
 	g.tendDefragmentation()
+	g.tendDrain()
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // ErrClosed is returned by calls that Close overtook.
@@ -61,6 +62,8 @@ type limits struct {
 	// closeWait is how long Close waits for the disk, and then for readers to
 	// release their views.
 	closeWait time.Duration
+	// freeBytes tells the cleaner how much room the disk has.
+	freeBytes func(dir string) int64
 	// openEngine lets a test stand between the engine and the disk.
 	openEngine startEngine
 }
@@ -77,6 +80,7 @@ var defaultLimits = limits{
 	scrubBytes:     scrubStep,
 	scrubEvery:     4 * time.Second,
 	closeWait:      10 * time.Second,
+	freeBytes:      vfs.Free,
 	openEngine:     btree.Open,
 }
 
@@ -97,13 +101,14 @@ type Handle struct {
 	batch  *Batch
 	writes []write
 
-	mu         sync.Mutex
-	room       chan struct{}
-	changed    chan struct{} // closed and replaced when a wait may be over
-	lastNumber uint64        // of the newest generation that has been given a name
-	staged     map[*Staged]struct{}
-	files      map[*file]struct{} // all that are open
-	err        error              // why the handle stopped
+	mu          sync.Mutex
+	room        chan struct{}
+	changed     chan struct{} // closed and replaced when a wait may be over
+	lastNumber  uint64        // of the newest generation that has been given a name
+	staged      map[*Staged]struct{}
+	files       map[*file]struct{}         // all that are open
+	inspections map[chan struct{}]struct{} // each is closed as it ends
+	err         error                      // why the handle stopped
 
 	temporaries atomic.Uint64
 	closed      atomic.Bool
@@ -121,7 +126,7 @@ func Open(opts Options) (*Handle, error) { return open(opts, defaultLimits) }
 func open(opts Options, l limits) (*Handle, error) {
 	h := &Handle{
 		opts: opts, limits: l, cache: btree.NewCache(cacheSize()), room: alwaysRoom, changed: make(chan struct{}),
-		staged: map[*Staged]struct{}{}, files: map[*file]struct{}{},
+		staged: map[*Staged]struct{}{}, files: map[*file]struct{}{}, inspections: map[chan struct{}]struct{}{},
 	}
 	h.life, h.end = context.WithCancel(context.Background())
 	first, err := h.openNewest()
@@ -145,6 +150,9 @@ func (h *Handle) Size() (file, inUse int64) {
 	usage := h.view.Load().base.usage
 	return usage.File, usage.Live
 }
+
+// Unflushed returns about the bytes of the published changes that Size does not count yet.
+func (h *Handle) Unflushed() int64 { return h.view.Load().overlayBytes() }
 
 // Flush returns once everything published before the call is in the file.
 func (h *Handle) Flush(ctx context.Context) error {

@@ -40,6 +40,7 @@ type base struct {
 	timeout     *time.Timer
 	superseded  time.Time
 	checkpoints atomic.Int32
+	transfers   atomic.Int32              // those of the checkpoints that another replica is taking
 	lastCopied  atomic.Pointer[time.Time] // by a Checkpoint
 }
 
@@ -97,13 +98,14 @@ func (b *base) expireIfIdle(limit time.Duration) {
 // limitPins starts the clock on every base but the newest, which may be nil,
 // and expires those that cost too much disk or memory.
 //
-// One pin can hold no more than its file's length, and may. Beyond that the
-// oldest goes, and the others wait to see what that frees.
+// One pin can hold no more than its file's length, and may. So may each transfer's, of which
+// there are few. Beyond that the oldest of the others goes, and the rest wait to see what that frees.
 func (f *file) limitPins(newest *base, l limits) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	oldest := newest
 	var viewed []*base
+	var transferred int64
 	for b := range f.bases {
 		if b == newest {
 			continue
@@ -113,11 +115,13 @@ func (f *file) limitPins(newest *base, l limits) {
 		} else if !b.expired.Load() && b.checkpoints.Load() == 0 { // and the published view has left it
 			viewed = append(viewed, b)
 		}
-		if oldest != nil && b.number < oldest.number {
+		if b.transfers.Load() > 0 {
+			transferred += b.usage.File
+		} else if oldest != nil && b.number < oldest.number {
 			oldest = b
 		}
 	}
-	if oldest != newest && newest.usage.Pinned > max(l.pinnedBytes, oldest.usage.File) {
+	if oldest != newest && newest.usage.Pinned > max(l.pinnedBytes, oldest.usage.File, transferred) {
 		oldest.expire()
 	}
 	limitMemory(viewed, l)

@@ -1,6 +1,9 @@
 package btree
 
-import "math"
+import (
+	"errors"
+	"math"
+)
 
 // The cleaner gets back the room of dead records. It merges extents that are
 // neighbours in their heap, so the heap stays in order, and old records, which
@@ -14,7 +17,11 @@ type cleaner struct {
 	// extent is moved that was written after lastMovable.
 	stuck       int
 	lastMovable uint64
+	began       uint64 // the first commit of the shrinking
 	purge       *purge
+	drain       *drain
+	// inPlace is set during a step that must not make the file longer.
+	inPlace bool
 }
 
 // garbageShares is how much garbage each heap may hold for each live byte. Less
@@ -64,13 +71,13 @@ const maxUncommitted = 64 << 20
 
 // Clean takes one step towards a file with little garbage and few holes, which
 // writes some megabytes at most. The next commit makes it count. If the disk is
-// full, the step changes nothing and any purge is given up.
+// full, the step loses nothing and any purge or drain is given up.
 func (f *File) Clean() (Cleaning, error) {
 	f.reclaim()
 	before := f.written
 	step, err := f.cleaner.step()
 	if err != nil {
-		f.cleaner.purge, f.cleaner.shrinking = nil, false
+		f.StopCleaning()
 		return Cleaning{}, err
 	}
 	step.Written = f.written - before
@@ -79,7 +86,22 @@ func (f *File) Clean() (Cleaning, error) {
 	return step, nil
 }
 
+// CleanInPlace is Clean, but takes the disk for full rather than make the file longer.
+func (f *File) CleanInPlace() (Cleaning, error) {
+	f.cleaner.inPlace = true
+	defer func() { f.cleaner.inPlace = false }()
+	return f.Clean()
+}
+
+// StopCleaning gives up any purge, drain or shrinking.
+func (f *File) StopCleaning() {
+	f.cleaner.purge, f.cleaner.drain, f.cleaner.shrinking = nil, nil, false
+}
+
 func (c *cleaner) step() (Cleaning, error) {
+	if c.stepDrain() {
+		return Cleaning{More: true, Commit: true}, nil
+	}
 	if c.purge != nil && c.purge.phase < shrinkPhase {
 		return c.stepPurge()
 	}
@@ -201,6 +223,9 @@ func (c *cleaner) merge(heap, first, end int) error {
 	f := c.file
 	h := &f.heaps[heap]
 	written, err := c.copyLive(h.extents[first:end])
+	if err == nil {
+		err = c.secure()
+	}
 	if err != nil {
 		for _, e := range written {
 			f.retire(e)
@@ -218,6 +243,16 @@ func (c *cleaner) merge(heap, first, end int) error {
 	return nil
 }
 
+// secure syncs what a merge has written. A full disk may drop a write and tell only the next,
+// so a merge that is refused could otherwise hide the loss of an earlier one.
+func (c *cleaner) secure() error {
+	if err := c.file.device.Sync(stepCleanSync); err != nil {
+		// The cause is kept as text alone: a failed sync is final, even for lack of space.
+		return errors.New("sync the cleaner's work: " + err.Error())
+	}
+	return nil
+}
+
 func (c *cleaner) copyLive(extents []*extent) (written []*extent, err error) {
 	a, b := appender{file: c.file, step: stepClean}, extentBuffers.get()
 	defer extentBuffers.put(b)
@@ -231,51 +266,4 @@ func (c *cleaner) copyLive(extents []*extent) (written []*extent, err error) {
 		}
 	}
 	return a.finish()
-}
-
-// The file shrinks once holes are an eighth of it, and this much.
-const leastHoles = 64 << 20
-
-// shrink moves the extent that is nearest to the end of the file into a hole, so that the end can be cut off.
-func (c *cleaner) shrink() (Cleaning, error) {
-	f := c.file
-	heap, place, last := c.lastExtent()
-	holes := f.space.freeBelow(last.Offset)
-	i := f.space.firstFit(int64(wholeBlocks(int(last.live()))))
-	fits := i >= 0 && f.space.holes[i].offset < last.Offset
-	if !c.shrinking {
-		if !fits || holes < max(f.length/8, leastHoles) || c.newestOldPin() != 0 {
-			cut := f.length-f.space.end >= truncateStep/2
-			return Cleaning{More: cut, Commit: cut}, nil
-		}
-		c.startShrinking()
-	}
-	if fits && holes >= f.length/256 && last.born <= c.lastMovable {
-		c.stuck = 0
-		return Cleaning{More: true}, c.merge(heap, place, place+1)
-	}
-	// What was moved is free only a commit or two later, and may make room for more.
-	if c.stuck <= recentCommits || f.length-f.space.end >= truncateStep {
-		return Cleaning{More: true, Commit: true}, nil
-	}
-	c.shrinking = false
-	return Cleaning{}, c.endPurge()
-}
-
-// startShrinking allows for the commits that the cleaner's last merges take to free their
-// space. Later extents have had the choice of all holes, so the moving ends whatever is written.
-func (c *cleaner) startShrinking() {
-	c.shrinking, c.stuck, c.lastMovable = true, 0, c.file.nextCommit()+recentCommits
-}
-
-func (c *cleaner) lastExtent() (heap, place int, last *extent) {
-	last = new(extent)
-	for i, h := range c.file.heaps {
-		for j, e := range h.extents {
-			if e.Offset > last.Offset {
-				heap, place, last = i, j, e
-			}
-		}
-	}
-	return heap, place, last
 }

@@ -30,9 +30,10 @@ const (
 	stepRoot     vfs.Step = "flush.root"
 	stepRootSync vfs.Step = "flush.rootsync"
 
-	stepClean    vfs.Step = "clean.extent"
-	stepTruncate vfs.Step = "clean.truncate"
-	stepPunch    vfs.Step = "clean.punch"
+	stepClean     vfs.Step = "clean.extent"
+	stepCleanSync vfs.Step = "clean.sync"
+	stepTruncate  vfs.Step = "clean.truncate"
+	stepPunch     vfs.Step = "clean.punch"
 
 	stepOpenRoot vfs.Step = "open.root"
 	stepOpenSync vfs.Step = "open.sync"

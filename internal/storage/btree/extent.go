@@ -33,6 +33,8 @@ func (d *descriptor) run() run {
 // live is the room that the extent would take without its dead records.
 func (d *descriptor) live() int64 { return int64(d.TableSize) + int64(d.LiveSize) }
 
+func (d *descriptor) liveBlocks() int64 { return int64(wholeBlocks(int(d.live()))) }
+
 func (d *descriptor) garbage() int64 { return int64(d.DataSize - d.LiveSize) }
 
 // An extent is a table followed by records, as one commit sees it. The writer

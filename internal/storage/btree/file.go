@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -233,7 +234,12 @@ func (f *File) retire(e *extent) {
 // write puts whole blocks into free space.
 func (f *File) write(step vfs.Step, blocks []byte) (offset int64, err error) {
 	r := f.space.allocate(len(blocks))
-	if err := f.device.WriteAt(step, blocks, r.offset); err != nil {
+	if f.cleaner.inPlace && r.end() > f.length {
+		err = syscall.ENOSPC
+	} else {
+		err = f.device.WriteAt(step, blocks, r.offset)
+	}
+	if err != nil {
 		f.space.free(r)
 		return 0, err
 	}

@@ -29,7 +29,7 @@ func (s *Snapshot) imageRoot() root {
 	r.ManifestSize = int64(manifestHeaderSize + checksumSize)
 	for _, h := range s.heaps {
 		for _, e := range h.extents {
-			r.ManifestOffset += int64(wholeBlocks(int(e.live())))
+			r.ManifestOffset += e.liveBlocks()
 			r.ManifestSize += descriptorSize
 		}
 	}

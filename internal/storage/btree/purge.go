@@ -6,7 +6,6 @@ import "slices"
 // makes the file as short as it can be.
 type purge struct {
 	phase int
-	drain drain
 	// drained is the commit that ended the drain. Later extents have no old garbage.
 	drained uint64
 }
@@ -19,25 +18,47 @@ const (
 
 // Purge makes the calls of Clean and Commit that follow remove all that has been
 // deleted so far, except what open snapshots hold. It starts a running purge again.
-func (f *File) Purge() { f.cleaner.purge = new(purge) }
+func (f *File) Purge() {
+	f.Drain()
+	f.cleaner.purge = new(purge)
+}
+
+// PurgeHoles is the last phase of a purge alone, for what snapshots have let go of since one.
+func (f *File) PurgeHoles() {
+	f.cleaner.purge = &purge{phase: shrinkPhase}
+	f.cleaner.startShrinking()
+}
 
 // Purging reports whether a purge has yet to end.
 func (f *File) Purging() bool { return f.cleaner.purge != nil }
 
+// Drain makes the calls of Clean and Commit that follow empty every buffer once. Until
+// then, the entries that a buffer hides count as live. It starts a running drain again.
+func (f *File) Drain() { f.cleaner.drain = new(drain) }
+
+// Draining reports whether a drain has yet to end.
+func (f *File) Draining() bool { return f.cleaner.drain != nil }
+
 // drainOf returns the drain, if a tree is next for it in this commit.
 func (c *cleaner) drainOf(tree int) *drain {
-	if p := c.purge; p != nil && p.phase == drainPhase && p.drain.tree == tree && p.drain.groups > 0 {
-		return &p.drain
+	if d := c.drain; d != nil && d.tree == tree && d.groups > 0 {
+		return d
 	}
 	return nil
 }
 
+// stepDrain gives the next commit its share of the drain, and reports whether there is one.
+func (c *cleaner) stepDrain() bool {
+	if c.drain == nil || c.drain.tree == Trees {
+		c.drain = nil
+		return false
+	}
+	c.drain.groups = drainStep
+	return true
+}
+
 func (c *cleaner) stepPurge() (Cleaning, error) {
 	p := c.purge
-	if p.drain.tree < Trees {
-		p.drain.groups = drainStep
-		return Cleaning{More: true, Commit: true}, nil
-	}
 	if p.phase == drainPhase {
 		p.phase, p.drained = cleanPhase, c.file.root.Commit
 	}

@@ -101,6 +101,17 @@ func (s *space) free(r run) {
 	}
 }
 
+// withhold retires the holes in a range, so that they come back together with the extents that a commit moves out of it.
+func (s *space) withhold(from, to int64, commit uint64) {
+	s.holes = slices.DeleteFunc(s.holes, func(hole run) bool {
+		inside := from <= hole.offset && hole.offset < to
+		if inside {
+			s.retired = append(s.retired, retiredRun{hole, commit - 1, commit})
+		}
+		return inside
+	})
+}
+
 // reclaim frees the retired runs that none of the given commits reaches. Those
 // are in order, and the last of them is the one on disk.
 func (s *space) reclaim(commits []uint64) {

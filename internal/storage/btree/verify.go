@@ -114,6 +114,12 @@ func (s *Snapshot) Scrub(at *Scrub, limit int64) (ended bool, err error) {
 		}
 	}
 	*at = Scrub{}
+	found, _, err := readRoot(s.source().device)
+	if err != nil {
+		return true, err
+	} else if found.Commit < s.root.Commit {
+		return true, damaged("the roots name commit %d, but %d was synced", found.Commit, s.root.Commit)
+	}
 	_, err = readManifest(s.source().device, s.root, s.usage.File)
 	return true, err
 }

@@ -162,6 +162,7 @@ func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	image.ForTransfer()
 	if index := image.Mark().Index; index < least {
 		image.Release()
 		return nil, 0, fmt.Errorf("the donor's file is at index %d, before %d", index, least)

@@ -79,6 +79,15 @@ func (f *File) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// Unallocated returns how many of the file's bytes have no place on the disk, so that writing them takes room.
+func (f *File) Unallocated() int64 {
+	var stat unix.Stat_t
+	if unix.Fstat(int(f.fd), &stat) != nil {
+		return 0
+	}
+	return max(stat.Size-stat.Blocks*512, 0)
+}
+
 // Fd returns the descriptor, which is valid until Close.
 func (f *File) Fd() uintptr { return f.fd }
 
