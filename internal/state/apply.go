@@ -118,6 +118,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.raiseVersion(e.body)
 	case kindOpenSession, kindExtendSessions:
 		result.TTLs, err = u.keepSessions(e)
+	case kindSpendRevision:
+		err = u.spendRevision(e.body)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:

@@ -35,6 +35,7 @@ const (
 	kindExtendSessions kind = 49
 
 	// Any higher kind needs cluster version 3.
+	kindSpendRevision kind = 56
 )
 
 // since returns the cluster version that brought the kind.
@@ -86,6 +87,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindBoundedTxn:     {}, // opened as kindTxn
 	kindOpenSession:    {},
 	kindExtendSessions: {},
+	kindSpendRevision:  {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

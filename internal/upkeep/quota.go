@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -29,6 +30,10 @@ const (
 	// clearPercent is where the alarm is lifted, after clearChecks calls of Tend in a row.
 	clearPercent = 90
 	clearChecks  = 4
+	// Changes take up to unflushedFactor times their size once they are in the file, if their
+	// keys are long. Writes wait for a flush that may take it past the quota by overrunPercent.
+	unflushedFactor = 2
+	overrunPercent  = 6
 	// roomPoll is how often a write that waits for room looks for it.
 	roomPoll = 5 * time.Millisecond
 	// shedLogInterval keeps a flood of writes from flooding the log.
@@ -90,12 +95,18 @@ func (q *Quota) inUse() int64 {
 
 func (q *Quota) percent(n int64) int64 { return q.bytes / 100 * n }
 
-// Undecided reports whether the file is full, and it is not yet known whether
+// mayOverrun reports whether the changes that are on their way to the file could take it well past the quota.
+func (q *Quota) mayOverrun() bool {
+	// In this order, a flush between the two is counted twice rather than missed.
+	return unflushedFactor*q.replica.Store.Backend.Unflushed()+q.inUse() > q.percent(100+overrunPercent)
+}
+
+// Undecided reports whether the file is full or about to be, and it is not yet known whether
 // compaction will make room. The leader asks before each batch of writes, which
 // is how the quota keeps up with a file that fills in less than a second.
 func (q *Quota) Undecided() bool {
-	inUse := q.inUse()
-	if inUse > q.bytes {
+	overrun, inUse := q.mayOverrun(), q.inUse()
+	if overrun || inUse > q.bytes {
 		if q.alarmed() {
 			return false
 		}
@@ -173,6 +184,11 @@ func (q *Quota) Run(ctx context.Context) {
 }
 
 func (q *Quota) makeRoom(ctx context.Context) error {
+	if q.mayOverrun() {
+		if err := q.replica.Store.Backend.Flush(ctx); err != nil {
+			return err
+		}
+	}
 	inUse := q.inUse()
 	switch {
 	case q.alarmed():
@@ -195,8 +211,10 @@ func (q *Quota) makeRoom(ctx context.Context) error {
 	})
 }
 
-// shrinkTo compacts until the file has shrunk that far, or has no history that may go.
+// shrinkTo gives up history until the file has shrunk that far. If that is not
+// enough, it frees whatever else is in use without being live data.
 func (q *Quota) shrinkTo(ctx context.Context, bytes int64) error {
+	file := q.replica.Store.Backend
 	for _, share := range lastResort {
 		if q.inUse() <= bytes || q.keepAll && share > 0 {
 			break
@@ -204,11 +222,39 @@ func (q *Quota) shrinkTo(ctx context.Context, bytes int64) error {
 		if err := q.shed(ctx, share); err != nil {
 			return err
 		}
-		if err := q.replica.Store.Backend.AwaitSwept(ctx, q.replica.mark().Floor); err != nil {
+		if err := file.AwaitSwept(ctx, q.replica.mark().Floor); err != nil {
+			return err
+		}
+	}
+	for _, free := range []func(context.Context) error{file.Drain, q.shedNewestDeletions} {
+		if q.inUse() <= bytes {
+			break
+		}
+		if err := free(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// shedNewestDeletions removes the deletions that a compaction at the newest revision has left.
+// They can fill the quota by themselves, and the alarm would refuse the write that lets them go.
+func (q *Quota) shedNewestDeletions(ctx context.Context) error {
+	file := q.replica.Store.Backend
+	view := file.Pin()
+	newest := view.Mark().Revision
+	found, err := state.DeletionsAtFloor(view)
+	view.Release()
+	if err != nil || !found || q.replica.Store.Version() < compat.Third {
+		return err
+	}
+	if err := q.replica.Propose(ctx, state.SpendRevision(newest)); err != nil {
+		return err
+	}
+	if err := file.AwaitSwept(ctx, q.replica.mark().Floor); err != nil {
+		return err
+	}
+	return file.Drain(ctx)
 }
 
 // shed compacts the oldest share of the revisions.
