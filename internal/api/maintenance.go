@@ -81,7 +81,7 @@ func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.Defragment(ctx); err != nil {
+	if err := s.replica.Defragment(ctx, s.credential(ctx)); err != nil {
 		return nil, err
 	}
 	return &pb.DefragmentResponse{Header: s.header(0)}, nil

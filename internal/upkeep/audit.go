@@ -44,13 +44,24 @@ type Audit struct {
 	started time.Time // when the last audit was, by this replica
 
 	// views has room for the one view that waits to be hashed, and skipped counts those that found none.
-	views   chan *backend.View
+	views   chan heldView
 	skipped atomic.Int64
 	// agreed is the last verdict, for read replicas to compare with.
 	agreed atomic.Pointer[raftnode.Ballot]
 
 	decided, mismatches, dropped prometheus.Counter
 	differing                    prometheus.Gauge
+}
+
+// A heldView is the view at a marker. A defragmentation waits for its release.
+type heldView struct {
+	*backend.View
+	endInspection func()
+}
+
+func (v heldView) release() {
+	v.Release()
+	v.endInspection()
 }
 
 // round is this replica's part in one audit.
@@ -65,7 +76,7 @@ type round struct {
 func NewAudit(r Replica, options AuditOptions) *Audit {
 	declare := metric.In(r.Metrics)
 	a := &Audit{
-		AuditOptions: options, replica: r, started: time.Now(), views: make(chan *backend.View, 1),
+		AuditOptions: options, replica: r, started: time.Now(), views: make(chan heldView, 1),
 		decided:    declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
 		mismatches: declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from this replica's."),
 		dropped:    declare.Counter("swapline_audits_dropped_total", "Audits that this replica could not hash, or that came to no verdict."),
@@ -87,10 +98,11 @@ func (a *Audit) Tend(ctx context.Context) error {
 // Offer takes the view at a marker from the applier. It does not block.
 func (a *Audit) Offer(view *backend.View) {
 	view.Retain()
+	held := heldView{view, a.replica.Store.Backend.BeginInspection()}
 	select {
-	case a.views <- view:
+	case a.views <- held:
 	default:
-		view.Release()
+		held.release()
 		a.skipped.Add(1)
 	}
 }
@@ -101,7 +113,7 @@ func (a *Audit) Agreed() raftnode.Ballot { return *a.agreed.Load() }
 // Close releases a view that was never hashed. Run and the applier must have stopped.
 func (a *Audit) Close() {
 	if len(a.views) > 0 {
-		(<-a.views).Release()
+		(<-a.views).release()
 	}
 }
 
@@ -136,10 +148,10 @@ func (a *Audit) Run(ctx context.Context) {
 }
 
 // hash releases the view, and returns nil if it could not be hashed.
-func (a *Audit) hash(ctx context.Context, view *backend.View) *round {
-	defer view.Release()
+func (a *Audit) hash(ctx context.Context, view heldView) *round {
+	defer view.release()
 	index := view.Mark().Index
-	hash, err := state.Hash(ctx, view)
+	hash, err := state.Hash(ctx, view.View)
 	if skipped := a.skipped.Swap(0); skipped > 0 {
 		a.drop(skipped, "an earlier one was still being hashed", "count", skipped)
 	}
