@@ -20,6 +20,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ type Log struct {
 	logger  *slog.Logger
 	metrics *metrics
 	marks   *marks
+	fail    func(error)
 	keeper  *keeper
 	writer  writer // belongs to the goroutine that calls Sync
 
@@ -104,6 +106,9 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		if err := from.read(next, hi, &out); err != nil {
 			if first, _ := l.FirstIndex(); next < first {
 				return nil, raft.ErrCompacted // the segment was freed meanwhile
+			}
+			if l.fail != nil && !errors.Is(err, fs.ErrClosed) {
+				l.fail(err)
 			}
 			return nil, err
 		}

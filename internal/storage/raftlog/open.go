@@ -22,6 +22,9 @@ type Options struct {
 	// not vote with such a log.
 	AllowCopy bool
 
+	// Fail, if set, is told of each entry that turns out to be unreadable, whoever wanted it. It must not block.
+	Fail func(error)
+
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -45,6 +48,7 @@ func Open(opts Options) (*Log, error) {
 	l := &Log{
 		logger: opts.Logger,
 		marks:  marks,
+		fail:   opts.Fail,
 		keeper: &keeper{dir: dir, marks: keepersMarks, logger: opts.Logger, wake: wait.NewSignal()},
 		terms:  terms{{}},
 	}

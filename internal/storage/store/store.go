@@ -95,7 +95,7 @@ func Open(o Options) (_ *Store, err error) {
 		}
 	}
 	// A read replica promises nothing, so a copy of its disk is as good as the original.
-	s.Log, err = raftlog.Open(raftlog.Options{Dir: live.Log(), AllowCopy: o.ReadReplica, Logger: o.Logger, Metrics: o.Metrics})
+	s.Log, err = raftlog.Open(raftlog.Options{Dir: live.Log(), AllowCopy: o.ReadReplica, Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics})
 	if err != nil {
 		return nil, err
 	}

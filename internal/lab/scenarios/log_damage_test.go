@@ -1,0 +1,37 @@
+package scenarios
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// Raft has no more use for the entry, so nothing but the feed reads it before the next start.
+func TestLogDamageThatOnlyAFeedMeetsIsReported(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.put(voter, "saved", "before")
+	s.expect("saved", "before", reader)
+	s.must(reader.Terminate(s.within(patience)))
+
+	const value = "missed by the reader"
+	s.put(voter, "saved", value)
+	for range 24 { // these take that entry out of memory
+		s.put(voter, "filler", strings.Repeat("x", 256<<10))
+	}
+	path := filepath.Join(liveDisk(voter).Log(), "000000000001.log")
+	content, err := os.ReadFile(path)
+	s.must(err)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	s.must(err)
+	_, err = file.WriteAt([]byte("?"), int64(bytes.Index(content, []byte(value))))
+	s.must(errors.Join(err, file.Close()))
+
+	s.run(reader)
+	s.awaitLog(voter, "this disk cannot be trusted")
+}
