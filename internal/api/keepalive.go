@@ -20,6 +20,9 @@ import (
 const (
 	// maxUnanswered keep-alives stop a stream from being read.
 	maxUnanswered = 4096
+	// Past freeUnanswered, each takes keepAliveBytes of its connection's memory.
+	freeUnanswered = 128
+	keepAliveBytes = 128
 	// renewalRounds failed read rounds outlast an election, which must not end every stream.
 	renewalRounds = 5
 	// checkedTogether keep-alives share a read round, where each needs a read.
@@ -56,11 +59,19 @@ type keepAlive struct {
 	err           error
 	// retried is set once the log has left it unsettled a second time, while the stream's client could renew.
 	retried bool
+	charged bool // set from the start
 }
 
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
-	k.asked.Init(func(asked []*keepAlive) { k.endOn(k.answer(asked)) })
+	k.asked.Init(func(asked []*keepAlive) {
+		k.endOn(k.answer(asked))
+		for _, one := range asked {
+			if one.charged {
+				k.call.Account().Add(-keepAliveBytes)
+			}
+		}
+	})
 	k.aside.leases.Init(func(ids []int64) { k.endOn(k.answerAside(ids)) })
 	return s.streams.park(k.call, k.receive, k.drain)
 }
@@ -84,10 +95,22 @@ func (k *keepAliveStream) receive() error {
 		return nil
 	}
 	if err == nil {
-		k.asked.WaitBelow(maxUnanswered)
-		k.asked.Push(k.begin(request.ID))
+		charged := k.awaitRoom()
+		one := k.begin(request.ID)
+		one.charged = charged
+		k.asked.Push(one)
 	}
 	return err
+}
+
+// awaitRoom waits until the stream may hold one more keep-alive, and reports whether it has paid for that.
+func (k *keepAliveStream) awaitRoom() (charged bool) {
+	k.asked.WaitBelow(maxUnanswered)
+	if k.asked.Len() >= freeUnanswered && k.call.Account().Try(keepAliveBytes) {
+		return true
+	}
+	k.asked.WaitBelow(freeUnanswered)
+	return false
 }
 
 // begin sends a keep-alive to the log, or else leaves it unsettled.

@@ -91,6 +91,9 @@ func (s *Stream) Context() context.Context {
 // than going through Context.
 func (s *Stream) Metadata(name string) string { return s.metadata.get(name) }
 
+// Account is that of the stream's connection, for what a handler holds on its behalf.
+func (s *Stream) Account() *memory.Account { return s.conn.account }
+
 // Eager reports whether the client is sending request after request, so that a
 // delay to one would hold up the rest.
 func (s *Stream) Eager() bool { return s.eager.Load() }
