@@ -8,9 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestReadReplicaWithARetiredSeedFollowsARestore(t *testing.T) {
@@ -38,8 +35,5 @@ func TestReadReplicaWithARetiredSeedFollowsARestore(t *testing.T) {
 	}
 	s.runWith(foundersFlag(voters...), voters...)
 	s.whole(voters...)
-	knownbug.Fails(t, cluster.Poll(s.within(4*longEnough), func() error {
-		_, err := s.tryGet(reader, "saved", false)
-		return err
-	}))
+	s.expect("saved", "1", reader)
 }

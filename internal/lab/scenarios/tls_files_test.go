@@ -20,7 +20,6 @@ import (
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // checkFlags runs `swapline serve --check`, and returns its refusal.
@@ -59,7 +58,7 @@ func TestChainThatIsCutShortIsNotLoaded(t *testing.T) {
 	chain, err := os.ReadFile(server.CertFile)
 	s.must(err)
 	s.must(os.WriteFile(server.CertFile, chain[:len(chain)-100], 0o600))
-	knownbug.Fails(t, connect())
+	s.must(connect())
 }
 
 func TestRevocationListOfVersionOneIsLoaded(t *testing.T) {
@@ -88,7 +87,9 @@ func TestRevocationListOfVersionOneIsLoaded(t *testing.T) {
 	if err := errors.Join(bodyErr, signErr, listErr, os.WriteFile(path, list, 0o600), check(authority.Revoke(t))); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Fails(t, check(path))
+	if err := check(path); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestVersionsAndSuitesWithNoEffectAreRefused(t *testing.T) {
@@ -98,7 +99,6 @@ func TestVersionsAndSuitesWithNoEffectAreRefused(t *testing.T) {
 	if err := errors.Join(checkFlags(t, servingFlags(server, suite)...), checkFlags(t, servingFlags(server, newest)...)); err != nil {
 		t.Fatal(err)
 	}
-	var passed []error
 	for name, flags := range map[string][]string{
 		"a version without TLS":         {newest},
 		"a suite without TLS":           {suite},
@@ -106,8 +106,7 @@ func TestVersionsAndSuitesWithNoEffectAreRefused(t *testing.T) {
 		"a suite of 1.3":                servingFlags(server, "--cipher-suites=TLS_AES_256_GCM_SHA384"),
 	} {
 		if checkFlags(t, flags...) == nil {
-			passed = append(passed, fmt.Errorf("%s passes the check", name))
+			t.Errorf("%s passes the check", name)
 		}
 	}
-	knownbug.Fails(t, errors.Join(passed...))
 }
