@@ -57,9 +57,9 @@ func (d *door) occupy() (free func()) {
 func (d *door) await(name string, logins int) *lane {
 	for ; ; time.Sleep(time.Millisecond) {
 		l := d.enter(name, "")
-		d.Gate.mu.Lock()
+		d.mu.Lock()
 		others := l.logins - 1
-		d.Gate.mu.Unlock()
+		d.mu.Unlock()
 		d.leave(l)
 		if others < logins {
 			continue
