@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/alecthomas/kong"
 
@@ -18,7 +19,12 @@ type serveCommand struct {
 }
 
 func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
-	logger := c.Logger()
+	log := server.NewLogWriter(os.Stderr)
+	defer log.Flush()
+	logger := c.Logger(log)
+	log.Dropped = func(lines int64) {
+		logger.Warn("the log was not read for a time, and lines were dropped", "lines", lines)
+	}
 	for _, name := range config.IgnoredVariables(command) {
 		logger.Warn("ignoring a variable: settings come from SWAPLINE_ followed by a flag's name", "variable", name)
 	}

@@ -10,8 +10,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"os"
 	"strconv"
 	"time"
 )
@@ -121,13 +121,13 @@ func checkInterval(flag string, interval time.Duration) error {
 	return nil
 }
 
-// Logger returns a logger that writes to standard error.
-func (i Insight) Logger() *slog.Logger {
+// Logger returns a logger that writes to out.
+func (i Insight) Logger(out io.Writer) *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(i.LogLevel)) // the flag admits only slog's names
 	options := &slog.HandlerOptions{Level: level}
 	if i.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(out, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(out, options))
 }
