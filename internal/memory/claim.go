@@ -53,6 +53,15 @@ func (c *Claim) TryGrow(bytes int64) bool {
 	return true
 }
 
+// Settle says that the reply has been built, and holds that many bytes. An oversize
+// claim becomes an ordinary one if they fit, so that a slow reader is in nobody's way.
+func (c *Claim) Settle(bytes int64) {
+	if p := c.Pool(); c.oversize && c.account.tryWithin(bytes, p.bulkSize()) {
+		<-p.oversize
+		c.bytes, c.oversize = bytes, false
+	}
+}
+
 // Await empties the claim, and then waits until it can have that many bytes. Claims that
 // kept their bytes meanwhile could all wait for ever. It gives ErrShort if ctx ends first.
 func (c *Claim) Await(ctx context.Context, bytes int64) error {

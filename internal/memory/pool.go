@@ -50,7 +50,10 @@ func NewPool(size int64) *Pool { return &Pool{size: size, oversize: make(chan st
 func (p *Pool) Used() int64 { return p.used.Load() }
 
 // Short reports whether those who sit on bytes without using them should lose them.
-func (p *Pool) Short() bool { return p.Used() > p.size/2 || p.oversizeWanted.Load() > 0 }
+func (p *Pool) Short() bool { return p.Used() > p.size/2 }
+
+// OversizeWanted reports the same of whoever has the oversize Claim.
+func (p *Pool) OversizeWanted() bool { return p.oversizeWanted.Load() > 0 }
 
 // Portion returns how much to take at a time, for work that can go in steps of
 // any size. It is a power of two from least to most, and shrinks as the pool fills.

@@ -98,8 +98,8 @@ func TestOneClaimAtATimeOutgrowsThePoolAndTakesNothingFromIt(t *testing.T) {
 		}
 		go func() {
 			time.Sleep(time.Second / 2)
-			if !pool.Short() {
-				t.Error("the pool is not short while a claim waits")
+			if !pool.OversizeWanted() {
+				t.Error("the holder is not in the way while a claim waits")
 			}
 			first.Release()
 		}()

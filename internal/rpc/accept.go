@@ -32,6 +32,14 @@ type Listener struct {
 	Tracker  Tracker     // of the TLS connections; optional
 }
 
+// reserve is how far past the limit on connections the listener may go.
+func (l Listener) reserve() int64 {
+	if l.HTTPOnly {
+		return probeConns
+	}
+	return 0
+}
+
 // Serve accepts connections. It returns nil after Drain, which closes the
 // listener, and an error if something else closed it. No other failure ends it.
 func (s *Server) Serve(listener Listener) error {
@@ -48,7 +56,7 @@ func (s *Server) Serve(listener Listener) error {
 	for turn := (cores.Turn{Rank: cores.Deferrable}); ; turn.Stride() {
 		accepted, err := listener.Accept()
 		switch {
-		case err == nil && s.conns.acquireWithin(s.connLimit()):
+		case err == nil && s.conns.acquireWithin(s.connLimit()+listener.reserve()):
 			s.accepting.Go(func() { s.greet(&countedConn{Conn: accepted, count: &s.conns}, listener) })
 		case err == nil:
 			accepted.Close()

@@ -29,8 +29,9 @@ const (
 type conn struct {
 	server  *Server
 	account *memory.Account
-	tls     *tls.Conn // over sock, or nil
-	tracker Tracker   // of tls, or nil
+	second  *memory.Account // see Stream.AccountIn; under mu
+	tls     *tls.Conn       // over sock, or nil
+	tracker Tracker         // of tls, or nil
 
 	mu         sync.Mutex
 	sock       socket
@@ -73,6 +74,7 @@ type conn struct {
 
 	// Memory.
 	streamBytes int  // the sum of the streams' charges
+	headerBytes int  // the part of it that is metadata, which never moves
 	charged     int  // this connection's queues, as its account has them
 	moved       int  // message bytes in and out since the last sweep
 	wasCharged  bool // at the last sweep
@@ -143,11 +145,22 @@ func (c *conn) affords(bytes int) bool {
 }
 
 // stalled reports whether the connection has sat on queued bytes for a whole sweep.
-func (c *conn) stalled() bool { return c.wasCharged && c.charged > 0 && c.moved < minProgress }
+func (c *conn) stalled() bool { return c.wasCharged && c.inTransit() && c.moved < minProgress }
+
+func (c *conn) inTransit() bool { return c.charged > c.headerBytes }
+
+func (c *conn) holdsOversize() bool {
+	for _, s := range c.streams {
+		if s.unsentClaim.Oversize() {
+			return true
+		}
+	}
+	return false
+}
 
 // tick runs the connection's timers.
 func (c *conn) tick(now time.Time) {
-	c.idleFrames, c.moved, c.wasCharged = 0, 0, c.charged > 0
+	c.idleFrames, c.moved, c.wasCharged = 0, 0, c.inTransit()
 	switch {
 	case c.phase >= closing:
 		if now.Sub(c.phaseStart) > lingerTime {

@@ -41,10 +41,13 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	if !md.grpc {
 		s.plain = &plainCall{stream: s, verb: r.verb, path: r.path}
 		s.headerSize += len(r.verb) + len(r.path)
-	} else if err := s.route(r); err != nil {
-		s.inputEnded = block.endStream
-		s.end(err)
-		return
+	}
+	if c.headerBytes += s.headerSize; md.grpc {
+		if err := s.route(r); err != nil {
+			s.inputEnded = block.endStream
+			s.end(err)
+			return
+		}
 	}
 	s.onInput(nil, block.endStream)
 	if s.streaming() && !s.ended && s.admit(0) {
@@ -271,6 +274,7 @@ var cancelled = statusOf(errStreamGone)
 func (s *Stream) drop() {
 	c := s.conn
 	delete(c.streams, s.id)
+	c.headerBytes, s.headerSize = c.headerBytes-s.headerSize, 0
 	if s.inQueue && c.phase < closing {
 		c.waiting = slices.DeleteFunc(c.waiting, func(other *Stream) bool { return other == s })
 	}

@@ -61,6 +61,8 @@ const (
 	minProgress = 64 << 10
 	// spareDescriptors are kept from clients, for files and peers.
 	spareDescriptors = 1024
+	// probeConns of those are for HTTP-only listeners, so that probes get through a full client port.
+	probeConns = 64
 )
 
 // Time.

@@ -173,25 +173,30 @@ type stalledConn struct {
 	conn   *conn
 	remote net.Addr
 	queued int
+	// inTheWay is set if it has the oversize claim, and another call wants that.
+	inTheWay bool
 }
 
 func (s *Server) sweep(now time.Time) {
 	var stalled []stalledConn
 	s.eachConn(func(c *conn) {
 		if c.stalled() {
-			stalled = append(stalled, stalledConn{c, c.sock.remote, c.charged})
+			stalled = append(stalled, stalledConn{c, c.sock.remote, c.charged, s.opts.Memory.OversizeWanted() && c.holdsOversize()})
 		}
 		c.tick(now)
 	})
 	slices.SortFunc(stalled, func(a, b stalledConn) int { return b.queued - a.queued })
-	dropped := 0
-	for ; dropped < len(stalled) && s.opts.Memory.Short(); dropped++ {
-		stalled[dropped].conn.hangUp()
+	var dropped []stalledConn
+	for _, c := range stalled {
+		if c.inTheWay || s.opts.Memory.Short() {
+			c.conn.hangUp()
+			dropped = append(dropped, c)
+		}
 	}
-	if dropped > 0 {
-		s.metrics.stalledConns.Add(float64(dropped))
+	if len(dropped) > 0 {
+		s.metrics.stalledConns.Add(float64(len(dropped)))
 		s.opts.Logger.Warn("disconnected stalled clients to free memory",
-			"clients", dropped, "largest", stalled[0].remote.String(), "bytes", stalled[0].queued)
+			"clients", len(dropped), "largest", dropped[0].remote.String(), "bytes", dropped[0].queued)
 	}
 	s.workers.Trim()
 }

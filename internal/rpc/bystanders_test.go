@@ -1,0 +1,140 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	testpb "google.golang.org/grpc/interop/grpc_testing"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/wait/waittest"
+)
+
+const bystandersPool = 16 << 20
+
+var noWindow = http2.Setting{ID: http2.SettingInitialWindowSize}
+
+// sweepThrice is enough for a connection that moves nothing to count as stalled. It returns how many have been closed.
+func (f *fixture) sweepThrice() float64 {
+	for range 3 {
+		f.sweep(time.Now())
+	}
+	return testutil.ToFloat64(f.metrics.stalledConns)
+}
+
+// wantOversize keeps a claim waiting for the oversize place until the test ends.
+func wantOversize(t *testing.T, pool *memory.Pool) {
+	claim, done := pool.NewAccount().Claim(), make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = claim.Await(t.Context(), bystandersPool)
+		claim.Release()
+	}()
+	t.Cleanup(func() { <-done })
+}
+
+// buildsOversize answers with as many bytes as it is asked for, from an oversize claim.
+func buildsOversize(ctx context.Context, r *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
+	err := StreamOf(ctx).Claim().Await(ctx, bystandersPool)
+	return &testpb.SimpleResponse{Payload: carrying(int(r.ResponseSize)).Payload}, err
+}
+
+func TestAWaitForTheOversizePlaceClosesNoOtherConnection(t *testing.T) {
+	pool := memory.NewPool(bystandersPool)
+	f := start(t, setup{Options: Options{Memory: pool}})
+	f.raw(noWindow).call(unaryPath, asking(256<<10))
+	waittest.Until(t, "the reply to be queued", func() bool { return pool.Used() >= 256<<10 })
+	holder := pool.NewAccount().Claim()
+	holder.TryGrow(bystandersPool)
+	defer holder.Release()
+	wantOversize(t, pool)
+	for range 10 {
+		if time.Sleep(20 * time.Millisecond); f.sweepThrice() > 0 {
+			t.Fatal("a slow reader that is in nobody's way was disconnected")
+		}
+	}
+}
+
+func TestAStalledHolderOfTheOversizePlaceIsClosedOnceItIsWanted(t *testing.T) {
+	pool := memory.NewPool(bystandersPool)
+	f := start(t, setup{Options: Options{Memory: pool}, service: service{unary: buildsOversize}})
+	f.raw(noWindow).call(unaryPath, asking(bystandersPool))
+	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
+	if f.sweepThrice() > 0 {
+		t.Fatal("it was closed while nobody wanted its place")
+	}
+	wantOversize(t, pool)
+	waittest.Until(t, "it to be closed", func() bool { return f.sweepThrice() > 0 })
+}
+
+func TestAnUnreadReplyThatFitsThePoolLeavesTheOversizePlace(t *testing.T) {
+	pool := memory.NewPool(bystandersPool)
+	f := start(t, setup{Options: Options{Memory: pool}, service: service{unary: buildsOversize}})
+	slow := f.raw(noWindow)
+	slow.call(unaryPath, asking(bystandersPool/8))
+	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
+	slow.sync()
+	other := pool.NewAccount().Claim()
+	defer other.Release()
+	if !other.TryGrow(bystandersPool) || pool.Used() < bystandersPool/8 {
+		t.Errorf("another claim has %d bytes, and %d are charged", other.Bytes(), pool.Used())
+	}
+}
+
+func TestAnIdleStreamWithLongMetadataIsNotStalled(t *testing.T) {
+	pool := memory.NewPool(bystandersPool)
+	opened := make(chan struct{})
+	f := start(t, setup{Options: Options{Memory: pool}, service: service{duplex: func(s duplexStream) error {
+		close(opened)
+		_, err := s.Recv()
+		return err
+	}}})
+	idle := f.raw()
+	idle.open(duplexPath, hpack.HeaderField{Name: "authorization", Value: strings.Repeat("x", 5000)})
+	<-opened
+	idle.sync()
+	others := pool.NewAccount()
+	others.Add(bystandersPool * 3 / 4)
+	defer others.Add(-bystandersPool * 3 / 4)
+	if f.sweepThrice() > 0 {
+		t.Error("it was disconnected")
+	}
+}
+
+func TestAnHTTPOnlyListenerAnswersWhileClientsHoldEveryConnection(t *testing.T) {
+	f := start(t, setup{Options: Options{MaxConns: 1}})
+	f.raw().sync()
+	probes := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = f.Serve(Listener{Listener: probes, HTTPOnly: true}) }()
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: patience}
+	reply, err := client.Get("http://" + probes.Addr().String() + "/livez")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = reply.Body.Close()
+}
+
+func TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting(t *testing.T) {
+	pool := memory.NewPool(bystandersPool)
+	f := start(t, setup{Options: Options{Memory: pool}, service: service{unary: buildsOversize}})
+	slow := f.raw(noWindow)
+	slow.call(unaryPath, asking(bystandersPool/2))
+	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
+	slow.sync()
+	other := pool.NewAccount().Claim()
+	defer other.Release()
+	var fault error
+	if !other.TryGrow(bystandersPool) {
+		fault = errors.New("another large reply cannot be built until that one has been read")
+	}
+	knownbug.Fails(t, fault)
+}
