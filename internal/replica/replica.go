@@ -28,6 +28,7 @@ import (
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/token"
 	"github.com/swapline/swapline/internal/upkeep"
@@ -64,6 +65,7 @@ type Replica struct {
 	renewer    *lease.Renewer
 	watches    *watch.Hub
 	feeds      *follow.Server
+	donor      *snapshot.Donor
 	audit      *upkeep.Audit
 	quota      *upkeep.Quota
 	chores     []chore
@@ -169,7 +171,8 @@ func (r *Replica) thrift() time.Duration {
 
 func (r *Replica) wireFeeds(position func() follow.Position) {
 	r.feeds = follow.NewServer(follow.ServerOptions{
-		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Donor: r.donor,
+		Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
 	})
 }
 

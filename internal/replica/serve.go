@@ -41,13 +41,13 @@ func (r *Replica) servePeers() {
 			return handler(ctx, body)
 		})
 	}
-	donor := snapshot.NewDonor(snapshot.DonorOptions{
+	r.donor = snapshot.NewDonor(snapshot.DonorOptions{
 		Backend: r.store.Backend, Ready: r.mayDonate, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		Term: func() uint64 { return r.store.Log.HardState().GetTerm() },
 	})
 	r.network.Handle(peer.Events, r.lendEvents)
 	r.network.Handle(peer.Snapshot, func(ctx context.Context, conn *peer.Conn) {
-		_ = donor.Serve(ctx, conn) // both ends have logged it
+		_ = r.donor.Serve(ctx, conn) // both ends have logged it
 	})
 }
 

@@ -41,6 +41,8 @@ const (
 	// logInterval is how often the log is synced and trimmed. A read replica
 	// promises nothing, so this only bounds the memory that the log holds.
 	logInterval = 500 * time.Millisecond
+	// maxUnsynced bytes stop the feed, as when the disk is full. Half of that is synced at once.
+	maxUnsynced = 32 << 20
 )
 
 // Options configures a Follower.
@@ -72,6 +74,11 @@ type Follower struct {
 	applying chan struct{}
 	// appended has a token while the log has entries to sync.
 	appended wait.Signal
+	// unsynced counts the bytes of those, and logFull has a token once they are many.
+	unsynced atomic.Int64
+	logFull  wait.Signal
+	// logSynced has a token after each sync.
+	logSynced wait.Signal
 	// logMu keeps a swap apart from syncing and trimming.
 	logMu sync.Mutex
 	// searches counts the searches so far, which run one at a time.
@@ -85,7 +92,7 @@ const maxApplying = 16
 
 // New returns a Follower that continues from the store's applied index.
 func New(o Options) *Follower {
-	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: wait.NewSignal()}
+	f := &Follower{Options: o, applying: make(chan struct{}, maxApplying), appended: wait.NewSignal(), logFull: wait.NewSignal(), logSynced: wait.NewSignal()}
 	f.position.Store(new(Position))
 	f.received.Store(o.Store.Applier.Applied())
 	metric.In(o.Metrics).GaugeFunc("swapline_tree_depth", "Hops from this read replica up to a voter; 0 while it has no upstream.",
@@ -170,7 +177,7 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		}
 		s.request.Desperate = time.Since(hopeful) > desperateAfter
 		if found := f.look(ctx, s); found != nil {
-			return found, nil
+			return f.orLastDonor(ctx, found), nil
 		}
 		if next := f.replacedBy(ctx, s); next != 0 {
 			return nil, &store.Doubt{
@@ -186,7 +193,9 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		failures++
 		unhurried = !s.answered && failures > 1 || failures%unhurriedEvery == 0
 		takesFile = takesFile || s.tooOld
-		if time.Since(began) > upstreamSilence {
+		if s.standIn != nil && !slices.Contains(s.standIn.answer.Beat.Path, f.Store.Identity().Member) {
+			f.Routes.Set(s.standIn.answer.Beat.routeThrough(s.standIn.address))
+		} else if time.Since(began) > upstreamSilence {
 			f.Routes.Set(route.Route{Term: way.Term})
 		}
 		if s.request.Desperate {
@@ -198,6 +207,25 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		}
 	}
 	return nil, nil
+}
+
+// orLastDonor prefers the upstream that can send the rest of a file to one that would send it all.
+func (f *Follower) orLastDonor(ctx context.Context, found *feed) *feed {
+	donor, ok := f.Store.Unfinished()
+	if !ok || found.answer.NeedsFile == 0 || found.address.Member == donor.Member {
+		return found
+	}
+	s := f.newSearch()
+	s.request.TakesFile, s.request.Desperate = true, true
+	again, err := s.ask(ctx, donor.URL)
+	if err != nil {
+		return found
+	}
+	if again.answer.Accepted {
+		found, again = again, found
+	}
+	_ = again.conn.Close()
+	return found
 }
 
 func (f *Follower) newSearch() *search {
@@ -277,12 +305,17 @@ func (f *Follower) keepLog(ctx context.Context) error {
 			return nil
 		case <-f.appended:
 		}
-		if !wait.Sleep(ctx, about(logInterval)) {
+		select {
+		case <-ctx.Done():
 			return nil
+		case <-f.logFull:
+		case <-time.After(about(logInterval)):
 		}
 		f.logMu.Lock()
-		synced := f.Health.Syncing()
+		synced, bytes := f.Health.Syncing(), f.unsynced.Load()
 		err := f.Store.SyncLog(ctx)
+		f.unsynced.Add(-bytes)
+		f.logSynced.Raise()
 		synced()
 		f.Store.Trim(f.Store.Applier.Applied(), f.Below.Hold())
 		f.logMu.Unlock()

@@ -38,6 +38,8 @@ const (
 	// A downstream answers this often while it reads, and is dropped after downstreamSilence.
 	ackInterval       = time.Second
 	downstreamSilence = 3 * time.Second
+	// fetchSilence outlasts the gap between two pieces of the slowest transfer.
+	fetchSilence = 15 * time.Second
 
 	handshakeTimeout = 500 * time.Millisecond
 	// leastStagger is the least that a search waits for one replica before it also

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
 )
 
 const (
@@ -28,6 +31,11 @@ func (b beat) timely() bool { return b.Current && !b.heldUp }
 
 // worthLeaving reports whether there may be a better upstream, even if this one is current.
 func (b beat) worthLeaving() bool { return len(b.Path) > shallow || b.Spared }
+
+// routeThrough is the way to the leader through the replica that sent the beat.
+func (b beat) routeThrough(sender peer.Address) route.Route {
+	return route.Route{Leader: b.Leader, Term: b.Term, Upstream: sender, Voter: b.Voter}
+}
 
 // review looks out for a better upstream, and ends the session if it finds one.
 func (s *session) review(ctx context.Context) *feed {

@@ -50,6 +50,8 @@ type search struct {
 	tooOld bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
+	// standIn is a replica that declined, but is current and so can pass requests up.
+	standIn *feed
 	// appointment is the longest wait that any asked for.
 	appointment time.Duration
 	// leaderless counts the voters that knew of no leader, and mostLeaderless is set once that is a majority.
@@ -155,6 +157,9 @@ func (s *search) settles(o outcome) bool {
 	}
 	_ = o.feed.conn.Close()
 	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
+	if a.Beat.Current && (s.standIn == nil || s.standIn.answer.Beat.Spared) {
+		s.standIn = o.feed
+	}
 	if len(a.Beside) > 0 {
 		s.anyVoter = true
 		if a.Beat.Leader == 0 {

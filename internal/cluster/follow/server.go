@@ -15,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -25,6 +26,7 @@ type ServerOptions struct {
 	Routes   *route.Table
 	Position func() Position
 	Health   *health.Judge
+	Donor    *snapshot.Donor
 	// FanOut is the most downstreams to take. Zero goes by the cores.
 	FanOut  int
 	Metrics prometheus.Registerer
@@ -53,11 +55,19 @@ type downstream struct {
 	url     string
 	unpacks bool
 	newest  compat.Version
+	// room is how many downstreams there could be when it was accepted.
+	room int
 	// hold is the index after which it still needs the log.
 	hold uint64
 	// fetching is set until it has its file.
 	fetching bool
+	// moved is when it was last seen to take some of that.
+	moved time.Time
 }
+
+// idle reports whether it has stopped taking its file. Its disk has hung, or is
+// slow to sync, so it keeps its feed and leaves its place to others.
+func (d *downstream) idle() bool { return d.fetching && time.Since(d.moved) > fetchSilence }
 
 // NewServer registers the feed service with the network.
 func NewServer(o ServerOptions) *Server {
@@ -76,7 +86,7 @@ func NewServer(o ServerOptions) *Server {
 func (s *Server) Hold() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	hold := uint64(store.NoHold)
+	hold := s.Donor.Hold()
 	for _, d := range s.below {
 		hold = min(hold, d.hold)
 	}
@@ -184,7 +194,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	defer s.mu.Unlock()
 	sendingFile := false
 	for _, d := range s.below {
-		sendingFile = sendingFile || d.fetching
+		sendingFile = sendingFile || d.fetching && !d.idle() && d.id != id
 		if !d.fetching && d.id != id {
 			reply.Below = append(reply.Below, d.url)
 		}
@@ -194,20 +204,30 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply.Busy = reply.TooOld && sendingFile
 	path := reply.Beat.Path
 	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
-	if spared && !req.Desperate || !reply.Beat.Current || len(s.below) >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
+	if spared && !req.Desperate || !reply.Beat.Current || s.placesTaken() >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
 		reply.Busy || reply.TooOld && !req.TakesFile {
 		if reply.TooOld && req.TakesFile {
 			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
 	}
-	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest.OrFirst(), hold: max(req.After, oldest), fetching: reply.TooOld}
+	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest.OrFirst(), hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile = oldest
 	}
 	s.below = append(s.below, d)
 	s.others.announce()
 	return d, reply
+}
+
+// placesTaken needs mu.
+func (s *Server) placesTaken() (count int) {
+	for _, d := range s.below {
+		if !d.idle() {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Server) drop(d *downstream) {
@@ -221,16 +241,28 @@ func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) 
 	for {
 		_ = conn.SetReadDeadline(time.Now().Add(conn.Stretch(downstreamSilence, 2)))
 		a, err := peer.ReadJSON[ack](conn)
-		if err != nil {
+		if err != nil || !s.hearAck(d, a, resume) {
 			return
 		}
-		s.mu.Lock()
-		if d.fetching && a.Resume != 0 {
-			d.fetching = false
-			resume <- a.Resume
-		}
-		s.mu.Unlock()
 	}
+}
+
+// hearAck reports whether the downstream may stay.
+func (s *Server) hearAck(d *downstream, a ack, resume chan<- uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch sent := s.Donor.LastSent(); {
+	case !d.fetching:
+	case a.Resume != 0:
+		if d.idle() && s.placesTaken() >= d.room {
+			return false // it has its file, and another has its place
+		}
+		d.fetching = false
+		resume <- a.Resume
+	case !d.idle() && sent.After(d.moved):
+		d.moved = sent
+	}
+	return true
 }
 
 // send streams beats, and the applied entries after the index that resume gives.

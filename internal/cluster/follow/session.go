@@ -14,15 +14,18 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// failedFetchPause keeps a replica that cannot take a file from asking without end.
-const failedFetchPause = time.Second
+const (
+	// failedFetchPause keeps a replica that cannot take a file from asking without end.
+	failedFetchPause = time.Second
+	// entryOverhead is about what an entry takes in memory beside its data.
+	entryOverhead = 128
+)
 
 var errCycle = errors.New("the upstream is below this replica")
 
@@ -175,7 +178,7 @@ func (s *session) hear(b beat) error {
 	current := b.Current && !late
 	s.caughtUp = s.caughtUp || current && s.Health.Following()
 	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
-	s.Routes.Set(route.Route{Leader: b.Leader, Term: b.Term, Upstream: s.address, Voter: b.Voter})
+	s.Routes.Set(b.routeThrough(s.address))
 	return nil
 }
 
@@ -211,7 +214,9 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	received := s.received.Load()
 	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= received })
 	commands := make([]apply.Entry, len(entries))
+	bytes := 0
 	for i, e := range entries {
+		bytes += entryOverhead + len(e.Data)
 		if commands[i] = apply.FromLog(e); e.GetIndex() != received+1+uint64(i) {
 			return fmt.Errorf("%w: entry %d is out of order", errBadFrame, e.GetIndex())
 		}
@@ -219,7 +224,7 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	if err := s.awaitApplier(ctx); err != nil {
+	if err := s.awaitRoom(ctx); err != nil {
 		return err
 	}
 	// The log keeps in memory whatever it does not know to be committed.
@@ -227,24 +232,34 @@ func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
 	hard.Commit = new(received + uint64(len(entries)))
 	s.Store.Log.Append(entries, hard)
 	s.received.Add(uint64(len(entries)))
+	if s.unsynced.Add(int64(bytes)) > maxUnsynced/2 {
+		s.logFull.Raise()
+	}
 	s.appended.Raise()
 	s.Store.Applier.Enqueue(commands, func([]state.Member) { <-s.applying })
 	return nil
 }
 
-// awaitApplier takes a place in the applier's queue. No beat is read meanwhile, so it
-// keeps the reviews going, which is how a stalled applier comes to light.
-func (s *session) awaitApplier(ctx context.Context) error {
+// awaitRoom takes a place in the applier's queue, once the log has room too. No beat is read
+// meanwhile, so it keeps the reviews going, which is how a stalled disk comes to light.
+func (s *session) awaitRoom(ctx context.Context) error {
 	for {
 		var overdue <-chan time.Time
-		if len(s.applying) == cap(s.applying) {
+		applying := s.applying
+		if s.unsynced.Load() > maxUnsynced {
+			applying = nil
+		}
+		if len(applying) == cap(applying) {
 			overdue = time.After(beatInterval)
 		}
 		select {
-		case s.applying <- struct{}{}:
+		case applying <- struct{}{}:
 			return nil
+		case <-s.logSynced:
 		case <-overdue:
-			s.Health.Review(health.Situation{})
+			if s.Health.Review(health.Situation{}); s.Health.Stalled() == health.NoPart {
+				s.ack(ack{}) // which keeps the feed, or finds that it has closed
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

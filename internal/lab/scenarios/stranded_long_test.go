@@ -57,7 +57,7 @@ func TestReadReplicaThatWaitsForAFileKeepsAnswering(t *testing.T) {
 			faults = append(faults, fmt.Errorf("%s reaches every voter, but has answered no read for %v: %w; a write gets: %v", n.Name, 4*longEnough, err, put))
 		}
 	}
-	knownbug.Fails(t, errors.Join(faults...))
+	s.must(errors.Join(faults...))
 }
 
 func TestReadReplicaInsideALongCommandLeavesADeadUpstream(t *testing.T) {
@@ -90,7 +90,7 @@ func TestReadReplicaInsideALongCommandLeavesADeadUpstream(t *testing.T) {
 	if t.Logf("the command went on for %v, and reads stopped for %v", time.Since(began), silence); silence > 2*longestReadGap {
 		fault = fmt.Errorf("the read replica answered no read for %v, while the leader and another follower were up", silence)
 	}
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
 }
 
 func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,6 +44,7 @@ type Donor struct {
 	patience patience
 	slots    chan struct{}
 	loans    loans
+	lastSent atomic.Pointer[time.Time]
 
 	sentBytes prometheus.Counter
 	sends     *prometheus.CounterVec
@@ -57,6 +60,26 @@ func NewDonor(opts DonorOptions) *Donor {
 	declare.GaugeFunc("swapline_snapshot_sends_active", "Snapshots being sent.",
 		func() float64 { return float64(len(d.slots)) })
 	return d
+}
+
+// LastSent returns when any send last made progress.
+func (d *Donor) LastSent() time.Time {
+	if at := d.lastSent.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
+}
+
+// Hold returns the index of the oldest file that is being sent or can be resumed,
+// or the highest number if there is none. Its receiver needs the log after that.
+func (d *Donor) Hold() uint64 {
+	d.loans.mu.Lock()
+	defer d.loans.mu.Unlock()
+	hold := uint64(math.MaxUint64)
+	for _, l := range d.loans.byTicket {
+		hold = min(hold, l.image.Mark().Index)
+	}
+	return hold
 }
 
 // Serve answers one Fetch and closes conn. If the donor is already sending to
@@ -239,6 +262,9 @@ func (s *sender) write(f frame) error {
 		s.broken = writeFrame(s.conn, f, s.patience.send)
 		s.bytes += int64(headerSize + len(f.body))
 		s.sentBytes.Add(float64(headerSize + len(f.body)))
+	}
+	if s.broken == nil {
+		s.lastSent.Store(new(time.Now()))
 	}
 	return s.broken
 }
