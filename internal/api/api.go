@@ -34,7 +34,6 @@ import (
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/token"
-	"github.com/swapline/swapline/internal/watch"
 )
 
 const (
@@ -44,6 +43,8 @@ const (
 	drainTimeout = 5 * time.Second
 	// lastReportTimeout then bounds the report of the tokens that they showed.
 	lastReportTimeout = 500 * time.Millisecond
+	// streamGrace is how long streams that never end by themselves go on after a stop has begun.
+	streamGrace = 200 * time.Millisecond
 	// maxMessageBytes is etcd's limit on any one message from a client.
 	maxMessageBytes = maxWriteBytes + 512<<10
 )
@@ -87,7 +88,10 @@ func Serve(ctx context.Context, opts Options) error {
 	s.stopping.Store(true)
 	front.Drain() // first, so that clients reopen their streams elsewhere
 	s.replica.Watches().MoveAll()
-	defer time.AfterFunc(watch.MoveGrace, func() { s.streams.close(rpctypes.ErrGRPCStopped) }).Stop()
+	defer time.AfterFunc(streamGrace, func() {
+		s.streams.close(rpctypes.ErrGRPCStopped)
+		s.replica.Watches().MoveAll() // those that were on their way
+	}).Stop()
 	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	front.Shutdown(deadline)

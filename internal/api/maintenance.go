@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/storage/backup"
 )
@@ -120,6 +121,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return err
 	}
 	return s.streams.serve(ctx, func() error {
+		s.streams.spare(rpc.StreamOf(ctx))
 		return backup.Write(&blobWriter{stream: stream, remaining: backup.Size(checkpoint)}, checkpoint)
 	})
 }

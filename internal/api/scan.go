@@ -51,6 +51,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	ctx := stream.Context()
 	call := rpc.StreamOf(ctx)
 	return s.streams.serve(ctx, func() error {
+		s.streams.spare(call)
 		return s.scan(ctx, read.Scan{Request: request}, func(piece state.Piece) error {
 			var summary []byte
 			if s.reads.ShowRevision(piece.Head); piece.Done {

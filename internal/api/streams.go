@@ -25,12 +25,12 @@ type streams struct {
 	leaderlessFor func(timeouts int) bool
 
 	mu     sync.Mutex
-	open   map[*rpc.Stream]struct{}
-	closed error // why no more may open
+	open   map[*rpc.Stream]bool // true if close spares it
+	closed error                // why no more may open
 }
 
 func newStreams(leaderlessFor func(timeouts int) bool) *streams {
-	return &streams{leaderlessFor: leaderlessFor, open: map[*rpc.Stream]struct{}{}}
+	return &streams{leaderlessFor: leaderlessFor, open: map[*rpc.Stream]bool{}}
 }
 
 // serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
@@ -59,7 +59,7 @@ func (s *streams) add(call *rpc.Stream) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed == nil {
-		s.open[call] = struct{}{}
+		s.open[call] = false
 	}
 	return s.closed
 }
@@ -76,13 +76,25 @@ func (s *streams) all() []*rpc.Stream {
 	return slices.Collect(maps.Keys(s.open))
 }
 
-// close ends every stream, and refuses new ones, with err.
+// spare leaves a stream that ends by itself to do so at a stop.
+func (s *streams) spare(call *rpc.Stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, open := s.open[call]; open {
+		s.open[call] = true
+	}
+}
+
+// close ends every stream that is not spared, and refuses new ones, with err.
 func (s *streams) close(err error) {
 	s.mu.Lock()
 	s.closed = err
+	open := maps.Clone(s.open)
 	s.mu.Unlock()
-	for _, call := range s.all() {
-		call.End(err)
+	for call, spared := range open {
+		if !spared {
+			call.End(err)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
@@ -46,6 +47,9 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 		}
 	}
 	watches := hub.Open(sink)
+	if sink.Resumes() {
+		defer s.streams.spare(call) // at a stop, the hub moves it
+	}
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {
@@ -136,5 +140,7 @@ func (s watchSink) HearsRefusals() bool {
 	agent := s.call.Metadata("user-agent")
 	return !strings.Contains(agent, "grpc-python") && !strings.Contains(agent, "grpc-node")
 }
+
+func (s watchSink) AccountIn(pool *memory.Pool) *memory.Account { return s.call.AccountIn(pool) }
 
 func (s watchSink) Credential() state.Credential { return s.server.credentialOf(s.call) }

@@ -12,6 +12,8 @@ const (
 	// messageBytes and runBytes are about what a queued response costs besides its events.
 	messageBytes = 128
 	runBytes     = 24
+	// controlBytes is the same for a response with no events.
+	controlBytes = 512
 )
 
 // A ledger charges the replica's memory pool for all that is waiting to be sent.

@@ -122,7 +122,7 @@ func (d *delivery) give(w *watcher, event state.Event) {
 	if runs == 0 {
 		d.takers = append(d.takers, w)
 		p.takers++
-		own = messageBytes
+		own, w.runsAfter = messageBytes, event.Kv.ModRevision-1
 	}
 	w.runs = appendRun(w.runs, t.last)
 	w.next, p.revision = event.Kv.ModRevision+1, event.Kv.ModRevision
@@ -141,7 +141,7 @@ func (d *delivery) finish() {
 		}
 	}
 	for _, w := range d.takers {
-		m, p := message{watchID: w.id, revision: w.delivered(), runs: w.runs, mayFragment: w.mayFragment}, &w.stream.parcel
+		m, p := message{watchID: w.id, revision: w.delivered(), after: w.runsAfter, runs: w.runs, mayFragment: w.mayFragment}, &w.stream.parcel
 		if p.takers--; p.takers == 0 {
 			m.load, *p = p.load, parcel{}
 		}

@@ -90,7 +90,7 @@ func (f *fixture) index() uint64 {
 }
 
 // mayRead judges by the whole store, as a peer would.
-func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte) (bool, error) {
+func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte, _ bool) (bool, error) {
 	view := f.Pin()
 	defer view.Release()
 	rights, err := auth.RightsOf(view, c)
@@ -155,9 +155,10 @@ type caller struct {
 	simple     bool // neither resumes nor hears refusals, as python-etcd3
 }
 
-func (c caller) Resumes() bool                { return !c.simple }
-func (c caller) HearsRefusals() bool          { return !c.simple }
-func (c caller) Credential() state.Credential { return c.credential }
+func (c caller) Resumes() bool                             { return !c.simple }
+func (c caller) HearsRefusals() bool                       { return !c.simple }
+func (caller) AccountIn(pool *memory.Pool) *memory.Account { return pool.NewAccount() }
+func (c caller) Credential() state.Credential              { return c.credential }
 
 // A client reads only when the test does, as its channel has no buffer.
 type client struct {

@@ -54,8 +54,9 @@ type Options struct {
 	// Index is the same for the log. It covers every answer that MayRead has given.
 	Index func() uint64
 	// MayRead judges a new watcher by the replica's present, which the file may lack.
+	// If fresh is set, it first brings the present up to date.
 	// If decided is false it is asked again, since clients take a refusal as final.
-	MayRead func(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error)
+	MayRead func(ctx context.Context, c state.Credential, key, end []byte, fresh bool) (decided bool, denial error)
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
 	Memory           *memory.Pool
@@ -73,6 +74,7 @@ type Hub struct {
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	behind      atomic.Int64 // watchers
 	ledger      ledger
+	watcherPool *memory.Pool
 
 	changes changeLog
 
@@ -100,6 +102,7 @@ func NewHub(opts Options) *Hub {
 		streams:     map[*Stream]struct{}{},
 		doubted:     map[*Stream]struct{}{},
 		dependents:  dependents{},
+		watcherPool: memory.NewPool(memory.Budget(allWatcherBytes)),
 	}
 	h.ledger.account = opts.Memory.NewAccount()
 	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
@@ -239,7 +242,7 @@ func (h *Hub) all(yield func(*watcher) bool) {
 func (h *Hub) admit(s *Stream) {
 	if !h.Ready() {
 		// Not at once, or clients with no other endpoint would retry in a tight loop.
-		s.leave(ErrResume)
+		s.leave(ErrResume, refusalPause)
 		return
 	}
 	if !h.listening.Swap(true) {
@@ -268,6 +271,7 @@ func (h *Hub) dismiss(s *Stream) {
 
 func (h *Hub) add(w *watcher) {
 	w.stream.watchers[w.id] = w
+	w.stream.account.Add(w.bytes())
 	w.slot = h.watchers.add(w)
 	h.metrics.watchers.Inc()
 	if w.prevKV {
@@ -288,6 +292,7 @@ func (h *Hub) remove(w *watcher) {
 		delete(h.doubted, w.stream)
 	}
 	h.watchers.remove(w)
+	w.stream.account.Add(-w.bytes())
 	h.metrics.watchers.Dec()
 	if w.prevKV {
 		h.wantPrevKV--

@@ -391,6 +391,7 @@ func TestEnablingAuthEndsAnonymousStreams(t *testing.T) {
 	c.watch(key("a"))
 	withReader(f)
 	f.Do(put("a", "secret"))
+	c.expectProgress(1)
 	if err := c.awaitEnd(); !errors.Is(err, ErrResume) {
 		t.Errorf("the stream ended with %v", err)
 	}

@@ -136,6 +136,7 @@ func TestEnrollingDuringASwapHoldsNobodyUp(t *testing.T) {
 	f.stream(func() {})
 	old.expect("5 PUT a=3")
 	f.stream(func() {})
+	newcomer.expectProgress(3)
 	if got := newcomer.awaitEnd(); !errors.Is(got, ErrResume) {
 		t.Errorf("the stream ended with %v", got)
 	}
@@ -173,7 +174,7 @@ func TestOldFileDoesNotVouchForAWatcherThatWasJudgedBeforeARevocation(t *testing
 	c := f.connectAs(caller{machine, true})
 	c.watch(key("b"))
 	f.lagBehindLender()
-	judged := f.hub.judge(t.Context(), machine, []byte("a"), nil)
+	judged := f.hub.judge(t.Context(), machine, []byte("a"), nil, false)
 	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")})
 	f.stream(func() {})
 	f.stream(func() {})

@@ -7,8 +7,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// MoveGrace is how long a stream that is being moved has to send what it has queued.
-const MoveGrace = 200 * time.Millisecond
+const (
+	// MoveGrace is how long a stream that is being moved has to send what it has queued.
+	// Its progress comes last, and without that a quiet watch resumes from too far back.
+	MoveGrace = 4 * time.Second
+	// refusalPause is how long a stream that cannot be served is kept.
+	refusalPause = 200 * time.Millisecond
+)
 
 // ErrResume has a client open a new stream, usually to another replica, and resume its watches there.
 var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot keep the watch up to date; resume it")
@@ -39,18 +44,12 @@ func (h *Hub) move(streams []*Stream) {
 }
 
 // A client resumes after the last revision that it was told of, which for a
-// quiet key was compacted long ago. So move first reports progress, unasked,
-// except in a store that has never been compacted.
+// quiet key was compacted long ago. One that has been told of none resumes
+// too early. So move first reports progress, unasked.
 func (s *Stream) move() {
 	h := s.hub
-	view := h.opts.Pin()
-	defer view.Release()
 	for _, w := range s.watchers {
-		reached := h.head
-		if s.doubted() {
-			reached = min(w.delivered(), h.head)
-		}
-		if (s.doubted() || !w.behind) && w.firstProgress <= reached && view.Mark().Floor > 0 {
+		if reached := min(w.delivered(), h.head); w.firstProgress <= reached {
 			s.reply(newResponse(w.id, reached))
 		}
 	}
@@ -60,13 +59,13 @@ func (s *Stream) move() {
 
 // finish ends the stream after what it has queued.
 func (s *Stream) finish(reason error) {
-	s.leave(reason)
+	s.leave(reason, MoveGrace)
 	s.hub.dismiss(s)
 	s.out.queue.Push(message{end: reason})
 }
 
-// leave ignores further requests, and ends the stream after MoveGrace if nothing else has.
-func (s *Stream) leave(reason error) {
+// leave ignores further requests, and ends the stream after a time if nothing else has.
+func (s *Stream) leave(reason error, after time.Duration) {
 	s.leaving = true
-	time.AfterFunc(MoveGrace, func() { s.out.end(reason) })
+	time.AfterFunc(after, func() { s.out.end(reason) })
 }

@@ -1,12 +1,15 @@
 package watch
 
 import (
+	"context"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A stream may always queue ownBytes, and up to streamBytes while all streams together
@@ -16,6 +19,12 @@ const (
 	ownBytes    = 16 << 10
 	streamBytes = 1 << 20
 	sharedBytes = 32 << 20
+)
+
+// In the same way it may always be owed ownRequests replies, and up to maxUnsent while there is room.
+const (
+	ownRequests = ownBytes / controlBytes
+	maxUnsent   = 4096
 )
 
 // fragmentBytes is where a response is cut for a watcher that allows fragments:
@@ -35,14 +44,18 @@ type Sink interface {
 	HearsRefusals() bool
 	// Credential returns the stream's credential as it stands now, which counts as a use of its token.
 	Credential() state.Credential
+	// AccountIn returns the account that all streams of the client's connection share.
+	AccountIn(*memory.Pool) *memory.Account
 }
 
 // A message is a response that is waiting to be sent.
 type message struct {
-	end     error             // or else:
-	control *pb.WatchResponse // or else:
+	answered bool              // the replies to one request have gone before it; or else:
+	end      error             // or else:
+	control  *pb.WatchResponse // or else:
 
 	watchID, revision int64
+	after             int64    // the revision before that of its first event
 	runs              [][]byte // of whole events, in chunks
 	mayFragment       bool
 	load              // of the whole delivery, on its last message to this stream
@@ -63,6 +76,9 @@ type outbox struct {
 	stalled atomic.Bool // a watcher is waiting for room
 	onRoom  func()      // called once after each stall; must not block
 	closed  atomic.Bool
+	// asked counts the requests whose replies have not been sent, and answered is raised as it falls.
+	asked    atomic.Int32
+	answered wait.Signal
 }
 
 // hasRoom reports whether another revision may be queued. If not, onRoom will be called.
@@ -77,6 +93,20 @@ func (o *outbox) hasRoom() bool {
 func (o *outbox) underLimit() bool {
 	queued := o.bytes.Load()
 	return queued < ownBytes || queued < streamBytes && o.ledger.hasRoom()
+}
+
+// admitRequest waits until the stream may be owed one more reply, so that a client which
+// asks without listening cannot queue them for ever. It reports false if ctx ends first.
+func (o *outbox) admitRequest(ctx context.Context) bool {
+	for n := o.asked.Load(); n >= maxUnsent || n >= ownRequests && !o.ledger.hasRoom(); n = o.asked.Load() {
+		select {
+		case <-o.answered:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	o.asked.Add(1)
+	return true
 }
 
 // charge counts bytes from when an event is chosen for a watcher until it has been sent.
@@ -96,13 +126,18 @@ func (o *outbox) release(l load) {
 
 func (o *outbox) drain(messages []message) {
 	for i, m := range messages {
-		if !o.closed.Load() {
+		if m.answered {
+			o.asked.Add(-1)
+			o.answered.Raise()
+		} else if !o.closed.Load() {
 			if err := o.send(m); err != nil {
 				o.end(err)
 			}
 		}
 		messages[i] = message{}
-		if m.own > 0 {
+		if m.control != nil {
+			o.ledger.add(-controlBytes)
+		} else if m.own > 0 {
 			o.release(m.load)
 		}
 		// Waiting for half the room keeps each read of the file worth its while.
@@ -131,7 +166,10 @@ func (o *outbox) send(m message) error {
 			n = fitting(events, fragmentBytes)
 		}
 		response := newResponse(m.watchID, m.revision)
-		response.Fragment = n < len(events)
+		// A client may resume after a fragment's header. Go's joins them first, under the first one's.
+		if response.Fragment = n < len(events); response.Fragment && !o.sink.Resumes() {
+			response.Header.Revision = m.after
+		}
 		if err := o.sink.Send(response, events[:n]); err != nil {
 			return err
 		}

@@ -50,9 +50,9 @@ type verdict struct {
 }
 
 // judge decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
-func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte) verdict {
+func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte, fresh bool) verdict {
 	for {
-		if decided, denial := h.opts.MayRead(ctx, c, key, end); decided {
+		if decided, denial := h.opts.MayRead(ctx, c, key, end, fresh); decided {
 			return verdict{c, denial, h.opts.Index()}
 		}
 		if !wait.Sleep(ctx, judgePause) {

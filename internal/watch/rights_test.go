@@ -37,6 +37,8 @@ func TestLostPermissionEndsTheStreamBeforeTheNextEvent(t *testing.T) {
 				}
 				f.Do(change, put("a", "secret"))
 				f.swap()
+				resuming.expectProgress(1)
+				resuming.expectProgress(1)
 				if got := resuming.awaitEnd(); !errors.Is(got, ErrResume) {
 					t.Errorf("a client that resumes got %v", got)
 				}
@@ -61,6 +63,7 @@ func TestWatcherFollowsItsPermissionToAnotherRole(t *testing.T) {
 	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")}, put("a", "open"))
 	c.expect("2 PUT a=open")
 	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "other", Key: []byte("a")}, put("a", "secret"))
+	c.expectProgress(2)
 	if got := c.awaitEnd(); !errors.Is(got, ErrResume) {
 		t.Errorf("the stream ended with %v", got)
 	}

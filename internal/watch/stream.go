@@ -7,15 +7,19 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
 	// noWatchID marks a refused create, and progress for a whole stream.
 	noWatchID = -1
-	// maxUnsent responses stop a stream's requests from being read, so that a
-	// client which asks without listening cannot queue replies for ever.
-	maxUnsent = 4096
+	// watcherBytes is about what a watcher takes beside its keys.
+	watcherBytes = 384
+	// allWatcherBytes is the size of their pool, before [memory.Budget]. They last, so
+	// in the pool of requests and replies they would keep that short for good.
+	allWatcherBytes = 1 << 30
 )
 
 // Reasons for refusing a create, in etcd's words.
@@ -24,10 +28,14 @@ var (
 	errDuplicateID = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
 )
 
+var errTooManyWatchers = errors.New("swapline: this connection has more watchers than its share of the replica's memory allows")
+
 // A Stream is one client's Watch call, with any number of watchers.
 type Stream struct {
 	hub *Hub
 	out outbox
+	// account is charged with the watchers.
+	account *memory.Account
 
 	// Owned by the hub's goroutine.
 	watchers  map[int64]*watcher
@@ -61,13 +69,14 @@ type watcher struct {
 
 	oneKey, noPut, noDelete, prevKV, mayFragment, wantsProgress bool
 
-	runs [][]byte // of encoded events: the response being gathered by the current delivery
+	runs      [][]byte // of encoded events: the response being gathered by the current delivery
+	runsAfter int64    // the revision before its first event
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
 func (h *Hub) Open(sink Sink) *Stream {
-	s := &Stream{hub: h, watchers: map[int64]*watcher{}}
-	s.out.sink, s.out.ledger = sink, &h.ledger
+	s := &Stream{hub: h, account: sink.AccountIn(h.watcherPool), watchers: map[int64]*watcher{}}
+	s.out.sink, s.out.ledger, s.out.answered = sink, &h.ledger, wait.NewSignal()
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
 	s.out.queue.Init(s.out.drain)
 	if !h.inbox.post(func() { h.admit(s) }) {
@@ -79,12 +88,17 @@ func (h *Hub) Open(sink Sink) *Stream {
 // Handle takes one request. Until ctx ends, it blocks while the client is not
 // reading its responses, and while a new watcher's rights cannot be established.
 func (s *Stream) Handle(ctx context.Context, request *pb.WatchRequest) {
-	s.out.queue.WaitBelow(maxUnsent)
+	if !s.out.admitRequest(ctx) {
+		return
+	}
 	var judged verdict
 	if create := request.GetCreateRequest(); create != nil {
-		judged = s.hub.judge(ctx, s.out.sink.Credential(), keyOf(create), create.RangeEnd)
+		// A client that resumes after the reply's header must not be set back by a replica that lags.
+		fresh := create.StartRevision-1 > s.hub.opts.Revision() && !s.out.sink.Resumes()
+		judged = s.hub.judge(ctx, s.out.sink.Credential(), keyOf(create), create.RangeEnd, fresh)
 	}
 	s.hub.inbox.postWhenRoom(func() {
+		defer s.out.queue.Push(message{answered: true})
 		switch {
 		case s.leaving || s.out.closed.Load():
 		case request.GetCreateRequest() != nil:
@@ -106,6 +120,7 @@ func (s *Stream) Close() {
 }
 
 func (s *Stream) reply(response *pb.WatchResponse) {
+	s.out.ledger.add(controlBytes)
 	s.out.queue.Push(message{control: response})
 }
 
@@ -171,6 +186,9 @@ func (s *Stream) mayCreate(judged verdict, w *watcher) error {
 	if w.id != 0 && s.watchers[w.id] != nil {
 		return errDuplicateID
 	}
+	if !s.account.Affords(w.bytes()) {
+		return errTooManyWatchers
+	}
 	return nil
 }
 
@@ -193,6 +211,8 @@ func (s *Stream) reportProgress() {
 		s.reply(newResponse(noWatchID, s.hub.head))
 	}
 }
+
+func (w *watcher) bytes() int64 { return int64(watcherBytes + len(w.start) + len(w.end)) }
 
 // delivered returns the revision through which all of the watcher's events are in its outbox.
 func (w *watcher) delivered() int64 {

@@ -27,6 +27,12 @@ func TestPauseMovesNobodyButBeingCutOffDoes(t *testing.T) {
 			w.t.Fatal("a pause moved the stream")
 		}
 		w.cutOff(true)
+		go func() { // a client that reads takes the progress before the move
+			select {
+			case <-c.responses:
+			case <-c.ended:
+			}
+		}()
 		if time.Sleep(firstMove + 2*lagCheckInterval); !c.hasEnded() || !errors.Is(c.reason, ErrResume) {
 			w.t.Errorf("a replica that is cut off kept its stream, or ended it with %v", c.reason)
 		}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // firstResponse passes over progress.
@@ -53,7 +52,7 @@ func TestFragmentHeadersClaimOnlyWhatWasDelivered(t *testing.T) {
 			fault = fmt.Errorf("a header claims revision %d after %d of its 30 events", response.Header.Revision, events)
 		}
 	}
-	knownbug.Fails(t, fault)
+	s.must(fault)
 }
 
 // The replica that is cut off has not heard of the compaction, which is the store's first.
@@ -84,7 +83,7 @@ func TestQuietWatchIsMovedPastTheFirstCompaction(t *testing.T) {
 	if response := s.firstResponse(quiet); response.Err() != nil {
 		fault = fmt.Errorf("a watch that was current at revision %d ended at a floor of %d: %w", current, response.CompactRevision, response.Err())
 	}
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
 }
 
 // Setting a password, even the same one, has the user's streams moved.
@@ -109,7 +108,7 @@ func TestMovedWatchHearsNothingFromBeforeItsStart(t *testing.T) {
 	if value := string(response.Events[0].Kv.Value); value != "after" {
 		fault = fmt.Errorf("a watch from now heard the put of %q", value)
 	}
-	knownbug.Fails(t, fault)
+	s.must(fault)
 }
 
 // npm's etcd3 resumes after the last header that it saw, even that of a create.
@@ -130,5 +129,5 @@ func TestResumedWatchIsNotSetBackByALaggingReplica(t *testing.T) {
 	if response, err := stream.Recv(); err == nil && !response.Canceled && response.Header.Revision < heard {
 		fault = fmt.Errorf("a watch that had heard revision %d got a header of %d", heard, response.Header.Revision)
 	}
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
 }

@@ -30,6 +30,14 @@ type pieceRequest struct {
 	fromPeer   bool
 }
 
+// unpin ends the pin of a scan that is over. A peer whose scan is under way says so itself,
+// since it asks again for a piece whose call or reply was lost.
+func (r *Reader) unpin(p pieceRequest) {
+	if !p.fromPeer || p.at.Revision == 0 {
+		r.pins.drop(p.scan)
+	}
+}
+
 // readPiece fills keys from the scan's pinned view, or else from the newest, which it then keeps pinned.
 func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (piece state.Piece, index uint64, err error) {
 	if p.at.NextBytes > leastPiece {
@@ -38,7 +46,7 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 		case r.copying <- struct{}{}:
 			defer func() { <-r.copying }()
 		case <-ctx.Done():
-			r.pins.drop(p.scan)
+			r.unpin(p)
 			return piece, 0, ctx.Err()
 		}
 	}
@@ -68,7 +76,7 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 		err = ErrBehind
 	}
 	if err != nil || piece.Done {
-		r.pins.drop(p.scan)
+		r.unpin(p)
 	}
 	return piece, index, err
 }
@@ -98,7 +106,7 @@ func (r *Reader) ServeScan(ctx context.Context, body []byte) ([]byte, error) {
 	piece, index, err := r.readPiece(ctx, p, keys[:0:size])
 	result, err := r.encode(ctx, state.Result{Index: index, Err: err})
 	if err != nil {
-		r.pins.drop(p.scan)
+		r.unpin(p)
 		return nil, err
 	}
 	return peer.AppendList(peer.Borrow(len(piece.Keys)+recordSlack), [][]byte{result, piece.Append(nil), piece.Keys}), nil

@@ -54,3 +54,24 @@ func TestScanThatIsCancelledWhileWaitingToCopyKeepsNoPin(t *testing.T) {
 		t.Fatal("the scan's view is still pinned")
 	}
 }
+
+func TestAPeersPinOutlastsACancelledCall(t *testing.T) {
+	r := testReader(t, filledDisk(t).Store)
+	request := pieceRequest{scan: 1, credential: state.Server, request: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}, fromPeer: true}
+	room := make([]byte, 0, keyRepliesBytes/2)
+	piece, _, err := r.readPiece(t.Context(), request, room)
+	storetest.Must(t, err)
+	for range cap(r.copying) {
+		r.copying <- struct{}{}
+	}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	request.at = piece.Cursor
+	_, _, err = r.readPiece(cancelled, request, room)
+	storetest.Equal(t, "the error", err, context.Canceled)
+	view := r.pins.view(1)
+	if view == nil {
+		t.Fatal("the peer cannot ask for that piece again")
+	}
+	view.Release()
+}

@@ -31,13 +31,13 @@ func Provisional(err error) bool {
 
 // MayObserve authorises what any user may see, such as this replica's status.
 func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {
-	_, err := r.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	_, err := r.may(ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_GET}, Serializable)
 	return err
 }
 
 // MayAdminister authorises what needs the root role.
 func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
-	_, err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"})
+	_, err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"}, Serializable)
 	if errors.Is(err, rpctypes.ErrGRPCRoleNotFound) { // the caller was allowed to look
 		return nil
 	}
@@ -45,16 +45,21 @@ func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
 }
 
 // MayRead authorises watching a range, in etcd's notation, unless nobody can decide just now.
-func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte) (decided bool, denial error) {
+// If fresh is set, the present then covers every write that has been acknowledged.
+func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) (decided bool, denial error) {
+	consistency := Serializable
+	if fresh {
+		consistency = Linearizable
+	}
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
-	reply, err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}})
+	reply, err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, consistency)
 	if txn, ok := reply.(*pb.TxnResponse); ok {
 		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
 	}
 	return err == nil || Provisional(err), err
 }
 
-func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
-	return r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: true}, Serializable)
+func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message, consistency Consistency) (proto.Message, error) {
+	return r.run(ctx, &query{reader: r, credential: c, request: req, isSmall: true}, consistency)
 }

@@ -98,6 +98,7 @@ type scan struct {
 	reader *Reader
 	id     uint64
 	begun  bool // the client has had a piece
+	pinned bool // it has taken more than one piece, or will
 
 	// The last piece came from here, or else from helper, at index.
 	here   bool
@@ -127,45 +128,67 @@ func (s *scan) claimPiece(ctx context.Context) error {
 	return nil
 }
 
-// readPiece asks where the last piece came from, and otherwise goes the way of any read.
+// readPiece asks where the last piece came from, and otherwise looks for another source.
 func (s *scan) readPiece(ctx context.Context) {
-	r := s.reader
 	switch s.answered = false; {
 	case s.here:
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
 		s.offer(ctx, s.helper, s.index)
-	case s.Found > 0, s.Consistency == Serializable && r.holdsPresent():
+	case s.Found > 0, s.Consistency == Serializable && s.reader.holdsPresent():
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
 	}
 	if s.answered {
 		return
 	}
-	s.leaveSource()
-	s.here, s.helper = false, peer.Address{}
-	for began := time.Now(); ; s.answered = false {
-		s.refused = false
-		r.finish(ctx, r.AwaitRound(batch.Prompt), s)
-		if !s.refused || !s.begun || time.Since(began) > resumePatience || !wait.Sleep(ctx, helperPause) {
+	holder := s.helper
+	s.helper = peer.Address{}
+	if s.findSource(ctx, holder); s.helper.URL != holder.URL {
+		s.release(holder)
+	}
+}
+
+// findSource goes the way of any read. The peer that has the scan's pin, if one does,
+// is asked again between tries: after a compaction, only it can go on.
+func (s *scan) findSource(ctx context.Context, holder peer.Address) {
+	held := holder.URL != ""
+	for began := time.Now(); ; {
+		s.answered, s.refused = false, false
+		s.reader.finish(ctx, s.reader.AwaitRound(batch.Prompt), s)
+		again := s.refused || held && errors.Is(s.err, state.ErrScanLost)
+		if !again || !s.begun || time.Since(began) > resumePatience || !wait.Sleep(ctx, helperPause) {
 			return
+		}
+		if s.answered = false; held {
+			if s.offer(ctx, holder, s.index); s.answered {
+				return
+			}
 		}
 	}
 }
 
-// leaveSource ends the pin of a scan that was cut short.
+// leaveSource ends the scan's pin.
 func (s *scan) leaveSource() {
-	switch r := s.reader; {
-	case s.piece.Done || s.piece.Revision == 0:
+	switch {
+	case !s.pinned:
 	case s.here:
-		r.pins.drop(s.id)
-	case s.helper.URL != "":
-		go func(helper peer.Address, id uint64) {
-			ctx, cancel := context.WithTimeout(r.life, state.MemoryPatience)
-			defer cancel()
-			_, _ = r.network.Call(ctx, helper, peer.CallEndScan, binary.BigEndian.AppendUint64(nil, id)) // or the pin times out
-		}(s.helper, s.id)
+		s.reader.pins.drop(s.id)
+	default:
+		s.release(s.helper)
 	}
+}
+
+// release ends the scan's pin at a peer, if there is one.
+func (s *scan) release(holder peer.Address) {
+	if holder.URL == "" {
+		return
+	}
+	go func(r *Reader, id uint64) {
+		ctx, cancel := context.WithTimeout(r.life, state.MemoryPatience)
+		defer cancel()
+		_, _ = r.network.Call(ctx, holder, peer.CallEndScan, binary.BigEndian.AppendUint64(nil, id)) // or the pin times out
+	}(s.reader, s.id)
 }
 
 func (s *scan) unanswered() int {
@@ -181,7 +204,7 @@ func (s *scan) refuse(why error) { s.answered, s.refused, s.err = true, true, wh
 
 func (s *scan) answer(piece state.Piece, err error) {
 	if s.answered, s.err = true, err; err == nil {
-		s.piece = piece
+		s.piece, s.pinned = piece, s.pinned || !piece.Done
 	}
 }
 

@@ -36,7 +36,9 @@ func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
 	if _, lists := req.(*pb.MemberListRequest); lists && !r.file.mayListMembers(ctx, result.Index, helperLimit) {
 		return nil, ErrBehind
 	}
-	return r.encode(ctx, result)
+	reply, err := r.encode(ctx, result)
+	claim.Settle(int64(cap(reply)))
+	return reply, err
 }
 
 // claimForPeer returns the claim for a reply to a peer. Once settle has been called, it ends when the reply has been sent.
