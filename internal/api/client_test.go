@@ -238,6 +238,9 @@ func TestCutOffReplicaSendsStreamsAway(t *testing.T) {
 		t.Errorf("a keep-alive got %v, %v, want Unavailable", reply, err)
 	}
 	last := <-responses
+	for last.IsProgressNotify() { // which comes before a move
+		last = <-responses
+	}
 	h.expect("open watch", last.Err(), rpctypes.ErrNoLeader)
 	h.expect("idle keep-alive stream", second(idle.Recv()), rpctypes.ErrNoLeader)
 	h.expect("new call", second(client.Put(needsLeader, "key", "")), rpctypes.ErrNoLeader)
