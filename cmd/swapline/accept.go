@@ -26,7 +26,9 @@ func (c acceptCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if disk.Index == 0 {
+	if disk.ReadReplica {
+		fmt.Printf("%s is a read replica's, and founds nothing. Its storage file now has all of its log, up to revision %d.\n", c.DataDir, disk.Revision)
+	} else if disk.Index == 0 {
 		fmt.Printf("Accepted %s as empty: it will take the other members' data.\n", c.DataDir)
 	} else {
 		fmt.Printf("Accepted %s at revision %d (cluster %x, term %d, index %d).\n", c.DataDir, disk.Revision, disk.Cluster, disk.Term, disk.Index)

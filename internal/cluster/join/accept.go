@@ -26,6 +26,8 @@ type Accepted struct {
 	// Mark is how far the disk goes, and Cluster is the one that wrote it. Both are zero for a blank disk.
 	backend.Mark
 	Cluster uint64
+	// ReadReplica is set for a disk that founds nothing, and has only had its log applied.
+	ReadReplica bool
 	// Kept lists the paths that only an operator may delete.
 	Kept []string
 }
@@ -48,7 +50,7 @@ func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Lo
 	}
 	live := dir.Live()
 	if id, _ := live.Identity(); id.ReadReplica {
-		return Accepted{}, errors.New("this is a read replica's directory: it needs no accepting, and fetches a new file by itself")
+		return completeReadReplica(ctx, dir, id, logger)
 	}
 	newest, err := newestDisk(ctx, dir, logger)
 	if err == nil {
@@ -70,6 +72,15 @@ func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Lo
 	return Accepted{Mark: mark, Cluster: cluster, Kept: dir.Kept()}, err
 }
 
+// completeReadReplica applies the log, so that the file alone can be restored. All of it was committed.
+func completeReadReplica(ctx context.Context, dir *datadir.Dir, id datadir.Identity, logger *slog.Logger) (Accepted, error) {
+	if err := applyLog(ctx, dir.Live(), id, logger); err != nil {
+		return Accepted{}, err
+	}
+	cluster, mark, err := dir.Live().Origin()
+	return Accepted{Mark: mark, Cluster: cluster, ReadReplica: true, Kept: dir.Kept()}, err
+}
+
 func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *slog.Logger) error {
 	live := dir.Live()
 	old, err := live.Identity()
@@ -86,8 +97,10 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 			return err
 		}
 	}
-	old.Outline = &outline
-	if err := applyLog(ctx, live, old, logger); err != nil {
+	// The file may get entries that were never committed. Should this be cut
+	// short, the disk must not run under its old identity.
+	disowned := datadir.Identity{Members: old.Members, Outline: &outline, Version: old.Version}
+	if err := applyLog(ctx, live, disowned, logger); err != nil {
 		return err
 	}
 	// The log stays until the file is known to be sound.
@@ -111,8 +124,8 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	return live.SaveIdentity(datadir.Identity{Seed: &seed, Outline: &outline})
 }
 
-// applyLog applies what follows the storage file in the log.
-func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger *slog.Logger) (err error) {
+// applyLog gives the disk an identity, and applies what follows the storage file in the log.
+func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *slog.Logger) (err error) {
 	file, err := backend.Open(backend.Options{
 		Dir: d.State(), Quota: acceptQuota, Sweep: state.Sweep, Convert: state.Convert, Fail: func(error) {}, // Close reports it
 		Logger: logger, Metrics: prometheus.NewRegistry(),
@@ -121,16 +134,15 @@ func applyLog(ctx context.Context, d datadir.Disk, old datadir.Identity, logger 
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	// The file may get entries that were never committed. Should this be cut
-	// short, the disk must not run under its old identity.
-	disown := func(v compat.Version) error {
-		return d.SaveIdentity(datadir.Identity{Members: old.Members, Outline: old.Outline, Version: v})
+	save := func(v compat.Version) error {
+		id.Version = max(id.Version, v)
+		return d.SaveIdentity(id)
 	}
 	mark := file.Flushed()
-	if err := disown(old.Version); err != nil || mark.Index == 0 {
+	if err := save(id.Version); err != nil || mark.Index == 0 {
 		return err
 	}
-	applier := apply.New(file, disown)
+	applier := apply.New(file, save)
 	group, running := errgroup.WithContext(ctx)
 	running, stop := context.WithCancel(running)
 	group.Go(func() error { return applier.Run(running, apply.Unobserved{}) })

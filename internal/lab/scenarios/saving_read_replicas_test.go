@@ -1,14 +1,9 @@
 package scenarios
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
-
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestReadReplicasDiskCanBeSaved(t *testing.T) {
@@ -23,14 +18,13 @@ func TestReadReplicasDiskCanBeSaved(t *testing.T) {
 
 	copied := t.TempDir()
 	s.must(os.CopyFS(copied, os.DirFS(reader.DataDir)))
-	if output, err := exec.Command(clustertest.Binary(t), "accept", "--data-dir", copied).CombinedOutput(); err != nil {
-		knownbug.Fails(t, fmt.Errorf("%w: %s", err, output))
-		return
-	}
+	s.operate(&node{Name: "the copy", DataDir: copied}, "accept")
 	files, err := filepath.Glob(filepath.Join(copied, "replica", "state", "state-*.db"))
 	s.must(err)
 	s.restore(voter, files[0], "--skip-hash-check")
 	s.run(voter)
 	s.expect("saved", "1", voter)
-	knownbug.Fails(t, nil)
+	s.operate(reader, "accept") // which leaves it a read replica
+	s.run(reader)
+	s.expect("saved", "1", reader)
 }
