@@ -242,7 +242,7 @@ func (h *Hub) all(yield func(*watcher) bool) {
 func (h *Hub) admit(s *Stream) {
 	if !h.Ready() {
 		// Not at once, or clients with no other endpoint would retry in a tight loop.
-		s.leave(ErrResume, refusalPause)
+		s.endAfter(refusalPause, ErrResume)
 		return
 	}
 	if !h.listening.Swap(true) {

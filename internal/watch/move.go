@@ -22,8 +22,16 @@ var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot k
 // first catch-up if a peer vouches for the permissions and the head.
 func (h *Hub) Ready() bool { return h.opts.Ready() || h.borrowing.Load() }
 
-// MoveAll ends, within MoveGrace, every stream whose client will resume. It returns at once.
-func (h *Hub) MoveAll() { h.inbox.post(func() { h.move(h.movable()) }) }
+// MoveAll ends, within MoveGrace, every stream whose client will resume, and
+// prepares the others for their end. It returns at once.
+func (h *Hub) MoveAll() {
+	h.inbox.post(func() {
+		h.move(h.movable())
+		for s := range h.streams {
+			s.tellWhereToResume()
+		}
+	})
+}
 
 func (h *Hub) movable() (streams []*Stream) {
 	for s := range h.streams {
@@ -43,29 +51,34 @@ func (h *Hub) move(streams []*Stream) {
 	}
 }
 
-// A client resumes after the last revision that it was told of, which for a
-// quiet key was compacted long ago. One that has been told of none resumes
-// too early. So move first reports progress, unasked.
 func (s *Stream) move() {
-	h := s.hub
+	s.tellWhereToResume()
+	s.finish(ErrResume)
+	s.endAfter(MoveGrace, ErrResume)
+	s.hub.metrics.moved.Inc()
+}
+
+// A client resumes after the last revision that it was told of, which for a quiet
+// key was compacted long ago. One that has been told of none resumes too early. So
+// progress comes before a stream is ended, for all watchers that can take it.
+func (s *Stream) tellWhereToResume() {
 	for _, w := range s.watchers {
-		if reached := min(w.delivered(), h.head); w.firstProgress <= reached {
+		reached := min(w.delivered(), s.hub.head)
+		if w.firstProgress <= reached && (w.wantsProgress || s.out.sink.Resumes()) {
 			s.reply(newResponse(w.id, reached))
 		}
 	}
-	s.finish(ErrResume)
-	h.metrics.moved.Inc()
 }
 
-// finish ends the stream after what it has queued.
+// finish ends the stream after what it has queued, however long its client takes over that.
 func (s *Stream) finish(reason error) {
-	s.leave(reason, MoveGrace)
+	s.leaving = true
 	s.hub.dismiss(s)
 	s.out.queue.Push(message{end: reason})
 }
 
-// leave ignores further requests, and ends the stream after a time if nothing else has.
-func (s *Stream) leave(reason error, after time.Duration) {
+// endAfter ignores further requests, and ends the stream after a time if nothing else has.
+func (s *Stream) endAfter(grace time.Duration, reason error) {
 	s.leaving = true
-	time.AfterFunc(after, func() { s.out.end(reason) })
+	time.AfterFunc(grace, func() { s.out.end(reason) })
 }

@@ -106,10 +106,13 @@ func (s *Stream) refuse(response *pb.WatchResponse, why error) {
 		return
 	}
 	response.Canceled, response.CancelReason = true, why.Error()
-	s.reply(response)
-	if !s.out.sink.HearsRefusals() && !errors.Is(why, errDuplicateID) {
-		s.finish(why)
+	if s.out.sink.HearsRefusals() || errors.Is(why, errDuplicateID) {
+		s.reply(response)
+		return
 	}
+	s.tellWhereToResume()
+	s.reply(response)
+	s.finish(why)
 }
 
 // recheckAfter checks the streams that a batch's changes to users and roles concern.
@@ -158,6 +161,7 @@ func (s *Stream) loseRights(why error) {
 	if s.out.sink.Resumes() {
 		s.move()
 	} else {
+		s.tellWhereToResume()
 		s.finish(why)
 	}
 }

@@ -11,8 +11,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // megabyteLink reads about a megabyte a second.
@@ -52,5 +50,5 @@ func TestNodeHearsARefusalBehindAReplay(t *testing.T) {
 			err = fmt.Errorf("the stream ended before the refusal: %w", err)
 		}
 	}
-	knownbug.FailsAtTimes(t, err)
+	s.must(err)
 }

@@ -1,15 +1,12 @@
 package scenarios
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A refused watch ends the stream of npm's etcd3, which then resumes each of its other watches after its last header.
@@ -23,7 +20,7 @@ func TestRefusalLeavesNodesQuietWatchAbleToResume(t *testing.T) {
 	stream, err := pb.NewWatchClient(conn).Watch(s.within(patience))
 	s.must(err)
 	create := func(key, end string) {
-		request := &pb.WatchCreateRequest{Key: []byte(key), RangeEnd: []byte(end)}
+		request := &pb.WatchCreateRequest{Key: []byte(key), RangeEnd: []byte(end), ProgressNotify: true} // as that client always asks
 		s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
 	}
 	create("quiet", "")
@@ -38,8 +35,7 @@ func TestRefusalLeavesNodesQuietWatchAbleToResume(t *testing.T) {
 	for told := quiet.Header.Revision; told+1 < floor; {
 		response, err := stream.Recv()
 		if err != nil {
-			knownbug.Fails(t, fmt.Errorf("the stream ended with the quiet watch at revision %d, below the floor of %d: %w", told, floor, err))
-			return
+			t.Fatalf("the stream ended with the quiet watch at revision %d, below the floor of %d: %v", told, floor, err)
 		}
 		if response.Canceled {
 			s.put(n, "quiet", "") // a stream that goes on hears this
@@ -47,5 +43,4 @@ func TestRefusalLeavesNodesQuietWatchAbleToResume(t *testing.T) {
 			told = response.Header.Revision
 		}
 	}
-	knownbug.Fails(t, nil)
 }
