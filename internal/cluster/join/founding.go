@@ -46,7 +46,7 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 		founding.Version = min(founding.Version, s.Newest.OrFirst())
 	}
 	if self.Raise && self.hasData() {
-		founding.Revision = raisedRevision(self.Revision, time.Now())
+		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, time.Now())
 	}
 	return j.becomeFounder(datadir.NewID(), founding)
 }
@@ -120,13 +120,14 @@ func choose(founders []Standing) (Standing, error) {
 // any cluster founded from the same file before: none makes a revision every
 // microsecond. It is the time wherever that can be right, since a start in the future
 // would be overtaken by the next. A clock that is behind gives blindRaise more than the file has.
-func raisedRevision(kept int64, now time.Time) int64 {
+func raisedRevision(kept, bump int64, now time.Time) int64 {
 	const (
 		blindRaise = 1_000_000_000
 		firstYear  = 2020
 	)
-	if now.Year() >= firstYear && now.UnixMicro() > kept {
-		return now.UnixMicro()
+	if elapsed := now.UnixMicro() - (kept - bump); now.Year() >= firstYear && elapsed > 0 {
+		// A bump may pass the clock. The start then rises at half its pace, until the clock overtakes it.
+		return max(now.UnixMicro(), kept+elapsed/2)
 	}
 	return max(kept+blindRaise, now.UnixMicro())
 }

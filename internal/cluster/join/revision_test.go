@@ -19,7 +19,7 @@ const (
 func TestRestoresInQuickSuccessionRepeatNoRevision(t *testing.T) {
 	backups, seen, now := []int64{5}, int64(9), today
 	for _, backup := range []int{0, 1, 1, 0, 2} {
-		start := raisedRevision(backups[backup], now)
+		start := raisedRevision(backups[backup], 0, now)
 		if start <= seen {
 			t.Errorf("backup %d starts at revision %d, after %d was seen", backup, start, seen)
 		}
@@ -27,9 +27,26 @@ func TestRestoresInQuickSuccessionRepeatNoRevision(t *testing.T) {
 	}
 }
 
+func TestBumpedRestoresOfOneBackupKeepRisingUntilTheClockOvertakesThem(t *testing.T) {
+	const bump = 1_000_000_000
+	kept := today.UnixMicro() + bump
+	seen, now := kept-1, today
+	for range 60 {
+		now = now.Add(lifetime)
+		start := raisedRevision(kept, bump, now)
+		if start <= seen {
+			t.Fatalf("after %v it starts at revision %d, and %d was seen", now.Sub(today), start, seen)
+		}
+		seen = start + revisions
+	}
+	if start := raisedRevision(kept, bump, now); start != now.UnixMicro() {
+		t.Errorf("after an hour it starts at revision %d, and not at the time", start)
+	}
+}
+
 func TestRevisionIsRaisedUnderAClockThatIsBehind(t *testing.T) {
 	for kept, now := range map[int64]time.Time{5: time.Unix(1, 0), today.UnixMicro(): today.Add(-time.Hour)} {
-		if start := raisedRevision(kept, now); start <= kept+revisions {
+		if start := raisedRevision(kept, 0, now); start <= kept+revisions {
 			t.Errorf("at %v, a file at revision %d starts at %d", now, kept, start)
 		}
 	}
@@ -39,7 +56,7 @@ func TestRevisionIsRaisedUnderAClockThatIsBehind(t *testing.T) {
 func TestRestoreAfterOneUnderAClockThatWasAheadRepeatsNoRevision(t *testing.T) {
 	const kept = 5
 	var fault error
-	if seen, start := raisedRevision(kept, today.Add(time.Hour)), raisedRevision(kept, today.Add(lifetime)); start <= seen {
+	if seen, start := raisedRevision(kept, 0, today.Add(time.Hour)), raisedRevision(kept, 0, today.Add(lifetime)); start <= seen {
 		fault = fmt.Errorf("it starts at revision %d, after %d was seen", start, seen)
 	}
 	knownbug.Fails(t, fault)

@@ -1,11 +1,6 @@
 package scenarios
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
-)
+import "testing"
 
 func TestBumpedRestoresRepeatNoRevision(t *testing.T) {
 	s := start(t, 1)
@@ -17,9 +12,7 @@ func TestBumpedRestoresRepeatNoRevision(t *testing.T) {
 	}
 	writeAfterRestoring(s.saveBackup(n))
 	backup := s.saveBackup(n)
-	var fault error
 	if seen, next := writeAfterRestoring(backup), writeAfterRestoring(backup); next <= seen {
-		fault = fmt.Errorf("a client saw revision %d, and after the next restore another got %d", seen, next)
+		t.Errorf("a client saw revision %d, and after the next restore another got %d", seen, next)
 	}
-	knownbug.Fails(t, fault)
 }

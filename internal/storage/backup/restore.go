@@ -111,7 +111,7 @@ func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Option
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}
-	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision}
+	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision)}
 	if seed.Contents, err = work.Contents(ctx); err != nil {
 		return mark, err
 	}

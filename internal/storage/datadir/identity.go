@@ -74,6 +74,8 @@ type Seed struct {
 	// Raise has the cluster start above any revision that clients have seen,
 	// as the file may lack writes that were acknowledged.
 	Raise bool `json:",omitempty"`
+	// Bump is what the restore has already added to the file's revision.
+	Bump int64 `json:",omitempty"`
 	// Accepted lets the most advanced of the founders' contents win. Restored
 	// founders must all have the same.
 	Accepted bool `json:",omitempty"`
