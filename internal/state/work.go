@@ -73,10 +73,13 @@ func (q *query) rehearse(req proto.Message) error {
 	return nil
 }
 
-// rehearseTxn counts every comparison and the harder branch, since writes ahead of it may change its course.
+// alwaysHolds is no result of etcd's, and so one that every key satisfies.
+const alwaysHolds pb.Compare_CompareResult = -1
+
+// rehearseTxn counts every comparison to its end, and the harder branch, since writes ahead of it may change its course.
 func (q *query) rehearseTxn(t *pb.TxnRequest) error {
 	for _, c := range t.Compare {
-		if _, err := q.holds(c); err != nil {
+		if _, err := q.holds(&pb.Compare{Key: c.GetKey(), RangeEnd: c.GetRangeEnd(), Target: c.GetTarget(), Result: alwaysHolds}); err != nil {
 			return err
 		}
 	}

@@ -49,6 +49,10 @@ func TestLeaderForeseesLongCommands(t *testing.T) {
 	}
 	same(t, "an expiry", n.looksLong(Expire([]LeaseStamp{{ID: 1}})), true)
 	same(t, "the expiry of a lease with no keys", n.looksLong(Expire([]LeaseStamp{{ID: 2}})), false)
+	for _, c := range comparisons.Compare {
+		c.Result = pb.Compare_EQUAL
+	}
+	same(t, "comparisons that fail at once, unless a write comes first", n.looksLong(n.command(Server, comparisons)), true)
 	n.do(del("k", "l"))
 	same(t, "comparisons of deleted keys", n.looksLong(n.command(Server, comparisons)), true)
 }
