@@ -31,7 +31,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -53,8 +52,10 @@ type Barrier struct {
 	// These are guarded by node.mu.
 	long   apply.Long // the last that this node began to apply
 	lifted uint64     // entries up to here may be published
-	// released is at or after the last marker or change in the log. Any entry from before the start may be one.
-	released uint64
+	// unmarked is set if it needs a marker, and the inherited entries have none for it.
+	unmarked bool
+	// inherited is where the log ended at the start, and released is the last marker or change appended since.
+	inherited, released uint64
 	// marker and markerTerm are those of the last marker that this node appended for a long command.
 	marker, markerTerm uint64
 }
@@ -62,14 +63,26 @@ type Barrier struct {
 // Raise takes a long command that the applier begins on. All before it are published.
 func (b *Barrier) Raise(long apply.Long) {
 	b.node.mu.Lock()
+	inherited := b.inherited
+	b.node.mu.Unlock()
+	unmarked := long.Version >= markedSince && b.unreleasedUpTo(long, inherited)
+	b.node.mu.Lock()
 	defer b.node.mu.Unlock()
-	b.long = long
+	b.long, b.unmarked = long, unmarked
+}
+
+// unreleasedUpTo reports whether the log is sure to have no marker or change between a long command and an index.
+func (b *Barrier) unreleasedUpTo(long apply.Long, last uint64) bool {
+	after := search{index: long.Index, term: long.Term, read: func(from, maxSize uint64) ([]*raftpb.Entry, error) {
+		return b.node.Store.Log.Entries(from, max(from, last+1), maxSize)
+	}}
+	return !after.next() && after.index >= last
 }
 
 // readIndex returns the read index of a leader that has committed in its term.
 func (b *Barrier) readIndex(term, commit uint64) uint64 {
 	// A swapped-in file may have brought the command, and its marker with it.
-	if l := b.long; l.Index > max(b.lifted, b.node.Store.Applier.Applied()) && (l.Term == term || l.Version >= markedSince) {
+	if l := b.long; l.Index > max(b.lifted, b.node.Store.Applier.Applied()) && (l.Term == term || b.unmarked) {
 		return l.Index - 1
 	}
 	return commit
@@ -96,7 +109,7 @@ func releases(e *raftpb.Entry, termBefore uint64) bool {
 
 // Lift returns once every read index that is asked for from then on covers a long command.
 func (b *Barrier) Lift(ctx context.Context, long apply.Long) error {
-	after := search{log: b.node.Store.Log, index: long.Index, term: long.Term}
+	after := search{read: b.node.Store.Log.Committed, index: long.Index, term: long.Term}
 	if long.Version >= markedSince {
 		if err := b.awaitRelease(ctx, long, &after); err != nil {
 			return err
@@ -188,9 +201,9 @@ func (b *Barrier) serve(step barrierStep) func(context.Context, peer.Identity, [
 	}
 }
 
-// A search goes through the committed entries after a long command.
+// A search goes through the entries after a long command.
 type search struct {
-	log         *raftlog.Log
+	read        func(from, maxSize uint64) ([]*raftpb.Entry, error)
 	index, term uint64 // of the last entry that it has seen
 	changed     bool   // that one is a change of members
 }
@@ -198,7 +211,7 @@ type search struct {
 // next moves on to the next marker or change, and reports whether there is one yet.
 func (s *search) next() bool {
 	for {
-		entries, _ := s.log.Committed(s.index+1, searchBytes) // raft reads them too, and reports a failure
+		entries, _ := s.read(s.index+1, searchBytes) // raft reads them too, and reports a failure
 		if len(entries) == 0 {
 			return false
 		}

@@ -2,10 +2,12 @@ package raftnode
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
@@ -39,17 +41,22 @@ func TestNewLeaderHoldsReadsBackOnlyIfNobodyCanHavePublished(t *testing.T) {
 		"a change follows":    {compat.Third, changeEntry(t), commit},
 		"no marker is needed": {compat.Second, &raftpb.Entry{Data: state.KeepAlives(nil)}, commit},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			r.follow(c.last, 1)
-			r.Barrier.Raise(apply.Long{Index: 2, Term: 1, Version: c.version})
-			r.stand()
-			r.sync()
-			r.hear(raftpb.MsgVoteResp, 2, 2, &raftpb.Message{})
-			r.drive(func() { storetest.Equal(t, "the read index", r.Barrier.readIndex(2, commit), c.want) })
-			r.acknowledge(commit)
-			r.drive(func() { storetest.Equal(t, "the read index afterwards", r.Barrier.readIndex(2, commit), commit) })
-		})
+		for _, restarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restarted: ", restarted), func(t *testing.T) {
+				r := newRig(t)
+				r.follow(proto.CloneOf(c.last), 1)
+				if restarted {
+					r.drive(func() { r.Barrier.inherited, r.Barrier.released = r.Store.LastIndex(), 0 })
+				}
+				r.Barrier.Raise(apply.Long{Index: 2, Term: 1, Version: c.version})
+				r.stand()
+				r.sync()
+				r.hear(raftpb.MsgVoteResp, 2, 2, &raftpb.Message{})
+				r.drive(func() { storetest.Equal(t, "the read index", r.Barrier.readIndex(2, commit), c.want) })
+				r.acknowledge(commit)
+				r.drive(func() { storetest.Equal(t, "the read index afterwards", r.Barrier.readIndex(2, commit), commit) })
+			})
+		}
 	}
 }
 

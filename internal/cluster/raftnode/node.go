@@ -238,7 +238,7 @@ func (n *Node) startRaft() error {
 	}
 	n.mu.Lock()
 	n.raft, n.members, n.voters, n.membersIndex = raw, members, confState(members).GetVoters(), applied
-	n.Barrier.released = n.Store.LastIndex()
+	n.Barrier.inherited = n.Store.LastIndex()
 	n.mu.Unlock()
 	n.drive(func() {
 		n.publishRoute()
