@@ -206,3 +206,21 @@ func TestKeepAliveForAnEndedLeaseIsNotBelowWhatItsReplicaHasShown(t *testing.T) 
 		return err
 	}))
 }
+
+func TestLeaderDiesInsideALongCommandWhileAChangeOfMembersWaits(t *testing.T) {
+	const ttl = 3
+	s, leader, followers := startCrowded(t, 100_000)
+	long, h := s.longWrite(leader, 2*ttl*time.Second), s.holderAt(followers[0], "")
+	update := &pb.MemberUpdateRequest{ID: s.whole(followers[0]), PeerURLs: []string{followers[0].PeerURL}}
+	h.hold(5, ttl)
+	ctx, kv, members := s.within(3*patience), pb.NewKVClient(leader.Conn()), pb.NewClusterClient(leader.Conn())
+	go func() { _, _ = kv.Txn(ctx, long) }()
+	s.awaitLongCommand(leader)
+	go func() { _, _ = members.MemberUpdate(ctx, update) }()
+	s.awaitLongCommand(followers[0])
+	leader.Kill()
+	s.roles()
+	s.readsGoOn(func() error { _, err := h.Put(ctx, "after", ""); return err }, followers...)
+	h.keeps(time.Second)
+	s.converged(followers...)
+}

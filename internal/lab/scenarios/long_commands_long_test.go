@@ -252,15 +252,3 @@ func TestCrashOfEveryReplicaInsideAHugeDeletionLosesNothing(t *testing.T) {
 	s.expectCrowd(0, s.Nodes()...)
 	s.converged(s.Nodes()...)
 }
-
-// Raft holds no election until the change is applied, and the command before it waits for a leader's word.
-func TestLeaderDiesInsideALongCommandWithAChangeOfMembersBehindIt(t *testing.T) {
-	s, leader, followers := startCrowded(t, 100_000)
-	kv, members := pb.NewKVClient(leader.Conn()), pb.NewClusterClient(leader.Conn())
-	update := &pb.MemberUpdateRequest{ID: s.whole(followers[0]), PeerURLs: []string{followers[0].PeerURL}}
-	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
-	s.begin(func(ctx context.Context) { _, _ = members.MemberUpdate(ctx, update) }, followers...)
-	leader.Kill()
-	s.put(followers[0], "after", "")
-	s.converged(followers...)
-}
