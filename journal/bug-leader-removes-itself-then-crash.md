@@ -9,6 +9,9 @@
 **Fix.** It hands over, and forwards the change to its successor. A removed member answers the changes that are going through it before it exits.
 Only dropping the exception would have hung the call.
 
+At first the hand-over counted against the change's 7 s. Once each batch of the log took two syncs, the case timed out in 4 of 5 runs. The leader's removal now gets that time twice.
+
 **Cost.** One hand-over for each such removal. A leader of an earlier release still removes itself as before.
 
-**Tests.** `TestRemovalOfTheLeaderCountsAsSoonAsItIsReported`, `TestLeaderOfTwoAnswersTheCallThatRemovesItAndExits` (lab/scenarios); `TestALeaderLeavesItsOwnRemovalToItsSuccessor` (raftnode).
+**Tests.** `TestRemovalOfTheLeaderCountsAsSoonAsItIsReported`, `TestLeaderOfTwoAnswersTheCallThatRemovesItAndExits` (lab/scenarios); `TestLeaderIsRemovedOnSlowDisks` (crashtest);
+`TestALeaderLeavesItsOwnRemovalToItsSuccessor` (raftnode).

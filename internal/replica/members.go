@@ -87,10 +87,11 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 		return result, rpctypes.ErrGRPCStopped
 	}
 	defer r.changing.RUnlock()
-	ctx, cancel := r.writes.WithLimit(ctx, time.Now())
+	handOver := r.handOverTime(command)
+	ctx, cancel := r.writes.WithLimit(ctx, time.Now().Add(handOver))
 	defer cancel()
 	err = r.courier.Run(ctx, route.Errand{
-		Patience: 3 * r.config.ElectionTimeout,
+		Patience: 3*r.config.ElectionTimeout + handOver,
 		Here: func(ctx context.Context) (err error) {
 			result, err = r.node.ChangeMembers(ctx, command.WithoutTokens(r.store.Version()))
 			return err
@@ -102,6 +103,16 @@ func (r *Replica) changeMembers(ctx context.Context, command state.Command) (res
 	})
 	r.reads.ShowIndex(result.Index)
 	return result, err
+}
+
+// handOverTime is what a change may take before it begins. A leader hands over
+// before its own removal, which needs as many syncs as the change itself.
+func (r *Replica) handOverTime(command state.Command) time.Duration {
+	change, err := command.MemberChange() // the leader reports a malformed one
+	if way, _ := r.routes.Get(); err != nil || change.Kind != state.MemberRemove || way.Leader == 0 || change.ID != way.Leader {
+		return 0
+	}
+	return write.Limit(r.config.ElectionTimeout)
 }
 
 func (r *Replica) serveChangeMembers(ctx context.Context, body []byte) ([]byte, error) {
