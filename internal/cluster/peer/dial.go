@@ -89,6 +89,9 @@ func (n *Network) open(ctx context.Context, urls []string, inbound *Conn, openin
 // introduce is the dialler's half of the handshake. It closes the socket if that fails.
 func (n *Network) introduce(ctx context.Context, s *opened, opening hello) error {
 	version := n.options.Version()
+	if opening.From.Cluster == 0 { // the version is a cluster's, and an inquiry may find one of an older build
+		version = compat.First
+	}
 	return n.handshake(ctx, s.Conn, func() error {
 		if err := writeHello(s, version, opening); err != nil {
 			return err

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestReadReplicaFollowsARestoreToTheFirstRelease(t *testing.T) {
@@ -24,8 +22,5 @@ func TestReadReplicaFollowsARestoreToTheFirstRelease(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	m.roll(m.released, voter)
-	knownbug.Fails(t, cluster.Poll(m.within(4*longEnough), func() error {
-		_, err := m.tryGet(reader, "saved", false)
-		return err
-	}))
+	m.expect("saved", "in the backup", reader)
 }
