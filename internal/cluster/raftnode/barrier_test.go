@@ -69,8 +69,8 @@ func TestLongCommandIsPublishedOnlyOnceItsMarkerIsCommitted(t *testing.T) {
 	go func() { lifted <- r.Barrier.Lift(r.ctx, apply.Long{Index: 3, Term: 2, Version: compat.Third}) }()
 	r.await(func() bool { return r.Store.LastIndex() == 4 })
 	select {
-	case <-lifted:
-		t.Fatal("the barrier was lifted while a new leader could lack the marker")
+	case err := <-lifted:
+		t.Fatalf("it ended with %v while a new leader could lack the marker", err)
 	case <-time.After(3 * liftPause):
 	}
 	r.acknowledge(4)
