@@ -39,6 +39,7 @@ func main() {
 		kong.Name("swapline"),
 		kong.Description("A replicated key-value store that speaks etcd's v3 API."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		config.Decimal(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	arguments := os.Args[1:]

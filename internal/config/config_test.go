@@ -31,7 +31,7 @@ func parse(t *testing.T, flags, yaml string) (*Settings, *kong.Context, error) {
 			Settings `embed:""`
 		} `cmd:""`
 	}
-	command, err := kong.Must(&commands).Parse(arguments)
+	command, err := kong.Must(&commands, Decimal()).Parse(arguments)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/swapline/swapline/internal/certs"
 )
 
+// defaultTokenTTL is what a TTL of zero means, in seconds.
+const defaultTokenTTL = 3600
+
 // Security holds the settings for TLS and authentication. A URL's scheme decides whether it uses TLS.
 type Security struct {
 	CertFile                  string   `placeholder:"FILE" help:"Certificate to show clients."`

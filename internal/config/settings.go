@@ -66,6 +66,7 @@ type Insight struct {
 
 // Validate completes the settings and reports every mistake in them. Kong may call it twice.
 func (s *Settings) Validate() error {
+	s.AuthTokenTTL = cmp.Or(s.AuthTokenTTL, defaultTokenTTL)
 	if err := s.Member.complete(); err != nil {
 		return err
 	}
