@@ -4,14 +4,12 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestScanThatBeganAtAPeerGoesOnFromTheReplicasOwnFile(t *testing.T) {
@@ -33,12 +31,11 @@ func TestScanThatBeganAtAPeerGoesOnFromTheReplicasOwnFile(t *testing.T) {
 	s.Heal()
 	s.converged(s.Nodes()...)
 	s.Partition(cluster.Reset, behind)
-	var err, fault error
+	var err error
 	for err == nil {
 		_, err = scan.Recv()
 	}
 	if !errors.Is(err, io.EOF) {
-		fault = fmt.Errorf("the scan was cut short, though %s has its revision: %w", behind.Name, err)
+		t.Errorf("the scan was cut short, though %s has its revision: %v", behind.Name, err)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -53,7 +53,7 @@ func TestReadReplicaThatWaitsForAFileKeepsAnswering(t *testing.T) {
 		}
 		if err != nil {
 			_, put := s.tryPut(n, &pb.PutRequest{Key: []byte("k")})
-			faults = append(faults, fmt.Errorf("%s reaches every voter, but has answered no read for %v: %w; a write gets: %v", n.Name, 4*longEnough, err, put))
+			faults = append(faults, fmt.Errorf("%s reaches every voter, but has answered no read for %v: %w; a write gets: %w", n.Name, 4*longEnough, err, put))
 		}
 	}
 	s.must(errors.Join(faults...))

@@ -154,6 +154,11 @@ func (s *scan) readPiece(ctx context.Context) {
 func (s *scan) findSource(ctx context.Context, holder peer.Address) {
 	held := holder.URL != ""
 	for began := time.Now(); ; {
+		if held && s.reader.file.holds(s.index) { // the scan's revision is fixed, so it needs no round
+			if s.lookUp(ctx, time.Time{}); s.err == nil {
+				return
+			}
+		}
 		s.answered, s.refused = false, false
 		s.reader.finish(ctx, s.reader.AwaitRound(batch.Prompt), s)
 		again := s.refused || held && errors.Is(s.err, state.ErrScanLost)
