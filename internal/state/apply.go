@@ -33,7 +33,8 @@ type Effects struct {
 	ReplyBytes int
 }
 
-var errReplyDropped = status.Error(codes.ResourceExhausted,
+// errReplyDropped has the code of an unknown outcome, on which no client sends a write again.
+var errReplyDropped = status.Error(codes.Unavailable,
 	"swapline: the write was applied, but there is no room for so large a reply")
 
 // leastReplyBytes is a reply's room when others have used up theirs.
