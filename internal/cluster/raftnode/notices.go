@@ -6,6 +6,7 @@ import (
 	"cmp"
 
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // Audit is the hash of a member's state at one index.
@@ -25,7 +26,7 @@ func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) 
 	n.peers.ballot.Store(&own)
 	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
 	for id, r := range n.peers.recent(health.ReportLifetime) {
-		ballots[id] = cmp.Or(r.Ballot, Ballot{Audit: r.Audit, Origin: id})
+		ballots[id] = cmp.Or(r.Ballot, Ballot{Audit: r.Audit, Origin: store.UnknownOrigin})
 	}
 	if known := n.peers.membership.Load(); known != nil {
 		voters = confState(known.members).GetVoters()
@@ -33,9 +34,9 @@ func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) 
 	return ballots, voters
 }
 
-// originOf returns the origin of a peer's file. The first release gives none, and counts as its own.
+// originOf returns the origin of a peer's file. The first release gives none.
 func (p *peers) originOf(id uint64) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return cmp.Or(p.reports[id].Origin, id)
+	return cmp.Or(p.reports[id].Origin, store.UnknownOrigin)
 }

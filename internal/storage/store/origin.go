@@ -2,9 +2,13 @@ package store
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
+
+// UnknownOrigin stands for every file of the first release, which kept no record of the files that it took.
+const UnknownOrigin = math.MaxUint64
 
 // Origin returns the member whose applying made this disk's state. That is this
 // replica, unless it has taken a file that no audit has confirmed since.

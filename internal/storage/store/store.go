@@ -114,7 +114,9 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.identity.Store(&id)
 	if id.Outdated { // the file has been converted, which closes the disk to the first release
-		if err := s.UpdateIdentity(func(id *datadir.Identity) { id.Outdated = false }); err != nil {
+		if err := s.UpdateIdentity(func(id *datadir.Identity) {
+			id.Outdated, id.Received = false, datadir.Received{Origin: UnknownOrigin, Index: s.Applier.Applied()}
+		}); err != nil {
 			return nil, err
 		}
 	}
