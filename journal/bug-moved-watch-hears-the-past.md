@@ -11,4 +11,4 @@
 **Cost.** One progress notification that was not asked for, as in any compacted store.
 
 **Test.** `TestMovedWatchHearsNothingFromBeforeItsStart` failed without the fix. Four tests of lost rights now expect that progress, at the revision before the forbidden event: `TestEnablingAuthEndsAnonymousStreams`, `TestEnrollingDuringASwapHoldsNobodyUp`,
-`TestLostPermissionEndsTheStreamBeforeTheNextEvent` and `TestWatcherFollowsItsPermissionToAnotherRole`. The client of `TestPauseMovesNobodyButBeingCutOffDoes` reads it, within the same time limit, and so does that of `TestCutOffReplicaSendsStreamsAway`.
+`TestLostPermissionEndsTheStreamBeforeTheNextEvent` and `TestWatcherFollowsItsPermissionToAnotherRole`. The client of `TestPauseMovesNobodyButBeingCutOffDoes` reads it, within the same time limit, and so do those of `TestCutOffReplicaSendsStreamsAway` and `TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader`.

@@ -45,7 +45,11 @@ func TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader(t *testing.T) {
 			s.run(leader)
 			s.put(followers[0], "key", "after")
 			for _, watch := range watches {
-				if got := <-watch; len(got.Events) == 0 {
+				got := <-watch
+				for got.IsProgressNotify() { // which comes before a move
+					got = <-watch
+				}
+				if len(got.Events) == 0 {
 					t.Errorf("a watch ended with %v", got.Err())
 				}
 			}
