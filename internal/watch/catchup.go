@@ -145,9 +145,16 @@ func readRevisions(r backend.Reader, from, end int64, budget int, enough func() 
 	return end, err
 }
 
-// cancelCompacted ends the cohorts whose cursors lie in [from, floor).
-func (h *Hub) cancelCompacted(from, floor int64) {
-	first, past := h.late.between(from, floor)
+// cancelCompacted ends the cohorts whose cursors lie in [from, gone). Their clients start
+// again at the floor that they are told, so that is the file's if the file has compacted more.
+func (h *Hub) cancelCompacted(from, gone int64) {
+	first, past := h.late.between(from, gone)
+	if first == past {
+		return
+	}
+	view := h.opts.Pin()
+	floor := max(gone, view.Mark().Floor)
+	view.Release()
 	var ending []*watcher
 	for _, c := range h.late[first:past] {
 		ending = append(ending, c.members...)
