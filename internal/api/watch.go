@@ -47,9 +47,7 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 		}
 	}
 	watches := hub.Open(sink)
-	if sink.Resumes() {
-		defer s.streams.spare(call) // at a stop, the hub moves it
-	}
+	defer s.streams.spare(call) // at a stop, the hub ends it
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {

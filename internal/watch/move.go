@@ -3,6 +3,7 @@ package watch
 import (
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -22,13 +23,12 @@ var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot k
 // first catch-up if a peer vouches for the permissions and the head.
 func (h *Hub) Ready() bool { return h.opts.Ready() || h.borrowing.Load() }
 
-// MoveAll ends, within MoveGrace, every stream whose client will resume, and
-// prepares the others for their end. It returns at once.
+// MoveAll is for a stop. It ends every stream within MoveGrace, and returns at once.
 func (h *Hub) MoveAll() {
 	h.inbox.post(func() {
 		h.move(h.movable())
 		for s := range h.streams {
-			s.tellWhereToResume()
+			s.sendAway(rpctypes.ErrGRPCStopped)
 		}
 	})
 }
@@ -52,10 +52,15 @@ func (h *Hub) move(streams []*Stream) {
 }
 
 func (s *Stream) move() {
-	s.tellWhereToResume()
-	s.finish(ErrResume)
-	s.endAfter(MoveGrace, ErrResume)
+	s.sendAway(ErrResume)
 	s.hub.metrics.moved.Inc()
+}
+
+// sendAway ends the stream after its progress, or after MoveGrace.
+func (s *Stream) sendAway(reason error) {
+	s.tellWhereToResume()
+	s.finish(reason)
+	s.endAfter(MoveGrace, reason)
 }
 
 // A client resumes after the last revision that it was told of, which for a quiet
