@@ -30,10 +30,12 @@ type pieceRequest struct {
 	fromPeer   bool
 }
 
-// unpin ends the pin of a scan that is over. A peer whose scan is under way says so itself,
+// unpin ends the pin of a scan that is over. A peer whose scan is under way has a little longer,
 // since it asks again for a piece whose call or reply was lost.
 func (r *Reader) unpin(p pieceRequest) {
-	if !p.fromPeer || p.at.Revision == 0 {
+	if p.fromPeer && p.at.Revision != 0 {
+		r.pins.linger(p.scan)
+	} else {
 		r.pins.drop(p.scan)
 	}
 }

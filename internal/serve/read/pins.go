@@ -13,6 +13,8 @@ const (
 	pinsPeriod = time.Second
 	// lentIdleTime is how long a pin is kept for a peer that asks for no more, and may have died.
 	lentIdleTime = 2 * time.Minute
+	// lingerTime is the same once the scan seems over. It outlasts the peer's tries for a reply that was lost.
+	lingerTime = 3 * resumePatience
 )
 
 // pins holds the view of each scan between its pieces, so that neither compaction nor
@@ -28,6 +30,7 @@ type pin struct {
 	view     *backend.View
 	revision int64
 	lent     bool // the scan is a peer's
+	over     bool // and its latest piece was the last, or failed
 	used     time.Time
 }
 
@@ -39,7 +42,7 @@ func (p *pins) view(id uint64) *backend.View {
 	if held == nil {
 		return nil
 	}
-	held.used = time.Now()
+	held.used, held.over = time.Now(), false
 	held.view.Retain()
 	return held.view
 }
@@ -65,6 +68,15 @@ func (p *pins) drop(id uint64) {
 	if held := p.held[id]; held != nil {
 		held.view.Release()
 		delete(p.held, id)
+	}
+}
+
+// linger drops a peer's pin after lingerTime, unless it is used again.
+func (p *pins) linger(id uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if held := p.held[id]; held != nil {
+		held.used, held.over = time.Now(), true
 	}
 }
 
@@ -100,6 +112,9 @@ func (p *pin) useful() bool {
 	case <-p.view.Expired():
 		return false
 	default:
+		if p.over {
+			return time.Since(p.used) < lingerTime
+		}
 		return !p.lent || time.Since(p.used) < lentIdleTime
 	}
 }
