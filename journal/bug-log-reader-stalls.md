@@ -9,6 +9,6 @@
 **Fix.** Lines go through a queue of 1 MiB, and those that do not fit are dropped and counted in a later line. A line with none ahead of it is waited for up to 20 ms,
 so that a crash does not lose the last ones.
 
-**Cost.** A goroutine's start for each line. An exit with an error still blocks on printing that error to a stalled pipe, with its ports closed.
+**Cost.** A goroutine's start for each line.
 
 **Tests.** `TestAReplicaServesWhileNothingReadsItsLog` failed without the fix. `TestLinesThatAStalledLogHasNoRoomForAreCounted` holds the bound.

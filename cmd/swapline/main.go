@@ -10,11 +10,15 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/swapline/swapline/internal/config"
 )
+
+// lastWords is how long a replica that has failed may take to say why. Nothing may be reading its log.
+const lastWords = 3 * time.Second
 
 // commandLine lists the subcommands.
 type commandLine struct {
@@ -51,5 +55,9 @@ func main() {
 		err = cmp.Or(config.RefuseEtcdFlags(arguments), err)
 	}
 	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(command.Run())
+	err = command.Run()
+	if err != nil && arguments[0] == "serve" {
+		time.AfterFunc(lastWords, func() { os.Exit(1) })
+	}
+	parser.FatalIfErrorf(err)
 }
