@@ -123,3 +123,121 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [bugs-disk](bugs-disk.md) | Found by crash points |
 | [bugs-faults](bugs-faults.md) | Found by torture runs and fault scenarios |
 | [bugs-benchmark](bugs-benchmark.md) | The benchmark and the cluster launcher |
+
+## Bugs found in the second release
+
+One entry for each bug, fixed or open. The `leads-` entries have what was suspected, and did not show or was left.
+
+| Entry | About |
+|---|---|
+| [unreleased-work](unreleased-work.md) | The work that was taken out, and which of its fixes came back |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release |
+| [bug-accept-fails-on-a-mounted-log](bug-accept-fails-on-a-mounted-log.md) | `accept` failed if the log's folder was a mount point |
+| [bug-accept-prefers-an-uncommitted-term](bug-accept-prefers-an-uncommitted-term.md) | `accept` preferred a later term to a committed write |
+| [bug-accept-takes-the-older-copy](bug-accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory |
+| [bug-accepted-empty-disks-found-an-empty-cluster](bug-accepted-empty-disks-found-an-empty-cluster.md) | Accepted disks that were all empty founded an empty cluster |
+| [bug-accepted-founder-ignores-newer-disks](bug-accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks |
+| [bug-applied-write-passes-for-refused](bug-applied-write-passes-for-refused.md) | An applied write could get the code of a refused one |
+| [bug-backup-expires-a-transfer](bug-backup-expires-a-transfer.md) | A slow backup ended a transfer |
+| [bug-busy-read-replica-keeps-a-dead-upstream](bug-busy-read-replica-keeps-a-dead-upstream.md) | A busy read replica kept a dead upstream |
+| [bug-cleaner-on-a-crowded-disk](bug-cleaner-on-a-crowded-disk.md) | On a crowded disk the cleaner could take the last room, and a failed defragmentation went on |
+| [bug-cleaner-takes-late-enospc-for-its-own](bug-cleaner-takes-late-enospc-for-its-own.md) | The cleaner committed a write that a full disk had dropped |
+| [bug-clone-with-memory-keeps-its-id](bug-clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original |
+| [bug-cloned-blank-disks-share-an-id](bug-cloned-blank-disks-share-an-id.md) | Blank disks from one image shared an ID |
+| [bug-compaction-revision-below-the-floor](bug-compaction-revision-below-the-floor.md) | A watcher was told a compaction revision below the floor |
+| [bug-copied-file-lacks-the-log](bug-copied-file-lacks-the-log.md) | The manual's copy of a leaderless replica lacked its last writes |
+| [bug-counts-in-a-write-stop-reads](bug-counts-in-a-write-stop-reads.md) | Counts at a past revision inside a write stopped all reads |
+| [bug-crowd-waits-over-500ms](bug-crowd-waits-over-500ms.md) | A crowd's reads wait over 500 ms in a swap |
+| [bug-cut-chain-replaces-a-good-one](bug-cut-chain-replaces-a-good-one.md) | A chain that was cut short replaced the good one |
+| [bug-damaged-last-batch-taken-for-torn](bug-damaged-last-batch-taken-for-torn.md) | Damage to the log's last batch passed for a torn write |
+| [bug-defrag-leaves-a-purged-value](bug-defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value |
+| [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
+| [bug-failed-replica-waits-for-its-log](bug-failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log |
+| [bug-file-does-not-shrink-behind-large-value](bug-file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking |
+| [bug-finished-scan-keeps-its-pin](bug-finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer |
+| [bug-forwarded-scan-ignores-own-file](bug-forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file |
+| [bug-forwarded-scan-lost-in-a-short-cut](bug-forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted |
+| [bug-fragment-header-runs-ahead](bug-fragment-header-runs-ahead.md) | A fragment's header claimed events that were yet to come |
+| [bug-full-disk-read-replica-memory](bug-full-disk-read-replica-memory.md) | A read replica with a full disk kept every write in memory |
+| [bug-host-url-moves-to-another-cluster](bug-host-url-moves-to-another-cluster.md) | A change of layout put another cluster behind a URL |
+| [bug-huge-revision-memory](bug-huge-revision-memory.md) | Each watcher that replays a huge revision holds a copy |
+| [bug-hung-read-replica-blocks-all-others](bug-hung-read-replica-blocks-all-others.md) | Read replicas that hung in a transfer kept new ones from starting |
+| [bug-idle-token-outlives-an-early-outage](bug-idle-token-outlives-an-early-outage.md) | An outage just after `auth enable` did not count against tokens |
+| [bug-idle-watch-with-long-metadata-is-cut](bug-idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled |
+| [bug-issuer-under-both-roots-opens-peer-port](bug-issuer-under-both-roots-opens-peer-port.md) | An issuer that both roots had signed made its clients peers |
+| [bug-keepalive-header-goes-back](bug-keepalive-header-goes-back.md) | A keep-alive's header was below what its replica had shown |
+| [bug-keepalives-lost-behind-revoked-lease](bug-keepalives-lost-behind-revoked-lease.md) | A lease that another client revoked took its holder's others with it |
+| [bug-kept-read-replica-disk-cannot-be-saved](bug-kept-read-replica-disk-cannot-be-saved.md) | The manual's way to a kept disk's data failed for a read replica |
+| [bug-killed-restore-then-empty-store](bug-killed-restore-then-empty-store.md) | A start after an interrupted restore founded an empty store |
+| [bug-lagging-replica-lists-a-voter-too-soon](bug-lagging-replica-lists-a-voter-too-soon.md) | A lagging replica listed a voter before a restarted majority would count it |
+| [bug-leader-removes-itself-in-a-network-blip](bug-leader-removes-itself-in-a-network-blip.md) | Removing the leader of two during a short cut stopped the store for good |
+| [bug-leader-removes-itself-then-crash](bug-leader-removes-itself-then-crash.md) | A leader's own removal was reported before the others would count it |
+| [bug-leaked-watchers-escape-the-budget](bug-leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit |
+| [bug-learner-passes-for-a-voter](bug-learner-passes-for-a-voter.md) | A learner's pass counted as a voter's |
+| [bug-leases-end-while-logins-queue](bug-leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in |
+| [bug-leases-lost-on-handover-with-backlog](bug-leases-lost-on-handover-with-backlog.md) | A new leader with a backlog lost renewed leases |
+| [bug-live-tokens-in-the-log](bug-live-tokens-in-the-log.md) | Every data directory held root's token |
+| [bug-log-damage-that-only-a-feed-meets](bug-log-damage-that-only-a-feed-meets.md) | Damage in the log went unreported if only a read replica met it |
+| [bug-log-reader-stalls](bug-log-reader-stalls.md) | A replica froze when nothing read its log |
+| [bug-log-without-marks-forgets-writes](bug-log-without-marks-forgets-writes.md) | A log without its `marks` passed for whole |
+| [bug-login-waits-for-a-long-write](bug-login-waits-for-a-long-write.md) | A login during a long write lost the lease |
+| [bug-long-keys-overrun-the-quota](bug-long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm |
+| [bug-many-leases-on-one-stream-lost-in-long-write](bug-many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write |
+| [bug-marker-lost-in-failed-hand-over](bug-marker-lost-in-failed-hand-over.md) | A voter that was promoted during a failed hand-over stayed unhealthy |
+| [bug-moved-watch-hears-the-past](bug-moved-watch-hears-the-past.md) | A moved watch heard an event from before its start |
+| [bug-new-store-founder-joins-another-cluster](bug-new-store-founder-joins-another-cluster.md) | The founder of a new store became a voter of another |
+| [bug-node-refusal-livelock](bug-node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever |
+| [bug-node-watch-set-back-by-lagging-replica](bug-node-watch-set-back-by-lagging-replica.md) | A lagging replica set a resumed watch back |
+| [bug-numbers-in-settings](bug-numbers-in-settings.md) | `01000` was read as 512, and a token TTL of zero as an hour |
+| [bug-overwriting-keys-raises-space-alarm](bug-overwriting-keys-raises-space-alarm.md) | Overwrites of the same size raised the space alarm |
+| [bug-probes-at-the-connection-limit](bug-probes-at-the-connection-limit.md) | A full client port silenced the metrics port |
+| [bug-quiet-watch-cancelled-by-a-move](bug-quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted |
+| [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
+| [bug-read-replica-deletes-the-last-copy](bug-read-replica-deletes-the-last-copy.md) | A read replica deleted the last copy of the data |
+| [bug-read-replica-follows-another-store](bug-read-replica-follows-another-store.md) | A read replica answered from an unrelated store |
+| [bug-read-replica-stays-after-a-rollback](bug-read-replica-stays-after-a-rollback.md) | A read replica did not follow a restore to the first release |
+| [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
+| [bug-read-replica-waiting-for-a-file-serves-nothing](bug-read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing |
+| [bug-read-replica-with-retired-seeds-misses-a-restore](bug-read-replica-with-retired-seeds-misses-a-restore.md) | A read replica with retired seeds never found a restored cluster |
+| [bug-reads-stop-behind-queued-long-writes](bug-reads-stop-behind-queued-long-writes.md) | Queued long writes stopped reads on every replica |
+| [bug-reads-stop-on-leader-change-in-long-write](bug-reads-stop-on-leader-change-in-long-write.md) | Reads stopped for a whole long command if the leader changed |
+| [bug-reads-stop-on-member-change-in-long-write](bug-reads-stop-on-member-change-in-long-write.md) | A change of members stopped reads for the rest of a long write |
+| [bug-refusal-cancels-nodes-quiet-watches](bug-refusal-cancels-nodes-quiet-watches.md) | One refused watch had a Node client's quiet watches cancelled |
+| [bug-refused-auth-call-loses-all-leases](bug-refused-auth-call-loses-all-leases.md) | One refused call lost every short lease during a long write |
+| [bug-renewed-lease-lost-in-long-write](bug-renewed-lease-lost-in-long-write.md) | A lease was lost in a long write if its role gained a right |
+| [bug-replaced-first-voter-serves-for-good](bug-replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced |
+| [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
+| [bug-restore-founds-one-cluster-per-voter](bug-restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own |
+| [bug-retired-client-authority-opens-peer-port](bug-retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' |
+| [bug-reverted-first-voter-serves-alone](bug-reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called |
+| [bug-reverted-volume-forgets-writes](bug-reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write |
+| [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
+| [bug-revoking-one-lease-loses-others](bug-revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others |
+| [bug-scrub-never-reads-the-disk](bug-scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file |
+| [bug-shrink-to-one-voter-stuck-for-good](bug-shrink-to-one-voter-stuck-for-good.md) | A crash while two voters became one stopped the store for good |
+| [bug-sigterm-cuts-streamed-scans](bug-sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms |
+| [bug-slow-reader-cut-by-others-large-reads](bug-slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third |
+| [bug-slow-sorted-list-refuses-all-others](bug-slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused |
+| [bug-space-alarm-stays-after-deleting-everything](bug-space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use |
+| [bug-space-alarm-stays-on-an-empty-store](bug-space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted |
+| [bug-stop-cuts-off-nodes-progress](bug-stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's |
+| [bug-strangers-change-reaches-the-leader](bug-strangers-change-reaches-the-leader.md) | A stranger's change of members reached the leader's vetting |
+| [bug-tests-that-failed-by-chance](bug-tests-that-failed-by-chance.md) | Three tests that failed now and then |
+| [bug-tls-settings-with-no-effect-pass](bug-tls-settings-with-no-effect-pass.md) | TLS versions and suites with no effect passed the check |
+| [bug-token-use-forgotten-at-stop](bug-token-use-forgotten-at-stop.md) | A replica that stopped forgot the last uses of tokens |
+| [bug-tokens-in-use-end-when-a-voter-returns](bug-tokens-in-use-end-when-a-voter-returns.md) | Tokens in use ended when a second voter returned |
+| [bug-undecided-audit-goes-on-serving](bug-undecided-audit-goes-on-serving.md) | A replica that differs goes on serving if the audit has no verdict (open) |
+| [bug-unread-keepalive-replies](bug-unread-keepalive-replies.md) | Keep-alives whose answers were not read escaped the memory budget |
+| [bug-unread-watch-replies-escape-the-budget](bug-unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged |
+| [bug-upgraded-copies-outvote-the-right-one](bug-upgraded-copies-outvote-the-right-one.md) | After an upgrade, a wrong file and its copy could outvote the right one |
+| [bug-version-1-revocation-list-refused](bug-version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded |
+| [bug-wiped-deciding-founder-founds-twice](bug-wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice |
+| [bug-wiped-founders-found-again](bug-wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data |
+| [bug-wiped-voter-joins-another-cluster](bug-wiped-voter-joins-another-cluster.md) | An emptied voter healed into another store |
+| [bug-wrong-passwords-lock-out-valid-clients](bug-wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in |
+| [leads-access](leads-access.md) | Leads about access |
+| [leads-founding](leads-founding.md) | Leads on which cluster a disk joins |
+| [leads-leases](leads-leases.md) | Leads on leases and long commands |
+| [leads-revisions](leads-revisions.md) | Leads on the delivery of revisions |
+| [leads-storage](leads-storage.md) | Leads in storage that were left |
+| [leads-voters](leads-voters.md) | Leads on voters and their changes |

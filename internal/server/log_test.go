@@ -26,7 +26,7 @@ func TestAReplicaServesWhileNothingReadsItsLog(t *testing.T) {
 	serve.Stderr = full
 	exited, err := cluster.StartChild(serve, nil)
 	check(t, err)
-	defer func() { _ = serve.Process.Kill(); <-exited }()
+	defer func() { _ = serve.Process.Kill(); t.Log(<-exited) }()
 	_, err = clustertest.Client(t, clientv3.Config{Endpoints: []string{n.ClientURL}}).Put(ctx, "k", "v")
 	check(t, err)
 }
