@@ -1,0 +1,40 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+// Only a founder's disk can tell that its cluster was founded with data.
+func TestReadReplicaFollowsARestoreWhoseFoundersWereAllReplaced(t *testing.T) {
+	s := start(t, 3)
+	voters := s.Nodes()[:3]
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.put(voters[0], "saved", "yes")
+	s.expect("saved", "yes", reader)
+	backup := s.saveBackup(voters[0])
+	s.must(reader.Terminate(s.within(patience)))
+	for _, n := range voters {
+		s.restore(n, backup)
+	}
+	s.runWith(foundersFlag(voters...), voters...)
+	s.whole(voters...)
+	for _, n := range voters {
+		n.Kill()
+		s.must(n.Wipe())
+		s.run(n)
+		s.whole(n)
+	}
+	s.run(reader)
+	until := time.Now().Add(10 * time.Second)
+	_, fault := s.tryGet(reader, "saved", false)
+	for ; fault != nil && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		_, fault = s.tryGet(reader, "saved", false)
+	}
+	knownbug.Fails(t, fault)
+}
