@@ -11,7 +11,7 @@
 
 A second gap came from reading. A sole voter that ran out of its peers' reach syncs alone, so its counter can pass the one that they remember. It would then have
 told them that they were removed. A greeting now also names the run that the counter was heard from, so the disk compares it with what it started with.
-That holds until its next restart.
+That holds until its next restart, [after which its record of runs does](bug-reverted-first-voter-outgrows-its-peers.md).
 
 **Cost.** A sole voter's restart takes 0.5 s longer with a peer URL on loopback, and 2 s otherwise. A first start listened already.
 

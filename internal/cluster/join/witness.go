@@ -1,11 +1,14 @@
 package join
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -17,6 +20,8 @@ import (
 type Witness struct {
 	log               *raftlog.Log
 	boot, bootCounter uint64
+	// runs has the boot of each of this disk's last runs, and the counter that it began with, oldest first.
+	runs []heard
 
 	mu      sync.Mutex
 	heard   map[uint64]heard
@@ -24,6 +29,9 @@ type Witness struct {
 	// passed holds the peers that have found nothing wrong with this disk.
 	passed map[uint64]bool
 }
+
+// keptRuns leaves the note room for every peer.
+const keptRuns = 12
 
 // heard is the highest counter heard from a peer, and from which of its runs.
 type heard struct{ Boot, Counter uint64 }
@@ -43,13 +51,37 @@ type Testimony struct {
 	HeardBoot uint64 `json:",omitempty"`
 }
 
-// NewWitness loads what the log's note remembers.
-func NewWitness(log *raftlog.Log) (*Witness, error) {
+// NewWitness loads what the log's note remembers. Runs are noted from the third version
+// on, since an earlier build could come between two and leave its own out.
+func NewWitness(log *raftlog.Log, version compat.Version) (*Witness, error) {
 	w := &Witness{log: log, boot: drawBoot(), bootCounter: log.Counter(), heard: map[uint64]heard{}, passed: map[uint64]bool{}}
 	if err := json.Unmarshal(log.Note(), &w.heard); err != nil {
 		return nil, fmt.Errorf("read the log's note: %w", err)
 	}
+	for key, h := range w.heard {
+		if key == h.Boot { // which no peer's ID is
+			w.runs = append(w.runs, h)
+			delete(w.heard, key)
+		}
+	}
+	if version >= compat.Third {
+		w.runs = slices.DeleteFunc(w.runs, func(run heard) bool { return run.Counter == w.bootCounter }) // it counted nothing
+		slices.SortFunc(w.runs, func(a, b heard) int { return cmp.Compare(a.Counter, b.Counter) })
+		w.runs = append(w.runs[max(len(w.runs)-keptRuns+1, 0):], heard{w.boot, w.bootCounter})
+		w.setNote() // for this run's first sync
+	}
 	return w, nil
+}
+
+// toldByAnother reports whether a counter that this disk passed in one run was heard from
+// another. A sole voter syncs alone, so once rolled back it can outgrow what its peers remember.
+func (w *Witness) toldByAnother(h heard) bool {
+	for i := 1; i < len(w.runs); i++ {
+		if run := w.runs[i-1]; run.Counter < h.Counter && h.Counter < w.runs[i].Counter {
+			return run.Boot != h.Boot
+		}
+	}
+	return false
 }
 
 // Testify returns what to tell a peer on opening a link to it.
@@ -88,7 +120,8 @@ func (w *Witness) Stale(t Testimony) bool { return w.log.Counter() != t.Latest }
 
 // Check returns a doubt of this disk if a peer has heard of more than it has, or than it started with.
 func (w *Witness) Check(from uint64, t Testimony) error {
-	if t.Heard > w.log.Counter() || t.HeardBoot != 0 && (heard{t.HeardBoot, t.Heard}).exposes(w.boot, w.bootCounter) {
+	h := heard{t.HeardBoot, t.Heard}
+	if h.Counter > w.log.Counter() || h.Boot != 0 && (h.exposes(w.boot, w.bootCounter) || w.toldByAnother(h)) {
 		return RolledBack(from)
 	}
 	return nil
@@ -136,8 +169,16 @@ func (w *Witness) Save(limit int, isMember func(id uint64) bool) bool {
 	if len(w.heard) > limit {
 		maps.DeleteFunc(w.heard, func(id uint64, _ heard) bool { return !isMember(id) })
 	}
-	note, _ := json.Marshal(w.heard) // numbers cannot fail
-	w.log.SetNote(note)
+	w.setNote()
 	w.unsaved = false
 	return true
+}
+
+func (w *Witness) setNote() {
+	all := maps.Clone(w.heard)
+	for _, run := range w.runs {
+		all[run.Boot] = run
+	}
+	note, _ := json.Marshal(all) // numbers cannot fail
+	w.log.SetNote(note)
 }

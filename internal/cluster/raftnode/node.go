@@ -135,7 +135,7 @@ func New(o Options) (*Node, error) {
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error
 	n.peers = newPeers()
-	if n.witness, err = join.NewWitness(o.Store.Log); err != nil {
+	if n.witness, err = join.NewWitness(o.Store.Log, o.Store.Version()); err != nil {
 		return nil, err
 	}
 	n.joiner = join.New(o.Settings, o.Store, o.Network, o.Logger)

@@ -5,10 +5,8 @@ package scenarios
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Out of their reach it syncs more often than its peers remember, and then restarts,
@@ -26,7 +24,7 @@ func TestRevertedFirstVoterThatWroteMuchAloneGivesWay(t *testing.T) {
 	s.runWith(joinOnly, first)
 	s.expect("saved", "alone", first)
 	s.Heal()
-	knownbug.Fails(t, cluster.Poll(s.within(5*time.Second), func() error {
+	s.must(cluster.Poll(s.within(patience), func() error {
 		got, err := s.tryGet(first, "saved", false)
 		if err == nil && got != "together" {
 			return fmt.Errorf("with its peers in reach, the reverted voter still answers %q", got)
