@@ -10,6 +10,6 @@
 
 **Not chosen.** Requiring descent from the replica's own cluster: a second restore of one backup would strand it. So a restore of another store's backup in the voters' places is followed, as any restore is.
 
-**Cost.** After a fresh start on purpose, or if every founder has been replaced before the replica looks, the operator moves its directory away.
+**Cost.** After a fresh start on purpose, the operator moves its directory away.
 
 **Tests.** `TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty` failed without the fix. It replaces `TestAReadReplicaDropsItsFileWhenTheClusterIsFoundedAgain`, which asserted the bug.

@@ -79,10 +79,12 @@ type namesake struct {
 	Name     string
 	Cluster  uint64
 	Founding *datadir.Founding
+	Restored bool
 }
 
-// foundedWithData is false of all but founders, as only they can tell.
-func (n namesake) foundedWithData() bool { return n.Founding != nil && n.Founding.Contents.Index > 0 }
+func (n namesake) foundedWithData() bool {
+	return datadir.Identity{Founding: n.Founding, Restored: n.Restored}.FoundedWithData()
+}
 
 // namesakeOf returns the zero namesake if none answers.
 func namesakeOf(ctx context.Context, network *peer.Network, voter state.Member) namesake {

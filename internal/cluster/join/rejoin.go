@@ -34,6 +34,7 @@ type Application struct {
 type Admission struct {
 	Cluster, Member, Since uint64
 	Members                []state.Member
+	Restored               bool `json:",omitempty"` // see datadir.Identity
 }
 
 // rejoin applies for a place in this disk's cluster, if that is among those that answered at the URLs asked.
@@ -59,7 +60,7 @@ func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) e
 	}
 	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
 	return j.store.UpdateIdentity(func(id *datadir.Identity) {
-		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members}
+		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Restored: consent.Restored}
 	})
 }
 

@@ -50,7 +50,8 @@ type Standing struct {
 	Revision int64  `json:",omitempty"`
 	Accepted bool   `json:",omitempty"` // see datadir.Seed
 	// Outline has the entries that an accepted disk's Contents came from.
-	Outline *raftlog.Outline `json:",omitempty"`
+	Outline  *raftlog.Outline `json:",omitempty"`
+	Restored bool             `json:",omitempty"` // see datadir.Identity
 	// Listening is set while it waits to hear from a surviving member.
 	Listening bool `json:",omitempty"`
 	// Stranded is set by a replica that is about to stop with ErrStranded.
@@ -74,7 +75,7 @@ func (j *Joiner) standing() (Standing, error) {
 	}
 	if id.Cluster != 0 {
 		known, err := j.roster()
-		s.Members, s.AsOf = known.Members, known.Index
+		s.Members, s.AsOf, s.Restored = known.Members, known.Index, id.Restored
 		return s, err
 	}
 	_, invited := j.listener.invitation()

@@ -4,9 +4,6 @@ package scenarios
 
 import (
 	"testing"
-	"time"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Only a founder's disk can tell that its cluster was founded with data.
@@ -31,10 +28,5 @@ func TestReadReplicaFollowsARestoreWhoseFoundersWereAllReplaced(t *testing.T) {
 		s.whole(n)
 	}
 	s.run(reader)
-	until := time.Now().Add(10 * time.Second)
-	_, fault := s.tryGet(reader, "saved", false)
-	for ; fault != nil && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
-		_, fault = s.tryGet(reader, "saved", false)
-	}
-	knownbug.Fails(t, fault)
+	s.expect("saved", "yes", reader)
 }

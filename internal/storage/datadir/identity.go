@@ -29,6 +29,8 @@ type Identity struct {
 	Members []state.Member `json:",omitempty"`
 	// Founding is kept by founders, for fellow founders that ask late.
 	Founding *Founding `json:",omitempty"`
+	// Restored is set on a member that joined a cluster which was founded with data.
+	Restored bool `json:",omitempty"`
 	// Seed marks a storage file that waits to start a new cluster.
 	Seed *Seed `json:",omitempty"`
 	// Outline is set on an accepted disk, whose file has entries that may never have been committed.
@@ -47,6 +49,11 @@ type Identity struct {
 	Version compat.Version `json:",omitempty"`
 	// Outdated is set if the first release wrote the file, and so would open the disk.
 	Outdated bool `json:"-"`
+}
+
+// FoundedWithData reports whether the cluster is known to have begun from a restore or from accepted disks.
+func (id Identity) FoundedWithData() bool {
+	return id.Restored || id.Founding != nil && id.Founding.Contents.Index > 0
 }
 
 // OtherThan reports whether the disk, and so its log, is known to be of another cluster than this.
