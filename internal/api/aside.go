@@ -12,7 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// asidePause is the time between two renewals of a lease that is set aside.
+// asidePause is the time between two renewals of a lease that the log has left unsettled.
 const asidePause = 100 * time.Millisecond
 
 // An aside holds the leases of one stream whose fate hangs on a command that is

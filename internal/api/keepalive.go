@@ -15,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -40,7 +41,8 @@ const (
 )
 
 // A keepAliveStream sends each keep-alive to the log as it arrives, so that none
-// waits for another's answer. It gives the answers in order, but for those that it sets aside.
+// waits for another's answer. It gives the answers in order. Only for etcd's Go
+// client, which matches them by ID and cannot see their order, does it set any aside.
 type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
@@ -167,6 +169,12 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 			continue
 		}
 		if next.err == nil && next.ttl == state.Unsettled && !next.retried {
+			next.err = k.settle(asked)
+		}
+		for next.err == nil && next.ttl == state.Unsettled && !fromGoClient(k.call) {
+			if !wait.Sleep(k.stream.Context(), asidePause) {
+				return k.stream.Context().Err()
+			}
 			next.err = k.settle(asked)
 		}
 		if next.err != nil {

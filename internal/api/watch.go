@@ -130,7 +130,12 @@ func (s watchSink) sendInParts(response *pb.WatchResponse, events [][]byte, size
 func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }
 
 // Resumes recognises etcd's Go client. Others, such as python-etcd3, lose their watches with the stream.
-func (s watchSink) Resumes() bool { return s.call.Metadata(rpctypes.MetadataClientAPIVersionKey) != "" }
+func (s watchSink) Resumes() bool { return fromGoClient(s.call) }
+
+// fromGoClient goes by a header that etcd's Go client puts on every call.
+func fromGoClient(call *rpc.Stream) bool {
+	return call.Metadata(rpctypes.MetadataClientAPIVersionKey) != ""
+}
 
 // HearsRefusals is false for Python and Node. python-etcd3 takes a refused watch
 // for an open one, and after a refusal npm's etcd3 never sends its next create.

@@ -12,8 +12,11 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 )
 
 // oldestOfCrowd is work for the leader alone, which builds the reply. So its followers finish such a write first.
@@ -162,12 +165,35 @@ func (s *stage) awaitLongCommand(n *node) {
 
 // The revocation is itself the long command, so its lease's keep-alives cannot be answered until it ends.
 func TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
+	answers := renewBehindAHugeRevocation(t, *crowdSize, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+	ttls := map[int64][]int64{}
+	for _, a := range answers {
+		ttls[a.id] = append(ttls[a.id], a.ttl)
+	}
+	if got, want := fmt.Sprint(ttls[crowdLease], ttls[bystanderLease]), "[0 0] [600 600]"; got != want {
+		t.Errorf("the TTLs are %s, want %s", got, want)
+	}
+}
+
+// Any client but etcd's Go client may match answers to requests by their place.
+func TestKeepAlivesAreAnsweredInOrderBehindAHugeRevocation(t *testing.T) {
+	want := []leaseAnswer{{crowdLease, 0}, {bystanderLease, 600}, {crowdLease, 0}, {bystanderLease, 600}}
+	if got := renewBehindAHugeRevocation(t, 100_000); !slices.Equal(got, want) {
+		t.Errorf("the answers are %v, want %v", got, want)
+	}
+}
+
+type leaseAnswer struct{ id, ttl int64 }
+
+// renewBehindAHugeRevocation renews the revoked lease and another by turns, on a stream with these headers.
+func renewBehindAHugeRevocation(t *testing.T, keys int64, headers ...string) (answers []leaseAnswer) {
+	t.Helper()
 	s, leader, followers := startSmallVoters(t)
 	s.grant(leader, crowdLease, 600)
 	s.grant(leader, bystanderLease, 600)
-	s.fillCrowd(leader, *crowdSize, crowdLease)
+	s.fillCrowd(leader, keys, crowdLease)
 	ctx := s.within(3 * patience)
-	stream, err := pb.NewLeaseClient(followers[0].Conn()).LeaseKeepAlive(ctx)
+	stream, err := pb.NewLeaseClient(followers[0].Conn()).LeaseKeepAlive(metadata.AppendToOutgoingContext(ctx, headers...))
 	s.must(err)
 	s.begin(func(context.Context) {
 		_, _ = pb.NewLeaseClient(leader.Conn()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: crowdLease})
@@ -177,15 +203,12 @@ func TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
 		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
 	}
 	s.must(stream.CloseSend())
-	ttls := map[int64][]int64{}
 	for range asked {
 		reply, err := stream.Recv()
 		s.must(err)
-		ttls[reply.ID] = append(ttls[reply.ID], reply.TTL)
+		answers = append(answers, leaseAnswer{reply.ID, reply.TTL})
 	}
-	if got, want := fmt.Sprint(ttls[crowdLease], ttls[bystanderLease]), "[0 0] [600 600]"; got != want {
-		t.Errorf("the TTLs are %s, want %s", got, want)
-	}
+	return answers
 }
 
 // The leader forecasts the answer from a file that lacks the write.
