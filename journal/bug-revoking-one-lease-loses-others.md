@@ -6,8 +6,10 @@
 
 **Cause.** A keep-alive behind its lease's pending revocation has no certain answer. That ended the whole stream, and dropped the answers behind it.
 
-**Fix.** A revocation no longer enters the log behind a long command. But it may be the long command itself, so such a lease is also set aside (`api/aside.go`), and renewed every 100 ms until the log decides. Other leases' answers pass it. Its repeats are only counted, and a renewal answers only those that came before it. Forecasting a TTL of 0 was turned down, since reads under the barrier would still find the lease.
+**Fix.** A revocation no longer enters the log behind a long command. But it may be the long command itself, so for etcd's Go client such a lease is also set aside (`api/aside.go`), and renewed every 100 ms until the log decides. Other leases' answers pass it. Its repeats are only counted, and a renewal answers only those that came before it. Forecasting a TTL of 0 was turned down, since reads under the barrier would still find the lease.
 
-**Cost.** Answers are in order for each lease, and no longer always across leases. etcd's Go client matches them by ID.
+The first fix set leases aside for every client, which broke the promise that a stream gets its answers in order. etcd's Go client matches answers by ID and cannot see the order. For any other client the lease now waits in its place, and the stream stays open.
 
-**Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream` and `TestNoLeaseIsLostToWhatIsSentDuringALongCommand` failed without the fix.
+**Cost.** For those other clients, answers behind such a lease wait until the log decides. Their keep-alives still go to the log as they arrive, up to the stream's limit of unanswered ones.
+
+**Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream` and `TestNoLeaseIsLostToWhatIsSentDuringALongCommand` failed without the fix. `TestKeepAlivesAreAnsweredInOrderBehindAHugeRevocation` failed with the first fix.
