@@ -172,10 +172,7 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 			next.err = k.settle(asked)
 		}
 		for next.err == nil && next.ttl == state.Unsettled && !fromGoClient(k.call) {
-			if !wait.Sleep(k.stream.Context(), asidePause) {
-				return k.stream.Context().Err()
-			}
-			next.err = k.settle(asked)
+			next.err = k.retryInPlace(asked)
 		}
 		if next.err != nil {
 			return next.err
@@ -207,10 +204,7 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 	if err := k.stream.Context().Err(); err != nil {
 		return err
 	}
-	asked = slices.DeleteFunc(slices.Clone(asked), func(one *keepAlive) bool {
-		one.done.Wait()
-		return one.ttl != state.Unsettled || one.err != nil
-	})
+	asked = unsettledOf(asked)
 	warrant, checked := state.Presented, asked[:1]
 	if !k.logAuthorises() {
 		asked = asked[:min(len(asked), checkedTogether)]
@@ -224,6 +218,29 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 	if refused := slices.IndexFunc(asked, func(one *keepAlive) bool { return one.err != nil }); refused >= 0 {
 		asked = asked[:refused]
 	}
+	return k.renew(warrant, credential, asked)
+}
+
+// retryInPlace renews the unsettled keep-alives after a pause. A read that is refused meanwhile does not end the stream.
+func (k *keepAliveStream) retryInPlace(asked []*keepAlive) error {
+	if !wait.Sleep(k.stream.Context(), asidePause) {
+		return k.stream.Context().Err()
+	}
+	credential := k.credentialOf(k.call)
+	if err := k.renew(state.Presented, credential, unsettledOf(asked)); err != nil || asked[0].ttl != state.Unsettled {
+		return err
+	}
+	return k.firstDenial(credential, []*keepAlive{{id: asked[0].id}})
+}
+
+func unsettledOf(asked []*keepAlive) []*keepAlive {
+	return slices.DeleteFunc(slices.Clone(asked), func(one *keepAlive) bool {
+		one.done.Wait()
+		return one.ttl != state.Unsettled || one.err != nil
+	})
+}
+
+func (k *keepAliveStream) renew(warrant state.Warrant, credential state.Credential, asked []*keepAlive) error {
 	all := make([]state.KeepAlive, len(asked))
 	for i, one := range asked {
 		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
