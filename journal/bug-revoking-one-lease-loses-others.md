@@ -12,6 +12,6 @@ The first fix set leases aside for every client, which broke the promise that a 
 
 **Cost.** For those other clients, answers behind such a lease wait until the log decides. Their keep-alives still go to the log as they arrive, up to the stream's limit of unanswered ones.
 
-**Still open.** Behind a revocation of 500,000 keys on overloaded cores, a stream that is answered in order ended with "cannot renew leases now" in three runs of eight. Passing over a refused read during the wait did not stop that.
+**A refused read.** Behind a revocation of 500,000 keys on overloaded cores, streams of either kind still ended at times. The read that first checks the client was refused, since the replica was catching up. That no longer ends a stream whose keep-alives the log authorises.
 
 **Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream` and `TestNoLeaseIsLostToWhatIsSentDuringALongCommand` failed without the fix. `TestKeepAlivesAreAnsweredInOrderBehindAHugeRevocation` failed with the first fix.

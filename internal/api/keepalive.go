@@ -211,10 +211,14 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 		warrant, checked = state.Authorised, asked
 	}
 	credential := k.credentialOf(k.call)
-	if k.check(credential, checked); asked[0].err != nil {
+	switch k.check(credential, checked); {
+	case asked[0].err == nil:
+		k.standing.Store(vouched)
+	case errors.Is(asked[0].err, lease.ErrCannotRenew) && warrant == state.Presented && k.standing.Load() != doubted:
+		asked[0].err = nil // the read may have waited behind a long command, and the log has the last word
+	default:
 		return asked[0].err
 	}
-	k.standing.Store(vouched)
 	if refused := slices.IndexFunc(asked, func(one *keepAlive) bool { return one.err != nil }); refused >= 0 {
 		asked = asked[:refused]
 	}
