@@ -152,6 +152,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-damaged-last-batch-taken-for-torn](bug-damaged-last-batch-taken-for-torn.md) | Damage to the log's last batch passed for a torn write |
 | [bug-defrag-leaves-a-purged-value](bug-defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
+| [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
 | [bug-failed-replica-waits-for-its-log](bug-failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log |
 | [bug-file-does-not-shrink-behind-large-value](bug-file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking |
 | [bug-finished-scan-keeps-its-pin](bug-finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer |
@@ -199,6 +200,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
 | [bug-read-replica-waiting-for-a-file-serves-nothing](bug-read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing |
 | [bug-read-replica-with-retired-seeds-misses-a-restore](bug-read-replica-with-retired-seeds-misses-a-restore.md) | A read replica with retired seeds never found a restored cluster |
+| [bug-reader-misses-restore-without-founders](bug-reader-misses-restore-without-founders.md) | A read replica missed a restore whose founders had all been replaced |
 | [bug-reads-stop-behind-queued-long-writes](bug-reads-stop-behind-queued-long-writes.md) | Queued long writes stopped reads on every replica |
 | [bug-reads-stop-on-leader-change-in-long-write](bug-reads-stop-on-leader-change-in-long-write.md) | Reads stopped for a whole long command if the leader changed |
 | [bug-reads-stop-on-member-change-in-long-write](bug-reads-stop-on-member-change-in-long-write.md) | A change of members stopped reads for the rest of a long write |
@@ -209,6 +211,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
 | [bug-restore-founds-one-cluster-per-voter](bug-restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own |
 | [bug-retired-client-authority-opens-peer-port](bug-retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' |
+| [bug-reverted-first-voter-outgrows-its-peers](bug-reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered |
 | [bug-reverted-first-voter-serves-alone](bug-reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called |
 | [bug-reverted-volume-forgets-writes](bug-reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write |
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
@@ -220,6 +223,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-slow-sorted-list-refuses-all-others](bug-slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused |
 | [bug-space-alarm-stays-after-deleting-everything](bug-space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use |
 | [bug-space-alarm-stays-on-an-empty-store](bug-space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted |
+| [bug-starting-replica-refuses-watch-with-token](bug-starting-replica-refuses-watch-with-token.md) | A replica that has just started refuses a watch that has a token |
 | [bug-stop-cuts-off-nodes-progress](bug-stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's |
 | [bug-strangers-change-reaches-the-leader](bug-strangers-change-reaches-the-leader.md) | A stranger's change of members reached the leader's vetting |
 | [bug-tests-that-failed-by-chance](bug-tests-that-failed-by-chance.md) | Three tests that failed now and then |
@@ -234,6 +238,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-wiped-deciding-founder-founds-twice](bug-wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice |
 | [bug-wiped-founders-found-again](bug-wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data |
 | [bug-wiped-voter-joins-another-cluster](bug-wiped-voter-joins-another-cluster.md) | An emptied voter healed into another store |
+| [bug-wrong-address-contests-another-store](bug-wrong-address-contests-another-store.md) | A wrong address in one store stops another |
 | [bug-wrong-passwords-lock-out-valid-clients](bug-wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in |
 | [leads-access](leads-access.md) | Leads about access |
 | [leads-founding](leads-founding.md) | Leads on which cluster a disk joins |

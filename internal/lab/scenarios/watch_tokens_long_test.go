@@ -1,0 +1,80 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+// Clients other than Go's give a watch up if it is refused, so a replica that has just started must keep them waiting.
+func TestStartingReplicaKeepsAWatchWithATokenWaiting(t *testing.T) {
+	s := start(t, 3)
+	admin := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
+	must := func(_ any, err error) { t.Helper(); s.must(err) }
+	must(admin.UserAdd(s.within(patience), "root", "secret"))
+	must(admin.UserGrantRole(s.within(patience), "root", "root"))
+	must(admin.AuthEnable(s.within(patience)))
+	login, err := admin.Authenticate(s.within(patience), "root", "secret")
+	s.must(err)
+	s.KillAll()
+	n := s.Node(0)
+	s.run(n)
+	s.metric(n, installs) // it listens
+
+	ctx := metadata.AppendToOutgoingContext(s.within(2*longEnough), "token", login.Token)
+	stream, err := pb.NewWatchClient(n.Conn()).Watch(ctx, grpc.WaitForReady(true))
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	var fault error
+	if status.Code(err) == codes.Unavailable {
+		fault = fmt.Errorf("the stream was refused: %w", err)
+	}
+	knownbug.FailsAtTimes(t, fault)
+}
+
+// npm's etcd3 resumes with the token that it had, so its open watches last only as long as their stream.
+func TestNewWatchWithAnExpiredTokenLeavesNodesOpenWatchesAlone(t *testing.T) {
+	s := start(t, 1, "--auth-token-ttl=2")
+	n, ctx := s.Node(0), s.within(patience)
+	admin := s.as("", n)
+	s.admit(admin, "root")
+	_, err := admin.AuthEnable(ctx)
+	s.must(err)
+	conn, err := grpc.NewClient(strings.TrimPrefix(n.ClientURL, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent("grpc-node-js"))
+	s.must(err)
+	defer conn.Close()
+	login, err := admin.Authenticate(ctx, "root", "root")
+	s.must(err)
+	stream, err := pb.NewWatchClient(conn).Watch(metadata.AppendToOutgoingContext(ctx, "token", login.Token))
+	s.must(err)
+	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}
+	s.must(stream.Send(create))
+	time.Sleep(2 * longEnough) // asking whether the token has expired would extend it
+	s.must(stream.Send(create))
+	for range 2 {
+		_, err = stream.Recv()
+		s.must(err)
+	}
+	_, err = s.as("root", n).Put(ctx, "k", "")
+	s.must(err)
+	if _, err = stream.Recv(); err != nil {
+		err = fmt.Errorf("the open watch ended: %w", err)
+	}
+	knownbug.FailsAtTimes(t, err)
+}
