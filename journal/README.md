@@ -228,6 +228,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-strangers-change-reaches-the-leader](bug-strangers-change-reaches-the-leader.md) | A stranger's change of members reached the leader's vetting |
 | [bug-tests-that-failed-by-chance](bug-tests-that-failed-by-chance.md) | Three tests that failed now and then |
 | [bug-tls-settings-with-no-effect-pass](bug-tls-settings-with-no-effect-pass.md) | TLS versions and suites with no effect passed the check |
+| [bug-token-in-use-ends-when-a-majority-returns](bug-token-in-use-ends-when-a-majority-returns.md) | A token in use at a survivor ends when a majority returns together |
 | [bug-token-use-forgotten-at-stop](bug-token-use-forgotten-at-stop.md) | A replica that stopped forgot the last uses of tokens |
 | [bug-tokens-in-use-end-when-a-voter-returns](bug-tokens-in-use-end-when-a-voter-returns.md) | Tokens in use ended when a second voter returned |
 | [bug-undecided-audit-goes-on-serving](bug-undecided-audit-goes-on-serving.md) | A replica that differs goes on serving if the audit has no verdict (open) |
