@@ -108,5 +108,6 @@ func (l Layout) flags(r Replica, all []Replica, listen string) []string {
 	if r.ReadReplica {
 		return append(flags, "--follow="+strings.Join(urls, ","))
 	}
-	return append(flags, "--initial-cluster="+strings.Join(named, ","), fmt.Sprintf("--initial-cluster-token=c%d", r.Cluster))
+	// The token is the operator's to give. One that every layout had would let an empty disk join another store.
+	return append(flags, "--initial-cluster="+strings.Join(named, ","))
 }
