@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -17,6 +18,10 @@ const (
 	largestPiece = 256 << 20
 	// recordSlack is what a stored record may have beyond its key and value.
 	recordSlack = 1 << 10
+	// lentIdleTime is how long a pin is kept for a peer that asks for no more, and may have died.
+	lentIdleTime = 2 * time.Minute
+	// lingerTime is the same once the scan seems over. It outlasts the peer's tries for a reply that was lost.
+	lingerTime = 3 * resumePatience
 )
 
 var errNotScan = errors.New("not a request for a piece of a scan")
@@ -30,13 +35,20 @@ type pieceRequest struct {
 	fromPeer   bool
 }
 
+func (p pieceRequest) idleLimit() time.Duration {
+	if p.fromPeer {
+		return lentIdleTime
+	}
+	return 0
+}
+
 // unpin ends the pin of a scan that is over. A peer whose scan is under way has a little longer,
 // since it asks again for a piece whose call or reply was lost.
 func (r *Reader) unpin(p pieceRequest) {
 	if p.fromPeer && p.at.Revision != 0 {
-		r.pins.linger(p.scan)
+		r.pins.Linger(p.scan, lingerTime)
 	} else {
-		r.pins.drop(p.scan)
+		r.pins.Drop(p.scan)
 	}
 }
 
@@ -58,20 +70,20 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 		defer view.Release()
 		index = view.Mark().Index
 		if piece, err = r.querier.Scan(ctx, view, p.credential, p.request, p.at, room); err == nil && !piece.Done {
-			r.pins.keep(p.scan, pin{view: view, revision: piece.Revision, lent: p.fromPeer})
+			r.pins.Keep(p.scan, view, piece.Revision, p.idleLimit())
 		}
 	}
 	if p.at.Revision == 0 {
 		read(r.file.pin())
 		return piece, index, err
 	}
-	pinned := r.pins.view(p.scan)
+	pinned := r.pins.View(p.scan)
 	if pinned != nil {
 		read(pinned)
 	}
 	// A pin is too old if it was kept for a first piece that never arrived, and the scan began again.
 	if pinned == nil || errors.Is(err, backend.ErrPinExpired) || errors.Is(err, state.ErrScanLost) {
-		r.pins.drop(p.scan)
+		r.pins.Drop(p.scan)
 		read(r.file.pin())
 	}
 	if err == nil && !r.file.sound() {
@@ -138,7 +150,7 @@ func (r *Reader) ServeEndScan(_ context.Context, body []byte) ([]byte, error) {
 	var id uint64
 	_, err := binary.Decode(body, binary.BigEndian, &id)
 	if err == nil {
-		r.pins.drop(id)
+		r.pins.Drop(id)
 	}
 	return nil, err
 }

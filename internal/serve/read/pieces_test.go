@@ -49,7 +49,7 @@ func TestScanThatIsCancelledWhileWaitingToCopyKeepsNoPin(t *testing.T) {
 	cancel()
 	_, err = allKeys(cancelled, r, piece.Cursor)
 	storetest.Equal(t, "the error", err, context.Canceled)
-	if view := r.pins.view(1); view != nil {
+	if view := r.pins.View(1); view != nil {
 		view.Release()
 		t.Fatal("the scan's view is still pinned")
 	}
@@ -69,7 +69,7 @@ func TestAPeersPinOutlastsACancelledCall(t *testing.T) {
 	request.at = piece.Cursor
 	_, _, err = r.readPiece(cancelled, request, room)
 	storetest.Equal(t, "the error", err, context.Canceled)
-	view := r.pins.view(1)
+	view := r.pins.View(1)
 	if view == nil {
 		t.Fatal("the peer cannot ask for that piece again")
 	}

@@ -2,6 +2,8 @@ package read
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -10,14 +12,17 @@ import (
 )
 
 // The second release does not say that a scan is over once it has the last piece.
-func TestAPeersFinishedScanSoonLosesItsPin(t *testing.T) {
+func TestAPeersFinishedScanSoonLosesItsPin(t *testing.T) { synctest.Test(t, finishAPeersScan) }
+
+func finishAPeersScan(t *testing.T) {
 	r := testReader(t, filledDisk(t).Store)
 	pinnedAfterAWhile := func() bool {
-		r.pins.mu.Lock()
-		defer r.pins.mu.Unlock()
-		later := *r.pins.held[1]
-		later.used = later.used.Add(-lentIdleTime / 4)
-		return later.useful()
+		time.Sleep(lentIdleTime / 4)
+		view := r.pins.View(1)
+		if view != nil {
+			view.Release()
+		}
+		return view != nil
 	}
 	request := pieceRequest{scan: 1, credential: state.Server, request: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}, fromPeer: true}
 	for !request.at.Done {

@@ -26,6 +26,7 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -105,7 +106,7 @@ type Reader struct {
 	local   *batch.Batcher[KeyRead]
 	querier state.Querier
 	memory  *memory.Pool
-	pins    pins
+	pins    backend.Pins
 	// copying has an element for each large value that is being read.
 	copying   chan struct{}
 	coldReads coldReads
@@ -148,5 +149,5 @@ func (r *Reader) Gather(burst func()) {
 func (r *Reader) Drain() {
 	r.local.Wait() // first, since its reads may go on to a round
 	r.rounds.Wait()
-	r.pins.close()
+	r.pins.Close()
 }

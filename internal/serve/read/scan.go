@@ -178,7 +178,7 @@ func (s *scan) leaveSource() {
 	switch {
 	case !s.pinned:
 	case s.here:
-		s.reader.pins.drop(s.id)
+		s.reader.pins.Drop(s.id)
 	default:
 		s.release(s.helper)
 	}
