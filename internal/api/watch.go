@@ -76,14 +76,13 @@ type watchSink struct {
 }
 
 func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
+	if size := watch.SizeOf(events); size > copiedEvents {
+		if err := s.Begin(response, size); err != nil {
+			return err
+		}
+		return s.SendPart(events)
+	}
 	s.server.sign(response.Header)
-	size := 0
-	for _, run := range events {
-		size += len(run)
-	}
-	if size > copiedEvents {
-		return s.sendInParts(response, events, size)
-	}
 	if len(events) == 1 {
 		response.ProtoReflect().SetUnknown(events[0]) // which is marshalled as it is
 	} else {
@@ -92,8 +91,8 @@ func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
 	return s.call.SendMsg(response)
 }
 
-// sendInParts lends long runs to the connection, and gathers short ones so that they share a write.
-func (s watchSink) sendInParts(response *pb.WatchResponse, events [][]byte, size int) error {
+func (s watchSink) Begin(response *pb.WatchResponse, size int) error {
+	s.server.sign(response.Header)
 	head, err := proto.Marshal(response)
 	if err != nil {
 		return err
@@ -101,9 +100,11 @@ func (s watchSink) sendInParts(response *pb.WatchResponse, events [][]byte, size
 	if len(head)+size > math.MaxInt32 {
 		return errHugeRevision
 	}
-	if err := s.call.BeginMessage(len(head)+size, head); err != nil {
-		return err
-	}
+	return s.call.BeginMessage(len(head)+size, head)
+}
+
+// SendPart lends long runs to the connection, and gathers short ones so that they share a write.
+func (s watchSink) SendPart(events [][]byte) error {
 	var gathered []byte
 	for len(events) > 0 {
 		part, n := events[0], 1

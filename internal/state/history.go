@@ -12,6 +12,8 @@ import (
 type Event struct {
 	*mvccpb.Event
 	previous locator
+	// Place orders the events of one revision, in every file. It is zero in one that came from a peer.
+	Place uint32
 }
 
 // newEvent describes v, sharing its key and value.
@@ -27,7 +29,7 @@ func newEvent(v *version, previous locator) Event {
 }
 
 func (e *Event) describe(v *version, previous locator) {
-	e.Type, e.Kv.Value, e.previous = mvccpb.Event_PUT, nil, previous
+	e.Type, e.Kv.Value, e.previous, e.Place = mvccpb.Event_PUT, nil, previous, v.at.sub
 	if v.describe(e.Kv); !v.live() {
 		e.Type = mvccpb.Event_DELETE
 	}
@@ -37,12 +39,21 @@ func (e *Event) describe(v *version, previous locator) {
 // it returns false. It must copy whatever it keeps of one.
 // A start below the compaction floor gives rpctypes.ErrGRPCCompacted.
 func History(r backend.Reader, from, end int64, visit func(Event) bool) error {
+	return history(r, locator{revision: from}, end, visit)
+}
+
+// RestOfRevision is History for the events of one revision, from a place on.
+func RestOfRevision(r backend.Reader, revision int64, place uint32, visit func(Event) bool) error {
+	return history(r, locator{revision, place}, revision+1, visit)
+}
+
+func history(r backend.Reader, from locator, end int64, visit func(Event) bool) error {
 	k := keyspaceOf(r)
-	if from < k.floor {
+	if from.revision < k.floor {
 		return rpctypes.ErrGRPCCompacted
 	}
 	lent := newEvent(&version{}, locator{})
-	return k.records(locator{revision: max(from, 0)}, func(v *version) (bool, error) {
+	return k.records(locator{max(from.revision, 0), from.sub}, func(v *version) (bool, error) {
 		lent.describe(v, v.previous())
 		return v.at.revision < end && visit(lent), nil
 	})

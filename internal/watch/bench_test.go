@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -12,9 +13,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// partless is a caller whose revisions are too small for tails.
+type partless struct{ caller }
+
+func (partless) Begin(*pb.WatchResponse, int) error { return errors.ErrUnsupported }
+func (partless) SendPart([][]byte) error            { return errors.ErrUnsupported }
+
 // countingSink takes one from pending for each response.
 type countingSink struct {
-	caller
+	partless
 	pending *sync.WaitGroup
 }
 
@@ -61,7 +68,7 @@ func liveHeap() float64 {
 
 // replaySink encodes each response, as the transport does, and says when it has had enough bytes.
 type replaySink struct {
-	caller
+	partless
 	left   int
 	wire   []byte
 	filled *sync.WaitGroup

@@ -49,6 +49,7 @@ type tape struct {
 	chunk    *chunk
 	revision int64
 	last     []byte // the latest event, at the end of the chunk; nil if it is not on this tape
+	size     int    // of the latest event; zero if it has not been measured
 }
 
 // reserve returns a chunk with room for an event. A revision's chunks start at

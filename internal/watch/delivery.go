@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A delivery offers a run of events, in order, to an index of watchers, and ends
@@ -61,7 +62,7 @@ func (d *delivery) offer(event state.Event) {
 		d.to = d.cohort.indexAmong(&d.hub.watchers)
 	}
 	d.matched = d.to.match(event.Kv.Key, d.matched[:0])
-	d.tapes[0].last, d.tapes[1].last = nil, nil
+	d.tapes[0].last, d.tapes[0].size, d.tapes[1].last, d.tapes[1].size = nil, 0, nil, 0
 	for _, group := range d.matched {
 		for _, w := range group {
 			if d.takes(w, event) {
@@ -82,7 +83,7 @@ func (d *delivery) takes(w *watcher, event state.Event) bool {
 	switch {
 	case w.cohort != d.cohort || w.behind && d.cohort == nil || w.filters(event):
 		return false
-	case len(w.runs) > 0 && w.next == revision+1:
+	case w.taking() && w.next == revision+1:
 		return true
 	case revision < w.next:
 		return false
@@ -93,43 +94,90 @@ func (d *delivery) takes(w *watcher, event state.Event) bool {
 	return false
 }
 
-func (w *watcher) filters(event state.Event) bool {
+func (s *selection) filters(event state.Event) bool {
 	if event.Type == mvccpb.Event_DELETE {
-		return w.noDelete
+		return s.noDelete
 	}
-	return w.noPut
+	return s.noPut
 }
 
+// taking reports whether the current delivery has anything for w.
+func (w *watcher) taking() bool { return len(w.runs) > 0 || w.tail != nil }
+
 func (d *delivery) give(w *watcher, event state.Event) {
-	form, p := 0, &w.stream.parcel
+	revision, form, p := event.Kv.ModRevision, 0, &w.stream.parcel
 	if w.prevKV {
 		form = 1
 	}
-	t := &d.tapes[form]
-	if t.last == nil { // encoded once, however many take it
-		c := t.reserve(&d.hub.ledger, event.Kv.ModRevision, d.measure(event, w.prevKV))
-		start := len(c.bytes)
-		c.bytes = d.appendMeasured(c.bytes)
-		t.last = c.bytes[start:]
-		d.bytes += len(t.last)
-	}
 	var own, shared int
-	if p.holding[form] != t.chunk {
-		t.chunk.holders.Add(1)
-		p.holding[form], p.chunks, shared = t.chunk, append(p.chunks, t.chunk), t.chunk.size
-	}
-	runs := len(w.runs)
-	if runs == 0 {
+	if !w.taking() {
 		d.takers = append(d.takers, w)
 		p.takers++
-		own, w.runsAfter = messageBytes, event.Kv.ModRevision-1
+		own, w.runsAfter = messageBytes, revision-1
 	}
-	w.runs = appendRun(w.runs, t.last)
-	w.next, p.revision = event.Kv.ModRevision+1, event.Kv.ModRevision
+	if w.next <= revision {
+		w.taken = 0
+	}
+	switch t := &d.tapes[form]; {
+	case d.encode(t, w, event):
+		if p.holding[form] != t.chunk {
+			t.chunk.holders.Add(1)
+			p.holding[form], p.chunks, shared = t.chunk, append(p.chunks, t.chunk), t.chunk.size
+		}
+		runs := len(w.runs)
+		w.runs, w.taken = appendRun(w.runs, t.last), w.taken+t.size
+		own += (len(w.runs) - runs) * runBytes
+	case w.tail == nil:
+		// It fills the outbox, so no later revision joins this response.
+		w.tail, own, shared = d.hub.tails.begin(d.reader.(*backend.View), w, event), own+tailBytes, streamBytes
+		fallthrough
+	default:
+		w.tail.add(event, t.size)
+	}
+	w.next, p.revision = revision+1, revision
 	d.given++
-	if own += (len(w.runs) - runs) * runBytes; own+shared > 0 {
+	if own+shared > 0 {
 		w.stream.out.charge(&p.load, own, shared)
 	}
+}
+
+// encode puts the event on the tape, once however many take it. If it belongs
+// in w's tail, encode only measures it and reports false.
+func (d *delivery) encode(t *tape, w *watcher, event state.Event) bool {
+	if t.last != nil {
+		return w.tail == nil
+	}
+	fresh := t.size == 0
+	if fresh {
+		t.size = d.measure(event, w.prevKV)
+	}
+	if w.tail != nil || !d.mayHold(w.taken+t.size, event.Kv.ModRevision) {
+		return false
+	}
+	if !fresh { // the encoder may have measured the other form since
+		t.size = d.measure(event, w.prevKV)
+	}
+	c := t.reserve(&d.hub.ledger, event.Kv.ModRevision, t.size)
+	start := len(c.bytes)
+	c.bytes = d.appendMeasured(c.bytes)
+	t.last = c.bytes[start:]
+	d.bytes += len(t.last)
+	return true
+}
+
+// mayHold reports whether a watcher may hold so many bytes of a revision in memory. With no
+// room, a crowd may still share what its members could each queue alone. Events that
+// no view can give again must be held: a peer's, and those that are compacted already.
+func (d *delivery) mayHold(bytes int, revision int64) bool {
+	if bytes <= chunkBytes || d.hub.ledger.hasRoom() {
+		return true
+	}
+	crowd := 0
+	for _, group := range d.matched {
+		crowd += len(group)
+	}
+	view, ok := d.reader.(*backend.View)
+	return bytes <= crowd*ownBytes || !ok || revision < view.Mark().Floor
 }
 
 // finish queues the responses. After a failure they may be incomplete, so every stream ends first.
@@ -141,12 +189,13 @@ func (d *delivery) finish() {
 		}
 	}
 	for _, w := range d.takers {
-		m, p := message{watchID: w.id, revision: w.delivered(), after: w.runsAfter, runs: w.runs, mayFragment: w.mayFragment}, &w.stream.parcel
+		m := message{watchID: w.id, revision: w.delivered(), after: w.runsAfter, runs: w.runs, tail: w.tail, mayFragment: w.mayFragment}
+		p := &w.stream.parcel
 		if p.takers--; p.takers == 0 {
 			m.load, *p = p.load, parcel{}
 		}
 		w.stream.out.queue.Push(m)
-		w.runs, w.heard = nil, true
+		w.runs, w.tail, w.heard = nil, nil, true
 	}
 	d.hub.metrics.events.Add(float64(d.given))
 }

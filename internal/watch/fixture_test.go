@@ -168,6 +168,10 @@ type client struct {
 	responses chan *pb.WatchResponse
 	ended     chan struct{}
 	reason    error
+
+	begun *pb.WatchResponse // awaits its parts
+	parts []byte
+	size  int
 }
 
 func (f *fixture) connect(credential state.Credential) *client {
@@ -195,6 +199,21 @@ func (c *client) Send(response *pb.WatchResponse, events [][]byte) error {
 	case <-c.ended:
 		return c.reason
 	}
+}
+
+func (c *client) Begin(response *pb.WatchResponse, size int) error {
+	c.begun, c.parts, c.size = response, nil, size
+	return nil
+}
+
+func (c *client) SendPart(events [][]byte) error {
+	if c.parts = append(c.parts, slices.Concat(events...)...); len(c.parts) < c.size {
+		return nil
+	}
+	if len(c.parts) > c.size {
+		c.t.Errorf("a response of %d bytes has %d", c.size, len(c.parts))
+	}
+	return c.Send(c.begun, [][]byte{c.parts})
 }
 
 func (c *client) End(reason error) {

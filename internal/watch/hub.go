@@ -74,6 +74,7 @@ type Hub struct {
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	behind      atomic.Int64 // watchers
 	ledger      ledger
+	tails       tails
 	watcherPool *memory.Pool
 
 	changes changeLog
@@ -105,6 +106,7 @@ func NewHub(opts Options) *Hub {
 		watcherPool: memory.NewPool(memory.Budget(allWatcherBytes)),
 	}
 	h.ledger.account = opts.Memory.NewAccount()
+	h.tails.init(opts.Pin, opts.Memory)
 	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
 	return h
 }
@@ -174,6 +176,7 @@ func (h *Hub) stop() {
 		h.evict(s, rpctypes.ErrGRPCStopped)
 		s.out.queue.Wait()
 	}
+	h.tails.pins.Close()
 }
 
 // advance takes one of the applier's batches.

@@ -18,6 +18,8 @@ func spanOf(key, rangeEnd []byte) span {
 
 func (s span) empty() bool { return !before(s.start, s.end) }
 
+func (s span) has(key []byte) bool { return bytes.Compare(key, s.start) >= 0 && before(key, s.end) }
+
 func (s span) compare(other span) int {
 	return cmp.Or(bytes.Compare(s.start, other.start), bytes.Compare(s.end, other.end))
 }

@@ -15,7 +15,7 @@ func TestIndexMatchesWhatAFullSearchDoes(t *testing.T) {
 		var all []*watcher
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
-				w := &watcher{span: spanOf(keys.Draw(t, "key"), keys.Draw(t, "end"))}
+				w := &watcher{selection: selection{span: spanOf(keys.Draw(t, "key"), keys.Draw(t, "end"))}}
 				w.slot = x.add(w)
 				all = append(all, w)
 			},

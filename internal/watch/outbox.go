@@ -13,8 +13,8 @@ import (
 )
 
 // A stream may always queue ownBytes, and up to streamBytes while all streams together
-// hold less than sharedBytes and the memory pool has room. A revision is never split, so
-// a stream can go over by one. Past that its watchers wait, and later read from the file.
+// hold less than sharedBytes and the memory pool has room. A revision is never split, so a stream
+// can go over by the part of one that is not left to a tail. Past that its watchers wait, and later read from the file.
 const (
 	ownBytes    = 16 << 10
 	streamBytes = 1 << 20
@@ -36,6 +36,10 @@ type Sink interface {
 	// Send may block, and is never called concurrently. The response's header has only its
 	// revision set. Its encoding is to be followed by events, which other streams share.
 	Send(response *pb.WatchResponse, events [][]byte) error
+	// Begin is Send for size bytes of events, which must all follow through SendPart.
+	Begin(response *pb.WatchResponse, size int) error
+	// SendPart may keep the events only after an error.
+	SendPart(events [][]byte) error
 	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
 	End(error)
 	// Resumes reports whether the client would reopen its watches after ErrResume.
@@ -57,6 +61,7 @@ type message struct {
 	watchID, revision int64
 	after             int64    // the revision before that of its first event
 	runs              [][]byte // of whole events, in chunks
+	tail              *tail    // follows them, if it is not nil
 	mayFragment       bool
 	load              // of the whole delivery, on its last message to this stream
 }
@@ -73,6 +78,7 @@ type outbox struct {
 	queue   pump.Queue[message]
 	bytes   atomic.Int64 // of events queued here
 	ledger  *ledger
+	tails   *tails
 	stalled atomic.Bool // a watcher is waiting for room
 	onRoom  func()      // called once after each stall; must not block
 	closed  atomic.Bool
@@ -134,7 +140,9 @@ func (o *outbox) drain(messages []message) {
 				o.end(err)
 			}
 		}
-		messages[i] = message{}
+		if messages[i] = (message{}); m.tail != nil {
+			o.tails.pins.Drop(m.tail.id)
+		}
 		if m.control != nil {
 			o.ledger.add(-controlBytes)
 		} else if m.own > 0 {
@@ -160,22 +168,53 @@ func (o *outbox) send(m message) error {
 	if m.control != nil {
 		return o.sink.Send(m.control, nil)
 	}
+	if m.tail != nil {
+		if size := SizeOf(m.runs) + m.tail.bytes; !m.mayFragment || size <= fragmentBytes {
+			return o.sendWhole(m, size)
+		}
+	}
 	for events := m.runs; len(events) > 0; {
 		n := len(events)
 		if m.mayFragment {
 			n = fitting(events, fragmentBytes)
 		}
-		response := newResponse(m.watchID, m.revision)
-		// A client may resume after a fragment's header. Go's joins them first, under the first one's.
-		if response.Fragment = n < len(events); response.Fragment && !o.sink.Resumes() {
-			response.Header.Revision = m.after
-		}
-		if err := o.sink.Send(response, events[:n]); err != nil {
+		if err := o.sendFragment(m, events[:n], n < len(events) || m.tail != nil); err != nil {
 			return err
 		}
 		events = events[n:]
 	}
-	return nil
+	if m.tail == nil {
+		return nil
+	}
+	return o.tails.read(m.tail, &o.closed, func(piece []byte, more bool) error { return o.sendFragment(m, [][]byte{piece}, more) })
+}
+
+// sendWhole makes one response of a message's runs and its tail.
+func (o *outbox) sendWhole(m message, size int) error {
+	if err := o.sink.Begin(newResponse(m.watchID, m.revision), size); err != nil {
+		return err
+	}
+	if err := o.sink.SendPart(m.runs); err != nil {
+		return err
+	}
+	return o.tails.read(m.tail, &o.closed, func(piece []byte, _ bool) error { return o.sink.SendPart([][]byte{piece}) })
+}
+
+func (o *outbox) sendFragment(m message, events [][]byte, more bool) error {
+	response := newResponse(m.watchID, m.revision)
+	// A client may resume after a fragment's header. Go's joins them first, under the first one's.
+	if response.Fragment = more; more && !o.sink.Resumes() {
+		response.Header.Revision = m.after
+	}
+	return o.sink.Send(response, events)
+}
+
+// SizeOf returns the bytes in some runs of events.
+func SizeOf(runs [][]byte) (size int) {
+	for _, run := range runs {
+		size += len(run)
+	}
+	return size
 }
 
 // fitting returns how many of the runs fit in limit bytes, and at least one.

@@ -114,7 +114,7 @@ func BenchmarkEnrol(b *testing.B) {
 	created.Add(machines)
 	for i := range machines {
 		name := fmt.Sprint("m", i)
-		f.hub.Open(countingSink{caller{credential: state.Credential{CommonName: name}}, &created}).Handle(b.Context(),
+		f.hub.Open(countingSink{partless{caller{credential: state.Credential{CommonName: name}}}, &created}).Handle(b.Context(),
 			&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: key(name)}})
 	}
 	created.Wait()

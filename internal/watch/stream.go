@@ -48,9 +48,15 @@ type Stream struct {
 	leaving   bool // it is about to end, and takes no more requests
 }
 
+// A selection says which events a watcher takes, and in what form.
+type selection struct {
+	span
+	noPut, noDelete, prevKV bool
+}
+
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
 type watcher struct {
-	span
+	selection
 	stream *Stream
 	id     int64
 	slot   int // in the hub's index
@@ -67,16 +73,19 @@ type watcher struct {
 	firstProgress int64
 	heard         bool // has had events since the last periodic progress
 
-	oneKey, noPut, noDelete, prevKV, mayFragment, wantsProgress bool
+	oneKey, mayFragment, wantsProgress bool
 
 	runs      [][]byte // of encoded events: the response being gathered by the current delivery
 	runsAfter int64    // the revision before its first event
+	tail      *tail    // follows the runs, if it is not nil
+	taken     int      // bytes that the runs have of their last revision
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
 func (h *Hub) Open(sink Sink) *Stream {
 	s := &Stream{hub: h, account: sink.AccountIn(h.watcherPool), watchers: map[int64]*watcher{}}
 	s.out.sink, s.out.ledger, s.out.answered = sink, &h.ledger, wait.NewSignal()
+	s.out.tails = &h.tails
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
 	s.out.queue.Init(s.out.drain)
 	if !h.inbox.post(func() { h.admit(s) }) {
@@ -158,10 +167,10 @@ func keyOf(request *pb.WatchCreateRequest) []byte {
 
 func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher {
 	w := &watcher{
-		span: spanOf(keyOf(request), request.RangeEnd), oneKey: len(request.RangeEnd) == 0,
-		stream: s, id: request.WatchId,
+		selection: selection{span: spanOf(keyOf(request), request.RangeEnd), prevKV: request.PrevKv},
+		stream:    s, id: request.WatchId,
 		next: request.StartRevision, firstProgress: request.StartRevision,
-		prevKV: request.PrevKv, mayFragment: request.Fragment, wantsProgress: request.ProgressNotify,
+		oneKey: len(request.RangeEnd) == 0, mayFragment: request.Fragment, wantsProgress: request.ProgressNotify,
 	}
 	if request.StartRevision == 0 {
 		w.next, w.firstProgress = now+1, now

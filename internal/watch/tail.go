@@ -1,0 +1,147 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+const (
+	// tailBytes is about what a tail and its pin take.
+	tailBytes = 256
+	// tailReaders is how many streams read the file at a time.
+	tailReaders = 4
+	// roomPatience is how long a piece waits for the pool, before it tries to go without.
+	roomPatience = 100 * time.Millisecond
+)
+
+// A tail is the rest of a watcher's events in a revision for which there was no room. A delivery
+// only measures it. Its stream then reads it from a pinned view, a piece at a time, as the client takes them.
+type tail struct {
+	id uint64 // of its pin
+	selection
+	revision int64
+	// floor is the highest compaction floor under which the events read as they were measured.
+	floor       int64
+	first, last uint32 // the places of its events
+	// bytes is the size of them all, and largest that of one.
+	bytes, largest int
+}
+
+func (t *tail) add(event state.Event, bytes int) {
+	t.last, t.bytes, t.largest = event.Place, t.bytes+bytes, max(t.largest, bytes)
+}
+
+// pieceBytes is a power of two, with room for any event.
+func (t *tail) pieceBytes() int { return 1 << bits.Len(uint(t.largest+chunkBytes)) }
+
+// readPiece appends the events from a place on, which may be none, and returns where the next piece starts.
+func (t *tail) readPiece(view *backend.View, from uint32, piece []byte) (_ []byte, next uint32, err error) {
+	if mark := view.Mark(); mark.Revision < t.revision || mark.Floor > t.floor {
+		return nil, 0, errUnreadable
+	}
+	e, full := encoder{reader: view}, max(min(cap(piece), fragmentBytes)-t.largest, 0)
+	next = t.last + 1
+	err = state.RestOfRevision(view, t.revision, from, func(event state.Event) bool {
+		if event.Place > t.last {
+			return false
+		}
+		if t.has(event.Kv.Key) && !t.filters(event) {
+			piece = e.append(piece, event, t.prevKV)
+		}
+		if len(piece) > full || event.Place-from >= passEvents {
+			next = event.Place + 1
+			return false
+		}
+		return e.err == nil
+	})
+	return piece, next, cmp.Or(err, e.err)
+}
+
+// tails is what the streams of a hub share to read theirs.
+type tails struct {
+	pin     func() *backend.View
+	pool    *memory.Pool
+	pins    backend.Pins
+	lastID  uint64 // owned by the hub's goroutine
+	readers chan struct{}
+	// overdrawn is set while one piece is held beyond the pool. The pool may be
+	// full of events that are queued behind tails, so one of those must always move.
+	overdrawn atomic.Bool
+}
+
+func (ts *tails) init(pin func() *backend.View, pool *memory.Pool) {
+	ts.pin, ts.pool, ts.readers = pin, pool, make(chan struct{}, tailReaders)
+}
+
+// begin returns an empty tail that starts at an event of the view. Its pin must be dropped.
+func (ts *tails) begin(view *backend.View, w *watcher, event state.Event) *tail {
+	ts.lastID++
+	t := &tail{id: ts.lastID, selection: w.selection, revision: event.Kv.ModRevision, first: event.Place}
+	if t.floor = t.revision; t.prevKV { // those are a revision older, or are gone already
+		t.floor = max(t.revision-1, view.Mark().Floor)
+	}
+	ts.pins.Keep(t.id, view, t.floor, 0)
+	return t
+}
+
+// read lends a tail's pieces to send, unless closed is set meanwhile. None is empty, and
+// the last is sent only if they add up to what was measured.
+func (ts *tails) read(t *tail, closed *atomic.Bool, send func(piece []byte, more bool) error) error {
+	claim, turn := ts.pool.NewAccount().Claim(), cores.Turn{Rank: cores.Deferrable}
+	for from, left := t.first, t.bytes; left > 0; turn.Stride() {
+		release := ts.awaitRoom(&claim, t.pieceBytes(), closed)
+		if release == nil {
+			return errUnreadable
+		}
+		piece, next, err := ts.readPiece(t, from)
+		if from, left = next, left-len(piece); err != nil || left < 0 || (left == 0) != (from > t.last) {
+			err = errUnreadable
+		} else if len(piece) > 0 {
+			err = send(piece, left > 0)
+		}
+		if release(); err != nil {
+			return err
+		}
+		peer.Return(piece)
+	}
+	return nil
+}
+
+// awaitRoom returns the way to give the room back, or nil once closed is set.
+func (ts *tails) awaitRoom(claim *memory.Claim, bytes int, closed *atomic.Bool) (release func()) {
+	for !closed.Load() {
+		ctx, cancel := context.WithTimeout(context.Background(), roomPatience)
+		err := claim.Await(ctx, int64(bytes))
+		if cancel(); err == nil {
+			return claim.Release
+		}
+		if !ts.overdrawn.Swap(true) {
+			return func() { ts.overdrawn.Store(false) }
+		}
+	}
+	return nil
+}
+
+// readPiece uses the newest view if the tail has lost its own.
+func (ts *tails) readPiece(t *tail, from uint32) (piece []byte, next uint32, err error) {
+	ts.readers <- struct{}{}
+	defer func() { <-ts.readers }()
+	if view := ts.pins.View(t.id); view != nil {
+		piece, next, err = t.readPiece(view, from, peer.Borrow(t.pieceBytes()))
+		if view.Release(); err == nil {
+			return piece, next, nil
+		}
+	}
+	view := ts.pin()
+	defer view.Release()
+	return t.readPiece(view, from, peer.Borrow(t.pieceBytes()))
+}
