@@ -25,7 +25,7 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 		if err := state.Validate(request); err != nil {
 			return nil, err
 		}
-		return nil, s.list(ctx, request, 0)
+		return nil, s.list(ctx, request, nil)
 	}
 	return query[*pb.RangeResponse](ctx, s.server, request, consistencyOf(request.Serializable))
 }

@@ -15,7 +15,7 @@ type keyRead struct {
 	call       *rpc.Stream
 	credential state.Credential
 	request    pb.RangeRequest
-	found      int // the size that diverted it
+	diverted   *read.Diversion
 }
 
 // quickRead takes a Range of one key, without a goroutine.
@@ -39,15 +39,15 @@ func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 	k.call.Hold(signed[*pb.RangeResponse](k.server, reply, err))
 }
 
-func (k *keyRead) Divert(found int) { k.found = found }
+func (k *keyRead) Divert(d *read.Diversion) { k.diverted = d }
 
 func (k *keyRead) Deliver() {
-	if k.found == 0 {
+	if k.diverted == nil {
 		k.call.Deliver()
 		return
 	}
 	go func() {
-		k.call.Hold(nil, k.server.list(k.call.Context(), &k.request, k.found))
+		k.call.Hold(nil, k.server.list(k.call.Context(), &k.request, k.diverted))
 		k.call.Deliver()
 	}()
 }

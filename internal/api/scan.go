@@ -23,9 +23,9 @@ var errListTooLarge = status.Error(codes.ResourceExhausted, "swapline: the reply
 
 // list answers a Range in key order with one message that is never whole in
 // memory, and ends the call. The keys go last, which protobuf allows.
-func (s *server) list(ctx context.Context, request *pb.RangeRequest, found int) error {
+func (s *server) list(ctx context.Context, request *pb.RangeRequest, diverted *read.Diversion) error {
 	call, begun := rpc.StreamOf(ctx), false
-	err := s.scan(ctx, read.Scan{Request: request, Found: found, Measure: true}, func(piece state.Piece) error {
+	err := s.scan(ctx, read.Scan{Request: request, Diverted: diverted, Measure: true}, func(piece state.Piece) error {
 		if !begun {
 			begun = true
 			head := s.appendSummary(nil, piece.Cursor)

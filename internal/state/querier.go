@@ -35,17 +35,21 @@ func (outgrown) Error() string { return "the reply has outgrown its claim" }
 // Query is [Query], with the reply charged to the claim of ctx as it is built. A
 // read that finds too little room drops what it has, waits for twice as much and begins again.
 func (qr *Querier) Query(ctx context.Context, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
-	began := time.Now()
+	return qr.QueryBy(ctx, time.Now().Add(MemoryPatience), rpctypes.ErrGRPCRequestTooManyRequests, r, c, req)
+}
+
+// QueryBy is Query for a read that waits for room until a deadline, and then gets refusal.
+func (qr *Querier) QueryBy(ctx context.Context, deadline time.Time, refusal error, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
 	for {
 		reply, err := runQuery(ctx, r, c, req, &qr.lists)
 		wanted, short := errors.AsType[outgrown](err)
 		if !short {
 			return reply, err
 		}
-		patient, cancel := context.WithDeadline(ctx, began.Add(MemoryPatience))
+		patient, cancel := context.WithDeadline(ctx, deadline)
 		err = memory.ClaimOf(ctx).Await(patient, 2*int64(wanted))
 		if cancel(); err != nil {
-			return nil, rpctypes.ErrGRPCRequestTooManyRequests
+			return nil, refusal
 		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/serve/read"
 )
 
 // A container of 1 GiB gives the heap half of it.
@@ -165,7 +166,7 @@ func TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory(t *testing.T) {
 			return each(readers, func(i int) error {
 				for {
 					err := listAll(ctx, links[i%conns], &pb.RangeRequest{Key: []byte("large000000")}, 1)
-					if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+					if !errors.Is(err, read.ErrLargeValue) {
 						return err
 					}
 				}

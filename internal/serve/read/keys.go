@@ -167,7 +167,7 @@ func (k *keyReads) answerFromFile(deadline time.Time) {
 		if time.Until(deadline) <= 0 && k.reader.file.cold() {
 			return false
 		}
-		if divert(view, read) {
+		if divert(view, read, deadline) {
 			return true
 		}
 		c, request := read.Request()

@@ -95,6 +95,17 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 	return piece, index, err
 }
 
+// borrowPiece is readPiece into borrowed memory, of which a short piece keeps only what it needs while it waits for its client.
+func (r *Reader) borrowPiece(ctx context.Context, p pieceRequest, size int) (state.Piece, error) {
+	room := peer.Borrow(size)
+	piece, _, err := r.readPiece(ctx, p, room)
+	if len(piece.Keys) <= size/4 {
+		piece.Keys = append(peer.Borrow(len(piece.Keys)), piece.Keys...)
+		peer.Return(room)
+	}
+	return piece, err
+}
+
 // ServeScan reads one piece for a peer. The call has an index, the scan's ID and the
 // most bytes that the peer has room for, and then a list of the request and the cursor.
 // The reply is a list of the result, the next cursor and the keys.

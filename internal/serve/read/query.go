@@ -77,24 +77,32 @@ func (q *query) answer(result state.Result) { q.result, q.answered = result, tru
 
 func (q *query) refuse(why error) { q.answer(state.Result{Err: why}) }
 
-// lookUp leaves a small read unanswered rather than wait past the deadline for a slow disk.
+// lookUp leaves a small read unanswered rather than wait past the deadline for a slow disk, and refuses it rather than wait for memory.
 func (q *query) lookUp(ctx context.Context, deadline time.Time) {
 	r := q.reader
-	fromFile := func(ctx context.Context) state.Result { return r.query(ctx, q.credential, q.request) }
-	if q.small() {
-		view := r.file.pin()
-		reply, err := r.querier.Query(ctx, view.InMemory(), q.credential, q.request)
-		index := view.Mark().Index
-		if view.Release(); err == nil {
-			q.answer(state.Result{Index: index, Reply: reply})
-			return
-		}
-		if errors.Is(err, backend.ErrOnDisk) || r.file.cold() {
-			q.result, q.answered = r.coldReads.awaitQuery(ctx, deadline, fromFile)
-			return
-		}
+	if !q.small() {
+		q.answer(r.query(ctx, q.credential, q.request))
+		return
 	}
-	q.answer(fromFile(ctx))
+	from := func(ctx context.Context, reader backend.Reader) state.Result {
+		reply, err := r.querier.QueryBy(ctx, deadline, ErrLargeValue, reader, q.credential, q.request)
+		return state.Result{Index: reader.Mark().Index, Reply: reply, Err: err}
+	}
+	fromFile := func(ctx context.Context) state.Result {
+		view := r.file.pin()
+		defer view.Release()
+		return from(ctx, view)
+	}
+	view := r.file.pin()
+	result := from(ctx, view.InMemory())
+	switch view.Release(); {
+	case result.Err == nil:
+		q.answer(result)
+	case errors.Is(result.Err, backend.ErrOnDisk) || r.file.cold():
+		q.result, q.answered = r.coldReads.awaitQuery(ctx, deadline, fromFile)
+	default:
+		q.answer(fromFile(ctx))
+	}
 }
 
 func (r *Reader) query(ctx context.Context, c state.Credential, req proto.Message) state.Result {

@@ -10,6 +10,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -29,15 +31,29 @@ const resumePatience = 5 * time.Second
 // largestKeyRead is the most bytes of key and value that a Divertible is answered with.
 const largestKeyRead = 120 << 10
 
+// copyLimit is how long past its deadline a diverted read waits for its value to be read.
+const copyLimit = 100 * time.Millisecond
+
+// ErrLargeValue refuses a small read whose reply is large. Clients retry it.
+var ErrLargeValue = status.Error(codes.Unavailable, "swapline: this replica cannot read so large a value in time just now")
+
+// A Diversion is what is known of a read of one key that goes on as a Scan. The file is new enough for it.
+type Diversion struct {
+	// Bytes is the size of the key and value.
+	Bytes int
+	// Deadline is when it stops waiting for memory.
+	Deadline time.Time
+}
+
 // A Divertible is a KeyRead that can become a Scan if its value is large. It then
 // waits for memory, and holds up no other read.
 type Divertible interface {
-	// Divert takes the place of Answer, and gives the Scan's Found.
-	Divert(found int)
+	// Divert takes the place of Answer, and gives the Scan's Diverted.
+	Divert(*Diversion)
 }
 
 // divert reports whether a read has been diverted.
-func divert(view *backend.View, read KeyRead) bool {
+func divert(view *backend.View, read KeyRead, deadline time.Time) bool {
 	_, request := read.Request()
 	divertible, ok := read.(Divertible)
 	if !ok || request.KeysOnly || request.CountOnly {
@@ -45,7 +61,7 @@ func divert(view *backend.View, read KeyRead) bool {
 	}
 	found, _ := state.NewestBytes(view, request.Key) // the read itself reports an error
 	if found > largestKeyRead {
-		divertible.Divert(found)
+		divertible.Divert(&Diversion{found, deadline})
 	}
 	return found > largestKeyRead
 }
@@ -55,8 +71,8 @@ type Scan struct {
 	Credential  state.Credential
 	Request     *pb.RangeRequest
 	Consistency Consistency
-	// Found is the size of a key and value that were diverted. The file is then known to be new enough.
-	Found int
+	// Diverted is nil unless the scan began as a KeyRead.
+	Diverted *Diversion
 	// Measure has the first piece tell the size of the rest.
 	Measure bool
 	// Claim is charged with each piece before it is read.
@@ -69,8 +85,8 @@ type Scan struct {
 func (r *Reader) Scan(ctx context.Context, request Scan, send func(state.Piece) error) error {
 	s := &scan{Scan: request, reader: r, id: rand.Uint64()}
 	s.piece.Measure = request.Measure
-	if request.Found > 0 {
-		s.piece.NextBytes = request.Found + recordSlack
+	if request.Diverted != nil {
+		s.piece.NextBytes = request.Diverted.Bytes + recordSlack
 	}
 	defer s.leaveSource()
 	for !s.piece.Done {
@@ -109,22 +125,26 @@ type scan struct {
 	answered bool
 	refused  bool // for want of a leader or a replica that is up to date
 	piece    state.Piece
-	borrowed []byte // the room
+	borrowed []byte // holds its keys
 	err      error
 }
 
 // claimPiece may refuse only the first piece: clients do not retry a reply that is cut short.
+// It allocates nothing, since most lists are far shorter than a piece, and thousands may wait for one round.
 func (s *scan) claimPiece(ctx context.Context) error {
 	s.size = max(s.Claim.Pool().Portion(leastPiece, usualPiece), 1<<bits.Len(uint(s.piece.NextBytes+recordSlack)))
+	deadline, refusal := time.Now().Add(state.MemoryPatience), rpctypes.ErrGRPCRequestTooManyRequests
+	if s.Diverted != nil {
+		deadline, refusal = s.Diverted.Deadline, ErrLargeValue
+	}
 	if !s.begun {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, state.MemoryPatience)
+		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
 	if s.Claim.Await(ctx, int64(s.size)) != nil {
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return refusal
 	}
-	s.borrowed = peer.Borrow(s.size)
 	return nil
 }
 
@@ -135,7 +155,7 @@ func (s *scan) readPiece(ctx context.Context) {
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
 		s.offer(ctx, s.helper, s.index)
-	case s.Found > 0, s.Consistency == Serializable && s.reader.holdsPresent():
+	case s.Diverted != nil, s.Consistency == Serializable && s.reader.holdsPresent():
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
 	}
@@ -214,9 +234,38 @@ func (s *scan) answer(piece state.Piece, err error) {
 }
 
 func (s *scan) lookUp(ctx context.Context, _ time.Time) {
-	piece, _, err := s.reader.readPiece(ctx, pieceRequest{s.id, s.Credential, s.Request, s.piece.Cursor, false}, s.borrowed)
-	s.here, s.helper = err == nil, peer.Address{}
+	read := s.reader.borrowPiece
+	if s.Diverted != nil && !s.begun {
+		read = s.borrowPieceInTime
+	}
+	piece, err := read(ctx, pieceRequest{s.id, s.Credential, s.Request, s.piece.Cursor, false}, s.size)
+	s.here, s.helper, s.borrowed = err == nil, peer.Address{}, piece.Keys
 	s.answer(piece, err)
+}
+
+// borrowPieceInTime leaves a read behind that waits for a slow disk. Reader.copying bounds how many there are.
+func (s *scan) borrowPieceInTime(ctx context.Context, p pieceRequest, size int) (state.Piece, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(s.Diverted.Deadline), 0)+copyLimit)
+	defer cancel()
+	var piece state.Piece
+	done := make(chan error)
+	go func(r *Reader) {
+		var err error
+		piece, err = r.borrowPiece(ctx, p, size)
+		select {
+		case done <- err:
+		case <-ctx.Done():
+			r.pins.Drop(p.scan)
+		}
+	}(s.reader)
+	select {
+	case err := <-done:
+		if err == nil || ctx.Err() == nil {
+			return piece, err
+		}
+	case <-ctx.Done():
+	}
+	return state.Piece{}, ErrLargeValue
 }
 
 func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
@@ -226,6 +275,9 @@ func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
 		return
 	}
 	head, _ := binary.Append(nil, binary.BigEndian, [...]uint64{index, s.id, uint64(s.size - recordSlack)}) // the rest is for the cursor
+	if s.borrowed == nil && s.piece.Revision != 0 {                                                         // only now is the list known to be long
+		s.borrowed = peer.Borrow(s.size)
+	}
 	reply, err := s.reader.network.CallInto(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}), s.borrowed)
 	if errors.Is(err, peer.ErrNotSent) && s.piece.Revision == 0 {
 		s.offerWhole(ctx, helper, index)
