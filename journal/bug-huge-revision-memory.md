@@ -1,19 +1,25 @@
-# Each watcher that replays a huge revision holds a copy
+# Each watcher that replayed a huge revision held a copy
 
-**Open.** Found by a model-run test of watches and leases.
+**Found by** a model-run test of watches and leases.
 
-**How it shows.** 200 values of 1 MB are deleted in one call, and twelve slow watchers replay that revision with previous values, a second apart.
-The replica goes from 260 MB to 2.7 GB, and other clients' puts of 20 kB are refused until the watchers have finished.
+**How it showed.** 200 values of 1 MB are deleted in one call, and twelve slow watchers replay that revision with previous values, a second apart.
+The replica went from 260 MB to 2.7 GB, and other clients' puts of 20 kB were refused until the watchers had finished.
 
-**Cause.** A stream with little queued may always begin a revision, and then takes all of it. Each pass over history encodes the revision again, and charges the pool that writes draw on without asking.
+**Cause.** A stream with little queued may always begin a revision, and then took all of it. Each pass over history encoded the revision again, and charged the pool that writes draw on without asking.
 
-**No fix was built.** These were weighed:
+**Fix.** Once the streams have used up their 32 MiB, a watcher holds 64 KiB of a revision, or 16 KiB for each watcher that shares it. The rest is a tail: the delivery measures it and pins its view,
+and the stream reads it in pieces that wait for the pool. The last piece leaves only if the bytes add up to what was measured.
+One piece at a time may overdraw the pool, which could otherwise fill with events that are queued behind tails.
 
-| Option | Why not |
+In one run of the same case the replica went from 262 to 267 MB, and no put was refused.
+
+| Not chosen | Why not |
 |---|---|
 | Hold one huge revision at a time | Every other watcher of one would wait for the slowest client |
 | Share the chunks between passes | It bounds the copies of one revision, but not watchers at different revisions, nor one revision over the budget |
 | Charge the copies outside the pool | Writes would pass, but memory would still have no bound |
-| Measure the events, and let each stream read them from a pinned view as its client takes them | It is the likely fix. It must hold through a compaction, a swap and borrowed events, and a mistake there loses or repeats events. There was no time to test that |
 
-**Test.** `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` (watch) is expected to fail: eight watchers hold 64 MiB for a revision of 8 MiB.
+**Cost.** Each watcher reads and encodes its own tail, so many current watchers of one huge range take more processor time than when they shared it. That was not measured.
+A tail holds back space in the file as a scan does. If it loses its pin and is then compacted, its stream ends with `Unavailable`.
+
+**Tests.** `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` (watch) failed without the fix. The others in `watch/huge_test.go` compare tails with the events of a watcher that had room.
