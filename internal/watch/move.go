@@ -69,6 +69,9 @@ func (s *Stream) sendAway(reason error) {
 func (s *Stream) tellWhereToResume() {
 	for _, w := range s.watchers {
 		reached := min(w.delivered(), s.hub.head)
+		if w.next > w.firstProgress { // a watch from now is owed nothing up to its start, which the head may lack
+			reached = max(reached, w.firstProgress)
+		}
 		if w.firstProgress <= reached && (w.wantsProgress || s.out.sink.Resumes()) {
 			s.reply(newResponse(w.id, reached))
 		}
