@@ -34,7 +34,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears that keep-alives are late, so abandoned leases outlast their TTL."}
       - alert: SwaplineTransferStuck
-        expr: min_over_time(swapline_snapshot_transfer_size_bytes[30m]) > 0
+        expr: >-
+          swapline_snapshot_transfer_size_bytes > 0
+          or sum without (result) (increase(swapline_snapshot_fetches_total{result="failed"}[10m])) > 0
+        for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has been fetching a snapshot for half an hour."}
       - alert: SwaplineSwappingOften

@@ -63,3 +63,17 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1h, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 6h10m, exp_samples: [{labels: "{}", value: 1}]}
+  # A replica with no room for the file has no transfer running, and one on a bad link has one now and then.
+  - name: transfers that keep failing are stuck, and a new replica's first is not
+    interval: 5m
+    input_series:
+      - {series: 'swapline_snapshot_transfer_size_bytes{instance="full"}', values: 0+0x8}
+      - {series: 'swapline_snapshot_fetches_total{instance="full",result="failed"}', values: 1+150x8}
+      - {series: 'swapline_snapshot_transfer_size_bytes{instance="cut"}', values: 9 0 9 0 9 0 9 0 9}
+      - {series: 'swapline_snapshot_fetches_total{instance="cut",result="failed"}', values: 1+1x8}
+      - {series: 'swapline_snapshot_transfer_size_bytes{instance="new"}', values: 9 0+0x7}
+      - {series: 'swapline_snapshot_fetches_total{instance="new",result="failed"}', values: 1 2+0x7}
+    promql_expr_test:
+      - expr: count by (instance) (max_over_time(ALERTS{alertname="SwaplineTransferStuck",alertstate="firing"}[1h]))
+        eval_time: 40m
+        exp_samples: [{labels: '{instance="full"}', value: 1}, {labels: '{instance="cut"}', value: 1}]

@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	received = "swapline_snapshot_transfer_received_bytes"
-	sending  = "swapline_snapshot_sends_active"
-	// fetchesEnded is absent until one has.
+	received     = "swapline_snapshot_transfer_received_bytes"
+	sending      = "swapline_snapshot_sends_active"
 	fetchesEnded = "swapline_snapshot_fetches_total"
 	// fileBytes takes several seconds over slowLink, in which the log turns over many times.
 	fileBytes = 24 << 20

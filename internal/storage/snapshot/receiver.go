@@ -66,6 +66,7 @@ func NewReceiver(opts ReceiverOptions) *Receiver {
 	r := &Receiver{opts: opts, patience: defaultPatience}
 	declare := metric.In(opts.Metrics)
 	r.fetches = declare.Counters("swapline_snapshot_fetches_total", "Attempts to fetch a snapshot that have ended.", "result")
+	r.fetches.WithLabelValues("failed") // an alert counts these from the first
 	r.resumed = declare.Counter("swapline_snapshot_resumed_total", "Broken transfers that went on from where they had got to.")
 	declare.GaugeFunc("swapline_snapshot_transfer_received_bytes", "How much of the snapshot being fetched has arrived.",
 		func() float64 { return float64(r.Progress().Received) })
