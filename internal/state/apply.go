@@ -65,7 +65,7 @@ func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) upda
 }
 
 // Apply applies the log entry at index to b and sets b's mark. An empty command
-// does nothing else. Without wantReply the result may lack its Reply.
+// changes nothing that clients see. Without wantReply the result may lack its Reply.
 //
 // A refusal is in the result. An error means that this replica cannot go on: its
 // file is damaged, or the command comes from a later version.
@@ -80,6 +80,10 @@ func (u *update) run(term uint64, cmd Command) (Result, error) {
 		if err := u.apply(cmd, &result); isRefusal(err) {
 			result = Result{Err: err}
 		} else if err != nil {
+			return Result{}, err
+		}
+	} else if term != u.batch.Mark().Term {
+		if err := u.extendUnmarked(); err != nil {
 			return Result{}, err
 		}
 	}
@@ -98,6 +102,9 @@ func isRefusal(err error) bool {
 
 func (u *update) apply(cmd Command, result *Result) error {
 	e, err := cmd.open()
+	if err == nil && e.kind == kindMembers {
+		err = u.beginUnmarked()
+	}
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ var (
 	ClusterKey        = []byte("cluster")
 	ClusterVersionKey = []byte("version") // absent at the first version
 	MembersKey        = []byte("members")
+	UnmarkedKey       = []byte("unmarked") // present after a change of members at the third version
 	AlarmsKey         = []byte("alarms")
 	CompactedKey      = []byte("compacted") // present once there has been a compaction at revision 0
 	SweepKey          = []byte("sweep")     // belongs to one file; not replicated

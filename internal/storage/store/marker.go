@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // UnmarkedChange returns the index of a change of members after which the log, up
@@ -22,11 +23,24 @@ func (s *Store) UnmarkedChange(index uint64) uint64 {
 		if entries[0].GetType() == raftpb.EntryConfChange {
 			return index
 		}
-		if before, err := s.Log.Term(index - 1); err != nil || before == entries[0].GetTerm() {
+		if before, err := s.Log.Term(index - 1); err != nil {
 			break
+		} else if before == entries[0].GetTerm() {
+			return 0
 		}
 	}
-	return 0
+	return s.unmarkedInFile(index)
+}
+
+// unmarkedInFile is UnmarkedChange for an index that the log lacks.
+func (s *Store) unmarkedInFile(index uint64) uint64 {
+	view := s.Backend.Pin()
+	defer view.Release()
+	span, _ := state.LastUnmarked(view) // an unreadable file stops the replica anyway
+	if index < span.Change || index > span.Last {
+		return 0
+	}
+	return span.Change
 }
 
 // PendingChange is UnmarkedChange, if any leader of the cluster would append the marker.

@@ -82,6 +82,11 @@ func (d Disk) Stage(t *testing.T, last, term uint64, members ...state.Member) *b
 		Must(t, err)
 	}
 	batch.Publish()
+	return d.StageFrom(t, donor)
+}
+
+// StageFrom stages the donor's file.
+func (d Disk) StageFrom(t *testing.T, donor Disk) *backend.Staged {
 	image, err := donor.Backend.Checkpoint(t.Context())
 	Must(t, err)
 	defer image.Release()
