@@ -18,4 +18,4 @@ Adding the bump to the clock would order restores with equal flags, but would pu
 
 **Cost.** None.
 
-**Tests.** `TestRestoresInQuickSuccessionRepeatNoRevision` and `TestBumpedRestoresRepeatNoRevision` failed without the fix. `TestRestoreAfterOneUnderAClockThatWasAheadRepeatsNoRevision` is expected to fail.
+**Tests.** `TestRestoresInQuickSuccessionRepeatNoRevision` and `TestBumpedRestoresRepeatNoRevision` failed without the fix. `TestRestoreAfterOneUnderAClockThatWasAheadRepeatsNoRevision` is expected to fail: [what is left, and why](bug-revisions-repeat-after-a-start-in-the-future.md).

@@ -14,6 +14,6 @@ clients until it is restarted and hears no survivor. Nothing is deleted.
 Letting a disk at a founder's own address contest: one stale volume would stop a store that was rebuilt on purpose. A read replica contests nothing, as it has no token to tell another store by.
 
 **Cost.** A forgotten voter stops a store that was rebuilt under its peers' names and token, until it is stopped and they are restarted. Clusters that an earlier release founded are not contested.
-Until a survivor calls, the empty cluster answers. No fix is possible for that: its disks, settings and messages are those of a first start, which must found.
+Until a survivor calls, the empty cluster answers. [No fix is possible for that](bug-wiped-founders-hear-no-survivor.md).
 
 **Tests.** `TestEmptyClusterStopsAnsweringOnceItHearsASurvivor` failed without the fix. `TestOldDiskStopsNoClusterThatItIsNotASurvivorOf` has the limits. `TestWipedFoundersThatHearNoSurvivorDenyNothing` is expected to fail.

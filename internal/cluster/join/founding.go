@@ -46,7 +46,7 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 		founding.Version = min(founding.Version, s.Newest.OrFirst())
 	}
 	if self.Raise && self.hasData() {
-		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, time.Now())
+		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, middleClock(founders))
 	}
 	return j.becomeFounder(datadir.NewID(), founding)
 }
@@ -114,6 +114,19 @@ func choose(founders []Standing) (Standing, error) {
 		}
 	}
 	return best, nil
+}
+
+// middleClock returns the median of the founders' clocks, so that a minority of wrong ones sets
+// no revision. Of two in the middle it takes the later: an early start repeats revisions at once.
+func middleClock(founders []Standing) time.Time {
+	var clocks []time.Time
+	for _, s := range founders {
+		if !s.Clock.IsZero() { // earlier releases do not tell
+			clocks = append(clocks, s.Clock)
+		}
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[len(clocks)/2]
 }
 
 // raisedRevision is above any that the file's old cluster can have reached, and

@@ -60,6 +60,8 @@ type Standing struct {
 	Token string `json:",omitempty"`
 	// WouldFoundWith names the founders that its settings allow it on an empty disk.
 	WouldFoundWith []string `json:",omitempty"`
+	// Clock is its wall clock.
+	Clock time.Time `json:",omitzero"`
 }
 
 func (s Standing) inCluster() bool { return s.Cluster != 0 }
@@ -70,6 +72,7 @@ func (s Standing) hasData() bool { return s.Contents.Index > 0 }
 func (j *Joiner) standing() (Standing, error) {
 	id := j.store.Identity()
 	s := Standing{Name: j.Name, ID: id.Member, ClientURLs: j.ClientURLs, Cluster: id.Cluster, Founding: id.Founding, Newest: compat.Newest, Token: j.Token}
+	s.Clock = time.Now()
 	if !j.Existing {
 		s.WouldFoundWith = names(j.Founders)
 	}

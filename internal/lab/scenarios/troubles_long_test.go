@@ -32,6 +32,7 @@ var troubleHooks = []struct{ file, text, hooked string }{
 	{"internal/storage/vfs/steps_release.go", "func syncFile(_ Step, _ *os.File, op func() error) error", `func syncFile(step Step, _ *os.File, op func() error) error {
 		troubles.Hang(string(step)); return op() }; func _(op func() error) error`},
 	{"internal/replica/tokens.go", "time.Now", "troubles.Wall"},
+	{"internal/cluster/join/standing.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/api/auth.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/api/metadata.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/storage/vfs/optional.go", "int(n) == len(p)", `int(n) == len(p) && !troubles.Has("reads")`},
