@@ -9,8 +9,16 @@
 **Fix.** The log's note has the disk's last twelve runs, each with the counter that it began with. A counter from inside one run can only have been told by that run, so a peer that heard it from another exposes the disk.
 They are noted from cluster version 3, since a run of an earlier build in between would look like such another.
 
-**Left.** After twelve restarts out of reach the run is forgotten. A counter that is exactly the last of a run proves nothing, since the next run tells it too. Neither has a test.
+**Found again,** by reading: after twelve restarts out of reach the run was forgotten. A test with thirteen showed it, and both sound voters exited as removed.
+It needs clean stops. After kills the file lagged, the peers were let in, and their leader's history exposed the disk.
 
-**Cost.** Under 1 kB more in the note, which each log segment repeats, and which is written again when a peer's counter is saved.
+**Second fix.** The runs of a sole voter are noted as one silent stretch until it has a link, however many there are. No counter in that stretch was told to anybody, so a peer that has heard one exposes the disk.
+A run that ends the stretch tells its counter only from the second sync after that, when the note is sure to be durable.
 
-**Test.** `TestRevertedFirstVoterThatWroteMuchAloneGivesWay` failed without the fix.
+**Left.** A reverted voter that is given new members, and restarts twelve times with those before an old peer calls, forgets the run. Its runs then are not silent, and a note cannot hold them all.
+Taking every forgotten counter for a rollback would let a member that was long away cast doubt on sound disks. Among such runs, a counter that is exactly the last of one proves nothing, since the next tells it too.
+
+**Cost.** Under 1 kB more in the note, which each log segment repeats, and which is written again when a peer's counter is saved. A sole voter's first sync after its first link is not told until there is another.
+
+**Tests.** `TestRevertedFirstVoterThatWroteMuchAloneGivesWay` and `TestRevertedFirstVoterThatRestartedOftenAloneGivesWay` each failed without its fix. `TestNothingThatADiskToldCastsDoubtOnIt` (join) guards sound disks.
+`TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` (join) is expected to fail.

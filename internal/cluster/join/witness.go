@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -20,21 +21,31 @@ import (
 type Witness struct {
 	log               *raftlog.Log
 	boot, bootCounter uint64
+
+	mu sync.Mutex
 	// runs has the boot of each of this disk's last runs, and the counter that it began with, oldest first.
 	runs []heard
-
-	mu      sync.Mutex
-	heard   map[uint64]heard
-	unsaved bool
+	// tellFrom is the least counter that this run may tell.
+	tellFrom uint64
+	heard    map[uint64]heard
+	unsaved  bool
 	// passed holds the peers that have found nothing wrong with this disk.
 	passed map[uint64]bool
 }
 
-// keptRuns leaves the note room for every peer.
-const keptRuns = 12
+const (
+	// keptRuns leaves the note room for every peer.
+	keptRuns = 12
+	// untilLinked is tellFrom while the note says that this run is silent.
+	untilLinked = math.MaxUint64
+)
 
 // heard is the highest counter heard from a peer, and from which of its runs.
-type heard struct{ Boot, Counter uint64 }
+type heard struct {
+	Boot, Counter uint64
+	// Silent marks any number of this disk's runs in a row that told nobody anything.
+	Silent bool `json:",omitempty"`
+}
 
 // exposes reports whether a run began with less than another had synced.
 func (h heard) exposes(boot, counter uint64) bool { return h.Boot != boot && h.Counter > counter }
@@ -52,8 +63,9 @@ type Testimony struct {
 }
 
 // NewWitness loads what the log's note remembers. Runs are noted from the third version
-// on, since an earlier build could come between two and leave its own out.
-func NewWitness(log *raftlog.Log, version compat.Version) (*Witness, error) {
+// on, since an earlier build could come between two and leave its own out. Those of
+// a voter that is alone are noted as one until it has a link, so that they push out no other.
+func NewWitness(log *raftlog.Log, version compat.Version, alone bool) (*Witness, error) {
 	w := &Witness{log: log, boot: drawBoot(), bootCounter: log.Counter(), heard: map[uint64]heard{}, passed: map[uint64]bool{}}
 	if err := json.Unmarshal(log.Note(), &w.heard); err != nil {
 		return nil, fmt.Errorf("read the log's note: %w", err)
@@ -67,18 +79,59 @@ func NewWitness(log *raftlog.Log, version compat.Version) (*Witness, error) {
 	if version >= compat.Third {
 		w.runs = slices.DeleteFunc(w.runs, func(run heard) bool { return run.Counter == w.bootCounter }) // it counted nothing
 		slices.SortFunc(w.runs, func(a, b heard) int { return cmp.Compare(a.Counter, b.Counter) })
-		w.runs = append(w.runs[max(len(w.runs)-keptRuns+1, 0):], heard{w.boot, w.bootCounter})
-		w.setNote() // for this run's first sync
+		switch {
+		case len(w.runs) > 0 && w.runs[len(w.runs)-1].Silent:
+			w.tellFrom = untilLinked
+		case alone:
+			w.tellFrom = untilLinked
+			w.noteRun(heard{Boot: w.boot, Counter: w.bootCounter, Silent: true})
+		default:
+			w.noteRun(heard{Boot: w.boot, Counter: w.bootCounter})
+		}
 	}
 	return w, nil
+}
+
+// noteRun adds this run to the note, for the next sync.
+func (w *Witness) noteRun(run heard) {
+	w.runs = slices.DeleteFunc(w.runs, func(noted heard) bool { return noted.Boot == run.Boot })
+	w.runs = append(w.runs[max(len(w.runs)-keptRuns+1, 0):], run)
+	w.setNote()
+}
+
+// Linked ends a silence, since a peer can now hear this run.
+func (w *Witness) Linked() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tellFrom == untilLinked {
+		w.noteRun(heard{Boot: w.boot, Counter: w.bootCounter})
+		w.tellFrom = w.log.Counter() + 2 // a sync that is under way may lack the note
+	}
+}
+
+// Tellable returns the log's counter, or zero while a crash could leave this run noted as silent.
+func (w *Witness) Tellable() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if counter := w.log.Counter(); counter >= w.tellFrom {
+		return counter
+	}
+	return 0
 }
 
 // toldByAnother reports whether a counter that this disk passed in one run was heard from
 // another. A sole voter syncs alone, so once rolled back it can outgrow what its peers remember.
 func (w *Witness) toldByAnother(h heard) bool {
-	for i := 1; i < len(w.runs); i++ {
-		if run := w.runs[i-1]; run.Counter < h.Counter && h.Counter < w.runs[i].Counter {
-			return run.Boot != h.Boot
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, run := range w.runs {
+		end := uint64(math.MaxUint64)
+		if i+1 < len(w.runs) {
+			end = w.runs[i+1].Counter
+		}
+		// A run's last counter is told by the next run too, unless that comes after a silence.
+		if run.Counter < h.Counter && (h.Counter < end || h.Counter == end && run.Silent) {
+			return run.Silent || run.Boot != h.Boot
 		}
 	}
 	return false
@@ -96,7 +149,7 @@ func (w *Witness) Record(from, boot, counter uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if counter > w.heard[from].Counter {
-		w.heard[from], w.unsaved = heard{boot, counter}, true
+		w.heard[from], w.unsaved = heard{Boot: boot, Counter: counter}, true
 	}
 }
 
@@ -120,7 +173,7 @@ func (w *Witness) Stale(t Testimony) bool { return w.log.Counter() != t.Latest }
 
 // Check returns a doubt of this disk if a peer has heard of more than it has, or than it started with.
 func (w *Witness) Check(from uint64, t Testimony) error {
-	h := heard{t.HeardBoot, t.Heard}
+	h := heard{Boot: t.HeardBoot, Counter: t.Heard}
 	if h.Counter > w.log.Counter() || h.Boot != 0 && (h.exposes(w.boot, w.bootCounter) || w.toldByAnother(h)) {
 		return RolledBack(from)
 	}

@@ -245,6 +245,7 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
+	n.witness.Linked()
 	l.outbox.Store(outbox)
 	defer l.outbox.Store(nil)
 	n.drive(func() { n.welcome(l) })

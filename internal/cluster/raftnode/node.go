@@ -135,10 +135,10 @@ func New(o Options) (*Node, error) {
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	var err error
 	n.peers = newPeers()
-	if n.witness, err = join.NewWitness(o.Store.Log, o.Store.Version()); err != nil {
+	n.joiner = join.New(o.Settings, o.Store, o.Network, o.Logger)
+	if n.witness, err = join.NewWitness(o.Store.Log, o.Store.Version(), n.joiner.Alone()); err != nil {
 		return nil, err
 	}
-	n.joiner = join.New(o.Settings, o.Store, o.Network, o.Logger)
 	n.links, n.inlets = newLinks(n), &inlets{node: n}
 	n.prober = newProber(n.links, o.Network)
 	n.changes = &changes{node: n, turn: make(chan struct{}, 1)}

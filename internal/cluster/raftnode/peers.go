@@ -135,7 +135,7 @@ func (p *peers) hold() uint64 {
 func (n *Node) report() report {
 	own, status := n.Health.Report(), n.raft.BasicStatus()
 	return report{
-		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
+		Counter: n.witness.Tellable(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(),

@@ -11,7 +11,12 @@ import (
 
 // Out of their reach it syncs more often than its peers remember, and then restarts,
 // so their counter no longer exposes it.
-func TestRevertedFirstVoterThatWroteMuchAloneGivesWay(t *testing.T) {
+func TestRevertedFirstVoterThatWroteMuchAloneGivesWay(t *testing.T) { outgrowAndGiveWay(t, 1) }
+
+// It has more runs alone than its log's note has room for.
+func TestRevertedFirstVoterThatRestartedOftenAloneGivesWay(t *testing.T) { outgrowAndGiveWay(t, 13) }
+
+func outgrowAndGiveWay(t *testing.T, restarts int) {
 	s, first, disk := grownStore(t)
 	first.Kill()
 	s.Partition(cluster.Reset, first)
@@ -20,9 +25,13 @@ func TestRevertedFirstVoterThatWroteMuchAloneGivesWay(t *testing.T) {
 	for i := range 100 {
 		s.put(first, "unseen", fmt.Sprint(i))
 	}
-	first.Kill()
-	s.runWith(joinOnly, first)
-	s.expect("saved", "alone", first)
+	for i := range restarts {
+		if i > 0 { // the file then passes the index at which the peers joined, so they look removed
+			s.must(first.Terminate(s.within(patience)))
+		}
+		s.runWith(joinOnly, first)
+		s.expect("saved", "alone", first)
+	}
 	s.Heal()
 	s.must(cluster.Poll(s.within(patience), func() error {
 		got, err := s.tryGet(first, "saved", false)
