@@ -1,12 +1,19 @@
-# A wrong address in one store stops another
+# A wrong address in one store stopped another
 
-**Found by** a model-run test of the fix for [founders that were all wiped](bug-wiped-founders-found-again.md), which caused it. **It is open.**
+**Found by** a model-run test of the fix for [founders that were all wiped](bug-wiped-founders-found-again.md), which caused it.
 
-**How it shows.** Two stores share member names and the default token. A stopped member of one is given its namesake's address in the other. That other store then refuses clients until it is restarted. Its data is whole.
+**How it showed.** Two stores shared member names and the default token. A stopped member of one was given its namesake's address in the other. That other store then refused clients until it was restarted. Its data was whole.
 
-**Cause.** One founder with a member's name and address is enough for a contest.
+**Cause.** One founder with a member's name and address was enough for a contest, though that address was only an operator's word.
 
-**Weighed, and not built.** No contest from a cluster that has a leader, or none where the other founders have members' names at other addresses. Each would let an empty cluster go on answering beside
-a healthy one whose founders were replaced, which is worse. For that reason the fix stays. Not contesting an address that was updated and never reached is untried.
+**Fix.** From cluster version 3, an update records its time in the member, until that member has run at the new address and says so. Meanwhile the address counts only against a cluster that is younger than the update.
+An older one cannot have been founded in that member's place. Each side measures its age by its own clock, and a clock from before 2020 spares nobody.
 
-**Test.** `TestWrongAddressInAnotherStoreStopsNoCluster` is expected to fail.
+**Not chosen.** No contest from a cluster that has a leader, or none where the other founders have members' names at other addresses. Each would let an empty cluster go on answering beside
+a healthy one whose founders were replaced. Contesting only where a member was reached would do the same for founders that lose their disks during a move, and a member that was away would not know what the others had reached.
+
+**Cost.** One more change of members after each move. Empty machines that found a cluster first, and are given to the members by an update only afterwards, are not contested: that is the very history of a wrong address.
+Until a moved member arrives, a clock that is set by more than the time between the update and the founding can decide wrongly. A store that gives the wrong address before its upgrade has finished still contests.
+
+**Tests.** `TestWrongAddressInAnotherStoreStopsNoCluster` failed without the fix. `TestFounderThatLostItsDiskInAMoveIsContested`, `TestMemberThatRunsAtItsNewAddressEndsItsMove` and
+`TestAMoveIsKeptFromTheThirdVersionUntilTheMemberArrives` (state) hold its limits.

@@ -60,6 +60,9 @@ func (r *Replica) runSource(ctx context.Context) error {
 // ChangeMembers has the leader make a change, and returns the new membership.
 func (r *Replica) ChangeMembers(ctx context.Context, c state.Credential, change state.MemberChange) ([]state.Member, error) {
 	change.Member.PeerURLs = respell(change.Member.PeerURLs, change.ID, r.knownMembers())
+	if change.Kind == state.MemberUpdate {
+		change.Member.Moved = time.Now().UnixMilli()
+	}
 	result, err := r.changeMembers(ctx, state.ChangeMembers(c, change))
 	return result.Members, err
 }
@@ -123,15 +126,21 @@ func (r *Replica) serveChangeMembers(ctx context.Context, body []byte) ([]byte, 
 	return result.AppendBinary(nil)
 }
 
-// publish is the chore that keeps this member's name and client URLs on record.
+// publish is the chore that keeps this member's name and client URLs on record, and says when it has arrived after a move.
 func (r *Replica) publish(ctx context.Context) error {
 	members, _, err := r.store.Members()
 	id := r.store.Identity().Member
 	i := slices.IndexFunc(members, func(m state.Member) bool { return m.ID == id })
-	if i < 0 || members[i].Name == r.config.Name && slices.Equal(members[i].ClientURLs, r.config.ClientURLs) {
+	if i < 0 {
 		return err
 	}
-	self := state.Member{Name: r.config.Name, ClientURLs: r.config.ClientURLs}
+	listed, self := members[i], state.Member{Name: r.config.Name, ClientURLs: r.config.ClientURLs}
+	elsewhere := func(url string) bool { return !peer.Overlap(r.config.PeerURLs, []string{url}) }
+	if listed.Moved != 0 && !slices.ContainsFunc(listed.PeerURLs, elsewhere) {
+		self.PeerURLs = listed.PeerURLs
+	} else if listed.Name == self.Name && slices.Equal(listed.ClientURLs, self.ClientURLs) {
+		return nil
+	}
 	_, err = r.ChangeMembers(ctx, state.Server, state.MemberChange{Kind: state.MemberPublish, ID: id, Member: self})
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -24,6 +25,9 @@ type Member struct {
 	WantsVote bool `json:"wantsVote,omitempty"`
 	// Claim is nonzero once a disk has taken this ID.
 	Claim uint64 `json:"claim,omitempty"`
+	// Moved is when an update gave it PeerURLs, in Unix milliseconds, until it has run at those.
+	// It is kept from the third version on.
+	Moved int64 `json:"moved,omitempty"`
 }
 
 // A MemberChange changes one member, and so at most one voter.
@@ -43,11 +47,11 @@ const (
 	MemberAdd MemberChangeKind = iota + 1
 	// MemberRemove removes ID, unless it is the last voter.
 	MemberRemove
-	// MemberUpdate gives ID Member.PeerURLs.
+	// MemberUpdate gives ID Member.PeerURLs, and Member.Moved if those are new.
 	MemberUpdate
 	// MemberPromote makes the learner ID a voter.
 	MemberPromote
-	// MemberPublish gives ID Member.Name and Member.ClientURLs.
+	// MemberPublish gives ID Member.Name and Member.ClientURLs. It ends a move to Member.PeerURLs.
 	MemberPublish
 	// MemberClaim sets ID's claim to Member.Claim. It can be repeated, and is
 	// refused with "member ID already exist" if another disk came first.
@@ -128,6 +132,11 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	if version, err := ClusterVersion(u.r); err != nil {
+		return nil, err
+	} else if version < compat.Third {
+		change.Member.Moved = 0
+	}
 	if members, err = roster(members).changed(change); err != nil {
 		return nil, err
 	}
@@ -194,7 +203,9 @@ func (r roster) changed(c MemberChange) (roster, error) {
 func (r roster) edit(m *Member, kind MemberChangeKind, given Member) error {
 	switch kind {
 	case MemberUpdate:
-		m.PeerURLs = given.PeerURLs
+		if !slices.Equal(m.PeerURLs, given.PeerURLs) {
+			m.PeerURLs, m.Moved = given.PeerURLs, given.Moved
+		}
 		return r.checkURLs(m.ID, m.PeerURLs)
 	case MemberPromote:
 		if !m.Learner {
@@ -203,6 +214,9 @@ func (r roster) edit(m *Member, kind MemberChangeKind, given Member) error {
 		m.Learner, m.WantsVote = false, false
 	case MemberPublish:
 		m.Name, m.ClientURLs = given.Name, given.ClientURLs
+		if slices.Equal(m.PeerURLs, given.PeerURLs) {
+			m.Moved = 0
+		}
 	case MemberClaim:
 		if m.Claim != 0 && m.Claim != given.Claim {
 			return rpctypes.ErrGRPCMemberExist

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
@@ -68,10 +69,22 @@ func (j *Joiner) survives(a answer, known Roster) bool {
 	own := slices.Concat(j.PeerURLs, j.othersURLs(nil, known.only(id.Member)))
 	atOwnAddress := func(m state.Member) bool { return peer.Overlap(m.PeerURLs, own) }
 	wasOurs := func(founder state.Member) bool {
-		return slices.ContainsFunc(known.Members, func(m state.Member) bool { return m.Name == founder.Name && peer.Overlap(m.PeerURLs, founder.PeerURLs) })
+		return slices.ContainsFunc(known.Members, func(m state.Member) bool {
+			return m.Name == founder.Name && peer.Overlap(m.PeerURLs, founder.PeerURLs) && !a.predatesMoveOf(m)
+		})
 	}
 	return j.store.Applier.Applied() > 0 && !tokensDiffer(a.Token, j.Token) &&
 		slices.ContainsFunc(a.Founding.Members, wasOurs) && !slices.ContainsFunc(slices.Concat(a.Founding.Members, a.Members), atOwnAddress)
+}
+
+// predatesMoveOf reports whether the cluster that answered was there before an update gave a member
+// an address at which it has never run. It has then taken nobody's place: the address is wrong.
+func (a answer) predatesMoveOf(m state.Member) bool {
+	moved := time.UnixMilli(m.Moved)
+	if min(moved.Year(), a.Founding.At.Year()) < firstYear { // it has not moved, or a clock was not set
+		return false
+	}
+	return a.Clock.Sub(a.Founding.At) > time.Since(moved) // ages, as the two clusters' clocks need not agree
 }
 
 // HearContest takes a survivor's call. It returns ErrContested if the replica must stop serving.

@@ -40,13 +40,13 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 	case best.ID != self.ID || slices.ContainsFunc(founders, outdone):
 		return notYetf("waiting for %q to found the cluster", best.Name)
 	}
-	founding := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest}
+	founding := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest, At: middleClock(founders)}
 	for i, s := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = s.ID, s.ID, s.ClientURLs
 		founding.Version = min(founding.Version, s.Newest.OrFirst())
 	}
 	if self.Raise && self.hasData() {
-		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, middleClock(founders))
+		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, founding.At)
 	}
 	return j.becomeFounder(datadir.NewID(), founding)
 }
@@ -116,6 +116,9 @@ func choose(founders []Standing) (Standing, error) {
 	return best, nil
 }
 
+// firstYear is the earliest that a clock which has been set can show.
+const firstYear = 2020
+
 // middleClock returns the median of the founders' clocks, so that a minority of wrong ones sets
 // no revision. Of two in the middle it takes the later: an early start repeats revisions at once.
 func middleClock(founders []Standing) time.Time {
@@ -134,10 +137,7 @@ func middleClock(founders []Standing) time.Time {
 // microsecond. It is the time wherever that can be right, since a start in the future
 // would be overtaken by the next. A clock that is behind gives blindRaise more than the file has.
 func raisedRevision(kept, bump int64, now time.Time) int64 {
-	const (
-		blindRaise = 1_000_000_000
-		firstYear  = 2020
-	)
+	const blindRaise = 1_000_000_000
 	if elapsed := now.UnixMicro() - (kept - bump); now.Year() >= firstYear && elapsed > 0 {
 		// A bump may pass the clock. The start then rises at half its pace, until the clock overtakes it.
 		return max(now.UnixMicro(), kept+elapsed/2)

@@ -3,6 +3,8 @@
 package scenarios
 
 import (
+	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // Two stores use the same names. One lists a stopped member at its namesake's address by mistake.
@@ -35,5 +37,43 @@ func TestWrongAddressInAnotherStoreStopsNoCluster(t *testing.T) {
 	for until := time.Now().Add(10 * time.Second); fault == nil && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
 		_, fault = s.tryGet(bystander, "saved", false)
 	}
-	knownbug.Fails(t, fault)
+	s.must(fault)
+}
+
+// The founder never runs at its new address with its disk. But the empty cluster there is younger than the update.
+func TestFounderThatLostItsDiskInAMoveIsContested(t *testing.T) {
+	s := start(t, 1)
+	founder, survivor := s.Node(0), s.nextNode()
+	s.runWith(joinOnly, founder)
+	s.must(s.tryToGrow(survivor))
+	url := s.spareURL()
+	s.relist(founder, url)
+	s.put(survivor, "saved", "yes")
+	s.must(survivor.Terminate(s.within(patience)))
+	s.must(founder.Wipe())
+	founder.Move(url, url)
+	s.run(founder)
+	s.put(founder, "between", "yes")
+
+	s.run(survivor)
+	s.awaitLog(founder, "refusing clients")
+}
+
+// From then on, no clock decides whether a cluster at that address is contested.
+func TestMemberThatRunsAtItsNewAddressEndsItsMove(t *testing.T) {
+	s := start(t, 1)
+	n, url := s.Node(0), s.spareURL()
+	awaitMoving := func(want bool) {
+		s.eventually("the membership on disk", func() error {
+			id, err := datadir.Disk(filepath.Join(n.DataDir, "replica")).Identity()
+			if err == nil && (id.Members[0].Moved != 0) != want {
+				err = fmt.Errorf("it has %+v", id.Members)
+			}
+			return err
+		})
+	}
+	s.relist(n, url)
+	awaitMoving(true)
+	s.restartAt(n, url)
+	awaitMoving(false)
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
@@ -70,6 +71,8 @@ type Founding struct {
 	Revision int64 `json:",omitempty"`
 	// Version is the newest that every founder's build has.
 	Version compat.Version `json:",omitempty"`
+	// At is the time, by the founders' clocks.
+	At time.Time `json:",omitzero"`
 }
 
 // Seed describes a restored backup or an accepted disk.
