@@ -4,5 +4,5 @@
 |---|---|---|
 | A deposed leader may confirm a renewal that never committed | `TestEntriesThatLostAreNotCommittedDuringASwap` puts one node in that state: raft's commit index is the new file's, and the log still ends in entries that lost. It was not tried on real processes | The forecast and the barrier both paired the two. They now read only up to the log's own commit index |
 | Renewals stop if the leader changes during a long command | The leader was killed in one, on real processes, after the other fixes | No lease was lost. [Reads did stop](bug-reads-stop-on-leader-change-in-long-write.md) before them |
-| Leases end behind a cut-off read replica | Eight Go clients of each kind, and a read replica cut off for 15 s. With it as the only endpoint, all lost a lease of 5 s. With a second endpoint, four lost a lease of 3 s, and none one of 5 or 10 s | Open: `TestShortLeaseOutlivesTheCuttingOffOfOneOfItsEndpoints`. With one endpoint no fix is possible, since no majority hears the holder. For 3 s, the client asks after up to 1.5 s and waits 0.5 s to reconnect, so the stream would have to end in well under a second. An election or a slow sync would then end every stream too. That was reasoned, not built |
+| Leases end behind a cut-off read replica | Eight Go clients of each kind, and a read replica cut off for 15 s. With it as the only endpoint, all lost a lease of 5 s. With a second endpoint, four lost a lease of 3 s, and none one of 5 or 10 s | [Fixed](bug-short-lease-lost-behind-cut-off-endpoint.md), except with one endpoint, where no majority hears the holder |
 | Leases end during a long write at cluster version 1, and reads stop at a read replica two deep | Not tried | `docs/guarantees.md` admits both |

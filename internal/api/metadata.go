@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -36,10 +37,21 @@ func tokenOf(call *rpc.Stream) string {
 
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
+	if followsLogin(call) && s.replica.Renewer().Stranded() {
+		call.SendAway()
+		return cmp.Or(s.checkLeader(call), read.ErrBehind)
+	}
 	if s.tokens.Unsure(tokenOf(call)) {
 		return read.ErrBehind
 	}
 	return s.checkLeader(call)
+}
+
+// followsLogin picks the lasting streams for which etcd's Go client has just logged in. It takes its endpoints
+// in turn. So if one of two is cut off, each login gets the other, and each stream that one.
+func followsLogin(call *rpc.Stream) bool {
+	method := call.Method()
+	return (method == pb.Lease_LeaseKeepAlive_FullMethodName || method == pb.Watch_Watch_FullMethodName) && fromGoClient(call) && tokenOf(call) != ""
 }
 
 func commonName(call *rpc.Stream) string {

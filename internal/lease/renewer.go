@@ -31,6 +31,8 @@ const (
 	// patientTimeout replaces both limits while renewals are as slow elsewhere.
 	// Sending clients away would then only add their reconnections to the load.
 	patientTimeout = 20 * time.Second
+	// cutOffPoll is how often a batch that is waiting asks whether its replica is cut off.
+	cutOffPoll = 50 * time.Millisecond
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients
@@ -43,6 +45,8 @@ type RenewerOptions struct {
 	Commit func(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error)
 	// SlowElsewhere reports whether a client would fare no better at another replica.
 	SlowElsewhere func() bool
+	// CutOff reports whether this replica hears too few others for any commit, so that no election would help.
+	CutOff func() bool
 	// CommitTime returns how long the voters' disks and the distance to them make any commit take.
 	CommitTime func() time.Duration
 	Spacing    batch.Spacing
@@ -114,6 +118,9 @@ func (r *Renewer) Await(pace batch.Pace, w state.Warrant, all []state.KeepAlive)
 	return ttls, revision, err
 }
 
+// Stranded reports whether clients should renew elsewhere at once. A short lease has no time for the usual limits.
+func (r *Renewer) Stranded() bool { return r.opts.CutOff() && !r.opts.SlowElsewhere() }
+
 // Run returns once ctx has ended and every renewal has been answered.
 func (r *Renewer) Run(ctx context.Context) {
 	<-ctx.Done()
@@ -157,6 +164,12 @@ func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, all []
 	defer time.AfterFunc(commitTimeout, func() {
 		for ctx.Err() == nil && (r.opts.SlowElsewhere() || time.Since(began) < commitTimeout+r.opts.CommitTime()) {
 			wait.Sleep(ctx, retryWindow)
+		}
+		cancel()
+	}).Stop()
+	defer time.AfterFunc(cutOffPoll, func() {
+		for ctx.Err() == nil && !r.Stranded() {
+			wait.Sleep(ctx, cutOffPoll)
 		}
 		cancel()
 	}).Stop()

@@ -29,6 +29,7 @@ func withRenewer(t *testing.T, gate func(context.Context) error, test func(*test
 			},
 			Spacing:       batch.Spacing{Prompt: batchSpacing},
 			SlowElsewhere: func() bool { return false },
+			CutOff:        func() bool { return false },
 			CommitTime:    func() time.Duration { return 0 },
 			Logger:        slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		})
@@ -146,6 +147,22 @@ func TestRenewalWaitsAsLongAsAnyCommitTakes(t *testing.T) {
 			if _, _, err := r.Await(batch.Prompt, state.Presented, []state.KeepAlive{{ID: 1}}); !errors.Is(err, want) {
 				t.Errorf("a commit of %v got %v, want %v", took, err, want)
 			}
+		}
+	})
+}
+
+func TestReplicaThatIsCutOffGivesUpAtOnceUnlessNoOtherIsBetter(t *testing.T) {
+	const noticed = 300 * time.Millisecond
+	withRenewer(t, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, func(t *testing.T, r *Renewer) {
+		for slowElsewhere, want := range map[bool]time.Duration{false: noticed, true: patientTimeout} {
+			began := time.Now()
+			r.opts.CutOff = func() bool { return time.Since(began) >= noticed }
+			r.opts.SlowElsewhere = func() bool { return slowElsewhere }
+			_, _, err := r.Await(batch.Prompt, state.Presented, []state.KeepAlive{{ID: 1}})
+			if took := time.Since(began); !errors.Is(err, ErrCannotRenew) || took < want || took > want+cutOffPoll {
+				t.Errorf("got %v after %v, want a refusal after %v", err, took, want)
+			}
+			synctest.Wait()
 		}
 	})
 }

@@ -36,7 +36,8 @@ type renewals struct{ *Replica }
 
 func (r renewals) wireRenewer() {
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: r.carry, Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		Commit: r.carry, Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, CutOff: r.cutOff,
+		Logger: r.config.Logger, Metrics: r.config.Metrics,
 		CommitTime: func() time.Duration { return 2*r.routes.Distance() + syncsInACommit*r.health.SyncTime() },
 	})
 }
@@ -147,6 +148,13 @@ func (r renewals) committed(from uint64) ([]*raftpb.Entry, error) {
 
 func (r renewals) slowElsewhere() bool {
 	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
+}
+
+func (r renewals) cutOff() bool {
+	if r.follower != nil {
+		return r.follower.CutOff()
+	}
+	return r.health.CutOff()
 }
 
 // watchLateness reports a renewal that is slow to end, for other reasons than distance.

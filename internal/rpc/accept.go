@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // acceptPause follows a failed accept, which usually means no descriptors.
@@ -100,6 +101,9 @@ func (s *Server) startAccepting() bool {
 // greet finds out which protocol a new connection speaks, and passes it on.
 func (s *Server) greet(accepted *countedConn, from Listener) {
 	raw := accepted.Conn
+	if !from.HTTPOnly && s.absentees.take(raw.RemoteAddr()) {
+		wait.Sleep(s.draining, absence)
+	}
 	_ = raw.SetDeadline(time.Now().Add(greetingTimeout)) // on failure, so does the read
 	defer context.AfterFunc(s.draining, func() { _ = raw.SetDeadline(time.Unix(1, 0)) })()
 	var err error

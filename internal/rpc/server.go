@@ -29,7 +29,7 @@ type Options struct {
 	// HTTP serves requests that are not gRPC. The default answers 404.
 	HTTP http.Handler
 	// Check, if set, sees each gRPC call first, and refuses it by returning an
-	// error. It must not block, and may only use the call's Metadata.
+	// error. It must not block, and may only use the call's Method, Metadata and SendAway.
 	Check func(*Stream) error
 	// Burst, if set, wraps the reading of requests that the poller has let
 	// gather, so that what inline handlers start can be done in one batch.
@@ -64,6 +64,7 @@ type Server struct {
 	refusal    encodedStatus
 	handshakes *handshakeSlots
 	complaints rate.Sometimes
+	absentees  absentees
 
 	calls, plainCalls gauge // unary calls, and plain HTTP/2 requests, in progress
 	conns             gauge

@@ -91,6 +91,9 @@ func (s *Stream) Context() context.Context {
 // than going through Context.
 func (s *Stream) Metadata(name string) string { return s.metadata.get(name) }
 
+// Method returns the call's full name, as in "/package.Service/Method".
+func (s *Stream) Method() string { return s.method.name }
+
 // Account is that of the stream's connection, for what a handler holds on its behalf.
 func (s *Stream) Account() *memory.Account { return s.conn.account }
 

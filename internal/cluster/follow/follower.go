@@ -114,6 +114,12 @@ func (f *Follower) Leaderless() bool {
 	return found != nil && time.Since(*found) < leaderlessNews
 }
 
+// CutOff reports whether this replica has no upstream, and has had no beat for as long as one may be silent.
+func (f *Follower) CutOff() bool {
+	way, _ := f.Routes.Get()
+	return way.Upstream.URL == "" && time.Since(f.Health.UpstreamHeard()) >= upstreamSilence
+}
+
 // look runs a search from the top of the tree.
 func (f *Follower) look(ctx context.Context, s *search) *feed {
 	s.lastResort = f.Below.others.draw()

@@ -39,6 +39,10 @@ const (
 	// lateFor is how long a voter reports a delay after it last met it. It outlasts
 	// a renewal's time limit, and a client's pause before the next attempt.
 	lateFor = 3 * time.Second
+	// A member is alone while it is out of touch, and most voters have missed silentBeats reports.
+	// After aloneLimit of that it is cut off.
+	silentBeats = 3
+	aloneLimit  = 350 * time.Millisecond
 )
 
 // Work is how far a replica's parts have got. The log's syncs are told by [Judge.Syncing].
@@ -80,6 +84,7 @@ type Judge struct {
 	mu        sync.Mutex
 	meters    [parts]meter
 	sickUntil time.Time
+	alone     time.Duration
 	peers     []*record // in order of ID
 	donor     uint64
 	// newest is how far the cluster has applied.
@@ -156,6 +161,10 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	v.summary, v.awaitsDisks, v.canElect = j.summarize(s, v, voters), voters.awaitsDisks(), voters.canElect()
 	leader := j.Leader()
 	v.quorate = s.InTouch && (leader == s.Self || j.find(leader).InTouch)
+	if j.alone += elapsed; s.InTouch || j.hearsMajority(s, v.at) {
+		j.alone = 0
+	}
+	v.cutOff = j.alone > max(aloneLimit, silentBeats*j.Interval)
 	j.verdict.Store(v)
 	return before, v
 }

@@ -56,6 +56,13 @@ func (j *Judge) HearUpstream(applied uint64, s Summary) {
 	j.newest, j.upstream, j.upstreamHeard = applied, s, time.Now()
 }
 
+// UpstreamHeard returns when HearUpstream was last called.
+func (j *Judge) UpstreamHeard() time.Time {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.upstreamHeard
+}
+
 // Newest returns the highest index that any peer has applied.
 func (j *Judge) Newest() uint64 {
 	j.mu.Lock()

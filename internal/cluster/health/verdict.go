@@ -9,6 +9,7 @@ type verdict struct {
 	sick                           bool
 	summary                        Summary
 	quorate, awaitsDisks, canElect bool
+	cutOff                         bool
 	at                             time.Time
 }
 
@@ -40,6 +41,10 @@ func (j *Judge) Stalled() Part { return j.verdict.Load().Stalled }
 // InTouch reports whether this replica has just heard from its leader or
 // upstream, or as the leader from a majority.
 func (j *Judge) InTouch() bool { return j.fresh().InTouch }
+
+// CutOff reports whether this member has heard neither a leader nor a majority of the voters
+// for a while. In an election they hear each other.
+func (j *Judge) CutOff() bool { return j.fresh().cutOff }
 
 // Quorate reports whether this member could see a renewal committed just now: it
 // applies entries, and hears a leader that hears a majority.

@@ -23,6 +23,17 @@ func (j *Judge) otherVoters(voters []uint64) panel {
 	return v
 }
 
+// hearsMajority reports whether most voters' reports are arriving. This replica's own counts.
+func (j *Judge) hearsMajority(s Situation, now time.Time) bool {
+	heard := 0
+	for _, id := range s.Voters {
+		if p := j.find(id); id == s.Self || now.Sub(p.heard) < silentBeats*j.Interval+p.roundTrip {
+			heard++
+		}
+	}
+	return 2*heard > len(s.Voters)
+}
+
 func (v panel) count(is func(Report) bool) (n int) {
 	for _, r := range v.reports {
 		if is(r) {
