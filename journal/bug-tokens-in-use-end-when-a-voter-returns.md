@@ -11,6 +11,6 @@ A vote that finds no majority lapses after 5 s on the token clock.
 
 **Other ways.** Lapsing alone leaves the 5 s. Dropping the votes at the first use lets one read replica's report revive every idle token. Extending sessions to the highest vote lets one wrong clock make them last for years.
 
-**Cost.** A jump after a long outage reads every session once. A use that only a surviving voter has seen is lost if a majority votes before that voter reports it.
+**Cost.** A jump after a long outage reads every session once. A use that only a survivor had seen was [still lost](bug-token-in-use-ends-when-a-majority-returns.md) if a majority voted first.
 
 **Tests.** `TestVoterThatReturnsLateEndsNoToken` and `TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince` failed without the fix. `TestOldVoteOfAWrongClockSparesNoTokenFromALaterOutage` guards the other side.

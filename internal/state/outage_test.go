@@ -33,6 +33,8 @@ func (n outageNode) survivorReports(after time.Duration, used ...string) {
 	n.report(auth.ClockReading{Member: 1, Now: quarter + after, Wall: loginTime.Add(outage + after)}, used...)
 }
 
+func (n outageNode) hearingEnds() { n.report(auth.ClockReading{Heard: true}) }
+
 func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
 	n := newOutageNode(t)
 	n.returns(2, 0)
@@ -40,6 +42,7 @@ func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
 	token := n.login("alice").Token
 	n.survivorReports(time.Minute, token)
 	n.returns(3, time.Minute)
+	n.hearingEnds()
 	n.expectToken(token, nil)
 	n.survivorReports(time.Minute + time.Hour)
 	n.expectToken(token, invalid)
@@ -47,7 +50,13 @@ func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
 
 func TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince(t *testing.T) {
 	for name, resume := range map[string]func(n outageNode, busy string){
-		"a vote comes first":       func(n outageNode, busy string) { n.returns(2, 0); n.report(auth.ClockReading{Member: 99}, busy) },
+		"a vote comes first":     func(n outageNode, busy string) { n.returns(2, 0); n.report(auth.ClockReading{Member: 99}, busy) },
+		"a majority comes first": func(n outageNode, busy string) { n.returns(2, 0); n.returns(3, 0); n.survivorReports(0, busy) },
+		"a tick outruns the votes": func(n outageNode, busy string) {
+			n.returns(2, 0)
+			n.returns(3, 0)
+			n.report(auth.ClockReading{Member: 99, Now: time.Minute}, busy)
+		},
 		"the survivor comes first": func(n outageNode, busy string) { n.survivorReports(0, busy); n.returns(2, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -56,6 +65,7 @@ func TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince(t *testing.T) {
 			resume(n, busy)
 			fresh := n.login("alice").Token
 			n.returns(3, 0)
+			n.hearingEnds()
 			n.expectToken(idle, invalid)
 			for _, step := range []struct {
 				after time.Duration
@@ -76,5 +86,15 @@ func TestOldVoteOfAWrongClockSparesNoTokenFromALaterOutage(t *testing.T) {
 	token := n.login("alice").Token
 	n.returns(1, 0)
 	n.returns(3, 0)
+	n.hearingEnds()
 	n.expectToken(token, invalid)
+}
+
+// A read replica that has just started must hold tokens back too, or showing it an idle one would revive that.
+func TestReplicaWithoutAVoteLearnsOfAnOutageThatAwaitsItsHearing(t *testing.T) {
+	n := newOutageNode(t)
+	n.returns(2, 0)
+	n.returns(3, 0)
+	result := n.applyCommand(ExtendSessions(auth.ClockReading{Member: 99, Restarted: true, TTL: time.Hour}, nil), true)
+	same(t, "lead", VoteLead(result).Round(time.Second), outage)
 }

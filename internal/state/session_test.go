@@ -178,6 +178,7 @@ func TestOnlyAMajorityOfWallClocksCountsTimeSpentStopped(t *testing.T) {
 	restart(1, 4*time.Hour)
 	restart(99, 2*time.Hour)
 	restart(2, 59*time.Minute)
+	n.report(auth.ClockReading{Heard: true})
 	n.expectToken(token, nil)
 	restart(3, time.Hour)
 	n.expectToken(token, invalid)
@@ -208,6 +209,7 @@ func TestKeepAliveIsForeseenPastTicksThatSpareItsToken(t *testing.T) {
 		{auth.ClockReading{Now: 59 * time.Minute}, []int64{9, 9}},
 		{auth.ClockReading{Now: time.Hour}, []int64{Unsettled, 9}},
 		{auth.ClockReading{Restarted: true}, []int64{Unsettled, 9}},
+		{auth.ClockReading{Heard: true}, []int64{Unsettled, 9}},
 	} {
 		var backlog Backlog
 		backlog.Add(n.mark().Index+1, ExtendSessions(step.reading, nil))

@@ -32,6 +32,8 @@ const (
 	longestPause = 5 * time.Second
 	// startPause is the pause until the first report after a start.
 	startPause = 20 * time.Millisecond
+	// retryPause follows a report of uses that failed, so that the next falls within an [auth.Hearing].
+	retryPause = 250 * time.Millisecond
 	// wakePause is the least time between reports that are made before they are due.
 	wakePause = 50 * time.Millisecond
 	// replaceWait is how long a login waits to swap a good token for one with a proof. The log may be busy with a long write.
@@ -69,6 +71,8 @@ type Keeper struct {
 	settled atomic.Bool
 	// asked is set once a token has been held back for that.
 	asked atomic.Bool
+	// agreedAt is when Run first saw the vote that awaits its hearing, if there is one.
+	agreedAt time.Time
 
 	mu       sync.Mutex
 	now      time.Duration // the token clock, carried forward
@@ -159,8 +163,10 @@ func (k *Keeper) Unsure(token string) bool {
 	return k.doubts(t)
 }
 
-// doubts reports whether this voter's wall clock is well ahead of the token clock.
-func (k *Keeper) doubts(t auth.TokenTime) bool { return max(t.ByWall, t.Vote)-t.Now > k.lead() }
+// doubts reports whether this voter's wall clock, or those of a majority, are well ahead of the token clock.
+func (k *Keeper) doubts(t auth.TokenTime) bool {
+	return max(t.ByWall, t.Vote, t.Agreed)-t.Now > k.lead()
+}
 
 func (k *Keeper) lead() time.Duration { return leadPeriods * k.period }
 
@@ -195,9 +201,14 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.beginPeriod()
 			periodBegan = time.Now()
 		}
-		k.report(ctx, used)
+		reported := k.report(ctx, used)
+		if !reported {
+			usesTaken = time.Time{}
+		}
 		if k.settled.Load() {
-			next = pause
+			if next = pause; !reported || !k.agreedAt.IsZero() {
+				next = min(pause, retryPause)
+			}
 			wait.Sleep(ctx, min(pause/2, wakePause))
 		}
 	}
@@ -236,36 +247,56 @@ func (k *Keeper) beginPeriod() {
 	k.logins = map[string]logins{}
 }
 
-func (k *Keeper) report(ctx context.Context, used []string) {
+// report returns false if it had to put uses back.
+func (k *Keeper) report(ctx context.Context, used []string) bool {
 	caughtUp := k.opts.CaughtUp()
 	reading, t := k.read()
 	switch {
 	case !reading.Restarted:
-		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= auth.VoteWait { // only this goroutine changes reported
+		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= auth.VoteWait && t.Agreed <= t.Now { // only this goroutine changes reported
 			k.settled.Store(true)
 		}
 	case t.Voter || k.asked.Load():
 		k.uses.putBack(used)
 		k.reportStart(ctx, reading)
-		return
+		return len(used) == 0
 	case caughtUp:
 		k.noteReported() // it has no vote, or there are no sessions
 	}
 	if len(used) == 0 && t.Voter && caughtUp && k.tickDue(reading, t) {
 		k.opts.Commit(ctx, state.ExtendSessions(reading, nil))
 	}
-	k.extend(ctx, reading, used)
+	if !k.extend(ctx, reading, used) {
+		return false
+	}
+	if reading.Heard = k.hearingOver(t); reading.Heard {
+		k.opts.Commit(ctx, state.ExtendSessions(reading, nil))
+	}
+	return true
 }
 
-func (k *Keeper) extend(ctx context.Context, reading auth.ClockReading, used []string) {
+// hearingOver reports whether a majority's vote has waited long enough for the replicas that ran through the outage.
+func (k *Keeper) hearingOver(t auth.TokenTime) bool {
+	if t.Agreed <= t.Now {
+		k.agreedAt = time.Time{}
+		return false
+	}
+	if k.agreedAt.IsZero() {
+		k.agreedAt = time.Now()
+	}
+	return time.Since(k.agreedAt) >= auth.Hearing
+}
+
+func (k *Keeper) extend(ctx context.Context, reading auth.ClockReading, used []string) bool {
 	for len(used) > 0 {
 		batch := used[:min(len(used), tokensInCommand)]
 		if k.opts.Commit(ctx, state.ExtendSessions(reading, batch)).Err != nil {
 			k.uses.putBack(used)
-			return
+			return false
 		}
 		used = used[len(batch):]
 	}
+	return true
 }
 
 // reportStart casts this replica's vote on how long it was stopped.

@@ -5,7 +5,6 @@ package scenarios
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,36 +13,58 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// The two that return are a majority, and may agree on the outage before the survivor has reported any use.
+// Those that return are a majority, and may agree on the outage before the survivor has reported any use.
 func TestTokenInUseAtASurvivorOutlastsAMajorityThatReturnsTogether(t *testing.T) {
-	t.Parallel()
-	const ttl = 8 * time.Second
-	s := &stage{Cluster: clustertest.Start(t, cluster.Options{Size: 3, Flags: []string{"--auth-token-ttl=8"}}), t: t}
-	survivor := s.Node(0)
-	s.enableRootLogin(survivor)
-	token, kv := s.rootToken(survivor), pb.NewKVClient(survivor.Conn())
-	var fault error
-	useFor := func(span time.Duration) {
-		for end := time.Now().Add(span); fault == nil && time.Now().Before(end); time.Sleep(ttl / 40) {
-			ctx, cancel := context.WithTimeout(token, ttl/8)
-			_, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte("guarded"), Serializable: true})
-			cancel()
-			if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-				fault = fmt.Errorf("a token that was in use throughout ended: %w", err)
+	const ttl = 6 * time.Second
+	for name, pick := range map[string]func(*stage) *node{
+		"voter":        func(s *stage) *node { return s.Node(0) },
+		"read replica": func(s *stage) *node { return s.addReadReplicas(1)[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &stage{Cluster: clustertest.Start(t, cluster.Options{Size: 3, Flags: []string{"--auth-token-ttl=6"}}), t: t}
+			s.enableRootLogin(s.Node(0))
+			survivor := pick(s)
+			busy, idle := s.rootToken(survivor), s.rootToken(survivor)
+			ended := func(token context.Context, at *node) (ended, answered bool) {
+				ctx, cancel := context.WithTimeout(token, ttl/8)
+				defer cancel()
+				_, err := pb.NewKVClient(at.Conn()).Range(ctx, &pb.RangeRequest{Key: []byte("guarded"), Serializable: true})
+				ended = errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+				return ended, ended || err == nil
 			}
-		}
+			useWhile := func(goesOn func() bool) {
+				for ; goesOn(); time.Sleep(ttl / 40) {
+					if ended, _ := ended(busy, survivor); ended {
+						t.Fatal("a token that was in use throughout ended")
+					}
+				}
+			}
+			useFor := func(span time.Duration) {
+				end := time.Now().Add(span)
+				useWhile(func() bool { return time.Now().Before(end) })
+			}
+			useFor(ttl / 4)
+			returning := s.Others(survivor)
+			for _, n := range returning {
+				n.Kill()
+			}
+			useFor(ttl * 3 / 2)
+			for _, n := range returning {
+				s.must(n.Start())
+			}
+			limit := s.within(patience)
+			useWhile(func() bool {
+				s.must(limit.Err())
+				ended, answered := ended(idle, returning[0])
+				if answered && !ended {
+					t.Fatal("an idle token outlasted the outage")
+				}
+				return !answered
+			})
+			useFor(ttl / 8)
+		})
 	}
-	useFor(ttl / 8)
-	for _, n := range s.Others(survivor) {
-		n.Kill()
-	}
-	useFor(ttl * 3 / 2)
-	for _, n := range s.Others(survivor) {
-		s.must(n.Start())
-	}
-	useFor(ttl / 2)
-	knownbug.FailsAtTimes(t, fault)
 }

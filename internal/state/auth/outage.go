@@ -9,14 +9,20 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// VoteWait is how long a vote on the length of an outage waits for the others' wall clocks to bear it out.
-const VoteWait = 5 * time.Second
+const (
+	// VoteWait is how long a vote on the length of an outage waits for the others' wall clocks to bear it out.
+	VoteWait = 5 * time.Second
+	// Hearing is how long a majority's vote for a long outage waits for the replicas
+	// that ran through it to report the tokens that they were shown.
+	Hearing = 2 * time.Second
+)
 
 var outageKey = []byte("outage")
 
 // An outage is time that the token clock may have missed, on which voters are still voting. Meanwhile
 // the cluster may be serving. So from cluster version 3, a majority ages only the sessions that
-// have not been used since, and a vote that finds no majority lapses. The zero value is no outage.
+// have not been used since, and a vote that finds no majority lapses. A long outage counts only
+// after a [Hearing]. The zero value is no outage.
 type outage struct {
 	// By the token clock, the log went on at ended, and the votes lapse after lapses.
 	ended, lapses time.Duration
@@ -35,6 +41,14 @@ func loadOutage(r backend.Reader) (o outage, err error) {
 }
 
 func (o outage) open() bool { return o != outage{} }
+
+// agreed returns the time that a majority has voted for, or zero with no outage.
+func (o outage) agreed(clocks []wallClock) time.Duration {
+	if !o.open() || len(clocks) == 0 {
+		return 0
+	}
+	return majorityTime(clocks)
+}
 
 func (o outage) store(b *backend.Batch) {
 	if o.open() {
@@ -56,7 +70,7 @@ func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, st
 	o := before
 	switch {
 	case !reading.Restarted && !resumed:
-		if u.clock.now > o.lapses {
+		if u.clock.now > o.lapses && o.agreed(clocks) <= u.clock.now {
 			o = outage{}
 			for i := range clocks {
 				if ahead(clocks[i]) {
@@ -72,7 +86,12 @@ func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, st
 		u.clock.now += time.Millisecond // tells the uses that follow from those before
 		o = outage{u.clock.now, u.clock.now + VoteWait}
 	}
-	if missed := majorityTime(clocks) - u.clock.now; reading.Restarted && missed > 0 {
+	missed := majorityTime(clocks) - u.clock.now
+	counts := reading.Restarted && (!o.open() || missed <= reading.TTL/4)
+	if reading.Heard && o.agreed(clocks) > u.clock.now {
+		missed, counts = missed+Hearing, true
+	}
+	if counts && missed > 0 {
 		if o.open() {
 			err = u.spare(o.ended, missed)
 		}
@@ -80,7 +99,7 @@ func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, st
 			o = outage{}
 		}
 	}
-	if o != before {
+	if u.agreed = o.agreed(clocks); o != before {
 		o.store(u.batch)
 	}
 	return err

@@ -195,6 +195,7 @@ type sessionUpdate struct {
 	cluster uint64
 	clock   tokenClock
 	vote    time.Duration // of the member that sent it
+	agreed  time.Duration // see [TokenTime.Agreed]
 }
 
 // ApplyLogin opens the session that [NewSession] encoded.
@@ -212,7 +213,7 @@ func ApplyLogin(b *backend.Batch, voters []uint64, index uint64, login []byte) e
 	return u.sweep(sweptByLogin)
 }
 
-// ApplyReport applies what [NewReport] encoded, and returns how far its sender's vote is ahead of the token clock.
+// ApplyReport applies what [NewReport] encoded, and returns how far its sender's vote, or a majority's, is ahead of the token clock.
 func ApplyReport(b *backend.Batch, voters []uint64, report []byte) (lead time.Duration, _ error) {
 	d := schema.Decoder{Rest: report}
 	reading := takeReading(&d)
@@ -230,7 +231,7 @@ func ApplyReport(b *backend.Batch, voters []uint64, report []byte) (lead time.Du
 	if err := u.extend(refs); err != nil {
 		return 0, err
 	}
-	return max(u.vote-u.clock.now, 0), u.sweep(sweptByTick)
+	return max(u.vote, u.agreed, u.clock.now) - u.clock.now, u.sweep(sweptByTick)
 }
 
 func (u *sessionUpdate) extend(refs []sessionRef) error {

@@ -55,21 +55,35 @@ type ClockReading struct {
 	Wall time.Time
 	// Restarted is set in the first reading after a start, whose monotonic clock has missed some time.
 	Restarted bool
+	// Heard is set once the replica has seen [TokenTime.Agreed] ahead of the clock for a [Hearing].
+	Heard bool
 	// TTL is the replica's setting, and so the longest that a bare claim of its can last.
 	TTL time.Duration
 }
 
+// The flags of an encoded reading. Before cluster version 3 nothing is agreed, and so nothing heard.
+const (
+	restartedFlag = 1 << iota
+	heardFlag
+)
+
 func (r ClockReading) encode() []byte {
-	var restarted int64
+	var flags int64
 	if r.Restarted {
-		restarted = 1
+		flags |= restartedFlag
+	}
+	if r.Heard {
+		flags |= heardFlag
 	}
 	b := appendMillis(schema.AppendInt(nil, int64(r.Member)), r.Now)
-	return appendMillis(schema.AppendInt(schema.AppendInt(b, r.Wall.UnixMilli()), restarted), r.TTL)
+	return appendMillis(schema.AppendInt(schema.AppendInt(b, r.Wall.UnixMilli()), flags), r.TTL)
 }
 
 func takeReading(d *schema.Decoder) ClockReading {
-	return ClockReading{Member: d.Uint(), Now: takeMillis(d), Wall: time.UnixMilli(d.Int()), Restarted: d.Uint() != 0, TTL: takeMillis(d)}
+	r := ClockReading{Member: d.Uint(), Now: takeMillis(d), Wall: time.UnixMilli(d.Int())}
+	flags := d.Uint()
+	r.Restarted, r.Heard, r.TTL = flags&restartedFlag != 0, flags&heardFlag != 0, takeMillis(d)
+	return r
 }
 
 // A wallClock ties one voter's wall clock to the token clock. It is only ever
@@ -169,6 +183,8 @@ type TokenTime struct {
 	// Running is false while there can be no sessions, so that the clock needs no ticks.
 	Running bool
 	Now     time.Duration
+	// Agreed is ahead of Now while a majority's vote on an outage awaits its [Hearing].
+	Agreed time.Duration
 	// The rest is set only for a voter.
 	Voter bool
 	// Compared is false until the voter's first report, and so long its wall clock has no vote.
@@ -189,6 +205,8 @@ func ReadTokenTime(r backend.Reader, voters []uint64, member uint64, wall time.T
 		return t, err
 	}
 	clocks, err := loadWallClocks(r, voters)
+	o, outageErr := loadOutage(r)
+	t.Agreed, err = o.agreed(clocks), cmp.Or(err, outageErr)
 	for _, c := range clocks {
 		if c.member == member {
 			t.Voter, t.Compared, t.ByWall, t.Vote = true, !c.zero.IsZero(), c.shows(wall), c.vote
@@ -250,7 +268,7 @@ type PendingTicks struct {
 func (p *PendingTicks) Add(index uint64, body []byte) {
 	d := schema.Decoder{Rest: body}
 	reading := takeReading(&d)
-	if p.last, p.now = index, max(p.now, reading.Now); reading.Restarted {
+	if p.last, p.now = index, max(p.now, reading.Now); reading.Restarted || reading.Heard {
 		p.lastVote = index
 	}
 }
