@@ -1,9 +1,13 @@
-# A replica that has just started refuses a watch that has a token
+# A replica that had just started refused a watch that had a token
 
-**Found by** a model-run test of the clients. **It is open, and no fix has been tried.**
+**Found by** a model-run test of the clients.
 
-**How it shows.** With authentication on, a replica that has not caught up ends a new watch with `Unavailable`. Clients other than Go's should be kept waiting, since Python's gives up.
+**How it showed.** With authentication on, a replica that had not caught up ended a new watch with `Unavailable`. Clients other than Go's should be kept waiting, since Python's gives up.
 
-**Cause,** by reading. The check of every call refuses a token whose age is not yet known, before the watch's handler can wait.
+**Cause.** The check of every call refuses a token whose age is not yet known, before the watch's handler can wait.
 
-**Test.** `TestStartingReplicaKeepsAWatchWithATokenWaiting` is expected to fail.
+**Fix.** The check lets such a watch through, and its handler waits until the token's age is known. The token counts as used only after that, so waiting revives none.
+
+**Cost.** None.
+
+**Test.** `TestStartingReplicaKeepsAWatchWithATokenWaiting` failed without the fix. It now also requires that the watch is created once the other voters are back.

@@ -41,7 +41,7 @@ func (s *server) check(call *rpc.Stream) error {
 		call.SendAway()
 		return cmp.Or(s.checkLeader(call), read.ErrBehind)
 	}
-	if s.tokens.Unsure(tokenOf(call)) {
+	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) {
 		return read.ErrBehind
 	}
 	return s.checkLeader(call)

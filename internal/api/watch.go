@@ -41,8 +41,8 @@ type watchService struct {
 func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	call := rpc.StreamOf(stream.Context())
 	sink, hub := watchSink{call, s.server}, s.replica.Watches()
-	if !sink.Resumes() && !hub.Ready() {
-		if err := s.streams.serve(stream.Context(), func() error { return awaitReady(stream.Context(), hub) }); err != nil {
+	if waitsForStart(call) && !s.ready(call) {
+		if err := s.streams.serve(stream.Context(), func() error { return s.awaitReady(stream.Context(), call) }); err != nil {
 			return err
 		}
 	}
@@ -60,9 +60,17 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	}, watches.Close)
 }
 
-// awaitReady keeps a client waiting, as etcd would, that would give up if it were refused.
-func awaitReady(ctx context.Context, hub *watch.Hub) error {
-	for !hub.Ready() {
+// waitsForStart picks the watches that a starting replica keeps waiting, as etcd would. Their clients give up if they are refused.
+func waitsForStart(call *rpc.Stream) bool {
+	return call.Method() == pb.Watch_Watch_FullMethodName && !fromGoClient(call)
+}
+
+func (s watchService) ready(call *rpc.Stream) bool {
+	return !s.tokens.Unsure(tokenOf(call)) && s.replica.Watches().Ready()
+}
+
+func (s watchService) awaitReady(ctx context.Context, call *rpc.Stream) error {
+	for !s.ready(call) {
 		if !wait.Sleep(ctx, readyPoll) {
 			return status.FromContextError(ctx.Err()).Err()
 		}

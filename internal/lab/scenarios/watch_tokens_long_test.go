@@ -11,10 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/knownbug"
@@ -35,16 +33,13 @@ func TestStartingReplicaKeepsAWatchWithATokenWaiting(t *testing.T) {
 	s.run(n)
 	s.metric(n, installs) // it listens
 
-	ctx := metadata.AppendToOutgoingContext(s.within(2*longEnough), "token", login.Token)
-	stream, err := pb.NewWatchClient(n.Conn()).Watch(ctx, grpc.WaitForReady(true))
-	if err == nil {
-		_, err = stream.Recv()
+	stream, err := pb.NewWatchClient(n.Conn()).Watch(metadata.AppendToOutgoingContext(s.within(patience), "token", login.Token), grpc.WaitForReady(true))
+	s.must(err)
+	s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))
+	s.run(s.Others(n)...)
+	if reply, err := stream.Recv(); err != nil || !reply.Created || reply.Canceled {
+		t.Errorf("the watch got %v, %v", reply, err)
 	}
-	var fault error
-	if status.Code(err) == codes.Unavailable {
-		fault = fmt.Errorf("the stream was refused: %w", err)
-	}
-	knownbug.FailsAtTimes(t, fault)
 }
 
 // npm's etcd3 resumes with the token that it had, so its open watches last only as long as their stream.
