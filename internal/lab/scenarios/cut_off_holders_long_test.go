@@ -61,11 +61,12 @@ func TestClientWithAPasswordLeavesTheCutOffOneOfTwoEndpoints(t *testing.T) {
 		_, err := s.as("root", well).Put(s.within(patience), "k", "")
 		s.must(err)
 		for _, watch := range watches {
-			var reply clientv3.WatchResponse
-			for open := true; len(reply.Events) == 0; {
-				if reply, open = <-watch; !open {
-					t.Fatal("a watch never got the event, though its other endpoint was well")
-				}
+			reply, open := <-watch
+			for open && len(reply.Events) == 0 {
+				reply, open = <-watch
+			}
+			if !open {
+				t.Fatal("a watch never got the event, though its other endpoint was well")
 			}
 		}
 	})
