@@ -8,7 +8,8 @@
 
 **Fix.** A replica reports once more after the drain. Against crashes, it reports at once the use of a token that has less than a TTL left.
 
-Still open: a use is answered before it is reported. So a replica that crashes within that commit, or stays cut off, loses it. Closing that would make such reads wait for a write.
+Still open: a use is answered before it is reported. So a replica that crashes within that commit, or stays cut off, loses it. Closing that for a crash would make such reads wait for a write.
+For a replica that stays cut off no fix is possible: the others see the same log whether the token was shown there or was idle, and an idle one must end.
 
 **Cost.** A stop can take 500 ms longer if there is no leader. A replica makes up to 20 small reports a second while rarely used tokens come in.
 

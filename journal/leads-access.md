@@ -4,6 +4,8 @@
 That release's token is a MAC, under a secret in the file, of things that are all in the file, and it keeps no record of a login. So a token signed from
 a backup is byte for byte one that a replica could have issued. Whatever refuses the one refuses the other, and true ones are promised to last through the upgrade.
 
+So no fix keeps both promises. The test's two tokens come from one function of the file and an expiry, and the release that issues the true one cannot be changed.
+
 Three partial ways were weighed, and none was built:
 
 - Leaving the secret out of new backups does nothing about the backup that is taken just before the upgrade.
