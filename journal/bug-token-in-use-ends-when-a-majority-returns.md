@@ -15,3 +15,4 @@ Survivors repeat a failed report every 250 ms, and a token that they report in t
 
 **Tests.** `TestTokenInUseAtASurvivorOutlastsAMajorityThatReturnsTogether` also requires that an idle token ends. `TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince` has each order of votes and reports,
 and `TestReplicaWithoutAVoteLearnsOfAnOutageThatAwaitsItsHearing` guards against revival.
+The first version counted only the longer of two outages if the cluster stopped again within the hearing, as `TestOutagesOnBothSidesOfAnUnfinishedHearingAddUp` showed.

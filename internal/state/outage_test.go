@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // An outageNode is the state of three voters, whose wall clocks were compared at the start.
@@ -97,4 +98,17 @@ func TestReplicaWithoutAVoteLearnsOfAnOutageThatAwaitsItsHearing(t *testing.T) {
 	n.returns(3, 0)
 	result := n.applyCommand(ExtendSessions(auth.ClockReading{Member: 99, Restarted: true, TTL: time.Hour}, nil), true)
 	same(t, "lead", VoteLead(result).Round(time.Second), outage)
+}
+
+func TestOutagesOnBothSidesOfAnUnfinishedHearingAddUp(t *testing.T) {
+	n := newOutageNode(t)
+	token := n.login("alice").Token
+	for _, stopped := range []time.Duration{25 * time.Minute, 50 * time.Minute} {
+		for member := range uint64(3) {
+			n.returns(member+1, stopped-outage)
+		}
+	}
+	n.hearingEnds()
+	n.expectToken(token, nil)
+	same(t, "the clock", read(n.node, func(r backend.Reader) (auth.TokenTime, error) { return ReadTokenTime(r, 1, loginTime) }).Now.Round(time.Minute), 50*time.Minute)
 }

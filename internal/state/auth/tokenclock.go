@@ -150,7 +150,13 @@ func tick(b *backend.Batch, voters []uint64, reading ClockReading) (s sessionUpd
 	sender, before := slices.IndexFunc(clocks, func(c wallClock) bool { return c.member == reading.Member }), slices.Clone(clocks)
 	votes := sender >= 0 && reading.Restarted
 	if votes {
-		clocks[sender].vote = max(clocks[sender].vote, clocks[sender].shows(reading.Wall))
+		o, err := loadOutage(b)
+		if err != nil {
+			return s, err
+		}
+		// Its wall clock was tied to the token clock at its last vote, which may still await the hearing.
+		uncounted := max(min(clocks[sender].vote, o.agreed(clocks))-s.clock.now, 0)
+		clocks[sender].vote = max(clocks[sender].vote, clocks[sender].shows(reading.Wall)+uncounted)
 	}
 	if version >= compat.Third && len(clocks) > 0 {
 		if err := s.settleVotes(clocks, reading, step); err != nil {
