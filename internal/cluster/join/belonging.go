@@ -5,6 +5,7 @@ package join
 // disk's. The disk's settings, or the disk that it has set aside, must describe it.
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -20,14 +21,19 @@ func given(token string) bool { return token != "" && token != usualToken }
 // tokensDiffer reports whether two replicas were told that they are of different stores.
 func tokensDiffer(a, b string) bool { return given(a) && given(b) && a != b }
 
+// tokensAgree reports whether they were told that they are of one.
+func tokensAgree(a, b string) bool { return given(a) && a == b }
+
 // evidence is the reason to take a cluster for this disk's, the strongest last.
 type evidence int
 
 const (
 	noEvidence evidence = iota
+	// listsItsPeers is not enough: it may have lost those members, and their addresses with this one.
+	listsItsPeers
 	// hasItsPlace: it has a place under this replica's name, or one that nobody has held.
 	hasItsPlace
-	// hasItsPeers: another member has the name and address that the settings give it.
+	// hasItsPeers: another member has the name and address that the settings give it, and answers or shares the token.
 	hasItsPeers
 	// hadItsDisk: the disk that was set aside belongs to it.
 	hadItsDisk
@@ -46,6 +52,10 @@ func (j *Joiner) ownCluster(members []answer) ([]answer, error) {
 			"to join it, list its members in --initial-cluster and set --initial-cluster-state existing; "+
 			"if it is another store, remove this address from its members, and its addresses from --initial-cluster", best.Name, best.url, best.Cluster)
 	}
+	if strongest == listsItsPeers {
+		return nil, notYet{majorityLost: true, reason: fmt.Sprintf("cluster %x, of %q at %s, lists replicas of --initial-cluster, but none of them answers as its member: "+
+			"to join it, list its current members there; if it is another store, remove their addresses from its members", best.Cluster, best.Name, best.url)}
+	}
 	for _, a := range members {
 		if a.Cluster != best.Cluster && j.evidenceFor(a, members) == strongest {
 			return nil, notYetf("%q belongs to cluster %x and %q to cluster %x, and --initial-cluster fits both: stop the one that you do not want",
@@ -62,18 +72,21 @@ func answersOf(cluster uint64, answers []answer) []answer {
 // evidenceFor weighs one of the answers of a survey.
 func (j *Joiner) evidenceFor(a answer, survey []answer) evidence {
 	listed := func(m state.Member) bool { return m.Name != j.Name && peer.Overlap(j.founders()[m.Name], m.PeerURLs) }
-	sharesPeers := listed(state.Member{Name: a.Name, PeerURLs: []string{a.url}}) || slices.ContainsFunc(a.Members, listed)
+	isPeer := listed(state.Member{Name: a.Name, PeerURLs: []string{a.url}}) || slices.ContainsFunc(Roster{Members: a.Members}.only(a.ID), listed)
+	listsPeers := slices.ContainsFunc(a.Members, listed)
 	switch {
 	case a.Cluster == j.former.Cluster:
 		return hadItsDisk
-	case sharesPeers && j.Existing: // only founders have ever had to agree on a token
+	case isPeer && j.Existing: // only founders have ever had to agree on a token
 		return hasItsPeers
 	case tokensDiffer(a.Token, j.Token):
 		return noEvidence
-	case sharesPeers:
+	case isPeer || listsPeers && tokensAgree(a.Token, j.Token):
 		return hasItsPeers
 	case j.settingsLeadTo(a) && slices.ContainsFunc(j.placesIn(a, survey), j.fits):
 		return hasItsPlace
+	case listsPeers:
+		return listsItsPeers
 	}
 	return noEvidence
 }
@@ -98,5 +111,5 @@ func (j *Joiner) fits(place state.Member) bool {
 // no other, although they name none of its members. Stores often use the same names.
 func (j *Joiner) settingsLeadTo(a answer) bool {
 	others := j.othersURLs(j.founders())
-	return given(j.Token) && a.Token == j.Token || j.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
+	return tokensAgree(a.Token, j.Token) || j.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
 }
