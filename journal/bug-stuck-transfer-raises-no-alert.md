@@ -12,4 +12,4 @@ on the other hand, was enough to fire it.
 
 **Cost.** It clears up to ten minutes after the last failure.
 
-**Test.** The last case in `packaging/alerts_test.yaml` failed without the fix.
+**Test.** The case of failing transfers in `packaging/alerts_test.yaml` failed without the fix.

@@ -93,8 +93,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has a disk or an applier that has stopped while its peers' have not."}
+      # Clients get the limit less 1,024, or half of it if that is more.
       - alert: SwaplineFewDescriptors
-        expr: process_open_fds{job=~".*swapline.*"} / process_max_fds > 0.8
+        expr: >-
+          process_open_fds{job=~".*swapline.*"} > 0.8 * (process_max_fds - 1024)
+          and process_open_fds > 0.8 * process_max_fds / 2
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will refuse new clients when its file descriptors run out."}

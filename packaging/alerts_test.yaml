@@ -77,3 +77,16 @@ tests:
       - expr: count by (instance) (max_over_time(ALERTS{alertname="SwaplineTransferStuck",alertstate="firing"}[1h]))
         eval_time: 40m
         exp_samples: [{labels: '{instance="full"}', value: 1}, {labels: '{instance="cut"}', value: 1}]
+  - name: a replica that keeps descriptors back from clients warns before it refuses them
+    interval: 1m
+    input_series:
+      - {series: 'process_open_fds{job="swapline",instance="full at 1024"}', values: 532+0x10}
+      - {series: 'process_max_fds{job="swapline",instance="full at 1024"}', values: 1024+0x10}
+      - {series: 'process_open_fds{job="swapline",instance="full at 4096"}', values: 3092+0x10}
+      - {series: 'process_max_fds{job="swapline",instance="full at 4096"}', values: 4096+0x10}
+      - {series: 'process_open_fds{job="swapline",instance="idle"}', values: 20+0x10}
+      - {series: 'process_max_fds{job="swapline",instance="idle"}', values: 1024+0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="full at 1024"}', value: 1}, {labels: '{instance="full at 4096"}', value: 1}]
