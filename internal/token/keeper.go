@@ -76,6 +76,7 @@ type Keeper struct {
 
 	mu       sync.Mutex
 	now      time.Duration // the token clock, carried forward
+	filed    time.Duration // the file's, at readAt
 	readAt   time.Time
 	reported time.Time         // when the first reading was committed
 	logins   map[string]logins // in this period, by claim
@@ -180,11 +181,12 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 	member, wall, now := k.opts.Member(), k.opts.Wall(), time.Now()
 	t, _ := state.ReadTokenTime(view, member, wall)
 	if t.Running && !k.readAt.IsZero() {
-		k.now = min(max(k.now+now.Sub(k.readAt), t.Now), t.Now+k.lead())
+		// The lead counts from the file as it was before the gap. By now it may hold another replica's lead for the same outage.
+		k.now = max(min(k.now+now.Sub(k.readAt), min(k.filed, t.Now)+k.lead()), t.Now)
 	} else {
 		k.now = t.Now
 	}
-	k.readAt = now
+	k.readAt, k.filed = now, t.Now
 	return auth.ClockReading{Member: member, Now: k.now, Wall: wall, Restarted: k.reported.IsZero(), TTL: k.opts.TTL}, t
 }
 
