@@ -25,6 +25,7 @@ type Link struct {
 	Cut            Cut
 	Delay          time.Duration // one way
 	BytesPerSecond int           // shared by the link's connections; zero means no cap
+	PacketBytes    int           // what gets past that cap at a time; zero means up to 64 KiB
 }
 
 // SetLink sets one direction between two nodes. It needs Options.Proxy.

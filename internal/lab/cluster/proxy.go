@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -162,17 +164,24 @@ func (w *wire) carry(ctx context.Context, abort func(), from, to *net.TCPConn, v
 func (w *wire) deliver(ctx context.Context, c chunk, to *net.TCPConn) error {
 	link, changed := w.state()
 	sleepUntil(ctx, c.readAt.Add(link.Delay), changed)
-	if err := w.pass(ctx, c.size); err != nil {
+	for packet := range slices.Chunk(c.buffer[:c.size], cmp.Or(link.PacketBytes, chunkBytes)) {
+		if err := w.pass(ctx, len(packet)); err != nil {
+			return err
+		}
+		if _, err := to.Write(packet); err != nil {
+			return err
+		}
+	}
+	if c.err == nil {
+		return nil
+	}
+	if err := w.pass(ctx, 0); err != nil {
 		return err
 	}
 	if errors.Is(c.err, io.EOF) {
 		return to.CloseWrite()
 	}
-	if c.err != nil {
-		return c.err
-	}
-	_, err := to.Write(c.buffer[:c.size])
-	return err
+	return c.err
 }
 
 // pass waits until the link lets that many bytes through.

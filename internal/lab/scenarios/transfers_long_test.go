@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	received     = "swapline_snapshot_transfer_received_bytes"
-	sending      = "swapline_snapshot_sends_active"
-	fetchesEnded = "swapline_snapshot_fetches_total"
+	received = "swapline_snapshot_transfer_received_bytes"
+	sending  = "swapline_snapshot_sends_active"
 	// fileBytes takes several seconds over slowLink, in which the log turns over many times.
 	fileBytes = 24 << 20
 )
@@ -160,10 +159,8 @@ func TestTricklingTransferIsAbandoned(t *testing.T) {
 	behind := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)
 	s.beginTransfer(behind)
-	before, err := behind.Metrics(s.within(patience))
-	s.must(err)
-	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 20 << 10})
-	s.awaitMetric(behind, fetchesEnded, before[fetchesEnded]+1)
+	s.SetLinks(s.Others(behind), []*node{behind}, cluster.Link{BytesPerSecond: 20 << 10, PacketBytes: 1 << 10})
+	s.awaitLog(behind, " bytes in 10s") // the least rate has ended it, and no silence
 	if got := s.metric(behind, installs); got != 0 {
 		t.Fatal("the transfer ended before it could trickle")
 	}
