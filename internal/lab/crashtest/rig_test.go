@@ -3,6 +3,7 @@
 package crashtest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -44,6 +45,7 @@ const (
 	trimDelay = 1500 * time.Millisecond
 
 	installsMetric = "swapline_snapshot_installs_total"
+	unsentKey      = "never committed"
 )
 
 // rig is a cluster whose disks can be broken, and the load on it.
@@ -289,10 +291,9 @@ func (r *rig) checkFile() {
 // them in the term that it led and never sent them. It returns the last index.
 // They leave the counter alone, so checkState fails if even one is ever applied.
 func (r *rig) appendUnsent(count int, term uint64) uint64 {
-	write, err := state.Request(state.Credential{}, &pb.PutRequest{Key: []byte("never committed")})
+	write, err := state.Request(state.Credential{}, &pb.PutRequest{Key: []byte(unsentKey)})
 	r.must(err)
-	log, err := raftlog.Open(raftlog.Options{Dir: r.live().Log(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
-	r.must(err)
+	log := r.openLog()
 	last, err := log.LastIndex()
 	for range count {
 		last++
@@ -300,6 +301,27 @@ func (r *rig) appendUnsent(count int, term uint64) uint64 {
 	}
 	r.must(errors.Join(err, log.Sync(), log.Close(), r.disk().Settle()))
 	return last
+}
+
+// countUnsent returns how many of those writes the stopped victim's log has.
+func (r *rig) countUnsent() (count int) {
+	log := r.openLog()
+	first, _ := log.FirstIndex()
+	last, err := log.LastIndex()
+	for index := first; index <= last; index++ {
+		entries, err := log.Entries(index, index+1, 1)
+		if r.must(err); bytes.Contains(entries[0].GetData(), []byte(unsentKey)) {
+			count++
+		}
+	}
+	r.must(errors.Join(err, log.Close(), r.disk().Settle()))
+	return count
+}
+
+func (r *rig) openLog() *raftlog.Log {
+	log, err := raftlog.Open(raftlog.Options{Dir: r.live().Log(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+	r.must(err)
+	return log
 }
 
 func (r *rig) live() datadir.Disk { return datadir.Disk(filepath.Join(r.victim.DataDir, "replica")) }

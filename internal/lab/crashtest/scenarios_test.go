@@ -3,10 +3,12 @@
 package crashtest
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -222,6 +224,30 @@ func diverge(r *rig) func() {
 		r.t.Fatalf("the old log ends at %d, and so does not reach past %d", end, status.RaftAppliedIndex)
 	}
 	return r.start
+}
+
+// With peers about, the leader usually overwrites such a log before it can do harm. So this one starts alone.
+func TestRestartAfterAnInstallDropsADivergentLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	r.dieAfter("install.rename", diverge(r))
+	r.must(r.disk().Set(fault.Plan{}))
+	r.stopLoad()
+	r.KillAll()
+	if r.countUnsent() == 0 {
+		t.Fatal("the log had lost its tail before the crash")
+	}
+	r.must(r.victim.Start())
+	r.await("the start", func(ctx context.Context) error {
+		_, err := r.victim.Status(ctx)
+		return err
+	})
+	r.must(r.victim.Terminate(t.Context()))
+	if kept := r.countUnsent(); kept > 0 {
+		t.Errorf("the log has kept %d entries that the installed file contradicts", kept)
+	}
+	r.start()
+	r.converge()
 }
 
 // dieInInstall leaves two generations, and a log that belongs to the older.
