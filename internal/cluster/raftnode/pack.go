@@ -13,7 +13,9 @@ import (
 func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks && !in.conn.Encrypted() }
 
 // worthPacking reports whether that is also worth holding raft's lock for.
-func (in *inlet) worthPacking() bool { return in.unpacks() && !peer.OnLoopback(in.conn) }
+func (in *inlet) worthPacking() bool {
+	return in.unpacks() && (packsOnLoopback || !peer.OnLoopback(in.conn))
+}
 
 // packedHead returns what precedes the packed entries of a message.
 func packedHead(message []byte) []byte {
