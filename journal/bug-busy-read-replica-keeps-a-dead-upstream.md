@@ -8,7 +8,7 @@
 
 **Fix.** It goes on acknowledging while it waits, unless it has stalled. That keeps a sound feed, and fails on a closed one.
 
-**Left.** An upstream that goes silent without closing is still noticed only when the applier has room again.
+An upstream that went silent without closing was [a second bug](bug-busy-read-replica-keeps-a-silent-upstream.md).
 
 **Cost.** None.
 

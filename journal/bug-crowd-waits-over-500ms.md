@@ -21,5 +21,4 @@ In the last row the swap also took 20 to 35 s, all 8,000 of the replica's watche
 **Leads.** A read's timers start when it is read from its socket, so their 300 ms come on top of its wait there. A burst refuses nothing until two laps of 200 ms have passed. Forwarded reads cost about
 half as much again as local ones.
 
-**Tests that are expected to fail.** `TestACrowdOnFullProcessorsWaitsAtMost500ms`, and for the waits that are built in, `TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort`,
-`TestASilentPeerDelaysNoForwardedListByOver500ms` and `TestReadReplicaTwoHopsDownAnswersDuringALongCommand`. `TestWatchersThatListAgainDoNotDoubleASwapsMemory` has the memory.
+**Tests that are expected to fail.** `TestACrowdOnFullProcessorsWaitsAtMost500ms`, and for the waits that are built in, `TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort`. `TestWatchersThatListAgainDoNotDoubleASwapsMemory` has the memory.

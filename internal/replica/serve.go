@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 )
@@ -19,6 +20,7 @@ type callHandler func(ctx context.Context, body []byte) ([]byte, error)
 
 // servePeers registers what this replica does for others.
 func (r *Replica) servePeers() {
+	relay := read.NewRelay(r.reads)
 	for method, handler := range map[peer.Method]callHandler{
 		peer.CallRead:          r.reads.ServeRead,
 		peer.CallReadKeys:      r.reads.ServeKeyReads,
@@ -37,6 +39,9 @@ func (r *Replica) servePeers() {
 		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
 			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
 				return nil, raftnode.ErrNotLeader
+			}
+			if reply, passed := relay.Pass(ctx, from.Member, method, body); passed {
+				return reply, nil
 			}
 			return handler(ctx, body)
 		})

@@ -27,7 +27,10 @@ const (
 	entryOverhead = 128
 )
 
-var errCycle = errors.New("the upstream is below this replica")
+var (
+	errCycle  = errors.New("the upstream is below this replica")
+	errSilent = errors.New("the upstream answers no ping")
+)
 
 // session is the following of one upstream.
 type session struct {
@@ -44,6 +47,8 @@ type session struct {
 	caughtUp bool
 	// upstreamFit is what the last beat said.
 	upstreamFit atomic.Bool
+	// stopPings is set while the upstream is being pinged. Only the goroutine that reads the feed uses it.
+	stopPings func()
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
@@ -92,6 +97,7 @@ func (s *session) receive(ctx context.Context) error {
 	silence := time.AfterFunc(upstreamQuiet+resend, s.suspect)
 	defer func() {
 		silence.Stop()
+		s.endPings()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.over = true
@@ -105,7 +111,11 @@ func (s *session) receive(ctx context.Context) error {
 			s.ack(ack{})
 		}
 	}
-	s.conn.OnBytes(alive)
+	s.conn.OnBytes(func() {
+		if alive(); s.stopPings != nil && !s.conn.HasUnread() {
+			s.endPings()
+		}
+	})
 	for turn := (cores.Turn{Rank: cores.Upkeep}); ; {
 		// Only the backlog gives way. Reads here and below are waiting for what follows it.
 		if s.received.Load() < s.answer.Beat.Applied {
@@ -251,6 +261,7 @@ func (s *session) awaitRoom(ctx context.Context) error {
 		}
 		if len(applying) == cap(applying) {
 			overdue = time.After(beatInterval)
+			s.beginPings()
 		}
 		select {
 		case applying <- struct{}{}:
@@ -263,6 +274,21 @@ func (s *session) awaitRoom(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// beginPings has the session end if the upstream goes silent. A feed that is not read to its end cannot show that.
+func (s *session) beginPings() {
+	if s.stopPings == nil {
+		limit := s.conn.Stretch(upstreamSilence, 2*askTrips)
+		s.stopPings = s.Network.OnSilence(s.address, peer.Patience{Short: limit, Long: limit}, func() { s.end(errSilent) })
+	}
+}
+
+func (s *session) endPings() {
+	if s.stopPings != nil {
+		s.stopPings()
+		s.stopPings = nil
 	}
 }
 

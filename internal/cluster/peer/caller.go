@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -100,6 +101,9 @@ type link struct {
 	conn    callConn
 	dialErr error
 	asked   wait.Signal // wakes the watchdog
+	// prompted is the time from started to the last ping that a caller asked for.
+	prompted atomic.Int64
+	silence  atomic.Pointer[silence] // the last, if any
 
 	mu      sync.Mutex
 	pending map[uint64]*call
@@ -322,7 +326,7 @@ func (l *link) probeGap() time.Duration {
 // It returns the reason to end the link, or nil if the connection has closed.
 func (l *link) watch(ctx context.Context) error {
 	timer := time.NewTimer(idleProbeGap)
-	var seenID uint64
+	var seenID, seenArrivals uint64
 	for silent, idle := 0, 0; ; {
 		select {
 		case <-l.asked:
@@ -334,8 +338,9 @@ func (l *link) watch(ctx context.Context) error {
 		case <-ctx.Done():
 			return net.ErrClosed
 		}
-		if silent++; l.conn.heard.Swap(false) {
-			silent = 0
+		silent++
+		if arrivals := l.conn.arrivals.Load(); arrivals != seenArrivals {
+			silent, seenArrivals = 0, arrivals
 		}
 		l.mu.Lock()
 		if idle++; len(l.pending) > 0 || l.lastID != seenID {
@@ -357,7 +362,9 @@ func (l *link) watch(ctx context.Context) error {
 		case idle > idleProbes:
 			return errIdle
 		}
-		l.conn.notify(message{kind: kindPing, number: int64(time.Since(l.started))})
+		l.ping()
 		timer.Reset(gap)
 	}
 }
+
+func (l *link) ping() { l.conn.notify(message{kind: kindPing, number: int64(time.Since(l.started))}) }

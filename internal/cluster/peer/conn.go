@@ -23,14 +23,14 @@ type Conn struct {
 	net.Conn
 	Remote Identity // as of the handshake
 
-	network *Network
-	opening hello // what the dialler asked for
-	traffic traffic
-	source  io.Reader // of reader
-	reader  *bufio.Reader
-	header  frameHeader
-	heard   atomic.Bool // set whenever bytes arrive
-	onBytes func()
+	network  *Network
+	opening  hello // what the dialler asked for
+	traffic  traffic
+	source   io.Reader // of reader
+	reader   *bufio.Reader
+	header   frameHeader
+	arrivals atomic.Uint64 // rises whenever bytes arrive
+	onBytes  func()
 
 	closing sync.Once
 	done    chan struct{}
@@ -55,7 +55,7 @@ func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 func (c *Conn) readSocket(p []byte) (int, error) {
 	n, err := c.source.Read(p)
 	if n > 0 {
-		c.heard.Store(true)
+		c.arrivals.Add(1)
 		c.traffic.received.Add(float64(n))
 		if c.onBytes != nil {
 			c.onBytes()

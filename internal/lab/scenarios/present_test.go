@@ -30,7 +30,10 @@ type fetching struct {
 
 // startFetching calls away while that follower is cut off. Its file has the key "k", with the value "old".
 func startFetching(t *testing.T, prepare, away func(fetching)) fetching {
-	s := start(t, 5, shortLog...)
+	return start(t, 5, shortLog...).beginFetching(prepare, away)
+}
+
+func (s *stage) beginFetching(prepare, away func(fetching)) fetching {
 	leader, followers := s.roles()
 	f := fetching{s, leader, followers[0]}
 	s.put(leader, "k", "old")

@@ -60,6 +60,14 @@ func TestReadReplicaThatWaitsForAFileKeepsAnswering(t *testing.T) {
 }
 
 func TestReadReplicaInsideALongCommandLeavesADeadUpstream(t *testing.T) {
+	leavesUpstreamInsideALongCommand(t, (*node).Kill)
+}
+
+func TestReadReplicaInsideALongCommandLeavesASilentUpstream(t *testing.T) {
+	leavesUpstreamInsideALongCommand(t, (*node).Pause)
+}
+
+func leavesUpstreamInsideALongCommand(t *testing.T, fail func(upstream *node)) {
 	s, _, _ := startCrowded(t, 250_000)
 	reader := s.startReader()
 	leader, followers := s.roles()
@@ -77,7 +85,7 @@ func TestReadReplicaInsideALongCommandLeavesADeadUpstream(t *testing.T) {
 		s.put(leader, "k", "")
 		time.Sleep(5 * time.Millisecond)
 	}
-	followers[upstream].Kill()
+	fail(followers[upstream])
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	go func() {
 		defer cancel()

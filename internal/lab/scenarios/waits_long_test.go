@@ -12,11 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestASilentPeerDelaysNoForwardedListByOver500ms(t *testing.T) {
-	f := startFetching(t, nothing, nothing)
+	f := startAlone(t, 5, shortLog...).beginFetching(nothing, nothing) // other tests would hold up its proxies
 	f.list(f.behind, prefix("k"))
 	for _, n := range f.Others(f.leader, f.behind)[:2] {
 		n.Pause()
@@ -33,18 +32,34 @@ func TestASilentPeerDelaysNoForwardedListByOver500ms(t *testing.T) {
 			return nil
 		})
 	}
-	knownbug.FailsAtTimes(t, lists.Wait())
+	f.must(lists.Wait())
 }
 
-func TestReadReplicaTwoHopsDownAnswersDuringALongCommand(t *testing.T) {
-	s, leader, _ := startCrowded(t, 100_000)
-	long := s.longWrite(leader, 3*longestReadGap)
+// Each piece takes seconds, which must not pass for silence.
+func TestAForwardedListCrossesASlowLink(t *testing.T) {
+	f := startFetching(t, func(f fetching) { f.fill(f.leader, "small/", 300, 1500) }, nothing)
+	f.SetLinks(f.Others(f.behind), []*node{f.behind}, cluster.Link{BytesPerSecond: 128 << 10, PacketBytes: 1500})
+	f.sameList(f.list(f.behind, prefix("small/")), f.list(f.leader, prefix("small/")))
+	f.finish()
+}
+
+// startTwoHopsDown returns a long write, and a read replica that reaches the voters only through another.
+func startTwoHopsDown(t *testing.T) (s *stage, leader, middle, leaf *node, long *pb.TxnRequest) {
+	t.Helper()
+	s, leader, _ = startCrowded(t, 100_000)
+	long = s.longWrite(leader, 3*longestReadGap)
 	long.Success = append(long.Success, compareCrowd().Success...) // so that it makes a revision
-	leaf, err := s.AddReadReplica(s.startReader())
+	middle = s.startReader()
+	leaf, err := s.AddReadReplica(middle)
 	s.must(err)
 	s.SetLinks([]*node{leaf}, s.Voters(), cluster.Link{Cut: cluster.Reset})
 	s.awaitMetric(leaf, "swapline_tree_depth", 2)
 	s.must(leaf.WaitHealthy(s.within(patience)))
+	return s, leader, middle, leaf, long
+}
+
+func TestReadReplicaTwoHopsDownAnswersDuringALongCommand(t *testing.T) {
+	s, leader, _, leaf, long := startTwoHopsDown(t)
 	var write errgroup.Group
 	var shown atomic.Bool
 	ctx := s.within(3 * patience)
@@ -61,5 +76,27 @@ func TestReadReplicaTwoHopsDownAnswersDuringALongCommand(t *testing.T) {
 		fault = fmt.Errorf("no read was answered for %v", silence)
 	}
 	s.must(write.Wait())
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
+}
+
+func TestReadsPassedUpDuringALongCommandAreCurrentAndOutlastIt(t *testing.T) {
+	s, leader, middle, leaf, long := startTwoHopsDown(t)
+	reply, err := pb.NewKVClient(leader.Conn()).Txn(s.within(3*patience), long)
+	s.must(err)
+	sorted := prefix("compared")
+	sorted.SortTarget, sorted.SortOrder = pb.RangeRequest_MOD, pb.RangeRequest_DESCEND
+	for _, request := range []*pb.RangeRequest{{Key: []byte("compared")}, prefix("compared"), sorted} {
+		if got := s.list(leaf, request); got.Count != 1 || got.Header.Revision < reply.Header.Revision {
+			t.Fatalf("%v got %v, after a write at revision %d", request, got, reply.Header.Revision)
+		}
+	}
+	finish := s.beginScan(leaf, prefix("crowd/"))
+	if s.metric(middle, currentRevision) >= float64(reply.Header.Revision) {
+		t.Log("the upstream had applied the command already")
+	}
+	want := s.list(leader, prefix("crowd/"))
+	s.put(leader, string(crowdKey(99_999)), "newer")
+	compacted := s.compact(leader)
+	s.must(leaf.WaitMetric(s.within(3*patience), compactedBelow, float64(compacted)))
+	finish(want)
 }

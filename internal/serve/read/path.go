@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -72,7 +73,7 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 	}
 	for hop, turn := 0, r.turn.Add(1); ctx.Err() == nil && round.left() > 0; hop++ {
 		if helper, ok := r.upstream.Helper(turn, hop%MaxHops); ok {
-			offer(ctx, round, j, helper)
+			r.offer(ctx, round, j, helper, turn, hop%MaxHops)
 		}
 		if j.unanswered() == 0 {
 			return
@@ -89,12 +90,34 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 	}
 }
 
-// offer waits for a helper for as long as it lives, unless the reads are small.
-func offer(ctx context.Context, round Round, j job, helper peer.Address) {
+// offer waits for a helper for as long as it is heard, unless the reads are small.
+func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Address, turn uint64, hop int) {
+	var cancel context.CancelFunc
 	if j.small() {
-		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, min(round.limits.hop, round.left()))
-		defer cancel()
+	} else {
+		ctx, cancel = r.whileHeard(ctx, helper, r.helpers(turn, hop+1)...)
 	}
+	defer cancel()
 	j.offer(ctx, helper, round.Index)
+}
+
+// helpers returns those that a read of this turn is offered to, from a hop on.
+func (r *Reader) helpers(turn uint64, hop int) (helpers []peer.Address) {
+	for ; hop < MaxHops; hop++ {
+		if helper, ok := r.upstream.Helper(turn, hop); ok && !slices.Contains(helpers, helper) {
+			helpers = append(helpers, helper)
+		}
+	}
+	return helpers
+}
+
+// whileHeard ends a call of any length whose helper goes silent, in time to ask another or to refuse.
+// If the helper and all who would be asked next are halting, there is no better one, and it is waited for.
+func (r *Reader) whileHeard(ctx context.Context, helper peer.Address, next ...peer.Address) (context.Context, context.CancelFunc) {
+	if r.network.Halting(helper) && !slices.ContainsFunc(next, func(other peer.Address) bool { return !r.network.Halting(other) }) {
+		return context.WithCancel(ctx)
+	}
+	l := limitsAt(r.upstream.Distance())
+	return r.network.WhileHeard(ctx, helper, peer.Patience{Short: l.hop, Long: l.answer})
 }

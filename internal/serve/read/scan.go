@@ -154,7 +154,9 @@ func (s *scan) readPiece(ctx context.Context) {
 	case s.here:
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
-		s.offer(ctx, s.helper, s.index)
+		heard, cancel := s.reader.whileHeard(ctx, s.helper)
+		s.offer(heard, s.helper, s.index)
+		cancel()
 	case s.Diverted != nil, s.Consistency == Serializable && s.reader.holdsPresent():
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
