@@ -69,7 +69,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 
 func (s *server) scan(ctx context.Context, scan read.Scan, send func(state.Piece) error) error {
 	scan.Credential, scan.Consistency, scan.Claim = s.credential(ctx), consistencyOf(scan.Request.Serializable), rpc.StreamOf(ctx).Claim()
-	return replica.AsStatus(s.reads.Scan(ctx, scan, send))
+	return replica.AsStatus(s.reads.ScanInTurn(ctx, scan, send))
 }
 
 func (s *server) appendSummary(b []byte, at state.Cursor) []byte {

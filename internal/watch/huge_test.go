@@ -12,13 +12,27 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy(t *testing.T) {
-	const values, valueBytes, watchers = 8, 1 << 20, 8
+	if err := replayHugeRevision(newFixture(t, 0), func() error { return nil }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWatchersThatBorrowALargeRevisionDoNotEachHoldACopy(t *testing.T) {
 	f := newFixture(t, 0)
+	f.lag()
+	knownbug.Fails(t, replayHugeRevision(f, f.borrow))
+}
+
+// replayHugeRevision starts watchers one after another, and fails if they hold too much once each has had a fragment.
+func replayHugeRevision(f *fixture, supply func() error) error {
+	const values, valueBytes, watchers = 8, 1 << 20, 8
+	t := f.t
 	for i := range values {
 		f.Do(put(fmt.Sprint("a", i), strings.Repeat("v", valueBytes)))
 	}
@@ -26,6 +40,9 @@ func TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy(t *testing.T) {
 	for range watchers {
 		c := f.connect(nobody)
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: f.Revision(), PrevKv: true, Fragment: true})
+		if err := supply(); err != nil {
+			t.Fatal(err)
+		}
 		if first := c.next(); !first.Fragment || len(first.Events) == 0 {
 			t.Fatalf("the first response has %d events, and Fragment is %v", len(first.Events), first.Fragment)
 		}
@@ -33,21 +50,22 @@ func TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy(t *testing.T) {
 	// What all streams share, one copy of the revision, and a fragment in flight for each.
 	const limit = sharedBytes + values*valueBytes + watchers*fragmentBytes
 	if held := f.hub.opts.Memory.Used(); held > limit {
-		t.Errorf("%d watchers hold %d MiB for a revision of %d MiB", watchers, held>>20, values*valueBytes>>20)
+		return fmt.Errorf("%d watchers hold %d MiB for a revision of %d MiB", watchers, held>>20, values*valueBytes>>20)
 	}
+	return nil
 }
 
-// fillLarge writes a revision of 3 MB, and then one that changes it: many small deletions,
+// fillLarge writes a revision of over 1 MB, and then one that changes it: many small deletions,
 // and large puts and deletions out of key order. It returns the second.
 func (f *fixture) fillLarge() (revision int64) {
 	large := func(letter string) (puts []*pb.PutRequest) {
 		for i := range 30 {
-			puts = append(puts, put(fmt.Sprintf("%c/%d", 'a'+i%3, i), strings.Repeat(letter, 100_000+i)))
+			puts = append(puts, put(fmt.Sprintf("%c/%d", 'a'+i%3, i), strings.Repeat(letter, 40_000+i)))
 		}
 		return puts
 	}
 	var small []*pb.PutRequest
-	for i := range 10_000 {
+	for i := range passEvents + 100 {
 		small = append(small, put(fmt.Sprint("s/", i), "small"))
 	}
 	for some := range slices.Chunk(small, 100) {
@@ -91,7 +109,7 @@ func sameEvents(t *testing.T, got, want []*mvccpb.Event) {
 func TestTailsGiveTheSameEvents(t *testing.T) {
 	var requests []*pb.WatchCreateRequest
 	for form := range 16 {
-		r := &pb.WatchCreateRequest{Key: []byte{"ab"[form&1]}, RangeEnd: []byte{0}, StartRevision: 2, PrevKv: form&2 != 0, Fragment: form&4 != 0}
+		r := &pb.WatchCreateRequest{Key: []byte{"ab"[form&1]}, RangeEnd: []byte("s/101"), StartRevision: 2, PrevKv: form&2 != 0, Fragment: form&4 != 0}
 		if form&8 != 0 {
 			r.Filters = append(r.Filters, pb.WatchCreateRequest_NODELETE)
 		}
@@ -115,14 +133,14 @@ func TestTailsGiveTheSameEvents(t *testing.T) {
 		got := make([][]*mvccpb.Event, len(requests))
 		var reading sync.WaitGroup
 		for i, c := range short {
-			reading.Go(func() { got[i] = c.through("z") })
+			reading.Go(func() { got[i] = c.through("d") })
 		}
 		f.fillLarge()
-		f.Do(put("z", "last"))
+		f.Do(put("d", "last"))
 		if !current {
 			f.useUpRoom()
 			for i, c := range connect() {
-				got[i] = c.through("z")
+				got[i] = c.through("d")
 			}
 		}
 		reading.Wait()
@@ -134,7 +152,7 @@ func TestTailsGiveTheSameEvents(t *testing.T) {
 		for i, r := range requests {
 			c := f.connectAs(caller{simple: true})
 			c.watch(r)
-			sameEvents(t, got[i], c.through("z"))
+			sameEvents(t, got[i], c.through("d"))
 		}
 		waittest.Until(t, "the memory to be given back", func() bool { return f.hub.opts.Memory.Used() == 0 })
 	}

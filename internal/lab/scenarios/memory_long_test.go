@@ -154,6 +154,42 @@ func TestTransactionsThatSwellWhenDecodedAreRefusedFirst(t *testing.T) {
 	})
 }
 
+// The watchers begin one after another, so no two share a pass over history.
+func TestSlowWatchersReplayAHugeRevisionInBoundedMemory(t *testing.T) {
+	besideBystander(t, func(s *stage, n *node) func(context.Context) error {
+		const watchers, keys, size, rate = 10, 100, 1 << 20, 30 << 20
+		s.fill(n, "k/", keys, size)
+		all := prefix("k/")
+		deleted, err := pb.NewKVClient(s.ownConn(n)).DeleteRange(s.within(patience), &pb.DeleteRangeRequest{Key: all.Key, RangeEnd: all.RangeEnd})
+		s.must(err)
+		return func(ctx context.Context) error {
+			return each(watchers, func(i int) error {
+				time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+				stream, err := pb.NewWatchClient(s.slowClient(n, rate)).Watch(ctx)
+				if err != nil {
+					return err
+				}
+				create := &pb.WatchCreateRequest{Key: all.Key, RangeEnd: all.RangeEnd, StartRevision: deleted.Header.Revision, PrevKv: true, Fragment: i%3 > 0}
+				err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+				for got := 0; err == nil && got < keys; {
+					var response *pb.WatchResponse
+					response, err = stream.Recv()
+					for _, event := range response.GetEvents() {
+						if string(event.Kv.Key) != fmt.Sprintf("k/%06d", got) || len(event.PrevKv.GetValue()) != size {
+							return fmt.Errorf("event %d is of %q, which had %d bytes", got, event.Kv.Key, len(event.PrevKv.GetValue()))
+						}
+						got++
+					}
+					if got > 0 && got < keys && !response.GetFragment() {
+						return errors.Join(err, errors.New("the revision is split"))
+					}
+				}
+				return err
+			})
+		}
+	})
+}
+
 func TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory(t *testing.T) {
 	besideBystander(t, func(s *stage, n *node) func(context.Context) error {
 		const readers, conns, size, rate = 2000, 200, 1 << 20, 4 << 20

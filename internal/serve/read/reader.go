@@ -110,6 +110,8 @@ type Reader struct {
 	// copying has an element for each large value that is being read.
 	copying   chan struct{}
 	coldReads coldReads
+	// listers and judged are the lists and the new watches that wait for a peer.
+	listers, judged crowd
 	// congestedAt is when a round last found the network congested, if one has.
 	congestedAt atomic.Pointer[time.Time]
 	remoteness  remoteness
@@ -128,6 +130,7 @@ func New(life context.Context, o Options) *Reader {
 		life: life, file: file{store: o.Store, sound: o.Sound},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
+		listers: make(crowd, crowdWidth), judged: make(crowd, crowdWidth),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		forwarded:  o.Forwarded,

@@ -51,6 +51,9 @@ func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byt
 	if fresh {
 		consistency = Linearizable
 	}
+	if r.file.lagging() && (fresh || !r.holdsPresent()) {
+		defer r.judged.awaitTurn(ctx)()
+	}
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
 	reply, err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, consistency)

@@ -1,0 +1,48 @@
+package read
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// crowdWidth is how many of a crowd may be on their way at once. They are a few milliseconds of work.
+	crowdWidth = 64
+	// crowdPatience is the longest wait for a turn, so that slow or distant helpers cost no more than that.
+	// It should outlast the crowd, since those who lose patience come all at once.
+	crowdPatience = 3 * time.Second
+)
+
+// A crowd is calls of one kind that come by the thousand to a replica that has been away: its
+// watchers find their history gone, list their keys and watch again. If they all shared a round,
+// they would wake together, and reads of one key would wait behind them for processors and links.
+// So while the file lags they take turns. The channel has an element for each turn in use.
+type crowd chan struct{}
+
+// awaitTurn refuses nothing: if ctx or its patience ends, the call goes on without a turn.
+// end may be called more than once.
+func (c crowd) awaitTurn(ctx context.Context) (end func()) {
+	select {
+	case c <- struct{}{}:
+		return sync.OnceFunc(func() { <-c })
+	case <-time.After(crowdPatience):
+	case <-ctx.Done():
+	}
+	return func() {}
+}
+
+// ScanInTurn is Scan for a client, which may be one of a crowd. Its turn ends with its first piece.
+func (r *Reader) ScanInTurn(ctx context.Context, scan Scan, send func(state.Piece) error) error {
+	if scan.Diverted != nil || !r.file.lagging() || scan.Consistency == Serializable && r.holdsPresent() {
+		return r.Scan(ctx, scan, send)
+	}
+	end := r.listers.awaitTurn(ctx)
+	defer end()
+	return r.Scan(ctx, scan, func(piece state.Piece) error {
+		end()
+		return send(piece)
+	})
+}

@@ -1,0 +1,75 @@
+package read
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// mute is an upstream that counts the reads of its rounds, and answers none.
+type mute struct {
+	Upstream
+	reads atomic.Int64
+}
+
+func (*mute) Distance() time.Duration { return 0 }
+
+func (m *mute) ReadIndex(ctx context.Context, reads int, _ batch.Pace) (uint64, error) {
+	m.reads.Add(int64(reads))
+	<-ctx.Done()
+	return 0, ErrBehind
+}
+
+// waitingLists starts lists, and returns how many of them wait for a round and what they have allocated.
+func waitingLists(t *testing.T, lists int, lagging bool) (asked int64, allocated uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		r, upstream, pool := testReader(t, filledDisk(t).Store), new(mute), memory.NewPool(1<<40)
+		if r.upstream = upstream; lagging {
+			r.file.missed.Store(math.MaxUint64)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		var all sync.WaitGroup
+		for range lists {
+			all.Go(func() {
+				claim := pool.NewAccount().Claim()
+				scan := Scan{Credential: state.Server, Request: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}, Claim: &claim}
+				if r.ScanInTurn(t.Context(), scan, func(state.Piece) error { return nil }) == nil {
+					t.Error("a list was answered with no index")
+				}
+			})
+		}
+		time.Sleep(indexLimit / 2)
+		runtime.ReadMemStats(&after)
+		asked, allocated = upstream.reads.Load(), after.TotalAlloc-before.TotalAlloc
+		all.Wait()
+		storetest.Equal(t, "turns in use afterwards", len(r.listers), 0)
+	})
+	return asked, allocated
+}
+
+func TestListsThatWaitForARoundHoldNoBuffers(t *testing.T) {
+	const lists = 1000
+	asked, allocated := waitingLists(t, lists, false)
+	storetest.Equal(t, "lists in a round", asked, lists)
+	if each := allocated / lists; each > usualPiece/4 {
+		t.Errorf("each list allocated %d bytes", each)
+	}
+}
+
+func TestListsTakeTurnsWhileTheFileLags(t *testing.T) {
+	asked, _ := waitingLists(t, 1000, true)
+	storetest.Equal(t, "lists in a round", asked, crowdWidth)
+}
