@@ -22,4 +22,8 @@ In one run of the same case the replica went from 262 to 267 MB, and no put was 
 **Cost.** Each watcher reads and encodes its own tail, so many current watchers of one huge range take more processor time than when they shared it. That was not measured.
 A tail holds back space in the file as a scan does. If it loses its pin and is then compacted, its stream ends with `Unavailable`.
 
-**Tests.** `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` (watch) failed without the fix. The others in `watch/huge_test.go` compare tails with the events of a watcher that had room.
+**Left.** Events that a lagging replica borrows are in no view, so they have no tail. A peer lends at most 32 MiB of one revision, and each replay of it holds a copy.
+`TestWatchersThatBorrowALargeRevisionDoNotEachHoldACopy` is expected to fail.
+
+**Tests.** `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` (watch) failed without the fix. `TestSlowWatchersReplayAHugeRevisionInBoundedMemory` (lab/scenarios) is the case on a real process.
+The others in `watch/huge_test.go` compare tails with the events of a watcher that had room.
