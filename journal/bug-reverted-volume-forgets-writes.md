@@ -18,9 +18,8 @@ Keeping the disk whenever a witness has exposed a peer and then loses entries: a
 
 **Cost.** The witness also exposes the reverted voter. Of three voters two are then in doubt, and the cluster waits for an operator, who has both histories.
 
-**Left.** The witness cannot compare if the leader has trimmed its log past the witness's commit index. It then takes a file, as any lagging voter does, and keeps nothing.
-Nor can it if it crashed before it had saved that the write was committed.
+**Left.** The witness cannot compare if it crashed before it had saved that the write was committed.
+Its return behind the trimmed log has [an entry of its own](bug-witness-behind-the-trimmed-log.md).
 
-**Tests.** `TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory`, and the expected failures `TestRevertThatNoReachablePeerSawLosesNoWrite` and
-`TestWitnessThatReturnsBehindTheTrimmedLogKeepsItsDisk` (lab/scenarios);
+**Tests.** `TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory`, and the expected failure `TestRevertThatNoReachablePeerSawLosesNoWrite` (lab/scenarios);
 `TestALeaderThatLacksCommittedEntriesIsNotFollowed`, `TestALeaderThatLacksCommittedEntriesConfirmsNoRead` (raftnode).

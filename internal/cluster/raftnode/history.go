@@ -6,10 +6,12 @@ package raftnode
 // them cannot follow it, and its disk is then the only copy of acknowledged writes.
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -20,8 +22,11 @@ type position struct{ Index, Term uint64 }
 func (n *Node) checkHistory(m *raftpb.Message) error {
 	switch m.GetType() {
 	case raftpb.MsgSnap:
-		oldest := m.GetSnapshot().GetMetadata()
-		return n.checkLeaderHas(position{oldest.GetIndex(), oldest.GetTerm()})
+		for _, landmark := range landmarksOf(m) {
+			if err := n.checkLeaderHas(position(landmark)); err != nil {
+				return err
+			}
+		}
 	case raftpb.MsgApp:
 		last, commit := position{m.GetIndex(), m.GetLogTerm()}, n.raft.BasicStatus().GetCommit()
 		for _, e := range m.GetEntries() {
@@ -33,6 +38,19 @@ func (n *Node) checkHistory(m *raftpb.Message) error {
 		return n.checkLeaderHas(last)
 	}
 	return nil
+}
+
+// addLandmarks lets an offer speak for the entries that the leader has trimmed. Earlier releases pass over them.
+func (n *Node) addLandmarks(offer *raftpb.Message) {
+	offer.Snapshot.Data, _ = binary.Append(nil, binary.BigEndian, n.Store.Landmarks()) // fixed-size fields cannot fail
+}
+
+// landmarksOf returns the committed entries that an offer names, the offered one last.
+func landmarksOf(offer *raftpb.Message) []raftlog.Position {
+	data, oldest := offer.GetSnapshot().GetData(), offer.GetSnapshot().GetMetadata()
+	landmarks := make([]raftlog.Position, len(data)/binary.Size(raftlog.Position{}))
+	_, _ = binary.Decode(data, binary.BigEndian, landmarks) // there is enough for each
+	return append(landmarks, raftlog.Position{Index: oldest.GetIndex(), Term: oldest.GetTerm()})
 }
 
 // sharesHistory reports whether an answer to a poll may confirm a read from this file. It
@@ -48,16 +66,15 @@ func (n *Node) sharesHistory(t testimony) bool {
 
 // checkLeaderHas compares an entry of the leader's with what is committed here.
 func (n *Node) checkLeaderHas(theirs position) error {
-	commit := n.raft.BasicStatus().GetCommit()
-	if theirs.Index > commit || n.transfer.swapping {
+	if n.transfer.swapping {
 		return nil
 	}
-	// Terms never fall along a log, so the oldest that is left bounds those that were trimmed.
-	compared := max(theirs.Index, n.Store.FirstIndex()-1)
+	// The nearest committed entry that the log still has bounds those before it, or after.
+	compared := min(max(theirs.Index, n.Store.FirstIndex()-1), n.raft.BasicStatus().GetCommit())
 	own, err := n.Store.Log.Term(compared)
-	if err == nil && (theirs.Term > own || theirs.Term < own && compared == theirs.Index) {
+	if err == nil && raftlog.Position(theirs).Contradicts(raftlog.Position{Index: compared, Term: own}) {
 		return &store.Doubt{Keep: true, Reason: fmt.Sprintf("the leader's history differs at index %d from what this replica has committed: "+
-			"other voters' disks were rolled back, and the cluster has lost acknowledged writes that this disk still holds", theirs.Index)}
+			"other voters' disks were rolled back, and the cluster has lost acknowledged writes that this disk still holds", compared)}
 	}
 	return nil
 }

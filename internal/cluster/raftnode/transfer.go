@@ -2,7 +2,7 @@ package raftnode
 
 // A follower that needs entries which the leader has trimmed gets a file:
 //
-//  1. The leader offers: its MsgSnap carries only the oldest index that would do.
+//  1. The leader offers: its MsgSnap carries no file, only the oldest index that would do.
 //  2. The follower fetches a file that new from any peer that is fit,
 //     while every voter holds its log for it. Leaders may change meanwhile.
 //  3. It shows raft the staged file as a MsgSnap from the current leader.
@@ -22,6 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -44,6 +45,7 @@ type offer struct {
 }
 
 func (n *Node) offerFile(m *raftpb.Message) {
+	n.addLandmarks(m)
 	if n.links.sendMessage(m) {
 		n.offers[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
 	} else {
@@ -64,6 +66,8 @@ func (n *Node) expireOffers() {
 type transfer struct {
 	// needs is the oldest index that a file may have, or zero if none is needed.
 	needs uint64
+	// landmarks are from the last offer, and stand for the entries that the file skips.
+	landmarks []raftlog.Position
 	// cancel is set while a file is being fetched.
 	cancel context.CancelFunc
 	// staged waits for raft's answer, and accepted for the writer.
@@ -115,6 +119,7 @@ func (n *Node) takeOffer(m *raftpb.Message) {
 		})
 		return
 	}
+	n.transfer.landmarks = landmarksOf(m)
 	if n.transfer.busy() {
 		return
 	}
@@ -246,6 +251,7 @@ func (n *Node) beginSwap(m *raftpb.Message) {
 	}
 	t.staged.append = m
 	t.accepted, t.staged, t.swapping = t.staged, nil, true
+	n.Store.KeepLandmarks(t.landmarks)
 	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
 	n.storage.handed.Store(t.accepted.Mark().Index)
 	n.abandonRequests()

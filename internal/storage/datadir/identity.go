@@ -46,6 +46,8 @@ type Identity struct {
 	Keep bool `json:",omitempty"`
 	// Received is set from a swap until an audit has confirmed the file.
 	Received Received `json:",omitzero"`
+	// Landmarks are where the terms of the trimmed log ended and began.
+	Landmarks []raftlog.Position `json:",omitempty"`
 	// Version is the highest that the cluster is known to have reached.
 	Version compat.Version `json:",omitempty"`
 	// Outdated is set if the first release wrote the file, and so would open the disk.

@@ -13,6 +13,11 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
+// Contradicts reports whether no log can have both entries. Terms never fall along one.
+func (p Position) Contradicts(other Position) bool {
+	return p.Index <= other.Index && p.Term > other.Term || p.Index >= other.Index && p.Term < other.Term
+}
+
 // An Outline says which entries a log has, so that two of one cluster can be compared.
 type Outline struct {
 	// Committed is the last entry that is known to be committed.

@@ -49,8 +49,9 @@ type Store struct {
 	Applier  *apply.Applier
 	Receiver *snapshot.Receiver
 
-	logger  *slog.Logger
-	trimmer trimmer
+	logger    *slog.Logger
+	trimmer   trimmer
+	landmarks landmarks
 	// lastDonor is the peer that Fetch last reached.
 	lastDonor peer.Address
 
@@ -113,6 +114,7 @@ func Open(o Options) (_ *Store, err error) {
 		id.Member = datadir.NewID() // copies of this disk may be running too
 	}
 	s.identity.Store(&id)
+	s.landmarks.known = id.Landmarks
 	if id.Outdated { // the file has been converted, which closes the disk to the first release
 		if err := s.UpdateIdentity(func(id *datadir.Identity) {
 			id.Outdated, id.Received = false, datadir.Received{Origin: UnknownOrigin, Index: s.Applier.Applied()}
@@ -228,6 +230,7 @@ func (s *Store) UpdateIdentity(change func(*datadir.Identity)) error {
 // Close flushes and closes the files. The applier must have stopped.
 func (s *Store) Close() error {
 	s.trimmer.flushes.Wait()
+	s.landmarks.saves.Wait()
 	var errs []error
 	if s.Receiver != nil {
 		s.Receiver.Close()

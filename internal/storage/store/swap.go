@@ -90,6 +90,7 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 func (s *Store) AlignLog() error {
 	mark := s.Backend.Flushed()
 	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term {
+		s.KeepLandmarks(s.loggedLandmarks(mark.Index))
 		if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 			return err
 		}

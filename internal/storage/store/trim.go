@@ -60,8 +60,10 @@ func (s *Store) Trim(applied, hold uint64) {
 		s.flushSoon()
 	}
 	if upTo >= s.FirstIndex() {
+		s.KeepLandmarks(s.loggedLandmarks(upTo))
 		s.Log.Trim(upTo)
 	}
+	s.saveLandmarks()
 }
 
 func (s *Store) flushSoon() {
