@@ -29,7 +29,7 @@ func (r *Replica) wireUpkeep() {
 	self := upkeep.Replica{Store: r.store, Leading: r.leading, Propose: r.proposeAhead, Logger: c.Logger, Metrics: c.Metrics}
 	r.quota = upkeep.NewQuota(self, c.Quota, c.KeepAllHistory)
 	r.audit = upkeep.NewAudit(self, upkeep.AuditOptions{
-		Interval: c.AuditInterval, Build: r.build, Resign: r.resign,
+		Interval: c.AuditInterval, Build: r.build, Resign: r.resign, Withdraw: func() { r.watches.MoveAll() }, AnyDisputed: func() bool { return r.node.AnyDisputed() },
 		Ballots: func(own raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) { return r.source.Ballots(own) },
 	})
 	metric.In(c.Metrics).GaugeFunc("swapline_kept_directories", "Directories under kept/, which only an operator may delete.",
@@ -68,11 +68,15 @@ func (r *Replica) proposeAhead(ctx context.Context, command state.Command) error
 
 func (r *Replica) keepHouse(ctx context.Context) {
 	for pause := catchUpPause; wait.Beat(ctx, pause); {
-		if !r.reads.CaughtUp() {
+		chores := r.chores
+		if r.store.Disputed() {
+			r.watches.MoveAll() // any that came in as the dispute began
+			chores = []chore{r.audit.Tend}
+		} else if !r.reads.CaughtUp() {
 			continue
 		}
 		pause = choreInterval
-		for _, chore := range r.chores {
+		for _, chore := range chores {
 			if err := chore(ctx); err != nil && ctx.Err() == nil {
 				r.config.Logger.Warn("background work failed, and will be tried again", "error", err)
 			}

@@ -289,7 +289,7 @@ func (r *Replica) Memory() *memory.Pool { return r.memory }
 
 // sound reports whether this replica's file may be used.
 func (r *Replica) sound() bool {
-	return !r.outvoted.Load() && r.life.Err() == nil
+	return !r.outvoted.Load() && !r.store.Disputed() && r.life.Err() == nil
 }
 
 // Renewer takes this replica's keep-alives.

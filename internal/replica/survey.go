@@ -114,6 +114,8 @@ func (r *Replica) problems(s Status) (problems []string) {
 	}
 	if r.store.Dir.Doubted().Exists() {
 		problems = append(problems, "has set its disk aside, and is waiting to rejoin")
+	} else if r.store.Disputed() {
+		problems = append(problems, "differs from another voter, and no audit has settled which is right")
 	} else if !s.Ready {
 		problems = append(problems, "has not caught up since it started")
 	}

@@ -9,7 +9,13 @@ import (
 
 // relays reports whether this replica takes a request meant for the leader. A
 // voter that does not lead sends other voters away, so that none goes in circles.
-func (r *Replica) relays(fromVoter bool) bool { return !fromVoter || r.leading() }
+// One in dispute sends read replicas away, whose files may be copies of either side's.
+func (r *Replica) relays(fromVoter bool) bool {
+	if fromVoter {
+		return r.leading()
+	}
+	return !r.store.Disputed()
+}
 
 func (r *Replica) leading() bool {
 	way, _ := r.routes.Get()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/serve/write"
@@ -91,6 +92,9 @@ func (r *Replica) proposeInTurn(ctx context.Context, command state.Command) erro
 }
 
 func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
+	if u.store.Disputed() { // the replies would come from this state
+		return nil, raftnode.ErrNotLeader
+	}
 	logged, version := make([]state.Command, len(commands)), u.store.Version()
 	for i, command := range commands {
 		logged[i] = command.WithoutTokens(version)

@@ -18,8 +18,13 @@ import (
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
-// comparePause is how soon a replica looks again for ballots that are missing.
-const comparePause = 250 * time.Millisecond
+const (
+	// comparePause is how soon a replica looks again for ballots that are missing.
+	comparePause = 250 * time.Millisecond
+	// While any member's state is in dispute, the pause between audits grows between these.
+	minRetrial = 5 * time.Second
+	maxRetrial = 10 * time.Minute
+)
 
 // AuditOptions configures an Audit.
 type AuditOptions struct {
@@ -30,6 +35,10 @@ type AuditOptions struct {
 	// Ballots offers this replica's ballot to the others. It returns the latest
 	// of each member, and which of them vote.
 	Ballots func(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
+	// AnyDisputed reports whether some member waits for a verdict. Only the leader asks.
+	AnyDisputed func() bool
+	// Withdraw ends what clients have open, once this replica's state is in dispute.
+	Withdraw func()
 	// Resign stops a replica that was outvoted, so that it rejoins with the others' state.
 	Resign func(*store.Doubt)
 }
@@ -40,8 +49,10 @@ type AuditOptions struct {
 // [judge] says when one is clear enough to act on.
 type Audit struct {
 	AuditOptions
-	replica Replica
-	started time.Time // when the last audit was, by this replica
+	replica  Replica
+	started  time.Time // when the last audit was, by this replica
+	retrial  time.Duration
+	disputes disputes
 
 	// views has room for the one view that waits to be hashed, and skipped counts those that found none.
 	views   chan heldView
@@ -68,6 +79,7 @@ func (v heldView) release() {
 type round struct {
 	own      raftnode.Ballot
 	hashed   time.Time
+	took     time.Duration
 	decided  bool
 	reported []uint64 // the members that were logged as differing
 }
@@ -76,23 +88,39 @@ type round struct {
 func NewAudit(r Replica, options AuditOptions) *Audit {
 	declare := metric.In(r.Metrics)
 	a := &Audit{
-		AuditOptions: options, replica: r, started: time.Now(), views: make(chan heldView, 1),
+		AuditOptions: options, replica: r, started: time.Now(), retrial: minRetrial, disputes: disputes{replica: r, withdraw: options.Withdraw}, views: make(chan heldView, 1),
 		decided:    declare.Counter("swapline_audits_total", "Hashes of the whole state on which a majority has agreed."),
 		mismatches: declare.Counter("swapline_audit_mismatches_total", "Members seen with a hash that differs from this replica's."),
 		dropped:    declare.Counter("swapline_audits_dropped_total", "Audits that this replica could not hash, or that came to no verdict."),
 		differing:  declare.Gauge("swapline_audit_differing_members", "Members whose hash differed from this replica's, when last compared."),
 	}
+	declare.GaugeFunc("swapline_audit_disputed", "1 while this replica answers nothing from its state, which differs from a voter's with no verdict.",
+		func() float64 { return metric.Flag(r.Store.Disputed()) })
 	a.agreed.Store(new(raftnode.Ballot))
 	return a
 }
 
-// Tend has the leader start an audit if one is due. It is called about once a second.
+// Tend has the leader start an audit if one is due. It is called about once a second, in a dispute too.
 func (a *Audit) Tend(ctx context.Context) error {
-	if a.Interval == 0 || time.Since(a.started) < a.Interval || !a.replica.Leading() {
+	if err := a.disputes.settleIfUnopposed(); err != nil {
+		return err
+	}
+	if !a.due() {
 		return nil
 	}
 	a.started = time.Now()
 	return a.replica.Propose(ctx, state.Audit())
+}
+
+func (a *Audit) due() bool {
+	leading, idle := a.replica.Leading(), time.Since(a.started)
+	if !leading || !a.AnyDisputed() {
+		a.retrial = minRetrial
+	} else if idle >= a.retrial {
+		a.retrial = min(2*a.retrial, maxRetrial)
+		return true
+	}
+	return leading && a.Interval != 0 && idle >= a.Interval
 }
 
 // Offer takes the view at a marker from the applier. It does not block.
@@ -150,7 +178,7 @@ func (a *Audit) Run(ctx context.Context) {
 // hash releases the view, and returns nil if it could not be hashed.
 func (a *Audit) hash(ctx context.Context, view heldView) *round {
 	defer view.release()
-	index := view.Mark().Index
+	index, began := view.Mark().Index, time.Now()
 	hash, err := state.Hash(ctx, view.View)
 	if skipped := a.skipped.Swap(0); skipped > 0 {
 		a.drop(skipped, "an earlier one was still being hashed", "count", skipped)
@@ -162,7 +190,7 @@ func (a *Audit) hash(ctx context.Context, view heldView) *round {
 		return nil
 	}
 	own := raftnode.Ballot{Audit: raftnode.Audit{Index: index, Hash: hash}, Origin: a.replica.Store.Origin(), Build: xxhash.Sum64String(a.Build())}
-	return &round{own: own, hashed: time.Now()}
+	return &round{own: own, hashed: time.Now(), took: time.Since(began)}
 }
 
 func (a *Audit) drop(count int64, reason string, key string, value any) {
@@ -184,6 +212,9 @@ func (a *Audit) compare(r *round) (complete bool) {
 	}
 	if len(r.reported) > 0 || v.decided {
 		a.differing.Set(float64(len(r.reported)))
+	}
+	if !r.decided {
+		a.disputes.weigh(r, v)
 	}
 	if v.decided && !r.decided {
 		r.decided = true

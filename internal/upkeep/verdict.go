@@ -12,12 +12,14 @@ type verdict struct {
 	// decided is set if the voters have settled that hash is the right one.
 	decided bool
 	hash    uint64
-	// differing lists those whose hash is not this replica's.
-	differing []uint64
+	// differing lists those whose hash is not this replica's, and opposed the voters among them.
+	differing, opposed []uint64
 	// mixed is set if the ballots come from more than one build.
 	mixed bool
 	// complete is set once no ballot is still to come.
 	complete bool
+	// awaited is set if a voter that is up has given no ballot.
+	awaited bool
 }
 
 // A witness is one independent account of the state. A received file is as
@@ -34,16 +36,19 @@ func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uin
 	v := verdict{complete: true}
 	voterCount, witnesses, silent := map[uint64]int{}, map[witness]bool{}, len(voters)
 	for _, id := range slices.Sorted(maps.Keys(ballots)) {
-		b := ballots[id]
+		b, votes := ballots[id], slices.Contains(voters, id)
 		if b.Index != own.Index {
-			v.complete = false
+			v.complete, v.awaited = false, v.awaited || votes
 			continue
 		}
 		v.mixed = v.mixed || b.Build != own.Build
 		if b.Hash != own.Hash {
 			v.differing = append(v.differing, id)
 		}
-		if slices.Contains(voters, id) {
+		if votes && b.Hash != own.Hash {
+			v.opposed = append(v.opposed, id)
+		}
+		if votes {
 			voterCount[b.Hash]++
 			witnesses[witness{b.Origin, b.Hash}] = true
 			silent--

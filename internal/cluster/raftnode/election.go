@@ -102,14 +102,14 @@ func (n *Node) successor() (best uint64, fit bool) {
 }
 
 // handOverIfStalled passes the lead to a fit voter. Heartbeats touch neither the
-// disk nor the applier, so raft would keep a stalled leader in office.
+// disk nor the applier, so raft would keep a stalled leader in office. So it would one whose state is in dispute.
 func (n *Node) handOverIfStalled(status raft.BasicStatus) {
-	part := n.Health.Stalled()
-	if part == health.NoPart || status.LeadTransferee != raft.None || !n.Health.CanElect() {
+	part, disputed := n.Health.Stalled(), n.Store.Disputed()
+	if part == health.NoPart && !disputed || status.LeadTransferee != raft.None || !n.Health.CanElect() {
 		return
 	}
 	if next, fit := n.successor(); fit {
-		n.Logger.Warn("handing over the lead", "stalled", part.String(), "to", hexID(next))
+		n.Logger.Warn("handing over the lead", "stalled", part.String(), "disputed", disputed, "to", hexID(next))
 		n.raft.TransferLeader(next)
 	}
 }

@@ -34,6 +34,16 @@ func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) 
 	return ballots, voters
 }
 
+// AnyDisputed reports whether this member's state is in dispute, or that of one heard from lately.
+func (n *Node) AnyDisputed() bool {
+	for _, r := range n.peers.recent(health.ReportLifetime) {
+		if r.Disputed {
+			return true
+		}
+	}
+	return n.Store.Disputed()
+}
+
 // originOf returns the origin of a peer's file. The first release gives none.
 func (p *peers) originOf(id uint64) uint64 {
 	p.mu.Lock()

@@ -46,6 +46,8 @@ type report struct {
 	// Committed is the last entry that it knows to be committed, in Term.
 	Committed position
 	Term      uint64
+	// Disputed is set while its state waits for an audit's verdict.
+	Disputed bool
 }
 
 func (r report) frame() []byte {
@@ -138,7 +140,7 @@ func (n *Node) report() report {
 		Counter: n.witness.Tellable(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
-		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(),
+		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(),
 	}
 }
 
@@ -174,6 +176,8 @@ func (n *Node) reviewHealth(status raft.BasicStatus) {
 	if status.RaftState == raft.StateLeader {
 		inTouch = hasMajority(n.voters, n.justHeard)
 	}
+	// A member in dispute serves no better than one that is cut off: nobody asks it for help, and under its lead no lease ages.
+	inTouch = inTouch && !n.Store.Disputed()
 	n.Health.Review(health.Situation{InTouch: inTouch, Fetching: n.needsLogAfter() != 0, Self: n.id, Voters: n.voters})
 }
 

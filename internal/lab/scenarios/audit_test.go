@@ -109,14 +109,16 @@ func TestCopyOfAWrongFileDoesNotOutvoteTheRightOne(t *testing.T) {
 	// It must remember whose copy it has.
 	for _, n := range []*node{wiped, wrong, right} {
 		s.must(n.Terminate(s.within(patience)))
+	}
+	for _, n := range s.Nodes() {
 		s.must(n.StartWith([]string{auditOften}, nil))
-		s.whole(n)
 	}
 	s.awaitMetric(right, differingMembers, 2)
 	s.awaitMetric(wrong, differingMembers, 1)
 	s.keepTheirDisks(right)
-	if got, err := s.tryGet(right, "key", true); got != "right" {
-		t.Errorf("the right replica has %q, %v", got, err)
+	s.disputed(s.Nodes()...)
+	if got := s.stored(right, "key"); got != "right" {
+		t.Errorf("the right replica has %q", got)
 	}
 }
 

@@ -2,29 +2,123 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
-	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
+
+const inDispute = "swapline_audit_disputed"
+
+// disputed waits until the nodes are in dispute, and requires that they answer no read.
+func (s *stage) disputed(nodes ...*node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		s.awaitMetric(n, inDispute, 1)
+	}
+	for _, n := range nodes {
+		for _, serializable := range []bool{false, true} {
+			if got, err := s.tryGet(n, "key", serializable); err == nil {
+				s.t.Fatalf("%s answered a read with %q, though nothing says that its state is right", n.Name, got)
+			}
+		}
+	}
+}
+
+// stored stops a replica, and returns the value in its file.
+func (s *stage) stored(n *node, key string) string {
+	s.t.Helper()
+	s.must(n.Terminate(s.within(patience)))
+	path, err := backend.NewestFile(liveDisk(n).State())
+	s.must(err)
+	file, err := backend.OpenFile(path)
+	s.must(err)
+	defer func() { s.must(file.Close()) }()
+	reply, err := state.Query(s.t.Context(), file, state.Server, &pb.RangeRequest{Key: []byte(key)})
+	s.must(err)
+	return string(reply.(*pb.RangeResponse).Kvs[0].Value)
+}
 
 // Neither of the two can know that it is the right one.
 func TestReplicaThatDiffersWithoutAVerdictGivesNoWrongAnswer(t *testing.T) {
 	s := start(t, 3, auditOften)
 	right, wrong, down := s.Node(0), s.Node(1), s.Node(2)
 	s.put(right, "key", "right")
-	s.expect("key", "right", wrong)
-	down.Kill()
+	s.expect("key", "right", wrong, down)
 	s.tamper(wrong, "key", "wrong")
+	watch := s.watch(right, &pb.WatchCreateRequest{Key: []byte("key")})
+	down.Kill()
 	s.run(wrong)
-	s.awaitMetric(wrong, differingMembers, 1)
-	var fault error
-	_ = cluster.Poll(s.within(patience), func() error { // a refusal would be right, and so is a peer's answer
-		if got, _ := s.tryGet(wrong, "key", false); got != "wrong" {
-			return errors.New("no wrong answer yet")
+	s.disputed(right, wrong)
+	if _, err := s.tryPut(wrong, &pb.PutRequest{Key: []byte("key"), Value: []byte("new"), PrevKv: true}); err == nil {
+		t.Fatal("a write was answered")
+	}
+	var ended error
+	for ended == nil {
+		_, ended = watch.Recv()
+	}
+	if status.Code(ended) != codes.Unavailable {
+		t.Fatal("the watch was not sent elsewhere:", ended)
+	}
+
+	// From here on, only the dispute calls for audits.
+	s.KillAll()
+	for _, n := range []*node{right, wrong} {
+		s.startWith(n, "--corrupt-check-time=1h")
+	}
+	s.roles()
+	s.disputed(right, wrong)
+	s.startWith(down, "--corrupt-check-time=1h")
+	s.awaitLog(wrong, "the majority's")
+	s.awaitLog(right, "no longer in dispute")
+	s.expect("key", "right", s.Nodes()...)
+}
+
+// Two voters agree, but one has a copy of the other's file.
+func TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk(t *testing.T) {
+	s := start(t, 3)
+	right, copied, wrong := s.Node(0), s.Node(1), s.Node(2)
+	s.put(right, "key", "right")
+	s.eventually("one voter takes the other's file", func() error {
+		s.lead(wrong) // a follower is the first choice of donor
+		s.must(copied.Wipe())
+		s.run(copied)
+		s.whole(copied)
+		if id, err := liveDisk(copied).Identity(); err != nil || id.Received.Origin != s.whole(right) {
+			return errors.Join(err, errors.New("it has another's"))
 		}
-		fault = errors.New("a linearizable read gave the wrong value, after the audit had found the difference")
 		return nil
 	})
-	knownbug.Fails(t, fault)
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.expect("key", "right", reader)
+	const lease, ttl = 1, 5
+	s.grant(right, lease, ttl)
+	s.keepAlive(lease, right, copied)
+	s.expect("key", "right", wrong)
+	s.tamper(wrong, "key", "wrong")
+	for _, n := range []*node{right, copied} {
+		s.must(n.Terminate(s.within(patience)))
+	}
+	for _, n := range s.Voters() {
+		s.startWith(n, auditOften)
+	}
+	s.disputed(s.Voters()...)
+	s.throughout((ttl+1)*time.Second, func() error {
+		if got, err := s.tryGet(reader, "key", false); err == nil {
+			return fmt.Errorf("the read replica answered with %q", got)
+		}
+		return nil
+	})
+
+	s.must(wrong.Wipe())
+	s.run(wrong)
+	s.expect("key", "right", s.Nodes()...)
+	s.expect(leaseKey(lease), "held", right)
 }

@@ -46,6 +46,8 @@ type Identity struct {
 	Keep bool `json:",omitempty"`
 	// Received is set from a swap until an audit has confirmed the file.
 	Received Received `json:",omitzero"`
+	// Dispute is set from an audit that found a difference and no verdict, until that is settled.
+	Dispute *Dispute `json:",omitempty"`
 	// Landmarks are where the terms of the trimmed log ended and began.
 	Landmarks []raftlog.Position `json:",omitempty"`
 	// Version is the highest that the cluster is known to have reached.
@@ -64,6 +66,12 @@ func (id Identity) OtherThan(cluster uint64) bool { return id.Cluster != 0 && id
 
 // Received says that the file at Index was a copy of what the member Origin had applied.
 type Received struct{ Origin, Index uint64 }
+
+// Dispute says that from Index on, the state has been seen to differ from that of the voters With.
+type Dispute struct {
+	Index uint64
+	With  []uint64
+}
 
 // Founding records who started a cluster, and from which contents.
 type Founding struct {

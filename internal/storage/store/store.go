@@ -52,6 +52,7 @@ type Store struct {
 	logger    *slog.Logger
 	trimmer   trimmer
 	landmarks landmarks
+	dispute   atomic.Pointer[datadir.Dispute]
 	// lastDonor is the peer that Fetch last reached.
 	lastDonor peer.Address
 
@@ -115,6 +116,7 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.identity.Store(&id)
 	s.landmarks.known = id.Landmarks
+	s.dispute.Store(id.Dispute)
 	if id.Outdated { // the file has been converted, which closes the disk to the first release
 		if err := s.UpdateIdentity(func(id *datadir.Identity) {
 			id.Outdated, id.Received = false, datadir.Received{Origin: UnknownOrigin, Index: s.Applier.Applied()}

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+// Dispute returns the unsettled difference between this disk's state and other voters', or nil.
+func (s *Store) Dispute() *datadir.Dispute { return s.dispute.Load() }
+
+// Disputed reports whether there is one. Nothing may then be answered from the state.
+func (s *Store) Disputed() bool { return s.Dispute() != nil }
+
+// NoteDispute records that these voters' state differs at index. That holds at
+// once, and whether or not it can be saved.
+func (s *Store) NoteDispute(index uint64, voters []uint64) error {
+	dispute := datadir.Dispute{Index: index}
+	if known := s.Dispute(); known != nil {
+		dispute = *known
+	}
+	dispute.With = slices.Compact(slices.Sorted(slices.Values(slices.Concat(dispute.With, voters))))
+	s.dispute.Store(&dispute)
+	if saved := s.Identity().Dispute; saved != nil && slices.Equal(saved.With, dispute.With) {
+		return nil
+	}
+	return s.UpdateIdentity(func(id *datadir.Identity) { id.Dispute = &dispute })
+}
+
+// SettleDispute ends the dispute, whether or not that can be saved. It must not be called during NoteDispute.
+func (s *Store) SettleDispute() error {
+	s.dispute.Store(nil)
+	return s.UpdateIdentity(func(id *datadir.Identity) { id.Dispute = nil })
+}

@@ -1,0 +1,41 @@
+package upkeep
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func TestWhatOpensAndSettlesADispute(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1}, state.Member{ID: 2}, state.Member{ID: 3})
+	d := disputes{replica: Replica{Store: disk.Store, Logger: slog.New(slog.DiscardHandler)}, withdraw: func() {}}
+	ballot := func(index, hash, origin, build uint64) raftnode.Ballot {
+		return raftnode.Ballot{Audit: raftnode.Audit{Index: index, Hash: hash}, Origin: origin, Build: build}
+	}
+	type ballots = map[uint64]raftnode.Ballot
+	after := func(what string, index uint64, others ballots, disputed bool) {
+		t.Helper()
+		others[1] = ballot(index, 'a', 1, 1)
+		d.weigh(&round{own: others[1]}, judge(others[1], others, []uint64{1, 2, 3}))
+		storetest.Must(t, d.settleIfUnopposed())
+		storetest.Equal(t, "in dispute after "+what, disk.Disputed(), disputed)
+		storetest.Equal(t, "saved after "+what, disk.Identity().Dispute != nil, disputed)
+	}
+	after("no other ballot", 7, ballots{}, false)
+	after("a learner that differs", 7, ballots{4: ballot(7, 'b', 4, 1)}, false)
+	after("another build that differs", 7, ballots{2: ballot(7, 'b', 2, 2)}, false)
+	after("a difference among mixed builds", 7, ballots{2: ballot(7, 'b', 2, 1), 3: ballot(7, 'b', 3, 2)}, false)
+	late := ballots{2: ballot(7, 'b', 2, 1), 3: ballot(6, 'a', 3, 1)}
+	after("a difference while a ballot is awaited", 7, late, false)
+	d.since = time.Now().Add(-ballotPatience)
+	after("a ballot that does not come", 7, late, true)
+	after("a verdict from before", 6, ballots{3: ballot(6, 'a', 3, 1)}, true)
+	after("the other side's silence", 8, ballots{3: ballot(8, 'a', 1, 1)}, true)
+	after("a verdict", 9, ballots{3: ballot(9, 'a', 3, 1)}, false)
+	after("a difference while the third is down", 10, ballots{2: ballot(10, 'b', 2, 1)}, true)
+}
