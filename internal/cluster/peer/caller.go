@@ -53,7 +53,16 @@ func (n *Network) Call(ctx context.Context, to Address, m Method, body []byte) (
 
 // CallInto is Call for a large reply, which may use room's memory.
 func (n *Network) CallInto(ctx context.Context, to Address, m Method, body, room []byte) ([]byte, error) {
-	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, room)
+	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, room, nil)
+}
+
+// ErrUnwanted ends a call whose reply was not admitted.
+var ErrUnwanted = errors.New("peer: the reply is larger than its caller has room for")
+
+// CallWithin is Call for a reply of unknown size. As it arrives, admit is asked about its size so far.
+// That happens on another goroutine, one call at a time, and only until CallWithin returns. It must not block.
+func (n *Network) CallWithin(ctx context.Context, to Address, m Method, body []byte, admit func(size int) bool) ([]byte, error) {
+	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, nil, admit)
 }
 
 // Inquire is Call from a replica that names no cluster, so whoever is at the URL
@@ -64,10 +73,10 @@ func (n *Network) Inquire(ctx context.Context, url string, m Method) ([]byte, er
 
 // Tell is Inquire with a body.
 func (n *Network) Tell(ctx context.Context, url string, m Method, body []byte) ([]byte, error) {
-	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, body, nil)
+	return n.call(ctx, linkKey{from: Identity{Member: n.options.Identity().Member}, to: Address{URL: url}}, m, body, nil, nil)
 }
 
-func (n *Network) call(ctx context.Context, key linkKey, m Method, body, room []byte) ([]byte, error) {
+func (n *Network) call(ctx context.Context, key linkKey, m Method, body, room []byte, admit func(int) bool) ([]byte, error) {
 	if len(body) > maxRequest {
 		return nil, notSent(tooLarge(len(body), maxRequest))
 	}
@@ -77,7 +86,9 @@ func (n *Network) call(ctx context.Context, key linkKey, m Method, body, room []
 			return nil, notSent(err)
 		}
 		if c := l.begin(); c != nil {
-			c.room = room
+			l.mu.Lock()
+			c.room, c.admit = room, admit
+			l.mu.Unlock()
 			return l.call(ctx, c, m, body)
 		}
 	}
@@ -116,7 +127,8 @@ type link struct {
 type call struct {
 	id     uint64
 	pieces pieces
-	room   []byte // for joining them
+	room   []byte              // for joining them
+	admit  func(size int) bool // may be nil
 	reply  message
 	err    error
 	done   chan struct{}
@@ -256,6 +268,9 @@ func (l *link) call(ctx context.Context, c *call, m Method, body []byte) ([]byte
 		l.abandon(c)
 		return nil, ctx.Err()
 	}
+	if errors.Is(c.err, ErrUnwanted) {
+		l.abandon(c)
+	}
 	if c.err != nil {
 		return nil, c.err
 	}
@@ -308,6 +323,10 @@ func (l *link) deliver(m message) error {
 	case c == nil: // abandoned
 	case c.pieces.size+len(m.body) > maxReply:
 		return tooLarge(c.pieces.size+len(m.body), maxReply)
+	case c.admit != nil && !c.admit(c.pieces.size+len(m.body)):
+		c.err = ErrUnwanted
+		delete(l.pending, m.id)
+		close(c.done)
 	case m.kind == kindPiece:
 		c.pieces.add(m)
 	default:

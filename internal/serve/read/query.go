@@ -119,20 +119,22 @@ func (q *query) offer(ctx context.Context, helper peer.Address, index uint64) {
 		return
 	}
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), index), command...)
-	reply, err := q.reader.network.Call(ctx, helper, peer.CallRead, body)
+	admit := func(size int) bool { return q.small() || hasRoomFor(memory.ClaimOf(ctx), size) }
+	reply, err := q.reader.network.CallWithin(ctx, helper, peer.CallRead, body, admit)
+	if errors.Is(err, peer.ErrUnwanted) {
+		q.refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+	}
 	if err != nil {
 		return
 	}
-	if !q.small() && !hasRoomFor(ctx, reply) {
-		q.refuse(rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if result, ok := q.reader.accept(reply, index); ok {
+	if result, ok := q.reader.accept(reply, index); ok {
 		q.answer(result)
 	}
 }
 
-// hasRoomFor charges a client with a helper's whole reply, which is about to be decoded and encoded again.
-func hasRoomFor(ctx context.Context, reply []byte) bool {
-	claim, size := memory.ClaimOf(ctx), 3*int64(len(reply))
+// hasRoomFor charges a client with so much of a helper's reply, which will be decoded and encoded again.
+func hasRoomFor(claim *memory.Claim, replyBytes int) bool {
+	size := 3 * int64(replyBytes)
 	return claim == nil || size <= memory.Allowance || claim.TryGrow(size)
 }
 

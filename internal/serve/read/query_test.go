@@ -1,9 +1,17 @@
 package read
 
 import (
+	"context"
+	"runtime"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 func TestATransactionOfSingleKeysIsHeldToTheReadLimit(t *testing.T) {
@@ -21,5 +29,29 @@ func TestATransactionOfSingleKeysIsHeldToTheReadLimit(t *testing.T) {
 		if got := IsOneKey(c.txn); got != c.held {
 			t.Errorf("%s: held is %v, want %v", name, got, c.held)
 		}
+	}
+}
+
+func TestAForwardedReplyThatFindsNoRoomIsDroppedAsItArrives(t *testing.T) {
+	const size = 64 << 20
+	network, huge := testNetwork(t), make([]byte, size)
+	network.HandleCall(peer.CallRead, func(context.Context, peer.Identity, []byte) ([]byte, error) { return huge, nil })
+	listener, err := network.Listen("http://127.0.0.1:0")
+	storetest.Must(t, err)
+	served := make(chan error)
+	go func() { served <- network.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { storetest.Must(t, <-served) })
+
+	pool := memory.NewPool(size / 16)
+	other, claim := pool.NewAccount().Claim(), pool.NewAccount().Claim()
+	other.TryGrow(size)
+	q := query{reader: testReader(t, nil), credential: state.Server, request: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	q.offer(memory.WithClaim(t.Context(), &claim), peer.Address{URL: "http://" + listener.Addr().String()}, 1)
+	runtime.ReadMemStats(&after)
+	storetest.Equal(t, "the answer", q.result.Err, rpctypes.ErrGRPCRequestTooManyRequests)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > size*7/4 { // its frames may still come, but are not joined
+		t.Errorf("%d MiB were allocated for a reply of %d that was refused", allocated>>20, size>>20)
 	}
 }

@@ -3,12 +3,12 @@ package read
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -72,14 +72,14 @@ func (y *Relay) ask(ctx context.Context, helpers []peer.Address, method peer.Met
 	if r.forwarding.Add(1) > maxForwarding {
 		return nil, peer.Address{}, false
 	}
+	claim, settle := r.claimForPeer(ctx)
+	defer settle()
+	admit := func(size int) bool { return method == peer.CallReadKeys || hasRoomFor(claim, size) }
 	for i, helper := range helpers {
 		heard, cancel := r.whileHeard(ctx, helper, helpers[i+1:]...)
-		reply, err := r.network.Call(heard, helper, method, body)
-		if cancel(); err == nil {
-			claim, settle := r.claimForPeer(ctx)
-			ok = method == peer.CallReadKeys || hasRoomFor(memory.WithClaim(ctx, claim), reply)
-			settle()
-			return reply, helper, ok
+		reply, err := r.network.CallWithin(heard, helper, method, body, admit)
+		if cancel(); err == nil || errors.Is(err, peer.ErrUnwanted) {
+			return reply, helper, err == nil
 		}
 	}
 	return nil, peer.Address{}, false
