@@ -11,6 +11,8 @@
 **Not chosen.** Counting oversize replies by their bytes would let several gigabytes be held, where one reply was.
 
 **Left.** A reply of over about 140 MB does not fit, and keeps the place while it is read. `TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting` shows that.
+A second place for unread replies was weighed and not built. It would raise the peak by a whole reply, and a second slow list would block the others as before.
+The cure is to keep only a sorted list's order, and read its values from a pinned view as the client takes them. That was not tried.
 
 **Cost.** Such replies now count in `grpc_server_queued_bytes`, and towards the half at which stalled clients go.
 
