@@ -221,6 +221,11 @@ var doctorings = []doctoring{
 	{"a read is slow", PromptReads, func(s *story) { s.drop("pause") }},
 	{"a read is slow after the pause", PromptReads, func(s *story) { s.move("read across the pause", 1200, 2700) }},
 	{"a replica freezes by itself", NoFreeze, func(s *story) { *s.named["pause"] = silence(2) }},
+	{"the machine starves a replica", "", func(s *story) { *s.named["pause"] = silence(2); s.named["pause"].Starved = true }},
+	{"it starves another than the one that freezes", NoFreeze, func(s *story) {
+		*s.named["pause"] = silence(2)
+		s.add("starved", 1100, 2100, Record{Node: 1, Silent: true, Starved: true})
+	}},
 	{"the recorder freezes", "", func(s *story) { *s.named["pause"] = silence(Recorder) }},
 	{"a replica freezes under unrecorded faults", "", func(s *story) { *s.named["pause"], s.AllFaults = silence(2), false }},
 

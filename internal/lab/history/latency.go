@@ -42,7 +42,7 @@ func (p periods) outside(r *Record) time.Duration {
 
 // absences says when a node cannot be blamed for a delay.
 type absences struct {
-	excused periods // it was stopped on purpose, or the recorder was not running
+	excused periods // it was stopped on purpose or starved, or the recorder was not running
 	silent  periods // the same, or it answered no ping
 }
 
@@ -50,7 +50,7 @@ func (c *checker) absencesOf(node int) *absences {
 	var excused, silent periods
 	for _, r := range c.Records {
 		switch {
-		case slices.Contains(r.Down, node), r.Silent && r.Node == Recorder:
+		case slices.Contains(r.Down, node), r.Silent && r.Node == Recorder, r.Starved && r.Node == node:
 			excused = append(excused, period{r.Call, r.Return})
 		case r.Silent && r.Node == node:
 			silent = append(silent, period{r.Call, r.Return})

@@ -60,6 +60,7 @@ type Record struct {
 	Installs int      `json:",omitzero"` // snapshots installed since the node was last asked
 	Down     []int    `json:",omitzero"` // nodes whose process was stopped or paused on purpose
 	Silent   bool     `json:",omitzero"` // the node was slow to answer even a ping
+	Starved  bool     `json:",omitzero"` // and the machine was seen to hold it up
 	Stuck    string   `json:",omitzero"` // what failed to happen once all faults were healed
 }
 

@@ -22,6 +22,14 @@ func simulatedDisks(t *testing.T, dir string, nodes int) simulated.Disks {
 	return disks
 }
 
+// The log is short, so most partitions end in a swap. Time for which the machine starves a replica is not charged.
+func TestNoReplicaFreezesInASwap(t *testing.T) {
+	holdsExcept(t, torture.Options{
+		Command: []string{clustertest.Binary(t), "serve"}, Dir: t.ArtifactDir(),
+		Voters: 3, ReadReplicas: 1, Duration: 12 * time.Second, Faults: []string{"partition", "defragment", "move-leader"},
+	})
+}
+
 func TestPromisesHoldOnSickDisks(t *testing.T) {
 	t.Parallel()
 	dir := t.ArtifactDir()

@@ -20,26 +20,34 @@ const (
 	chorePace = time.Second
 )
 
-// ping records when a replica is slow to answer a ping.
+// ping records when a replica is slow to answer a ping, and whether the machine is to blame.
 func (w *Workload) ping(r *replica) {
-	for heard := w.log.Now(); sleep(w.observers.ctx, pingEvery); heard = w.log.Now() {
+	before := w.hardshipOf(r)
+	for heard := w.log.Now(); sleep(w.observers.ctx, pingEvery); {
 		ctx, cancel := context.WithTimeout(w.observers.ctx, readTimeout)
 		_ = r.ping(ctx)
 		cancel()
-		w.noteSilence(r.index, heard)
+		now, after := w.log.Now(), w.hardshipOf(r)
+		if delay := now - heard - pingEvery; delay > slowPing {
+			w.log.Add(&history.Record{Node: r.index, Call: heard, Return: now, Silent: true, Starved: after.explains(delay, before)})
+		}
+		heard, before = now, after
 	}
+}
+
+func (w *Workload) hardshipOf(r *replica) hardship {
+	if w.load.processOf == nil {
+		return hardship{}
+	}
+	return hardshipOf(w.load.processOf(r.index))
 }
 
 // watchOwnClock records when this process was kept from running.
 func (w *Workload) watchOwnClock() {
 	for woke := w.log.Now(); sleep(w.observers.ctx, pingEvery); woke = w.log.Now() {
-		w.noteSilence(history.Recorder, woke)
-	}
-}
-
-func (w *Workload) noteSilence(node int, since time.Duration) {
-	if now := w.log.Now(); now-since > pingEvery+slowPing {
-		w.log.Add(&history.Record{Node: node, Call: since, Return: now, Silent: true})
+		if now := w.log.Now(); now-woke > pingEvery+slowPing {
+			w.log.Add(&history.Record{Node: history.Recorder, Call: woke, Return: now, Silent: true})
+		}
 	}
 }
 

@@ -56,6 +56,7 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 	}
 	defer c.Close()
 	path := filepath.Join(options.Dir, HistoryFile)
+	options.processOf = func(node int) int { return c.Node(node).PID() }
 	w, err := Begin(ctx, Conns(c), options.Load, path, true)
 	if err != nil {
 		return nil, err

@@ -19,15 +19,20 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	})
 }
 
-// holds runs a light load with a new seed, and requires a clean report on real work.
-func holds(t *testing.T, options torture.Options) {
+// holds is holdsExcept for faults that restart replicas. A read can then wait for its connection, which
+// passes for a freeze. TestNoReplicaFreezesInASwap judges that.
+func holds(t *testing.T, options torture.Options) { holdsExcept(t, options, history.NoFreeze) }
+
+// holdsExcept runs a light load with a new seed, and requires a clean report on real work.
+func holdsExcept(t *testing.T, options torture.Options, unjudged ...history.Promise) {
 	options.Seed, options.Rate = rand.Uint64N(1e9), 300
 	report, err := torture.Run(t.Context(), options)
 	if err != nil {
 		t.Fatalf("seed %d: %v", options.Seed, err)
 	}
-	// Other tests share this machine, and can starve a replica so that it misses pings too.
-	delete(report.Broken, history.NoFreeze)
+	for _, promise := range unjudged {
+		delete(report.Broken, promise)
+	}
 	t.Logf("seed %d (-artifacts keeps the history and logs):\n%v", options.Seed, report)
 	if !report.Passed() {
 		t.Fail()

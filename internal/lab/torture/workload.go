@@ -63,6 +63,8 @@ type Load struct {
 	// hasPast is set for someone else's cluster, which may have been compacted
 	// already. One that a run starts itself gets no say in where its floor is.
 	hasPast bool
+	// processOf is set if the replicas run on this machine. It gives zero for one that is down.
+	processOf func(node int) (pid int)
 }
 
 // Workload is a running set of clients and their recording.
