@@ -11,3 +11,6 @@
 **Cost.** About six pings a second while the applier is behind.
 
 **Test.** `TestReadReplicaInsideALongCommandLeavesASilentUpstream` failed without the fix.
+
+**Left.** An upstream that is cut off from the voters still answers pings, and the beat that says so lies unread in the feed. Reads stopped for 5.8 s, until the command ended.
+`TestReadReplicaInsideALongCommandLeavesAnUpstreamThatIsCutOff` is expected to fail. No fix has been tried. The replica could ask for a beat in place of a ping.

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // startReader adds a read replica, and waits until it serves.
@@ -60,14 +61,24 @@ func TestReadReplicaThatWaitsForAFileKeepsAnswering(t *testing.T) {
 }
 
 func TestReadReplicaInsideALongCommandLeavesADeadUpstream(t *testing.T) {
-	leavesUpstreamInsideALongCommand(t, (*node).Kill)
+	if err := leavesUpstreamInsideALongCommand(t, func(_ *stage, upstream *node) { upstream.Kill() }); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestReadReplicaInsideALongCommandLeavesASilentUpstream(t *testing.T) {
-	leavesUpstreamInsideALongCommand(t, (*node).Pause)
+	if err := leavesUpstreamInsideALongCommand(t, func(_ *stage, upstream *node) { upstream.Pause() }); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func leavesUpstreamInsideALongCommand(t *testing.T, fail func(upstream *node)) {
+func TestReadReplicaInsideALongCommandLeavesAnUpstreamThatIsCutOff(t *testing.T) {
+	knownbug.FailsAtTimes(t, leavesUpstreamInsideALongCommand(t, func(s *stage, upstream *node) {
+		s.SetLinks([]*node{upstream}, s.Voters(), cluster.Link{Cut: cluster.Reset})
+	}))
+}
+
+func leavesUpstreamInsideALongCommand(t *testing.T, fail func(s *stage, upstream *node)) error {
 	s, _, _ := startCrowded(t, 250_000)
 	reader := s.startReader()
 	leader, followers := s.roles()
@@ -85,7 +96,7 @@ func leavesUpstreamInsideALongCommand(t *testing.T, fail func(upstream *node)) {
 		s.put(leader, "k", "")
 		time.Sleep(5 * time.Millisecond)
 	}
-	fail(followers[upstream])
+	fail(s, followers[upstream])
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	go func() {
 		defer cancel()
@@ -97,7 +108,7 @@ func leavesUpstreamInsideALongCommand(t *testing.T, fail func(upstream *node)) {
 	if t.Logf("the command went on for %v, and reads stopped for %v", time.Since(began), silence); silence > 2*longestReadGap {
 		fault = fmt.Errorf("the read replica answered no read for %v, while the leader and another follower were up", silence)
 	}
-	s.must(fault)
+	return fault
 }
 
 func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T) {
