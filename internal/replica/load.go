@@ -19,6 +19,8 @@ func (r readLoad) NoteDelay(delay time.Duration) {
 	r.throttle.Note(admit.AfterIndex, delay, time.Now())
 }
 
+func (r readLoad) SocketDelay() time.Duration { return r.throttle.SocketDelay(time.Now()) }
+
 func (r readLoad) RefusalPause(arrived time.Time) time.Duration {
 	return r.throttle.RefusalPause(arrived, time.Now())
 }

@@ -46,14 +46,17 @@ type Throttle struct {
 	changed   time.Time
 	lastSlow  time.Time         // in the sockets
 	slowSince [places]time.Time // zero if the last delay was short
+	laps      [2]time.Duration  // the last two delays in the sockets
 }
 
 // Note takes how long reads have just waited in one place.
 func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if q == InSockets && delay > SlowDelay {
-		t.lastSlow = now
+	if q == InSockets {
+		if t.laps = [2]time.Duration{delay, t.laps[0]}; delay > SlowDelay {
+			t.lastSlow = now
+		}
 	}
 	switch since := &t.slowSince[q]; {
 	case delay <= SlowDelay:
@@ -90,6 +93,17 @@ func (t *Throttle) EndWrite() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.writes--
+}
+
+// SocketDelay returns how long the reads that are taken now may have waited in their
+// sockets. It takes two slow laps, since a pause of the process makes one.
+func (t *Throttle) SocketDelay(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.lastSlow) > shortFor {
+		return 0
+	}
+	return min(t.laps[0], t.laps[1])
 }
 
 // RefusalPause returns how long to keep back the refusal of reads that arrived then.

@@ -85,6 +85,14 @@ func limitsAt(distance time.Duration) limits {
 	return l
 }
 
+// after takes the time that reads have waited in their sockets out of the limits. What
+// is left is enough for one helper at that distance, since a refusal would only come back.
+func (l limits) after(waited, distance time.Duration) limits {
+	l.answer = min(l.answer, max(l.answer+localLimit-waited, 2*distance+applyLimit+helperLimit))
+	l.index = min(l.index, l.answer-applyLimit)
+	return l
+}
+
 // applyPatience is how long a round that took this long waits for the applier.
 // Forwarding would take a round trip too, and on a slow network its replies would
 // hold up the very entries that are awaited. It leaves time for one helper.

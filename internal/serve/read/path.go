@@ -43,7 +43,7 @@ func (r *Reader) finish(ctx context.Context, round Round, j job) {
 		}
 	}
 	if j.unanswered() > 0 {
-		r.refuse(j, round.opened, r.load.Refusal(cmp.Or(round.Err, ErrBehind)))
+		r.refuse(j, round.arrived, r.load.Refusal(cmp.Or(round.Err, ErrBehind)))
 	}
 }
 

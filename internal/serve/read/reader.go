@@ -65,6 +65,8 @@ type Load interface {
 	NoteDelay(time.Duration)
 	// Congested reports whether most voters find their rounds late.
 	Congested() bool
+	// SocketDelay returns how long the reads that are taken now may have waited in their sockets.
+	SocketDelay() time.Duration
 	// RefusalPause returns how long to keep back the refusal of reads that arrived then.
 	RefusalPause(arrived time.Time) time.Duration
 	// Refusal returns the error for a read that failed for want of other replicas.

@@ -16,9 +16,9 @@ type Round struct {
 	Err  error
 	// cold is set if the file is not in memory, so that a peer would be quicker.
 	cold bool
-	// opened is when the round's first read arrived.
-	opened time.Time
-	limits limits
+	// opened is when the round's first read was taken from its socket, and arrived when it may have got there.
+	opened, arrived time.Time
+	limits          limits
 }
 
 // deadline is when the round's small reads are refused.
@@ -94,6 +94,8 @@ func (r *Reader) findIndex(reads int, info batch.Info) Round {
 	if at := r.congestedAt.Load(); at == nil || time.Since(*at) > queueMemory {
 		round.limits = limitsAt(credited)
 	}
+	waited := r.load.SocketDelay()
+	round.limits, round.arrived = round.limits.after(waited, credited), round.opened.Add(-waited)
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
 	round.Index, round.Err = r.upstream.ReadIndex(ctx, reads, info.Pace)
