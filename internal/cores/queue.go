@@ -31,7 +31,8 @@ func NoteQueue(since time.Time) {
 	}
 }
 
-func pressed() bool {
+// Pressed reports whether requests are queueing in their sockets.
+func Pressed() bool {
 	since := queueingSince.Load()
 	return since != 0 && time.Since(epoch)-time.Duration(since) > pressingWait
 }

@@ -96,7 +96,7 @@ func yield() time.Duration {
 // rest waits for the queue of requests to clear, up to the rank's limit. In the onset
 // of a shortage all work rests as long as deferrable work, and is owed nothing for it.
 func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
-	if waited < contendedWait || !pressed() {
+	if waited < contendedWait || !Pressed() {
 		return 0, false
 	}
 	began := time.Now()
@@ -104,7 +104,7 @@ func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
 	if onset {
 		r = Deferrable
 	}
-	for pressed() && time.Since(began) < ranks[r].longestRest {
+	for Pressed() && time.Since(began) < ranks[r].longestRest {
 		time.Sleep(restStep)
 	}
 	if onset {

@@ -48,7 +48,7 @@ func fitProcessors(ctx context.Context) {
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
 	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
 		now, total := time.Now(), processTime()
-		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing())
+		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing() || cores.Pressed())
 		last, used = now, total
 		if changed && fit.count < fit.most {
 			cores.Use(fit.count)
