@@ -1,6 +1,8 @@
 # A crowd's reads wait over 500 ms in a swap
 
-**Found by** the benchmark's `crowd` scene. **It is open, and no fix has been tried yet.** These runs only ask whose wait it is.
+**Found by** the benchmark's `crowd` scene. **Two causes are fixed. It stays open for processors that are fuller still, and for scans.**
+
+## Whose wait it is
 
 A quiet 32-core virtual machine ran `swapline bench --scene crowd --data 2GB --steady 8s`, with no wrong answer. Beside it, a separate process with a core to itself read one key
 from the swapping replica every 10 ms, on a connection of its own. Each cell has three runs. The fixed build is 15da8ab.
@@ -18,7 +20,36 @@ but for the one that passed, from which it took 1.5 s.
 
 In the last row the swap also took 20 to 35 s, all 8,000 of the replica's watchers were cancelled as compacted, and a scan took up to 18 s. One scan failed.
 
-**Leads.** A read's timers start when it is read from its socket, so their 300 ms come on top of its wait there. A burst refuses nothing until two laps of 200 ms have passed. Forwarded reads cost about
-half as much again as local ones.
+**A failed try at separating the two.** The generator took each reply's arrival from the kernel's timestamp (`SO_TIMESTAMPNS`). That halved the median, but the longest wait fell only from 1,030 to 1,010 ms,
+while the replica's own probes showed at most 270 ms. A read of a TCP socket gives the stamp of its last packet, so a later reply probably hides an earlier one. It was not kept. Only more cores for the generator separate them.
 
-**Tests that are expected to fail.** `TestACrowdOnFullProcessorsWaitsAtMost500ms`, and for the waits that are built in, `TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort`. `TestWatchersThatListAgainDoNotDoubleASwapsMemory` has the memory.
+## Where the slowest reads wait
+
+A patched replica noted, twice a second, its longest lap of the sockets and its longest time from taking a read to answering it. With 16 cores for the five replicas, the swapping one got three to six.
+Its laps took 200 to 450 ms, and its slowest forwarded reads 250 to 560 ms more. The mean is fixed at 20,000 over the throughput, so only the tail can be cut.
+
+1. **The timers began when a read was taken from its socket,** so their 300 ms came on top of the lap. The shorter of the last two laps now counts against them (`limits.after` in `serve/read`), and
+   the pause before a refusal too. It takes two laps because a pause of the process makes one. A round keeps the time for one helper, since a refused read only comes back.
+2. **The replica gave up processors in the middle of the crowd.** It halves `GOMAXPROCS` when it uses few cores, and on a full machine it gets few. Several of the worst half-seconds had 6 or 12 of 18. It now keeps them
+   while requests queue in its sockets (`server/processors.go`).
+
+Both builds had the probes, and took turns on a quiet machine. The first change alone, with 18 cores for the replicas and 14 for the load, could not be told from noise. No answer was wrong.
+
+| Cores | Build | Longest read | Reads refused and retried, of about 8 million | Processor time lost to the host |
+|---|---|---|---|---|
+| 18 and 14 | Before | 960, 448, 453 ms | 87,073, 595, 128 | 1,209, 16, 2 s, with the next rows' runs |
+| 18 and 14 | The first change | 506, 465, 402 ms | 42,771, 1,710, 1,849 | 221, 2, 4 s |
+| 24 and 8 | Before | 2,470, 1,550, 821 ms | 1,930, 0, 0 | |
+| 24 and 8 | The first change | 1,360, 1,030, 1,030 ms | 122, 0, 0 | |
+| 16 and 16 | Before | 1,440, 513, 524 ms | 149,133, 43, 814 | 163, 1, 2 s |
+| 16 and 16 | Both changes | **476, 448, 441 ms** | 23,118, 18,532, 16,771 | 3, 1, 6 s |
+
+**Cost.** About 0.3% of the reads in such a swap are refused and go to another replica, where a few were answered late. The catch-up took 17 to 19 s, against 15 and 17 s in the two undisturbed runs before.
+
+**Tests.** `TestTheWaitInASocketCountsAgainstAReadsLimit`, `TestOnlyLastingSlowLapsCountAsAWaitInTheSockets` and `TestProcessorsAreKeptWhileRequestsQueueInTheirSockets`. The first and last failed with their change taken out.
+
+## What is left
+
+- A lap of over about 400 ms cannot be made up for. One core under 20,000 readers has such laps, and refusing costs nearly as much as answering. `TestACrowdOnFullProcessorsWaitsAtMost500ms` is expected to fail.
+- Scans give way to the crowd, so the swap added 1.6 to 5.1 s to the longest. Giving them more turns would lengthen the laps, and was not tried.
+- With eight cores for the generator the gate still fails, on the generator's own laps of up to 1 s. The gate is unchanged.

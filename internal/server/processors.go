@@ -48,7 +48,7 @@ func fitProcessors(ctx context.Context) {
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
 	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
 		now, total := time.Now(), processTime()
-		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing() || cores.Pressed())
+		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing())
 		last, used = now, total
 		if changed && fit.count < fit.most {
 			cores.Use(fit.count)
@@ -86,7 +86,7 @@ type waitMeter struct {
 	all, long uint64 // waits so far
 }
 
-// queueing reports whether many waits were long since the last call.
+// queueing reports whether many waits were long since the last call. Requests may also queue outside, in their sockets.
 func (m *waitMeter) queueing() bool {
 	const fewest = 10 // the runtime samples one wait in eight, so an idle replica has too few to judge
 	metrics.Read(m.sample)
@@ -98,7 +98,7 @@ func (m *waitMeter) queueing() bool {
 		}
 	}
 	long := m.long - before.long
-	return long >= fewest && float64(long) > queuedShare*float64(m.all-before.all)
+	return cores.Pressed() || long >= fewest && float64(long) > queuedShare*float64(m.all-before.all)
 }
 
 func processTime() time.Duration {

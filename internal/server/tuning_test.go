@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 func TestOnlyASmallBusyHeapIsCollectedLessOften(t *testing.T) {
@@ -86,6 +88,18 @@ func TestProcessorsGrowWhenGoroutinesQueue(t *testing.T) {
 	fit := fitter{count: leastProcessors, most: 32}
 	if !fit.note(1, waits.queueing()) {
 		t.Errorf("still %d processors after %d long waits of %d", fit.count, waits.long, waits.all)
+	}
+}
+
+func TestProcessorsAreKeptWhileRequestsQueueInTheirSockets(t *testing.T) {
+	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	defer cores.NoteQueue(time.Time{})
+	fit := fitter{count: 16, most: 16}
+	for range 2 * calmPeriods {
+		cores.NoteQueue(time.Now().Add(-time.Second))
+		if fit.note(3, waits.queueing()) {
+			t.Fatalf("a replica that gets few cores from a busy machine went down to %d processors", fit.count)
+		}
 	}
 }
 

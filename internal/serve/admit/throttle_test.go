@@ -68,3 +68,15 @@ func TestRefusalsAreKeptBackOnlySoonAfterTheSocketsWereSlow(t *testing.T) {
 	now = now.Add(2 * shortFor)
 	expect("later", 0, 0)
 }
+
+func TestOnlyLastingSlowLapsCountAsAWaitInTheSockets(t *testing.T) {
+	const slow, pause = 4 * SlowDelay, time.Minute
+	var th Throttle
+	now := time.Now()
+	for _, step := range []struct{ lap, want time.Duration }{{0, 0}, {pause, 0}, {slow, slow}, {2 * slow, slow}, {0, 0}, {slow, 0}, {slow, slow}} {
+		now = now.Add(step.lap)
+		th.Note(InSockets, step.lap, now)
+		storetest.Equal(t, "the delay after a lap of "+step.lap.String(), th.SocketDelay(now), step.want)
+	}
+	storetest.Equal(t, "the delay after a quiet time", th.SocketDelay(now.Add(2*shortFor)), 0)
+}

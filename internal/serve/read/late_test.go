@@ -1,0 +1,49 @@
+package read
+
+import (
+	"context"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// slowSockets is the Load of a replica whose reads wait that long before it takes them.
+type slowSockets struct {
+	calm
+	delay time.Duration
+}
+
+func (s slowSockets) SocketDelay() time.Duration { return s.delay }
+
+// farAhead is a cluster that has left the replica behind, and has no helper for it.
+type farAhead struct{}
+
+func (farAhead) ReadIndex(context.Context, int, batch.Pace) (uint64, error) {
+	return math.MaxUint32, nil
+}
+func (farAhead) Helper(uint64, int) (peer.Address, bool) { return peer.Address{}, false }
+func (farAhead) Following() bool                         { return false }
+func (farAhead) Distance() time.Duration                 { return 0 }
+
+func TestTheWaitInASocketCountsAgainstAReadsLimit(t *testing.T) {
+	for _, waited := range []time.Duration{0, localLimit, 150 * time.Millisecond, 280 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			r := testReader(t, filledDisk(t).Store)
+			r.load, r.upstream = slowSockets{delay: waited}, farAhead{}
+			read, arrived := &testRead{request: &pb.RangeRequest{Key: []byte("key")}}, time.Now().Add(-waited)
+			r.ReadKey(batch.Prompt, Linearizable, read)
+			r.rounds.Wait()
+			storetest.Equal(t, "the refusal", read.err, ErrBehind)
+			if took := time.Since(arrived); took < answerLimit || took > 500*time.Millisecond-slack+helperPause {
+				t.Errorf("after %v in its socket, a read was refused at %v", waited, took)
+			}
+		})
+	}
+}
