@@ -132,6 +132,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 |---|---|
 | [unreleased-work](unreleased-work.md) | The work that was taken out, and which of its fixes came back |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release |
+| [contradictions](contradictions.md) | How each of 24 contradictions in the documents was settled |
 | [bug-accept-fails-on-a-mounted-log](bug-accept-fails-on-a-mounted-log.md) | `accept` failed if the log's folder was a mount point |
 | [bug-accept-prefers-an-uncommitted-term](bug-accept-prefers-an-uncommitted-term.md) | `accept` preferred a later term to a committed write |
 | [bug-accept-takes-the-older-copy](bug-accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory |
@@ -140,8 +141,10 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-applied-write-passes-for-refused](bug-applied-write-passes-for-refused.md) | An applied write could get the code of a refused one |
 | [bug-backup-expires-a-transfer](bug-backup-expires-a-transfer.md) | A slow backup ended a transfer |
 | [bug-busy-read-replica-keeps-a-dead-upstream](bug-busy-read-replica-keeps-a-dead-upstream.md) | A busy read replica kept a dead upstream |
+| [bug-busy-read-replica-keeps-a-silent-upstream](bug-busy-read-replica-keeps-a-silent-upstream.md) | A busy read replica kept a silent upstream |
 | [bug-cleaner-on-a-crowded-disk](bug-cleaner-on-a-crowded-disk.md) | On a crowded disk the cleaner could take the last room, and a failed defragmentation went on |
 | [bug-cleaner-takes-late-enospc-for-its-own](bug-cleaner-takes-late-enospc-for-its-own.md) | The cleaner committed a write that a full disk had dropped |
+| [bug-client-with-password-stays-at-cut-off-endpoint](bug-client-with-password-stays-at-cut-off-endpoint.md) | A client with a password never left the cut-off one of two endpoints |
 | [bug-clone-with-memory-keeps-its-id](bug-clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original |
 | [bug-cloned-blank-disks-share-an-id](bug-cloned-blank-disks-share-an-id.md) | Blank disks from one image shared an ID |
 | [bug-compaction-revision-below-the-floor](bug-compaction-revision-below-the-floor.md) | A watcher was told a compaction revision below the floor |
@@ -151,38 +154,48 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-cut-chain-replaces-a-good-one](bug-cut-chain-replaces-a-good-one.md) | A chain that was cut short replaced the good one |
 | [bug-damaged-last-batch-taken-for-torn](bug-damaged-last-batch-taken-for-torn.md) | Damage to the log's last batch passed for a torn write |
 | [bug-defrag-leaves-a-purged-value](bug-defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value |
+| [bug-empty-host-joins-another-store](bug-empty-host-joins-another-store.md) | Under `swapline host`, an empty disk joined another store |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
 | [bug-failed-replica-waits-for-its-log](bug-failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log |
+| [bug-few-descriptors-raise-no-alert](bug-few-descriptors-raise-no-alert.md) | Under a low open-file limit, clients were refused with no alert |
 | [bug-file-does-not-shrink-behind-large-value](bug-file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking |
 | [bug-finished-scan-keeps-its-pin](bug-finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer |
+| [bug-forwarded-lists-escape-the-budget](bug-forwarded-lists-escape-the-budget.md) | A lagging replica took in sorted lists that it had no room for |
 | [bug-forwarded-scan-ignores-own-file](bug-forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file |
 | [bug-forwarded-scan-lost-in-a-short-cut](bug-forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted |
 | [bug-fragment-header-runs-ahead](bug-fragment-header-runs-ahead.md) | A fragment's header claimed events that were yet to come |
+| [bug-freezes-were-never-judged](bug-freezes-were-never-judged.md) | No test judged a freeze, and other fault tests checked less than they claimed |
 | [bug-full-disk-read-replica-memory](bug-full-disk-read-replica-memory.md) | A read replica with a full disk kept every write in memory |
 | [bug-host-url-moves-to-another-cluster](bug-host-url-moves-to-another-cluster.md) | A change of layout put another cluster behind a URL |
-| [bug-huge-revision-memory](bug-huge-revision-memory.md) | Each watcher that replays a huge revision holds a copy |
+| [bug-huge-revision-memory](bug-huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy |
 | [bug-hung-read-replica-blocks-all-others](bug-hung-read-replica-blocks-all-others.md) | Read replicas that hung in a transfer kept new ones from starting |
 | [bug-idle-token-outlives-an-early-outage](bug-idle-token-outlives-an-early-outage.md) | An outage just after `auth enable` did not count against tokens |
 | [bug-idle-watch-with-long-metadata-is-cut](bug-idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled |
+| [bug-ignore-value-unbounded-in-an-upgrade](bug-ignore-value-unbounded-in-an-upgrade.md) | During an upgrade from the first release, one transaction could copy without limit |
 | [bug-issuer-under-both-roots-opens-peer-port](bug-issuer-under-both-roots-opens-peer-port.md) | An issuer that both roots had signed made its clients peers |
 | [bug-keepalive-header-goes-back](bug-keepalive-header-goes-back.md) | A keep-alive's header was below what its replica had shown |
 | [bug-keepalives-lost-behind-revoked-lease](bug-keepalives-lost-behind-revoked-lease.md) | A lease that another client revoked took its holder's others with it |
 | [bug-kept-read-replica-disk-cannot-be-saved](bug-kept-read-replica-disk-cannot-be-saved.md) | The manual's way to a kept disk's data failed for a read replica |
 | [bug-killed-restore-then-empty-store](bug-killed-restore-then-empty-store.md) | A start after an interrupted restore founded an empty store |
 | [bug-lagging-replica-lists-a-voter-too-soon](bug-lagging-replica-lists-a-voter-too-soon.md) | A lagging replica listed a voter before a restarted majority would count it |
+| [bug-large-transaction-taken-for-small](bug-large-transaction-taken-for-small.md) | A large transaction of single keys is forwarded as a small read |
+| [bug-large-value-waits-over-500ms](bug-large-value-waits-over-500ms.md) | A read of one large value waited 3 s |
 | [bug-leader-removes-itself-in-a-network-blip](bug-leader-removes-itself-in-a-network-blip.md) | Removing the leader of two during a short cut stopped the store for good |
 | [bug-leader-removes-itself-then-crash](bug-leader-removes-itself-then-crash.md) | A leader's own removal was reported before the others would count it |
 | [bug-leaked-watchers-escape-the-budget](bug-leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit |
 | [bug-learner-passes-for-a-voter](bug-learner-passes-for-a-voter.md) | A learner's pass counted as a voter's |
 | [bug-leases-end-while-logins-queue](bug-leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in |
 | [bug-leases-lost-on-handover-with-backlog](bug-leases-lost-on-handover-with-backlog.md) | A new leader with a backlog lost renewed leases |
+| [bug-listing-again-doubles-memory](bug-listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again |
 | [bug-live-tokens-in-the-log](bug-live-tokens-in-the-log.md) | Every data directory held root's token |
 | [bug-log-damage-that-only-a-feed-meets](bug-log-damage-that-only-a-feed-meets.md) | Damage in the log went unreported if only a read replica met it |
+| [bug-log-hold-lapses-before-its-transfer](bug-log-hold-lapses-before-its-transfer.md) | The log's hold lapses while its transfer can still go on |
 | [bug-log-reader-stalls](bug-log-reader-stalls.md) | A replica froze when nothing read its log |
 | [bug-log-without-marks-forgets-writes](bug-log-without-marks-forgets-writes.md) | A log without its `marks` passed for whole |
 | [bug-login-waits-for-a-long-write](bug-login-waits-for-a-long-write.md) | A login during a long write lost the lease |
 | [bug-long-keys-overrun-the-quota](bug-long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm |
+| [bug-long-write-with-an-old-leader-or-no-token](bug-long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token (open) |
 | [bug-many-leases-on-one-stream-lost-in-long-write](bug-many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write |
 | [bug-marker-lost-in-failed-hand-over](bug-marker-lost-in-failed-hand-over.md) | A voter that was promoted during a failed hand-over stayed unhealthy |
 | [bug-moved-watch-hears-the-past](bug-moved-watch-hears-the-past.md) | A moved watch heard an event from before its start |
@@ -191,11 +204,13 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-node-watch-set-back-by-lagging-replica](bug-node-watch-set-back-by-lagging-replica.md) | A lagging replica set a resumed watch back |
 | [bug-numbers-in-settings](bug-numbers-in-settings.md) | `01000` was read as 512, and a token TTL of zero as an hour |
 | [bug-overwriting-keys-raises-space-alarm](bug-overwriting-keys-raises-space-alarm.md) | Overwrites of the same size raised the space alarm |
+| [bug-paused-replicas-age-tokens](bug-paused-replicas-age-tokens.md) | Each replica that was paused in an outage aged tokens by a quarter of their TTL |
 | [bug-probes-at-the-connection-limit](bug-probes-at-the-connection-limit.md) | A full client port silenced the metrics port |
 | [bug-quiet-watch-cancelled-by-a-move](bug-quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted |
 | [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
 | [bug-read-replica-deletes-the-last-copy](bug-read-replica-deletes-the-last-copy.md) | A read replica deleted the last copy of the data |
 | [bug-read-replica-follows-another-store](bug-read-replica-follows-another-store.md) | A read replica answered from an unrelated store |
+| [bug-read-replica-refuses-behind-a-long-command](bug-read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command |
 | [bug-read-replica-stays-after-a-rollback](bug-read-replica-stays-after-a-rollback.md) | A read replica did not follow a restore to the first release |
 | [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
 | [bug-read-replica-waiting-for-a-file-serves-nothing](bug-read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing |
@@ -209,37 +224,47 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-renewed-lease-lost-in-long-write](bug-renewed-lease-lost-in-long-write.md) | A lease was lost in a long write if its role gained a right |
 | [bug-replaced-first-voter-serves-for-good](bug-replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced |
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
+| [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refuses tokens until the write ends |
 | [bug-restore-founds-one-cluster-per-voter](bug-restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own |
 | [bug-retired-client-authority-opens-peer-port](bug-retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' |
 | [bug-reverted-first-voter-outgrows-its-peers](bug-reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered |
 | [bug-reverted-first-voter-serves-alone](bug-reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called |
 | [bug-reverted-volume-forgets-writes](bug-reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write |
+| [bug-revisions-repeat-after-a-start-in-the-future](bug-revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future |
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
 | [bug-revoking-one-lease-loses-others](bug-revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others |
 | [bug-scrub-never-reads-the-disk](bug-scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file |
+| [bug-short-lease-lost-behind-cut-off-endpoint](bug-short-lease-lost-behind-cut-off-endpoint.md) | A short lease was lost behind a cut-off endpoint |
 | [bug-shrink-to-one-voter-stuck-for-good](bug-shrink-to-one-voter-stuck-for-good.md) | A crash while two voters became one stopped the store for good |
 | [bug-sigterm-cuts-streamed-scans](bug-sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms |
+| [bug-silent-peer-delays-a-list](bug-silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list |
 | [bug-slow-reader-cut-by-others-large-reads](bug-slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third |
 | [bug-slow-sorted-list-refuses-all-others](bug-slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused |
 | [bug-space-alarm-stays-after-deleting-everything](bug-space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use |
 | [bug-space-alarm-stays-on-an-empty-store](bug-space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted |
-| [bug-starting-replica-refuses-watch-with-token](bug-starting-replica-refuses-watch-with-token.md) | A replica that has just started refuses a watch that has a token |
+| [bug-starting-replica-refuses-watch-with-token](bug-starting-replica-refuses-watch-with-token.md) | A replica that had just started refused a watch that had a token |
 | [bug-stop-cuts-off-nodes-progress](bug-stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's |
 | [bug-strangers-change-reaches-the-leader](bug-strangers-change-reaches-the-leader.md) | A stranger's change of members reached the leader's vetting |
+| [bug-stuck-transfer-raises-no-alert](bug-stuck-transfer-raises-no-alert.md) | A replica with no room for its snapshot raised no alert |
+| [bug-swapped-file-lists-a-change-too-soon](bug-swapped-file-lists-a-change-too-soon.md) | A replica that swapped in a file listed a change of voters too soon |
 | [bug-tests-that-failed-by-chance](bug-tests-that-failed-by-chance.md) | Three tests that failed now and then |
 | [bug-tls-settings-with-no-effect-pass](bug-tls-settings-with-no-effect-pass.md) | TLS versions and suites with no effect passed the check |
-| [bug-token-in-use-ends-when-a-majority-returns](bug-token-in-use-ends-when-a-majority-returns.md) | A token in use at a survivor ends when a majority returns together |
+| [bug-token-in-use-ends-when-a-majority-returns](bug-token-in-use-ends-when-a-majority-returns.md) | A token in use at a survivor ended when a majority returned together |
 | [bug-token-use-forgotten-at-stop](bug-token-use-forgotten-at-stop.md) | A replica that stopped forgot the last uses of tokens |
 | [bug-tokens-in-use-end-when-a-voter-returns](bug-tokens-in-use-end-when-a-voter-returns.md) | Tokens in use ended when a second voter returned |
-| [bug-undecided-audit-goes-on-serving](bug-undecided-audit-goes-on-serving.md) | A replica that differs goes on serving if the audit has no verdict (open) |
+| [bug-two-reused-addresses-join-another-store](bug-two-reused-addresses-join-another-store.md) | Empty disks joined a store that had lost two of their addresses |
+| [bug-undecided-audit-goes-on-serving](bug-undecided-audit-goes-on-serving.md) | A replica that differed went on serving if the audit had no verdict |
 | [bug-unread-keepalive-replies](bug-unread-keepalive-replies.md) | Keep-alives whose answers were not read escaped the memory budget |
 | [bug-unread-watch-replies-escape-the-budget](bug-unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged |
 | [bug-upgraded-copies-outvote-the-right-one](bug-upgraded-copies-outvote-the-right-one.md) | After an upgrade, a wrong file and its copy could outvote the right one |
 | [bug-version-1-revocation-list-refused](bug-version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded |
+| [bug-watch-moved-before-its-start](bug-watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event |
 | [bug-wiped-deciding-founder-founds-twice](bug-wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice |
 | [bug-wiped-founders-found-again](bug-wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data |
+| [bug-wiped-founders-hear-no-survivor](bug-wiped-founders-hear-no-survivor.md) | Wiped founders that hear no survivor found an empty store |
 | [bug-wiped-voter-joins-another-cluster](bug-wiped-voter-joins-another-cluster.md) | An emptied voter healed into another store |
-| [bug-wrong-address-contests-another-store](bug-wrong-address-contests-another-store.md) | A wrong address in one store stops another |
+| [bug-witness-behind-the-trimmed-log](bug-witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes |
+| [bug-wrong-address-contests-another-store](bug-wrong-address-contests-another-store.md) | A wrong address in one store stopped another |
 | [bug-wrong-passwords-lock-out-valid-clients](bug-wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in |
 | [leads-access](leads-access.md) | Leads about access |
 | [leads-founding](leads-founding.md) | Leads on which cluster a disk joins |
