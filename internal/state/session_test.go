@@ -196,6 +196,9 @@ func TestCertificateOfNoUserOpensNothing(t *testing.T) {
 	wantError(t, n.queryError(deleted, &pb.LeaseKeepAliveRequest{ID: 1}), rpctypes.ErrGRPCPermissionDenied)
 	wantError(t, n.queryError(deleted, &pb.MemberListRequest{}), rpctypes.ErrGRPCUserNotFound)
 	wantError(t, n.queryError(deleted, &pb.AlarmRequest{}), rpctypes.ErrGRPCUserNotFound)
+	for _, name := range []string{"alice", "root", "nobody"} { // the refusal tells nothing of who exists
+		wantError(t, n.queryError(deleted, &pb.AuthUserGetRequest{Name: name}), rpctypes.ErrGRPCUserNotFound)
+	}
 }
 
 func TestKeepAliveIsForeseenPastTicksThatSpareItsToken(t *testing.T) {
