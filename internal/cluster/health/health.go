@@ -138,12 +138,13 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	}
 	j.agePeers(v.at, elapsed)
 
-	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Vitals: Vitals{
+	applying := j.applying(work.Applied, before.Applying+elapsed)
+	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Applying: applying, Vitals: Vitals{
 		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
 		Following: s.InTouch && !s.Fetching && work.Applied >= j.floor(v.at, 0),
-		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), j.meters[Applier].pace()},
+		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), max(j.meters[Applier].pace(), applying)},
 	}}
-	voters := j.otherVoters(s.Voters)
+	voters := j.otherVoters(s.Voters, v.Report)
 	if peers, ok := j.yardstick(s, voters); ok {
 		v.Stalled = j.stalledPart(peers)
 	} else if j.meters[before.Stalled].stall > stallLimit {
@@ -173,6 +174,19 @@ func (j *Judge) measure(work Work, elapsed time.Duration) {
 	j.meters[Log].look(j.syncs.Progress(), elapsed)
 	j.meters[Flusher].look(work.Flusher, elapsed)
 	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed}, elapsed)
+}
+
+// applying returns [Report.Applying], given what it has come to if the applier is still at the same entry.
+func (j *Judge) applying(applied uint64, longest time.Duration) time.Duration {
+	if j.meters[Applier].stall == 0 {
+		return 0
+	}
+	for _, p := range j.peers {
+		if p.Applied == applied {
+			longest = max(longest, p.Applying)
+		}
+	}
+	return longest
 }
 
 func (j *Judge) ownDelays(now time.Time) (late Delays) {

@@ -170,6 +170,51 @@ func TestStallsAreRelativeToTheQuickestVoter(t *testing.T) {
 	}
 }
 
+// startLongWrite has every applier spend some time on one entry.
+func (w *world) startLongWrite(d time.Duration) {
+	for _, m := range w.members {
+		m.step[Applier] = hung
+	}
+	w.run(d)
+}
+
+// restart gives a member a new judge, and keeps its work.
+func (w *world) restart(i int) {
+	m := newMember(w.members[i].id)
+	m.work, m.step = w.members[i].work, w.members[i].step
+	w.members[i] = m
+}
+
+func TestAPeerThatRestartsInALongWriteIsNoQuicker(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.startLongWrite(10 * time.Second)
+		w.restart(2)
+		for range 50 {
+			if w.run(tick); w.members[0].Stalled() != NoPart {
+				t.Fatal("the leader has stalled")
+			}
+		}
+	})
+}
+
+func TestTheTimeOfALongWriteOutlivesARestartOfEachMember(t *testing.T) {
+	play(t, 3, func(w *world) {
+		began := time.Now()
+		w.startLongWrite(10 * time.Second)
+		for i := range w.members {
+			w.restart(i)
+			w.run(time.Second)
+			if got, want := w.members[i].Applying(), time.Since(began); got > want || got < want-time.Second {
+				t.Errorf("member %d has %v, want about %v", i+1, got, want)
+			}
+		}
+		w.members[0].step[Applier] = 0
+		if w.run(tick); w.members[0].Applying() != 0 {
+			t.Error("the time outlived the write")
+		}
+	})
+}
+
 func TestAMemberWhoseEveryStepStallsIsNeverFitInBetween(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.members[2].step[Log] = 3 * time.Second

@@ -42,6 +42,8 @@ type Report struct {
 	// Fit is set by a member that is following, and has had no stalled part for a while.
 	Fit  bool
 	Late Delays
+	// Applying is how long the entry after Applied has been running, here or at a peer that began it sooner.
+	Applying time.Duration
 	Vitals
 }
 

@@ -12,12 +12,17 @@ type panel struct {
 	majority int
 }
 
-// otherVoters returns the panel without this replica.
-func (j *Judge) otherVoters(voters []uint64) panel {
+// otherVoters returns the panel without this replica. A voter that has got no further is no
+// quicker at the running entry, though after a restart it has spent little time on it.
+func (j *Judge) otherVoters(voters []uint64, own Report) panel {
 	v := panel{majority: len(voters)/2 + 1}
 	for _, p := range j.peers {
 		if slices.Contains(voters, p.address.Member) {
-			v.reports = append(v.reports, p.Report)
+			r := p.Report
+			if r.Applied <= own.Applied {
+				r.Pace.Applier = max(r.Pace.Applier, own.Applying)
+			}
+			v.reports = append(v.reports, r)
 		}
 	}
 	return v
