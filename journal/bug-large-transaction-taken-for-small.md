@@ -1,6 +1,6 @@
 # A large transaction of single keys is forwarded as a small read
 
-Open. Found by a model-run test of the core.
+**Found by** a model-run test of the core.
 
 **How it showed.** A voter fetched a file over a link of 12 MB/s, while one client repeated a transaction that read 64 keys of 64 KiB.
 Of 36 tries, 35 were refused, and so were 29 of another client's 40 reads of one key. With a list of the same keys, or with a range's end
@@ -9,6 +9,11 @@ on each get, no call of either client was refused.
 **Cause.** `IsOneKey` (`serve/read/query.go`) takes any transaction of single keys for small, whatever its reply. The replica gives each
 helper one hop's time and asks the next. Every helper still sends its whole reply, and other reads wait behind those.
 
-**Fix.** None tried yet. A helper could say that the reply is large, and the read could then go on as a large one.
+**Fix.** The reply decides. Once 64 KiB of it has arrived, a transaction of several reads goes on as a large read: the replica waits for that
+helper while it is heard, and charges the reply to the client. The protocol is unchanged. Counting the reads was rejected, since two values can be large and fifty small.
 
-**Test.** `TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched` (lab/scenarios), expected to fail.
+**Cost.** Such a transaction can take over 500 ms, where it was refused. One that reads a single key keeps the limit.
+
+**Left.** The first 64 KiB must arrive within one hop's time. By reading, they may not if the helper relays the read during a long command, since it gathers the whole reply first.
+
+**Test.** `TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched` (lab/scenarios) failed in both runs without the fix, and passed in all 18 with it.

@@ -30,7 +30,7 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 		to, _ := serveMethod(t, listenURL, echo)
 		client := newNetwork(t, alice)
 		var group sync.WaitGroup
-		for _, size := range []int{0, 1, 100, pieceSize - 1, pieceSize, pieceSize + 1, 2 * pieceSize, 1 << 20} {
+		for _, size := range []int{0, 1, 100, PieceSize - 1, PieceSize, PieceSize + 1, 2 * PieceSize, 1 << 20} {
 			group.Go(func() {
 				for range 10 {
 					body := make([]byte, size)

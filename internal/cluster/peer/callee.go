@@ -211,7 +211,7 @@ func (c *callee) run(j job) {
 	if err != nil {
 		s := status.Convert(err)
 		reply.number, reply.body = int64(s.Code()), []byte(s.Message())
-		reply.body = reply.body[:min(len(reply.body), pieceSize)]
+		reply.body = reply.body[:min(len(reply.body), PieceSize)]
 	}
 	if err := c.conn.send(j.ctx, reply); err != nil {
 		// Every call that ran gets an answer: a goodbye would disown one that had none.

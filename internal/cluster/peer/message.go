@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// pieceSize is the longest that a large body keeps a small call waiting:
+	// PieceSize is the longest that a large body keeps a small call waiting:
 	// half a millisecond at 1 Gbit/s for each piece ahead of it.
-	pieceSize = 64 << 10
+	PieceSize = 64 << 10
 	// pieceBacklog is how much may be queued, here and again in the kernel,
 	// before the next piece waits.
-	pieceBacklog = 2 * pieceSize
+	pieceBacklog = 2 * PieceSize
 	// callBacklog is how much may be queued before a small call is refused.
 	callBacklog = 32 << 20
 	// maxRequest is well above the largest client request.
@@ -60,7 +60,7 @@ func (m message) header() (h [messageHeader]byte) {
 }
 
 func decodeMessage(frame []byte) (message, error) {
-	if len(frame) < messageHeader || len(frame) > messageHeader+pieceSize {
+	if len(frame) < messageHeader || len(frame) > messageHeader+PieceSize {
 		return message{}, fmt.Errorf("%w: a call frame of %d bytes", ErrBadFrame, len(frame))
 	}
 	return message{
@@ -101,18 +101,18 @@ func (c callConn) receive() (message, error) {
 }
 
 // A pieceFrame is the memory of one full frame. Those of a large body are reused once it has been joined.
-type pieceFrame [messageHeader + pieceSize]byte
+type pieceFrame [messageHeader + PieceSize]byte
 
 var pieceFrames = sync.Pool{New: func() any { return new(pieceFrame) }}
 
 // send sends m, in pieces if it is large. After an error its last frame is unsent.
 func (c callConn) send(ctx context.Context, m message) error {
-	for len(m.body) > pieceSize {
+	for len(m.body) > PieceSize {
 		header := message{kind: kindPiece, id: m.id}.header()
-		if err := c.outbox.sendBelow(ctx, pieceBacklog, header[:], m.body[:pieceSize]); err != nil {
+		if err := c.outbox.sendBelow(ctx, pieceBacklog, header[:], m.body[:PieceSize]); err != nil {
 			return err
 		}
-		m.body = m.body[pieceSize:]
+		m.body = m.body[PieceSize:]
 	}
 	header := m.header()
 	return c.outbox.sendBelow(ctx, callBacklog, header[:], m.body)

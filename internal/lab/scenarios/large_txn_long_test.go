@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The reply takes over 300 ms on the link.
@@ -41,5 +40,5 @@ func TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched(t *testing.T)
 		_, bystander := s.tryGet(behind, "absent", false)
 		fault = errors.Join(fmt.Errorf("the transaction was refused %d times: %w", tries, err), bystander)
 	}
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
 }

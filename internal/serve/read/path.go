@@ -93,10 +93,19 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 // offer waits for a helper for as long as it is heard, unless the reads are small.
 func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Address, turn uint64, hop int) {
 	var cancel context.CancelFunc
-	if j.small() {
-		ctx, cancel = context.WithTimeout(ctx, min(round.limits.hop, round.left()))
-	} else {
+	limit := min(round.limits.hop, round.left())
+	switch q, isQuery := j.(*query); {
+	case !j.small():
 		ctx, cancel = r.whileHeard(ctx, helper, r.helpers(turn, hop+1)...)
+	case isQuery && q.mayGrow(): // another helper would only send the same large reply behind this one
+		ctx, cancel = r.whileHeard(ctx, helper, r.helpers(turn, hop+1)...)
+		defer time.AfterFunc(limit, func() {
+			if q.small() {
+				cancel()
+			}
+		}).Stop()
+	default:
+		ctx, cancel = context.WithTimeout(ctx, limit)
 	}
 	defer cancel()
 	j.offer(ctx, helper, round.Index)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,6 +60,8 @@ type query struct {
 	credential state.Credential
 	request    proto.Message
 	isSmall    bool
+	// grown is set once a helper's reply has shown that it is not small after all.
+	grown atomic.Bool
 
 	answered bool
 	result   state.Result
@@ -71,7 +74,13 @@ func (q *query) unanswered() int {
 	return 1
 }
 
-func (q *query) small() bool { return q.isSmall }
+func (q *query) small() bool { return q.isSmall && !q.grown.Load() }
+
+// mayGrow reports whether it reads several keys, so that only the reply can tell if it is small.
+func (q *query) mayGrow() bool {
+	txn, ok := q.request.(*pb.TxnRequest)
+	return ok && max(len(txn.Success), len(txn.Failure)) > 1
+}
 
 func (q *query) answer(result state.Result) { q.result, q.answered = result, true }
 
@@ -119,7 +128,12 @@ func (q *query) offer(ctx context.Context, helper peer.Address, index uint64) {
 		return
 	}
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), index), command...)
-	admit := func(size int) bool { return q.small() || hasRoomFor(memory.ClaimOf(ctx), size) }
+	admit := func(size int) bool {
+		if size >= peer.PieceSize && q.mayGrow() {
+			q.grown.Store(true)
+		}
+		return q.small() || hasRoomFor(memory.ClaimOf(ctx), size)
+	}
 	reply, err := q.reader.network.CallWithin(ctx, helper, peer.CallRead, body, admit)
 	if errors.Is(err, peer.ErrUnwanted) {
 		q.refuse(rpctypes.ErrGRPCRequestTooManyRequests)
