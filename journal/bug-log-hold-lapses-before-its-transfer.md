@@ -1,6 +1,6 @@
 # The log's hold lapses while its transfer can still go on
 
-Open. Found by a model-run test of the core.
+**Found by** a model-run test of the core.
 
 **How it showed.** A voter was paused for 18 s in the middle of a transfer, under writes. It finished that file and installed it,
 was still behind the leader's log, and fetched a second. That happened in 3 of 5 runs with a pause of 17 or 18 s. After a pause of 8 s it needed one. No answer was wrong.
@@ -8,6 +8,9 @@ was still behind the leader's log, and fetched a second. That happened in 3 of 5
 **Cause.** Voters hold their logs for 15 s after a peer's last report (`holdLifetime` in `raftnode/peers.go`). A donor waits 30 s for a silent
 receiver, and then keeps the file for 10 s and a tenth of the transfer's time. In between, only the donor keeps the entries after that file.
 
-**Fix.** None tried yet. The hold should last as long as the transfer can go on.
+**Fix.** The hold lasts as long as the transfer could go on. `snapshot.Lifetime` works that out from the donor's own limits and the time for which the peer has needed the log.
 
-**Test.** `TestTransferThatGoesOnAfterALongPauseNeedsOneInstall` (lab/scenarios), expected to fail.
+**Cost.** If a receiver dies, voters keep their logs for 48 s and a tenth of the transfer's time, where it was 15 s. The limit on a held log's size is unchanged.
+
+**Tests.** `TestTransferThatGoesOnAfterALongPauseNeedsOneInstall` (lab/scenarios) failed in one of two runs without the fix, and passed in all six with it.
+`TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn` (raftnode) checks when the hold ends.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -19,9 +20,8 @@ const (
 	// A report goes out when something in it has changed, within these bounds.
 	reportAtMostEvery  = 50 * time.Millisecond
 	reportAtLeastEvery = time.Second
-	// holdLifetime is how long the log is held for a peer that has gone silent.
-	// It outlasts a stall, since one lapse wastes a whole transfer.
-	holdLifetime = 15 * time.Second
+	// holdSlack covers the time from a peer's last report until it falls silent, and from its return until the next.
+	holdSlack = 5 * reportAtLeastEvery
 )
 
 // report is what each member tells all the others, outside raft.
@@ -83,6 +83,14 @@ type peers struct {
 type heardReport struct {
 	report
 	at time.Time
+	// needsSince is when the peer's present need for the log was first heard.
+	needsSince time.Time
+}
+
+// holds reports whether the log is held for the peer. For one that has gone silent it is,
+// for as long as its transfer could go on, since one lapse wastes the whole file.
+func (r heardReport) holds(now time.Time) bool {
+	return r.NeedsLogAfter != 0 && now.Sub(r.at) <= snapshot.Lifetime(r.at.Sub(r.needsSince))+holdSlack
 }
 
 func newPeers() *peers {
@@ -94,7 +102,12 @@ func newPeers() *peers {
 func (p *peers) record(from uint64, r report) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.reports[from] = heardReport{r, time.Now()}
+	now := time.Now()
+	heard := heardReport{report: r, at: now, needsSince: now}
+	if last := p.reports[from]; last.NeedsLogAfter != 0 {
+		heard.needsSince = last.needsSince
+	}
+	p.reports[from] = heard
 }
 
 // restarted takes a peer's greeting, and reports whether its last came from another run.
@@ -125,9 +138,11 @@ func (p *peers) recent(age time.Duration) map[uint64]heardReport {
 
 // hold returns the index past which trimming would cost a peer another file.
 func (p *peers) hold() uint64 {
-	hold := uint64(store.NoHold)
-	for _, r := range p.recent(holdLifetime) {
-		if r.NeedsLogAfter != 0 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	hold, now := uint64(store.NoHold), time.Now()
+	for _, r := range p.reports {
+		if r.holds(now) {
 			hold = min(hold, r.NeedsLogAfter)
 		}
 	}

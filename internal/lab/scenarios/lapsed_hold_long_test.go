@@ -3,14 +3,11 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// The pause is longer than the voters hold their logs for a silent peer, and shorter than its donor waits.
+// The pause is shorter than its donor waits, so the voters must hold their logs throughout.
 func TestTransferThatGoesOnAfterALongPauseNeedsOneInstall(t *testing.T) {
 	const pause = 18 * time.Second
 	s := start(t, 3, shortLog...)
@@ -25,9 +22,7 @@ func TestTransferThatGoesOnAfterALongPauseNeedsOneInstall(t *testing.T) {
 	behind.Resume()
 	s.Heal()
 	s.converged(s.Nodes()...)
-	var fault error
 	if got := s.metric(behind, installs); got != 1 {
-		fault = fmt.Errorf("%s installed %v snapshots, want 1", behind.Name, got)
+		t.Errorf("%s installed %v snapshots, want 1", behind.Name, got)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -55,6 +55,11 @@ func (p patience) beat() time.Duration { return p.silence / 3 }
 
 func (p patience) keepAfter(spent time.Duration) time.Duration { return p.keep + spent/keepShare }
 
+// Lifetime returns how long a transfer that has taken so long can go on after its receiver falls silent.
+func Lifetime(spent time.Duration) time.Duration {
+	return defaultPatience.send + defaultPatience.keepAfter(spent+defaultPatience.send)
+}
+
 // on returns the patience for a connection, after that many fetches in a row have
 // met silence. A donor whose disk is merely slow thus gets its turn in the end.
 func (p patience) on(conn net.Conn, silences int) patience {

@@ -1,0 +1,27 @@
+package raftnode
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// A donor waits 30 s, and then keeps its file for 10 s and a tenth of the transfer's time.
+func TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPeers()
+		for _, c := range []struct{ spent, lasts time.Duration }{{970 * time.Second, 140 * time.Second}, {0, 43 * time.Second}} {
+			p.record(1, report{NeedsLogAfter: 7})
+			time.Sleep(c.spent)
+			p.record(1, report{NeedsLogAfter: 7})
+			time.Sleep(c.lasts)
+			storetest.Equal(t, "the hold as the loan ends", p.hold(), 7)
+			time.Sleep(holdSlack + time.Second)
+			storetest.Equal(t, "the hold after it", p.hold(), store.NoHold)
+			p.record(1, report{})
+		}
+	})
+}
