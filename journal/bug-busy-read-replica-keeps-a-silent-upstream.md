@@ -12,5 +12,4 @@
 
 **Test.** `TestReadReplicaInsideALongCommandLeavesASilentUpstream` failed without the fix.
 
-**Left.** An upstream that is cut off from the voters still answers pings, and the beat that says so lies unread in the feed. Reads stopped for 5.8 s, until the command ended.
-`TestReadReplicaInsideALongCommandLeavesAnUpstreamThatIsCutOff` is expected to fail. No fix has been tried. The replica could ask for a beat in place of a ping.
+An upstream that is cut off from the voters still answers pings. That was [a bug of its own](bug-busy-read-replica-keeps-a-cut-off-upstream.md).

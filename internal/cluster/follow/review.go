@@ -24,6 +24,7 @@ const (
 var (
 	errQuiet  = errors.New("the upstream fell silent, and another had room")
 	errBetter = errors.New("found a better upstream")
+	errUnfit  = errors.New("the upstream is unfit, and another can pass requests on")
 )
 
 // timely reports whether the upstream is current, and its entries get here promptly.
@@ -74,6 +75,10 @@ func (s *session) review(ctx context.Context) *feed {
 		if better := s.look(ctx, look); better != nil {
 			s.end(errBetter)
 			return better
+		}
+		// A feed that is not being read is no loss, and without one, requests go through the stand-in.
+		if !upstream.Current && s.overtaken.Load() && look.standIn != nil {
+			s.end(errUnfit)
 		}
 		if !upstream.Current && (look.tooOld && look.request.Desperate || s.replacedBy(ctx, look) != 0) {
 			s.end(errors.New("the upstream is behind, and only a file would help"))

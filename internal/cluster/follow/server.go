@@ -73,6 +73,7 @@ func (d *downstream) idle() bool { return d.fetching && time.Since(d.moved) > fe
 func NewServer(o ServerOptions) *Server {
 	s := &Server{ServerOptions: o, started: time.Now(), framer: framer{store: o.Store}}
 	o.Network.Handle(peer.Feed, s.serve)
+	o.Network.HandleCall(peer.CallBeat, s.serveBeat)
 	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
 		func() float64 {
 			s.mu.Lock()
@@ -115,6 +116,14 @@ func (s *Server) beat() beat {
 		b.Spared = len(members) > 1
 	}
 	return b
+}
+
+// serveBeat answers a downstream that is too far behind to read the beats in its feed.
+func (s *Server) serveBeat(_ context.Context, from peer.Identity, _ []byte) ([]byte, error) {
+	if from.Cluster == 0 || from.Cluster != s.Store.Identity().Cluster {
+		return nil, peer.ErrNoService
+	}
+	return s.beat().frame()
 }
 
 // introductions returns the read replicas that a downstream could turn to.

@@ -49,6 +49,8 @@ type session struct {
 	upstreamFit atomic.Bool
 	// stopPings is set while the upstream is being pinged. Only the goroutine that reads the feed uses it.
 	stopPings func()
+	// overtaken is set while review gets beats by asking, which are newer than those in the feed.
+	overtaken atomic.Bool
 
 	mu       sync.Mutex // orders writes to the connection, and guards the rest
 	fetching bool
@@ -173,11 +175,8 @@ func (s *session) hear(b beat) error {
 	if strained {
 		s.Below.noteStrain()
 	}
-	if settled := b.timely() && s.Position().Current && !b.worthLeaving(); !settled {
-		select {
-		case s.beats <- b:
-		default:
-		}
+	if settled := b.timely() && s.Position().Current && !b.worthLeaving(); !settled && !s.overtaken.Load() {
+		s.passToReview(b)
 	}
 	s.Below.others.learn(b.Others)
 	s.upstreamFit.Store(b.Current)
@@ -190,6 +189,13 @@ func (s *session) hear(b beat) error {
 	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
 	s.Routes.Set(b.routeThrough(s.address))
 	return nil
+}
+
+func (s *session) passToReview(b beat) {
+	select {
+	case s.beats <- b:
+	default:
+	}
 }
 
 // measure adds this hop to the upstream's distance. On a full network the first
@@ -261,7 +267,7 @@ func (s *session) awaitRoom(ctx context.Context) error {
 		}
 		if len(applying) == cap(applying) {
 			overdue = time.After(beatInterval)
-			s.beginPings()
+			s.beginPings(ctx)
 		}
 		select {
 		case applying <- struct{}{}:
@@ -277,11 +283,32 @@ func (s *session) awaitRoom(ctx context.Context) error {
 	}
 }
 
-// beginPings has the session end if the upstream goes silent. A feed that is not read to its end cannot show that.
-func (s *session) beginPings() {
-	if s.stopPings == nil {
-		limit := s.conn.Stretch(upstreamSilence, 2*askTrips)
-		s.stopPings = s.Network.OnSilence(s.address, peer.Patience{Short: limit, Long: limit}, func() { s.end(errSilent) })
+// beginPings has the session end if the upstream goes silent, and tells review if it is unfit.
+// A feed that is not read to its end can show neither.
+func (s *session) beginPings(ctx context.Context) {
+	if s.stopPings != nil {
+		return
+	}
+	limit := s.conn.Stretch(upstreamSilence, 2*askTrips)
+	stop := s.Network.OnSilence(s.address, peer.Patience{Short: limit, Long: limit}, func() { s.end(errSilent) })
+	ctx, cancel := context.WithCancel(ctx)
+	go s.askForBeats(ctx)
+	s.stopPings = func() {
+		stop()
+		cancel()
+	}
+}
+
+// askForBeats passes the upstream's present beats to review until ctx ends. Earlier versions answer with an error.
+func (s *session) askForBeats(ctx context.Context) {
+	defer s.overtaken.Store(false)
+	for wait.Sleep(ctx, beatInterval) {
+		frame, _ := s.Network.Call(ctx, s.address, peer.CallBeat, nil) // no frame is no beat
+		b, _, err := decodeFrame(frame)
+		answered := err == nil && b != nil
+		if s.overtaken.Store(answered); answered {
+			s.passToReview(*b)
+		}
 	}
 }
 

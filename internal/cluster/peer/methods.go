@@ -22,6 +22,7 @@ const (
 	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
 	CallMarkBarrier   Method = 51 // I have finished this long command; from cluster version 3
+	CallBeat          Method = 60 // the beat that you would send a downstream now
 	CallScan          Method = 70 // one piece of a range in key order
 	CallEndScan       Method = 71 // no more pieces will be asked for
 )

@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // startReader adds a read replica, and waits until it serves.
@@ -73,9 +72,12 @@ func TestReadReplicaInsideALongCommandLeavesASilentUpstream(t *testing.T) {
 }
 
 func TestReadReplicaInsideALongCommandLeavesAnUpstreamThatIsCutOff(t *testing.T) {
-	knownbug.FailsAtTimes(t, leavesUpstreamInsideALongCommand(t, func(s *stage, upstream *node) {
+	err := leavesUpstreamInsideALongCommand(t, func(s *stage, upstream *node) {
 		s.SetLinks([]*node{upstream}, s.Voters(), cluster.Link{Cut: cluster.Reset})
-	}))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func leavesUpstreamInsideALongCommand(t *testing.T, fail func(s *stage, upstream *node)) error {
