@@ -10,7 +10,7 @@ import (
 // NewTokenKeeper returns a keeper that reports through this replica. The caller runs it.
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	keeper := token.NewKeeper(token.Options{
-		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: time.Now,
+		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Applying: r.health.Applying, Commit: r.writes.Commit, Wall: time.Now,
 		Upgraded: func() error { return AsStatus(r.store.NoteVersion(auth.SessionsSince)) },
 		Member:   func() uint64 { return r.store.Identity().Member },
 	})

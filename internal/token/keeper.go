@@ -54,6 +54,8 @@ type Options struct {
 	Member func() uint64
 	// CaughtUp reports whether the file has been up to date since the start.
 	CaughtUp func() bool
+	// Applying returns how long the cluster has been applying the entry that the file lacks next.
+	Applying func() time.Duration
 	Commit   func(context.Context, state.Command) state.Result
 	// Upgraded is told that the cluster has sessions, which a replica with a blank file may not know.
 	Upgraded func() error
@@ -161,7 +163,18 @@ func (k *Keeper) Unsure(token string) bool {
 		return true // the file may not even know of the token clock
 	}
 	_, t := k.read()
-	return k.doubts(t)
+	return !k.settleBehindWrite(t) && k.doubts(t)
+}
+
+// settleBehindWrite settles if a long write has held the token clock back, and no outage. This voter's
+// vote waits for that write, and its clients' leases cannot. t is from a file that has caught up.
+func (k *Keeper) settleBehindWrite(t auth.TokenTime) bool {
+	held := k.opts.Applying()
+	if t.ByWall -= held; held == 0 || k.doubts(t) {
+		return false
+	}
+	k.settled.Store(true)
+	return true
 }
 
 // doubts reports whether this voter's wall clock, or those of a majority, are well ahead of the token clock.
@@ -253,6 +266,9 @@ func (k *Keeper) beginPeriod() {
 func (k *Keeper) report(ctx context.Context, used []string) bool {
 	caughtUp := k.opts.CaughtUp()
 	reading, t := k.read()
+	if caughtUp && !k.settled.Load() {
+		k.settleBehindWrite(t)
+	}
 	switch {
 	case !reading.Restarted:
 		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= auth.VoteWait && t.Agreed <= t.Now { // only this goroutine changes reported

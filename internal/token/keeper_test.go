@@ -28,6 +28,8 @@ type trio struct {
 	ttl    time.Duration
 	claim  string // root's
 	closed atomic.Bool
+	// applying is how long a write has been running.
+	applying atomic.Int64
 }
 
 func newTrio(t *testing.T, ttl time.Duration) *trio {
@@ -58,6 +60,7 @@ func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) 
 	k := NewKeeper(Options{
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return true },
 		Upgraded: func() error { return nil },
+		Applying: func() time.Duration { return time.Duration(c.applying.Load()) },
 		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
 		Commit: func(_ context.Context, command state.Command) state.Result {
 			if c.closed.Load() {
@@ -126,6 +129,27 @@ func TestTimeWithoutAMajorityEndsNoTokenThatIsTried(t *testing.T) {
 			c.expectValid("a token in use", busy, true)
 		}
 		c.expectValid("an idle token", idle, closed)
+	}
+}
+
+func TestALongWriteExcusesOnlyItsOwnTimeAfterARestart(t *testing.T) {
+	const ttl = time.Hour
+	c := newTrio(t, ttl)
+	var ahead atomic.Int64
+	k, stop := c.run(1, &ahead)
+	token := c.login(k).Token
+	stop()
+	c.closed.Store(true)
+	ahead.Store(int64(2 * ttl))
+	k, _ = c.run(1, &ahead)
+	for _, step := range []struct {
+		when     string
+		applying time.Duration
+		unsure   bool
+	}{{"with no write", 0, true}, {"in a write that began after an outage", ttl, true}, {"in a write as long as the gap", 2 * ttl, false}, {"after that write", 0, false}} {
+		if c.applying.Store(int64(step.applying)); k.Unsure(token) != step.unsure {
+			t.Errorf("%s: want unsure to be %t", step.when, step.unsure)
+		}
 	}
 }
 

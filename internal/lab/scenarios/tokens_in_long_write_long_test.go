@@ -9,18 +9,16 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// The token clock stands still behind the write, which the restarted voter takes for an outage.
+// The token clock stands still behind the write, which the restarted voter must not take for an outage.
 func TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders(t *testing.T) {
 	const ttl = 8 * time.Second
 	s := startAlone(t, 3, fmt.Sprint("--auth-token-ttl=", ttl.Seconds()))
 	leader, followers := s.roles()
 	restarted := followers[0]
 	s.fillCrowd(leader, 100_000, 0)
-	long := s.longWrite(leader, ttl)
+	long := s.longWrite(leader, 3*ttl) // the test does not wait for its end
 	granted, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{TTL: 600})
 	s.must(err)
 	s.enableRootLogin(leader)
@@ -52,5 +50,5 @@ func TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders(t *testing.T) {
 			fault = fmt.Errorf("keep-alives were refused for %v after the restart: %w", refused, err)
 		}
 	}
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
 }
