@@ -6,7 +6,7 @@
 
 **Cause.** Such a leader answers a keep-alive only once it has applied it. A first login is a write, and waits for the applier as every write does.
 
-**Not fixed.** Each way was read through, and none was built.
+**Not fixed.** Each way was read through, and only the third was built, in part.
 
 | Way | What is against it |
 |---|---|
@@ -14,5 +14,9 @@
 | Refuse long writes during an upgrade | It breaks deletions that work today. An old leader still takes them, and expires large leases |
 | Forecast a login, as a keep-alive is | Every replica would have to accept a token that its state does not have yet, which is a second way in |
 | Let a keep-alive carry a password | No etcd client sends one |
+
+**The forecast login.** A login was let into the log behind the long write, and the leader answered it once it was committed. That took about 0.3 s in 2 runs of 2.
+But leader and follower then refused the new token as invalid, for reads and keep-alives, and accepted it after the write. So it saved no lease, and a token seemed to come back. It was dropped.
+The rest was not built: the forecast would have to know pending sessions, and each replica would have to tell a pending token from a dead one, though the barrier hides its entry from reads.
 
 **Tests.** `TestLeaseOutlivesALongWriteUnderALeaderOfTheFirstRelease` and `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` (lab/scenarios), which are expected to fail.
