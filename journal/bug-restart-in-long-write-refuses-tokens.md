@@ -8,13 +8,13 @@ in 2 runs of 2. With the default TTL it kept the lease in 2 of 2. A fault run wi
 **Cause.** The token clock does not move behind a long write. A voter that starts with its wall clock over a quarter of the TTL ahead of it refuses tokens until it has
 voted on the outage, and that vote waits for the write. At the default TTL, the write would have to run for about a quarter of an hour.
 
-**Fix.** Each member's report says how long its next entry has been running. A member that is at the same entry takes over the longest such time, so it outlives a
+**Fix.** A peer's pace that grows while it applies nothing more shows how long its next entry has been running. A member that is at the same entry takes over the longest such time, so it outlives a
 restart of each in turn. A voter takes that time off its wall clock's lead before it doubts. It still votes, and the state still judges every token, so none comes back.
 An idle token outlasts the write, as it does with no restart.
 
-**Not chosen.** An unchanged raft term shows that the cluster ran, but not if the leader is the one that restarts. The reported pace also holds writes that have ended.
+**Not chosen.** An unchanged raft term shows that the cluster ran, but not if the leader is the one that restarts. The reported pace alone will not do, since it also holds writes that have ended.
 
-**Cost.** Eight more bytes in a report, which earlier releases ignore and do not send. If all members are down at once, that is an outage, and the vote on it still waits for the write.
+**Cost.** No format changes. A write that closely follows a longer one shows no time until it has run as long, so tokens can still be refused then. If all members are down at once, that is an outage, and the vote on it still waits for the write.
 
 **Tests.** `TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders` (lab/scenarios). Its write was often too short to show the bug, and is now three times as long: it failed
-in 3 runs of 3 without the fix. Also `TestALongWriteExcusesOnlyItsOwnTimeAfterARestart` (token) and `TestTheTimeOfALongWriteOutlivesARestartOfEachMember` (health).
+in 3 runs of 3 without the fix. Also `TestTheTimeOfAFinishedWriteIsNotTakenForTheNext` (health), `TestALongWriteExcusesOnlyItsOwnTimeAfterARestart` (token) and `TestTheTimeOfALongWriteOutlivesARestartOfEachMember` (health).

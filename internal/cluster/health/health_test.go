@@ -84,6 +84,7 @@ func (w *world) run(d time.Duration) {
 			m.advance()
 			m.Review(Situation{InTouch: true, Fetching: m.fetching, Self: m.id, Voters: w.voters})
 			report := m.Report()
+			report.Applying = 0
 			if m.released {
 				report.Vitals = Vitals{}
 			}
@@ -211,6 +212,20 @@ func TestTheTimeOfALongWriteOutlivesARestartOfEachMember(t *testing.T) {
 		w.members[0].step[Applier] = 0
 		if w.run(tick); w.members[0].Applying() != 0 {
 			t.Error("the time outlived the write")
+		}
+	})
+}
+
+func TestTheTimeOfAFinishedWriteIsNotTakenForTheNext(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.startLongWrite(10 * time.Second)
+		for _, m := range w.members {
+			m.step[Applier] = 0
+		}
+		w.run(tick)
+		w.restart(2)
+		if w.startLongWrite(time.Second); w.members[2].Applying() > time.Second {
+			t.Errorf("a write of 1 s has taken %v", w.members[2].Applying())
 		}
 	})
 }

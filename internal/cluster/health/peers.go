@@ -37,9 +37,22 @@ func (j *Judge) Hear(from peer.Address, roundTrip time.Duration, r Report) {
 	if !r.Measured {
 		r.Vitals = Vitals{InTouch: r.Fit, Following: r.Fit, Pace: Pace{Log: p.applying.pace()}}
 	}
+	r.Applying = p.applyingBy(r)
 	p.Report, p.address, p.roundTrip, p.heard = r, from, roundTrip, time.Now()
 	p.floor = j.floor(p.heard, roundTrip)
 	j.newest = max(j.newest, r.Applied)
+}
+
+// applyingBy works out [Report.Applying] for a member's next report. A pace that
+// grows while nothing more is applied is that of the running entry, and not of an earlier one.
+func (p *record) applyingBy(next Report) time.Duration {
+	switch {
+	case !p.Measured || next.Applied != p.Applied || next.Pace.Applier < p.Pace.Applier:
+		return 0
+	case next.Pace.Applier > p.Pace.Applier:
+		return next.Pace.Applier
+	}
+	return p.Applying
 }
 
 // Forget drops the report of a member that has gone.

@@ -43,6 +43,7 @@ type Report struct {
 	Fit  bool
 	Late Delays
 	// Applying is how long the entry after Applied has been running, here or at a peer that began it sooner.
+	// It is not sent: peers work it out from Pace.
 	Applying time.Duration
 	Vitals
 }
