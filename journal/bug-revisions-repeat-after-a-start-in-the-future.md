@@ -29,3 +29,7 @@ The only other way is to keep every cluster out of the future. A wrong clock tha
 | For a backup that is itself in the future, add the time since 2020 | Two restores of it would differ. But a clock a second behind would put the cluster years ahead, where now it is 1,000 s, and every later restore of an older backup would repeat |
 
 **Tests.** `TestOneFoundersWrongClockRepeatsNoRevision` (lab/scenarios) failed without the fix. `TestRestoreAfterOneUnderAClockThatWasAheadRepeatsNoRevision` (join) is expected to fail.
+
+**A model-run test of the fix** found, by reading, that two clocks which were never set outvoted a right one at the deciding founder, which used to count alone.
+The earliest clock that has been set now stands in for such a median. `TestClocksThatWereNeverSetOutvoteNoOther` (join) failed without that.
+It found the proof sound. The proof also covers clocks that are mostly behind at the second restore, since by those the first cluster started in the future. The README now names that trigger.

@@ -26,6 +26,11 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 	if err != nil {
 		return err
 	}
+	for _, s := range founders {
+		if knows, needed := s.Newest.OrFirst(), j.store.Version(); knows < needed { // it would never hear of the founding
+			return notYetf("the build of %q knows cluster versions up to %d, and this disk is from version %d: upgrade it", s.Name, knows, needed)
+		}
+	}
 	if err := j.requireFellows(ctx, self); err != nil {
 		return err
 	}
@@ -121,6 +126,7 @@ const firstYear = 2020
 
 // middleClock returns the median of the founders' clocks, so that a minority of wrong ones sets
 // no revision. Of two in the middle it takes the later: an early start repeats revisions at once.
+// If that one was never set, it takes the earliest that was.
 func middleClock(founders []Standing) time.Time {
 	var clocks []time.Time
 	for _, s := range founders {
@@ -129,7 +135,8 @@ func middleClock(founders []Standing) time.Time {
 		}
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
-	return clocks[len(clocks)/2]
+	firstSet := slices.IndexFunc(clocks, func(clock time.Time) bool { return clock.Year() >= firstYear })
+	return clocks[max(len(clocks)/2, firstSet)]
 }
 
 // raisedRevision is above any that the file's old cluster can have reached, and
