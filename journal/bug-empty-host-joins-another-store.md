@@ -13,3 +13,5 @@ It put that flag last, so it also overrode the operator's without a word.
 **Cost.** Founders must share a token, so hosts of this build and of an earlier one found nothing together. A running cluster is not affected.
 
 **Test.** `TestEmptyHostJoinsOnlyItsOwnStore` failed at both of its refusals without the fix.
+
+**A model-run test of the fix** upgraded layouts of two clusters that each release had founded, with and without a token after `--`, and replaced one or two hosts at a time among mixed builds. Every replica rejoined its own cluster.

@@ -22,3 +22,5 @@ Taking every forgotten counter for a rollback would let a member that was long a
 
 **Tests.** `TestRevertedFirstVoterThatWroteMuchAloneGivesWay` and `TestRevertedFirstVoterThatRestartedOftenAloneGivesWay` each failed without its fix. `TestNothingThatADiskToldCastsDoubtOnIt` (join) guards sound disks.
 `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` (join) is expected to fail.
+
+**A model-run test of the second fix** grew and shrank stores of one to three voters, from this build and both releases, with kills around each first link. In 1,440 random steps no sound disk was doubted.

@@ -15,3 +15,5 @@ The store goes by that where its log ends.
 **Cost.** One small entry in the file, written at a change of members and read at an election. A cluster at version 1 or 2 behaves as before until its upgrade is finished.
 
 **Test.** `TestAFileThatEndsBeforeAChangesMarkerIsNotListed` (store) failed without the fix.
+
+**A model-run test of the fix** had wiped voters and read replicas take files among changes of members and kills of leaders, and then asked each idle replica for the list. None hung in 215 rounds.

@@ -12,3 +12,5 @@ and their acknowledged puts went to the old store. With one such address, or wit
 **Cost.** With no shared token, an empty disk waits while every other member in its `--initial-cluster` is down, even if members that it does not list are a majority. A current list never meets that.
 
 **Test.** `TestBlankDiskJoinsNoStoreThatOnlyListsItsPeers` failed without the fix: the empty disk answered with the other store's value.
+
+**A model-run test of the fix** wiped two of five voters at once under `swapline host`, among mixed builds and with no shared token. Both healed each time.

@@ -17,3 +17,6 @@ Until a moved member arrives, a clock that is set by more than the time between 
 
 **Tests.** `TestWrongAddressInAnotherStoreStopsNoCluster` failed without the fix. `TestFounderThatLostItsDiskInAMoveIsContested`, `TestMemberThatRunsAtItsNewAddressEndsItsMove` and
 `TestAMoveIsKeptFromTheThirdVersionUntilTheMemberArrives` (state) hold its limits.
+
+**A model-run test of the fix** gave the wrong address under the second release, and then upgraded. The other store stopped, so that case **is open**, and `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` is expected to fail.
+Such an update has no time. Sparing every address from before the upgrade would spare wiped founders too, which is worse. Moves among kills, some with the update repeated, found nothing.

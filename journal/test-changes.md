@@ -324,3 +324,16 @@ in either case, and every forecast is still compared with applying. Seven cases 
 Three quarters of its CPU was the fixture's own compaction, which began each step of 50 removals at the first record, and so passed over all that the same sweep had removed.
 The real one keeps a cursor. The fixture now goes on from its last removal. It removes the same records in the same steps, and the test's load and limit are unchanged.
 Another model read the change, and found every test that uses the fixture as strict as before.
+
+## Identity and alerts
+
+A model that wrote none of these read each change to an existing test.
+
+| Change | Finding |
+|---|---|
+| `1b35477`: `TestWrongAddressInAnotherStoreStopsNoCluster` is no longer expected to fail | Stricter, with the same steps |
+| `e8f5bee`: `TestRevertedFirstVoterThatWroteMuchAloneGivesWay` shares its body with a new test | As strict. `runWith` kills the voter, as the line that went did |
+| `e8f5bee`: `NewWitness` has a third argument | As strict. Earlier callers pass false, and have their runs noted as before |
+| `ea2cd06`: the troubled build's clock also reaches a founder's standing | No effect until a test moves that clock |
+| `391230f`: `storetest.Stage` is split in two | The same steps |
+| `141a4a1`: the count of failed fetches is there from the start | Only a comment changed in the tests |
