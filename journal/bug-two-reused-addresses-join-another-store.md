@@ -14,3 +14,5 @@ and their acknowledged puts went to the old store. With one such address, or wit
 **Test.** `TestBlankDiskJoinsNoStoreThatOnlyListsItsPeers` failed without the fix: the empty disk answered with the other store's value.
 
 **A model-run test of the fix** wiped two of five voters at once under `swapline host`, among mixed builds and with no shared token. Both healed each time.
+It met the cost by following the manual: one of three founders moved, in a store of five with no token, and the other two were then wiped together. They waited until their lists were brought up to date.
+To them that is just the case above, so the fix stays, and the manual now says to update the lists after a move.
