@@ -48,6 +48,9 @@ Both builds had the probes, and took turns on a quiet machine. The first change 
 
 **Tests.** `TestTheWaitInASocketCountsAgainstAReadsLimit`, `TestOnlyLastingSlowLapsCountAsAWaitInTheSockets` and `TestProcessorsAreKeptWhileRequestsQueueInTheirSockets`. The first and last failed with their change taken out.
 
+A model-run test of the fix paused a follower, made it stutter, and sent it bursts of 30,000 reads, with round trips of 0 to 380 ms. No read that began afterwards was refused.
+On a starved core it found that [read replicas lost time too](bug-crowd-cuts-short-a-downstreams-reads.md). There, with laps of about 400 ms, 4,000 to 9,500 of the crowd's reads got `Unavailable` in 6 s, against 150 to 1,500 before.
+
 ## What is left
 
 - A lap of over about 400 ms cannot be made up for. One core under 20,000 readers has such laps, and refusing costs nearly as much as answering. `TestACrowdOnFullProcessorsWaitsAtMost500ms` is expected to fail.

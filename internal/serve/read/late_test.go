@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // slowSockets is the Load of a replica whose reads wait that long before it takes them.
@@ -46,4 +47,32 @@ func TestTheWaitInASocketCountsAgainstAReadsLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowLeader gives an index just in time for a read that has not waited.
+type slowLeader struct{ farAhead }
+
+func (slowLeader) ReadIndex(ctx context.Context, _ int, _ batch.Pace) (uint64, error) {
+	wait.Sleep(ctx, indexLimit-10*roundSpacing)
+	return 1, ctx.Err()
+}
+
+func TestSlowSocketsTakeNoTimeFromADownstreamsReadIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := testReader(t, filledDisk(t).Store)
+		r.load, r.upstream = slowSockets{delay: answerLimit}, slowLeader{}
+		read := &testRead{request: &pb.RangeRequest{Key: []byte("key")}}
+		var indexErr error
+		r.Gather(func() { // into one round
+			r.ReadKey(batch.Relaxed, Linearizable, read)
+			go func() { _, indexErr = r.AwaitIndex(batch.Relaxed) }()
+			synctest.Wait()
+		})
+		r.rounds.Wait()
+		synctest.Wait()
+		storetest.Must(t, indexErr)
+		if read.err == nil {
+			t.Error("the read that had waited in its socket got as much time")
+		}
+	})
 }

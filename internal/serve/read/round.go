@@ -2,6 +2,8 @@ package read
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -34,6 +36,8 @@ type waiter struct {
 	indexOnly bool
 }
 
+func (w waiter) wantsOnlyIndex() bool { return w.indexOnly }
+
 // AwaitRound returns the outcome of a round that starts after this call. It
 // needs no context, since a round always ends in time.
 func (r *Reader) AwaitRound(pace batch.Pace) Round { return r.await(pace, false) }
@@ -50,8 +54,25 @@ func (r *Reader) await(pace batch.Pace, indexOnly bool) Round {
 	return <-outcome
 }
 
+// runRound gives those that want only the index a round of their own while the sockets
+// are slow. They are mostly downstream replicas, whose reads have not waited in them.
 func (r *Reader) runRound(waiters []waiter, info batch.Info) {
-	round := r.findIndex(len(waiters), info)
+	waited := r.load.SocketDelay()
+	if waited > localLimit && slices.ContainsFunc(waiters, waiter.wantsOnlyIndex) {
+		unhurried := slices.DeleteFunc(slices.Clone(waiters), func(w waiter) bool { return !w.indexOnly })
+		var apart sync.WaitGroup
+		defer apart.Wait()
+		apart.Go(func() { r.answerRound(unhurried, info, 0) })
+		waiters = slices.DeleteFunc(waiters, waiter.wantsOnlyIndex)
+	}
+	if len(waiters) > 0 {
+		r.answerRound(waiters, info, waited)
+	}
+}
+
+// answerRound is for waiters that may have spent that long in their sockets.
+func (r *Reader) answerRound(waiters []waiter, info batch.Info, waited time.Duration) {
+	round := r.findIndex(len(waiters), info, waited)
 	keys, waiting := make([]KeyRead, 0, len(waiters)), waiters[:0]
 	for _, w := range waiters {
 		switch {
@@ -85,7 +106,7 @@ func (r *Reader) runRound(waiters []waiter, info batch.Info) {
 	}
 }
 
-func (r *Reader) findIndex(reads int, info batch.Info) Round {
+func (r *Reader) findIndex(reads int, info batch.Info, waited time.Duration) Round {
 	round, distance := Round{opened: info.Opened, limits: limitsAt(0)}, r.upstream.Distance()
 	if r.load.Congested() {
 		r.congestedAt.Store(new(round.opened))
@@ -94,7 +115,6 @@ func (r *Reader) findIndex(reads int, info batch.Info) Round {
 	if at := r.congestedAt.Load(); at == nil || time.Since(*at) > queueMemory {
 		round.limits = limitsAt(credited)
 	}
-	waited := r.load.SocketDelay()
 	round.limits, round.arrived = round.limits.after(waited, credited), round.opened.Add(-waited)
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
