@@ -13,3 +13,5 @@
 **Cost.** `0x` and `_` in numbers, which the manual never offered, are refused.
 
 **Tests.** `TestALeadingZeroMakesNoOctalNumber` and `TestATokenTTLOfZeroIsReportedAsTheDefaultThatItMeans` failed without the fix.
+
+A model-run test of the fix tried 29 odd values in flags and files. `torture --ballast-value`, the one number of 16 bits, was still read as octal. That is fixed, and `TestShortNumbersAreDecimalToo` failed before.

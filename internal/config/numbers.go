@@ -11,7 +11,10 @@ import (
 // Decimal has a parser read whole numbers in base ten. Left alone, it takes 01000 for 512.
 func Decimal() kong.Option {
 	return kong.OptionFunc(func(k *kong.Kong) error {
-		for _, kind := range []reflect.Kind{reflect.Int, reflect.Int64, reflect.Uint, reflect.Uint8, reflect.Uint32, reflect.Uint64} {
+		for _, kind := range []reflect.Kind{
+			reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64,
+			reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64,
+		} {
 			if err := kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)).Apply(k); err != nil {
 				return err
 			}

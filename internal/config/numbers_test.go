@@ -3,6 +3,8 @@ package config
 import (
 	"strings"
 	"testing"
+
+	"github.com/alecthomas/kong"
 )
 
 func TestALeadingZeroMakesNoOctalNumber(t *testing.T) {
@@ -19,5 +21,12 @@ func TestATokenTTLOfZeroIsReportedAsTheDefaultThatItMeans(t *testing.T) {
 	}
 	if used := Describe(command.Selected().Flags); !strings.Contains(used, "3600") {
 		t.Errorf("the check prints:\n%s", used)
+	}
+}
+
+func TestShortNumbersAreDecimalToo(t *testing.T) {
+	var flags struct{ Size uint16 }
+	if _, err := kong.Must(&flags, Decimal()).Parse([]string{"--size=0100"}); err != nil || flags.Size != 100 {
+		t.Errorf("got %d and %v", flags.Size, err)
 	}
 }
