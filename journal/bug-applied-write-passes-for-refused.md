@@ -9,3 +9,6 @@
 **Cost.** A program that looked for the old code must look for the new one.
 
 **Test.** `TestAnAppliedWriteWithNoRoomForItsReplyDoesNotPassForARefusedOne` failed without the fix.
+
+A model-run test of the fix showed the new code on real processes. **It does not help npm's `etcd3`,** whose default policy sends any call again on either code, as it does after a broken connection.
+One transaction was applied four times, with this build and with 1a11b0e. A code that it does not retry would say that the write had no effect. A comparison of the key's revision guards against it.

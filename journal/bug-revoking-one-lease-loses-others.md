@@ -15,3 +15,5 @@ The first fix set leases aside for every client, which broke the promise that a 
 **A refused read.** Behind a revocation of 500,000 keys on overloaded cores, streams of either kind still ended at times. The read that first checks the client was refused, since the replica was catching up. That no longer ends a stream whose keep-alives the log authorises.
 
 **Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream` and `TestNoLeaseIsLostToWhatIsSentDuringALongCommand` failed without the fix. `TestKeepAlivesAreAnsweredInOrderBehindAHugeRevocation` failed with the first fix.
+
+A model-run test of the fix refused every read with round trips of 500 ms, while keep-alives still committed. `TestARefusedReadEndsNoStreamWhoseKeepAlivesTheLogAuthorises` fails without it, for both kinds of stream.

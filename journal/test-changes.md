@@ -337,3 +337,8 @@ A model that wrote none of these read each change to an existing test.
 | `ea2cd06`: the troubled build's clock also reaches a founder's standing | No effect until a test moves that clock |
 | `391230f`: `storetest.Stage` is split in two | The same steps |
 | `141a4a1`: the count of failed fetches is there from the start | Only a comment changed in the tests |
+
+## Progress before a move
+
+`95ade05` let `TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader` pass over progress notifications. A model that had not written it found that a watch which ends or loses its event still fails the test.
+But a notification that claimed the event's revision ahead of the event would have passed. The test now passes over only those below that revision. The reviewer wrote that, so it has had no second check.

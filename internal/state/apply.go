@@ -33,7 +33,7 @@ type Effects struct {
 	ReplyBytes int
 }
 
-// errReplyDropped has the code of an unknown outcome, on which no client sends a write again.
+// errReplyDropped has the code of an unknown outcome, since any other would say that the write had no effect.
 var errReplyDropped = status.Error(codes.Unavailable,
 	"swapline: the write was applied, but there is no room for so large a reply")
 

@@ -43,14 +43,14 @@ func TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader(t *testing.T) {
 
 			stop(s, leader)
 			s.run(leader)
-			s.put(followers[0], "key", "after")
+			written := s.put(followers[0], "key", "after")
 			for _, watch := range watches {
 				got := <-watch
-				for got.IsProgressNotify() { // which comes before a move
+				for got.IsProgressNotify() && got.Header.Revision < written { // which comes before a move
 					got = <-watch
 				}
 				if len(got.Events) == 0 {
-					t.Errorf("a watch ended with %v", got.Err())
+					t.Errorf("a watch got no event, but revision %d and the error %v", got.Header.GetRevision(), got.Err())
 				}
 			}
 		})
