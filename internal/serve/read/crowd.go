@@ -11,7 +11,10 @@ import (
 const (
 	// crowdWidth is how many of a crowd may be on their way at once. They are a few milliseconds of work.
 	crowdWidth = 64
-	// crowdPatience is the longest wait for a turn, so that slow or distant helpers cost no more than that.
+	// longestTurn is when a call that is still on its way makes room for the next. It has a long
+	// range, a distant helper or no memory, and would otherwise keep quick ones waiting.
+	longestTurn = 25 * time.Millisecond
+	// crowdPatience is the longest wait for a turn.
 	// It should outlast the crowd, since those who lose patience come all at once.
 	crowdPatience = 3 * time.Second
 )
@@ -27,14 +30,19 @@ type crowd chan struct{}
 func (c crowd) awaitTurn(ctx context.Context) (end func()) {
 	select {
 	case c <- struct{}{}:
-		return sync.OnceFunc(func() { <-c })
+		leave := sync.OnceFunc(func() { <-c })
+		lapse := time.AfterFunc(longestTurn, leave)
+		return func() {
+			lapse.Stop()
+			leave()
+		}
 	case <-time.After(crowdPatience):
 	case <-ctx.Done():
 	}
 	return func() {}
 }
 
-// ScanInTurn is Scan for a client, which may be one of a crowd. Its turn ends with its first piece.
+// ScanInTurn is Scan for a client, which may be one of a crowd. Its turn ends with its first piece at the latest.
 func (r *Reader) ScanInTurn(ctx context.Context, scan Scan, send func(state.Piece) error) error {
 	if scan.Diverted != nil || !r.file.lagging() || scan.Consistency == Serializable && r.holdsPresent() {
 		return r.Scan(ctx, scan, send)

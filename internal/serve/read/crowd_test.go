@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"runtime"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -32,8 +34,8 @@ func (m *mute) ReadIndex(ctx context.Context, reads int, _ batch.Pace) (uint64, 
 	return 0, ErrBehind
 }
 
-// waitingLists starts lists, and returns how many of them wait for a round and what they have allocated.
-func waitingLists(t *testing.T, lists int, lagging bool) (asked int64, allocated uint64) {
+// waitingLists starts lists, and returns how many of them have asked for a round after a while, and what they have allocated.
+func waitingLists(t *testing.T, lists int, lagging bool, while time.Duration) (asked int64, allocated uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r, upstream, pool := testReader(t, filledDisk(t).Store), new(mute), memory.NewPool(1<<40)
 		if r.upstream = upstream; lagging {
@@ -51,7 +53,7 @@ func waitingLists(t *testing.T, lists int, lagging bool) (asked int64, allocated
 				}
 			})
 		}
-		time.Sleep(indexLimit / 2)
+		time.Sleep(while)
 		runtime.ReadMemStats(&after)
 		asked, allocated = upstream.reads.Load(), after.TotalAlloc-before.TotalAlloc
 		all.Wait()
@@ -62,7 +64,7 @@ func waitingLists(t *testing.T, lists int, lagging bool) (asked int64, allocated
 
 func TestListsThatWaitForARoundHoldNoBuffers(t *testing.T) {
 	const lists = 1000
-	asked, allocated := waitingLists(t, lists, false)
+	asked, allocated := waitingLists(t, lists, false, indexLimit/2)
 	storetest.Equal(t, "lists in a round", asked, lists)
 	if each := allocated / lists; each > usualPiece/4 {
 		t.Errorf("each list allocated %d bytes", each)
@@ -70,6 +72,37 @@ func TestListsThatWaitForARoundHoldNoBuffers(t *testing.T) {
 }
 
 func TestListsTakeTurnsWhileTheFileLags(t *testing.T) {
-	asked, _ := waitingLists(t, 1000, true)
+	asked, _ := waitingLists(t, 1000, true, longestTurn/2)
 	storetest.Equal(t, "lists in a round", asked, crowdWidth)
+}
+
+// waitBehind returns how long a call waits for its turn behind so many that never end.
+func waitBehind(t *testing.T, slow int) (waited time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		c := make(crowd, crowdWidth)
+		var all sync.WaitGroup
+		for range slow {
+			all.Go(func() { c.awaitTurn(t.Context()) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		c.awaitTurn(t.Context())()
+		waited = time.Since(began)
+		all.Wait()
+	})
+	return waited
+}
+
+func TestSlowListsDoNotKeepTheirTurns(t *testing.T) {
+	if waited := waitBehind(t, 500); waited > 200*time.Millisecond {
+		t.Errorf("a list waited %v for its turn", waited)
+	}
+}
+
+func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
+	var fault error
+	if waited := waitBehind(t, 4000); waited > 500*time.Millisecond {
+		fault = fmt.Errorf("a list waited %v for its turn", waited)
+	}
+	knownbug.Fails(t, fault)
 }
