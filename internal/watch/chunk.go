@@ -27,7 +27,9 @@ func (l *ledger) add(bytes int) {
 	l.bytes.Add(int64(bytes))
 }
 
-func (l *ledger) hasRoom() bool { return l.bytes.Load() < sharedBytes && l.account.Affords(0) }
+func (l *ledger) hasRoom() bool { return l.isUnder(sharedBytes) }
+
+func (l *ledger) isUnder(limit int64) bool { return l.bytes.Load() < limit && l.account.Affords(0) }
 
 // A chunk holds consecutive encoded events of one revision, for every stream
 // that sends any of them. It is charged once, until the last of those lets go.

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"slices"
+
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/swapline/swapline/internal/state"
@@ -81,7 +83,7 @@ func (d *delivery) offer(event state.Event) {
 func (d *delivery) takes(w *watcher, event state.Event) bool {
 	revision, s := event.Kv.ModRevision, w.stream
 	switch {
-	case w.cohort != d.cohort || w.behind && d.cohort == nil || w.filters(event):
+	case !d.serves(w, event):
 		return false
 	case w.taking() && w.next == revision+1:
 		return true
@@ -92,6 +94,11 @@ func (d *delivery) takes(w *watcher, event state.Event) bool {
 	}
 	d.refused = append(d.refused, w)
 	return false
+}
+
+// serves reports whether w is among this delivery's watchers, and wants such an event.
+func (d *delivery) serves(w *watcher, event state.Event) bool {
+	return w.cohort == d.cohort && (!w.behind || d.cohort != nil) && !w.filters(event)
 }
 
 func (s *selection) filters(event state.Event) bool {
@@ -151,7 +158,7 @@ func (d *delivery) encode(t *tape, w *watcher, event state.Event) bool {
 	if fresh {
 		t.size = d.measure(event, w.prevKV)
 	}
-	if w.tail != nil || !d.mayHold(w.taken+t.size, event.Kv.ModRevision) {
+	if w.tail != nil || !d.mayHold(w, w.taken+t.size, event) {
 		return false
 	}
 	if !fresh { // the encoder may have measured the other form since
@@ -168,8 +175,8 @@ func (d *delivery) encode(t *tape, w *watcher, event state.Event) bool {
 // mayHold reports whether a watcher may hold so many bytes of a revision in memory. With no
 // room, a crowd may still share what its members could each queue alone. Events that
 // no view can give again must be held: a peer's, and those that are compacted already.
-func (d *delivery) mayHold(bytes int, revision int64) bool {
-	if bytes <= chunkBytes || d.hub.ledger.hasRoom() {
+func (d *delivery) mayHold(w *watcher, bytes int, event state.Event) bool {
+	if l := &d.hub.ledger; bytes <= chunkBytes || l.hasRoom() || l.isUnder(crowdBytes) && d.shares(w, event) {
 		return true
 	}
 	crowd := 0
@@ -177,7 +184,16 @@ func (d *delivery) mayHold(bytes int, revision int64) bool {
 		crowd += len(group)
 	}
 	view, ok := d.reader.(*backend.View)
-	return bytes <= crowd*ownBytes || !ok || revision < view.Mark().Floor
+	return bytes <= crowd*ownBytes || !ok || event.Kv.ModRevision < view.Mark().Floor
+}
+
+// shares reports whether another watcher would use w's copy of the event.
+func (d *delivery) shares(w *watcher, event state.Event) bool {
+	return slices.ContainsFunc(d.matched, func(group []*watcher) bool {
+		return slices.ContainsFunc(group, func(other *watcher) bool {
+			return other != w && d.serves(other, event) && other.next <= event.Kv.ModRevision+1 && other.tail == nil && other.prevKV == w.prevKV
+		})
+	})
 }
 
 // finish queues the responses. After a failure they may be incomplete, so every stream ends first.

@@ -81,7 +81,7 @@ func (f *fixture) fillLarge() (revision int64) {
 }
 
 // useUpRoom has every large revision go into tails.
-func (f *fixture) useUpRoom() { f.hub.ledger.bytes.Add(sharedBytes) }
+func (f *fixture) useUpRoom() { f.hub.ledger.bytes.Add(crowdBytes) }
 
 // through returns the events up to the put of a key, and checks that only fragments split a revision.
 func (c *client) through(key string) (events []*mvccpb.Event) {
@@ -148,7 +148,7 @@ func TestTailsGiveTheSameEvents(t *testing.T) {
 		if f.hub.await(func() { tails = f.hub.tails.lastID }); tails < uint64(len(requests)) {
 			t.Fatalf("there were only %d tails", tails)
 		}
-		f.hub.ledger.bytes.Add(-sharedBytes)
+		f.hub.ledger.bytes.Add(-crowdBytes)
 		for i, r := range requests {
 			c := f.connectAs(caller{simple: true})
 			c.watch(r)
@@ -156,6 +156,43 @@ func TestTailsGiveTheSameEvents(t *testing.T) {
 		}
 		waittest.Until(t, "the memory to be given back", func() bool { return f.hub.opts.Memory.Used() == 0 })
 	}
+}
+
+func TestWatchersThatGetALargeRevisionTogetherShareOneCopy(t *testing.T) {
+	if err := shareLargeRevision(newFixture(t, 0), sharedBytes); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWatchersThatGetAHugeRevisionTogetherShareOneCopy(t *testing.T) {
+	knownbug.Fails(t, shareLargeRevision(newFixture(t, 0), crowdBytes))
+}
+
+// shareLargeRevision stands for a revision whose first so many bytes are in memory, and fails if any watcher reads the rest for itself.
+func shareLargeRevision(f *fixture, held int64) error {
+	const values, watchers = 3, 4
+	for i := range values {
+		f.Do(put(fmt.Sprint("a", i), strings.Repeat("v", 1<<20)))
+	}
+	var clients []*client
+	for range watchers {
+		c := f.connect(nobody)
+		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), PrevKv: true})
+		clients = append(clients, c)
+	}
+	f.settle()
+	f.hub.ledger.bytes.Add(held)
+	f.Do(&pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("b")})
+	for _, c := range clients {
+		if got := len(c.next().Events); got != values {
+			f.t.Fatalf("a watcher got %d events", got)
+		}
+	}
+	var tails uint64
+	if f.hub.await(func() { tails = f.hub.tails.lastID }); tails > 0 {
+		return fmt.Errorf("%d of %d watchers each read and encoded the revision", tails, watchers)
+	}
+	return nil
 }
 
 // heldUpTail returns a client whose tail has been measured and not begun, and the events that it is due.

@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// crowdBytes takes the place of sharedBytes within a revision that several watchers get together.
+	// One copy costs less memory and time than a tail for each. It leaves most of the pool to others.
+	crowdBytes = 128 << 20
 	// tailBytes is about what a tail and its pin take.
 	tailBytes = 256
 	// tailReaders is how many streams read the file at a time.
