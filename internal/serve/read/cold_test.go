@@ -35,16 +35,21 @@ func filledDisk(t *testing.T) storetest.Disk {
 	return d
 }
 
-// rebooted opens a disk again with its file out of memory, and returns once it is disk-bound.
-func rebooted(t *testing.T, d storetest.Disk) storetest.Disk {
-	d.Stop()
+// evict takes a disk's file out of memory.
+func evict(t *testing.T, d storetest.Disk) {
 	path, err := backend.NewestFile(d.Dir.Live().State())
 	storetest.Must(t, err)
 	file, err := os.Open(path)
 	storetest.Must(t, err)
 	defer file.Close()
 	storetest.Must(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-	d, err = storetest.Open(t, d.Dir.Path(), store.Retention{})
+}
+
+// rebooted opens a disk again with its file out of memory, and returns once it is disk-bound.
+func rebooted(t *testing.T, d storetest.Disk) storetest.Disk {
+	d.Stop()
+	evict(t, d)
+	d, err := storetest.Open(t, d.Dir.Path(), store.Retention{})
 	storetest.Must(t, err)
 	for began := time.Now(); !d.Backend.DiskBound(); time.Sleep(time.Millisecond) {
 		if time.Since(began) > 5*time.Second {
@@ -159,4 +164,21 @@ func TestOnlyASlowDiskHasALateTransactionRefused(t *testing.T) {
 	storetest.Equal(t, "answered in time and late", [...]bool{timely, late}, [...]bool{true, false})
 	waittest.Until(t, "the file is in memory", func() bool { return !d.Backend.DiskBound() })
 	storetest.Equal(t, "a late one is answered from memory", answered(time.Now()), true)
+}
+
+func TestATransactionsLargeValueHasADeadlineOnADiskNotKnownToBeSlow(t *testing.T) {
+	d := rebooted(t, filledDisk(t))
+	get := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte{1}}}
+	answered := func(deadline time.Time) bool {
+		q := query{reader: testReader(t, d.Store), credential: state.Server, request: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: get}}}, isSmall: true}
+		q.lookUp(t.Context(), deadline)
+		return q.answered && q.result.Err == nil
+	}
+	waittest.Until(t, "a late one is given up, though only its value is on the disk", func() bool {
+		if !answered(time.Now().Add(time.Minute)) || d.Backend.DiskBound() {
+			return false
+		}
+		evict(t, d)
+		return !answered(time.Now()) && !d.Backend.DiskBound()
+	})
 }

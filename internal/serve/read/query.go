@@ -103,7 +103,11 @@ func (q *query) lookUp(ctx context.Context, deadline time.Time) {
 		return from(ctx, view)
 	}
 	view := r.file.pin()
-	result := from(ctx, view.InMemory())
+	quick := view.InMemory()
+	if !r.file.cold() { // then only a try can tell whether a large value would wait
+		quick = view.Resident()
+	}
+	result := from(ctx, quick)
 	switch view.Release(); {
 	case result.Err == nil:
 		q.answer(result)

@@ -69,7 +69,8 @@ func (h *Handle) openFile(path string) (*base, error) {
 
 // pin takes over a snapshot of the file.
 func (f *file) pin(s *btree.Snapshot) *base {
-	b := &base{file: f, snapshot: s, inMemory: s.Through(pageCache{f.device.File}), mark: markOf(s.Label()), usage: s.Usage()}
+	cache := pageCache{f.device.File}
+	b := &base{file: f, snapshot: s, inMemory: s.Through(cache), resident: s.Through(inParts{cache}), mark: markOf(s.Label()), usage: s.Usage()}
 	b.life, b.end = context.WithCancel(context.Background())
 	b.retain()
 	f.pinned.Add(1)

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -34,6 +35,15 @@ func (*memoryReader) Scan(Bucket, []byte, []byte, func(key, value []byte) bool) 
 	return errMayWait
 }
 
+// Resident is InMemory for a caller that has the time to copy a record of any size.
+func (v *View) Resident() Reader { return residentReader{(*memoryReader)(&v.layers)} }
+
+type residentReader struct{ *memoryReader }
+
+func (r residentReader) Record(key []byte, w *Window) ([]byte, error) {
+	return (*layers)(r.memoryReader).find(r.base.resident, Records, key, w)
+}
+
 // pageCache reads the parts of a file that the kernel holds in memory.
 type pageCache struct{ file *vfs.File }
 
@@ -49,4 +59,18 @@ func (c pageCache) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, ErrOnDisk
 	}
 	return 0, errMayWait
+}
+
+// inParts is a pageCache for reads of any size.
+type inParts struct{ cache pageCache }
+
+// ReadAt implements [io.ReaderAt].
+func (c inParts) ReadAt(p []byte, offset int64) (n int, _ error) {
+	for part := range slices.Chunk(p, bulkSize/2) {
+		if _, err := c.cache.ReadAt(part, offset+int64(n)); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
 }

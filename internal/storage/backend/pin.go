@@ -25,6 +25,7 @@ type base struct {
 	file     *file
 	snapshot *btree.Snapshot
 	inMemory *btree.Snapshot // the same, but never waits for the disk
+	resident *btree.Snapshot // inMemory, with large records too
 	mark     Mark
 	usage    btree.Usage
 	number   uint64 // counts the file's commits
