@@ -27,3 +27,6 @@ A tail holds back space in the file as a scan does. If it loses its pin and is t
 
 **Tests.** `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` (watch) failed without the fix. `TestSlowWatchersReplayAHugeRevisionInBoundedMemory` (lab/scenarios) is the case on a real process.
 The others in `watch/huge_test.go` compare tails with the events of a watcher that had room.
+
+A model-run test of the fix sent a deletion of 160 MB to eight slow watchers of Go's client, current and replaying, with and without fragments. It did so across a swap, a defragmentation, each with a compaction, SIGTERM and SIGKILL.
+Every watcher got each event once and in order. It also found that [a crowd had stopped sharing](bug-crowd-reads-its-own-tails.md).

@@ -11,7 +11,9 @@ The refusal is `Unavailable`, which etcd's Go client retries. It does not retry 
 
 **Cost.** A client that does not retry sees a refusal after 300 ms, where it might have had its answer within 3 s. A retry loses its place in the queue for memory.
 
-**Left.** A transaction's large value is still read on the caller's goroutine, unless the disk is known to be slow.
+**A model-run test of the fix** took up what was left: a transaction's large value had no deadline on a disk not yet known to be slow, since nothing asked whether so large a record was in memory.
+Now `View.Resident` reads it in parts that never wait, and one that is on the disk goes the way of any cold read.
+`TestATransactionsLargeValueHasADeadlineOnADiskNotKnownToBeSlow` (serve/read) failed without that. It takes the file out of memory, and does not slow the disk.
 
 **Tests.** `TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort` (serve/read) failed without the fix. `TestALargeValueIsRefusedIn500msBehindOthersThatWaitForTheDisk` stands in for the disk, which no test here slows.
 `TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory` asks again on the new error in place of the old.

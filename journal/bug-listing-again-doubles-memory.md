@@ -27,3 +27,14 @@ against about 120 ms before the swap, so it comes close to the 500 ms that a swa
 
 **Tests.** `TestListsThatWaitForARoundHoldNoBuffers` (serve/read) fails without the fix, and `TestListsTakeTurnsWhileTheFileLags` holds the turns.
 `TestWatchersThatListAgainDoNotDoubleASwapsMemory` (lab/bench) runs the scene, which at its size fell just short of doubling before.
+
+**Still open on full processors.** A model-run test of the fix found that [slow lists kept their turns](bug-slow-lists-hold-every-turn.md), and ran the test's scene with both builds.
+
+| Cores | A turn lasts | The replica, MB |
+|---|---|---|
+| 4 | Until the first piece | 77 → 123, 91 → 135, 100 → 149 |
+| 4 | 25 ms at most | 81 → 123, 97 → 136, 95 → 142; with `GOMAXPROCS=32`, 112 → 158, 112 → 148 |
+| 2 | Until the first piece | 87 → 118, 77 → 137 |
+| 2 | 25 ms at most | 76 → 128, **79 → 157**, 82 → 121, 75 → 142 |
+
+On two cores the peak comes within 1% of double, so the test could fail by chance. It is marked as a known issue again. Every run on two cores also failed the scans' gate.

@@ -342,3 +342,15 @@ A model that wrote none of these read each change to an existing test.
 
 `95ade05` let `TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader` pass over progress notifications. A model that had not written it found that a watch which ends or loses its event still fails the test.
 But a notification that claimed the event's revision ahead of the event would have passed. The test now passes over only those below that revision. The reviewer wrote that, so it has had no second check.
+
+## Large values, pins and tails
+
+Another model read the first three of these changes, and made the last two.
+
+| Change | Finding |
+|---|---|
+| `TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory` asks again on `Unavailable` for a large value, not on `too many requests` | As strict: one refusal is allowed, as before, and the load and the limits are the same |
+| `TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort` runs on a fake clock | Stricter: it also checks the error, a transaction, and the answer once there is room |
+| `TestAPeersFinishedScanSoonLosesItsPin` sleeps on a fake clock, where it moved the pin's time | As strict: the same interval, and now through the real timer |
+| `TestWatchersThatListAgainDoNotDoubleASwapsMemory` had lost its mark as a known issue | It reached 1.99 times on two cores, so it has the mark again. Its scene and limit never changed |
+| `useUpRoom` in `watch/huge_test.go` takes 128 MiB, not 32 | That is what now makes tails. The tests still count them |
