@@ -11,3 +11,5 @@
 **Cost.** The reason is lost if the log stays unread for that long.
 
 **Test.** `TestAFailedReplicaExitsThoughNothingReadsItsLog` failed without the fix.
+
+A model-run test of the fix found that a wrong setting or a missing certificate still hung in that way, since those errors took an earlier exit. They now share the limit (`TestAReplicaWithAWrongSettingExitsThoughNothingReadsItsLog`).

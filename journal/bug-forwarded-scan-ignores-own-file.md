@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestScanThatBeganAtAPeerGoesOnFromTheReplicasOwnFile` failed without the fix.
+
+A model-run test of the fix rewrote every key during such a scan, and cut the replica off in eight ways. Six scans ended with the right list. Two, whose revision was compacted and whose cut lasted, got `Unavailable`.

@@ -54,8 +54,9 @@ func main() {
 	if err != nil && arguments[0] == "serve" {
 		err = cmp.Or(config.RefuseEtcdFlags(arguments), err)
 	}
-	parser.FatalIfErrorf(err)
-	err = command.Run()
+	if err == nil {
+		err = command.Run()
+	}
 	if err != nil && arguments[0] == "serve" {
 		time.AfterFunc(lastWords, func() { os.Exit(1) })
 	}

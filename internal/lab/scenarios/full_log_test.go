@@ -12,7 +12,15 @@ import (
 )
 
 // Whatever supervises a replica that has failed restarts it only once it exits.
-func TestAFailedReplicaExitsThoughNothingReadsItsLog(t *testing.T) {
+func TestAFailedReplicaExitsThoughNothingReadsItsLog(t *testing.T) { failWithAFullLog(t) }
+
+func TestAReplicaWithAWrongSettingExitsThoughNothingReadsItsLog(t *testing.T) {
+	failWithAFullLog(t, "--election-timeout=soon")
+}
+
+// failWithAFullLog starts a replica that cannot make its data directory, with more flags.
+func failWithAFullLog(t *testing.T, flags ...string) {
+	t.Helper()
 	s := layOut(t, cluster.Options{Size: 1})
 	unread, log, err := os.Pipe()
 	s.must(err)
@@ -26,7 +34,7 @@ func TestAFailedReplicaExitsThoughNothingReadsItsLog(t *testing.T) {
 	s.must(os.WriteFile(file, nil, 0o600))
 	serve := exec.CommandContext(s.within(patience), clustertest.Binary(t), "serve", "--data-dir", filepath.Join(file, "data"),
 		"--listen-client-urls", s.Node(0).ClientURL, "--listen-peer-urls", s.spareURL())
-	serve.Stderr = log
+	serve.Args, serve.Stderr = append(serve.Args, flags...), log
 	if exit, ok := errors.AsType[*exec.ExitError](serve.Run()); !ok || exit.ExitCode() != 1 {
 		t.Errorf("the replica ended with %v, want exit status 1", exit)
 	}
