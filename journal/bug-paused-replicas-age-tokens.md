@@ -13,3 +13,5 @@ when its file already had another replica's quarter, and added its own.
 **Cost.** None measured. By reading, a report that takes nearly a quarter of the TTL can lose the clock a twentieth more, so an idle token then lasts that much longer.
 
 **Test.** `TestReplicasThatArePausedInAnOutageEndNoToken` failed in 5 runs of 5 without the fix, and passed in 5 of 5 with it.
+
+A model-run test of the fix confirmed that its test fails without it, and ran it on two busy cores.

@@ -17,3 +17,5 @@ A lease of 2 s can still be lost, by the client's own pauses.
 
 **Tests.** `TestShortLeaseOutlivesTheCuttingOffOfOneOfItsEndpoints` failed without the fix for all three kinds. With 40 clients spread over the phases of their renewals,
 22, 19 and 19 lost their lease before, and none after. `TestMemberIsCutOffOnlyIfItHearsNoMajority` and `TestReplicaThatIsCutOffGivesUpAtOnceUnlessNoOtherIsBetter` have the rules.
+
+A model-run test of the fix, with elections, slow links, long round trips and partial cuts, found [false verdicts](bug-waiting-replica-takes-itself-for-cut-off.md) and [a missing one](bug-voter-that-loses-only-its-leader-keeps-clients.md).

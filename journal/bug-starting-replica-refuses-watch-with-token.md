@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestStartingReplicaKeepsAWatchWithATokenWaiting` failed without the fix. It now also requires that the watch is created once the other voters are back.
+
+A model-run test of the fix confirmed that its test fails without it, and ran it on two busy cores.

@@ -16,3 +16,5 @@ Survivors repeat a failed report every 250 ms, and a token that they report in t
 **Tests.** `TestTokenInUseAtASurvivorOutlastsAMajorityThatReturnsTogether` also requires that an idle token ends. `TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince` has each order of votes and reports,
 and `TestReplicaWithoutAVoteLearnsOfAnOutageThatAwaitsItsHearing` guards against revival.
 The first version counted only the longer of two outages if the cluster stopped again within the hearing, as `TestOutagesOnBothSidesOfAnUnfinishedHearingAddUp` showed.
+
+A model-run test of the fix confirmed that its test fails without it, and ran it on two busy cores.

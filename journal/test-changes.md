@@ -354,3 +354,8 @@ Another model read the first three of these changes, and made the last two.
 | `TestAPeersFinishedScanSoonLosesItsPin` sleeps on a fake clock, where it moved the pin's time | As strict: the same interval, and now through the real timer |
 | `TestWatchersThatListAgainDoNotDoubleASwapsMemory` had lost its mark as a known issue | It reached 1.99 times on two cores, so it has the mark again. Its scene and limit never changed |
 | `useUpRoom` in `watch/huge_test.go` takes 128 MiB, not 32 | That is what now makes tails. The tests still count them |
+
+## Cut-off endpoints, and tokens at survivors
+
+Four tests of the state gained a report that ends the hearing, and assert what they did before. Three tests of known issues became ordinary ones, with more cases. Another model read them, and found each as strict.
+The survivor's test has a TTL of 6 s in place of 8. Against the code before its fix, its read replica's case failed in 2 runs of 2, and its voter's case, which is a race, in neither.

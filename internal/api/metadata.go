@@ -37,7 +37,7 @@ func tokenOf(call *rpc.Stream) string {
 
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
-	if followsLogin(call) && s.replica.Renewer().Stranded() {
+	if followsLogin(call) && (s.replica.Renewer().Stranded() || s.replica.LeaderlessFor(1)) {
 		call.SendAway()
 		return cmp.Or(s.checkLeader(call), read.ErrBehind)
 	}

@@ -154,7 +154,7 @@ func (r renewals) cutOff() bool {
 	if r.follower != nil {
 		return r.follower.CutOff()
 	}
-	return r.health.CutOff()
+	return r.node.CutOff()
 }
 
 // watchLateness reports a renewal that is slow to end, for other reasons than distance.

@@ -36,6 +36,8 @@ const (
 	unhurriedEvery = 8
 	// desperateAfter is how long a replica does without before it asks the leader.
 	desperateAfter = 2 * time.Second
+	// searchTrips round trips are allowed for moving to another upstream.
+	searchTrips = 4
 	// leaderlessNews outlasts the pause between the searches of a replica three hops down.
 	leaderlessNews = 1500 * time.Millisecond
 	// logInterval is how often the log is synced and trimmed. A read replica
@@ -114,10 +116,11 @@ func (f *Follower) Leaderless() bool {
 	return found != nil && time.Since(*found) < leaderlessNews
 }
 
-// CutOff reports whether this replica has no upstream, and has had no beat for as long as one may be silent.
+// CutOff reports whether this replica has no upstream, and has had no beat for as long as
+// one may be silent and a search for the next may take.
 func (f *Follower) CutOff() bool {
 	way, _ := f.Routes.Get()
-	return way.Upstream.URL == "" && time.Since(f.Health.UpstreamHeard()) >= upstreamSilence
+	return way.Upstream.URL == "" && time.Since(f.Health.UpstreamHeard()) >= upstreamSilence+searchTrips*f.Routes.Distance()
 }
 
 // look runs a search from the top of the tree.
