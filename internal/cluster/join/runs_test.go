@@ -128,3 +128,15 @@ func TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved(t *testing.T) {
 	}
 	knownbug.Fails(t, fault)
 }
+
+// After a revert, the disk outgrew its peers' counter in runs that an earlier release does not note.
+func TestACounterThatADiskPassedBeforeItsUpgradeIsNotBelieved(t *testing.T) {
+	d := newDiskRuns(t)
+	foreign := Testimony{Heard: d.Log.Counter() + 1, HeardBoot: 1}
+	d.count(2)
+	var fault error
+	if d.start(true).Check(2, foreign) == nil {
+		fault = errors.New("a counter from another history was believed")
+	}
+	knownbug.Fails(t, fault)
+}

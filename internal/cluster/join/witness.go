@@ -27,8 +27,10 @@ type Witness struct {
 	runs []heard
 	// tellFrom is the least counter that this run may tell.
 	tellFrom uint64
-	heard    map[uint64]heard
-	unsaved  bool
+	// awaitsThird is set while a sole voter's run that began before the third version is not noted.
+	awaitsThird bool
+	heard       map[uint64]heard
+	unsaved     bool
 	// passed holds the peers that have found nothing wrong with this disk.
 	passed map[uint64]bool
 }
@@ -76,6 +78,7 @@ func NewWitness(log *raftlog.Log, version compat.Version, alone bool) (*Witness,
 			delete(w.heard, key)
 		}
 	}
+	w.awaitsThird = version < compat.Third && alone && log.HardState().GetTerm() > 0
 	if version >= compat.Third {
 		w.runs = slices.DeleteFunc(w.runs, func(run heard) bool { return run.Counter == w.bootCounter }) // it counted nothing
 		slices.SortFunc(w.runs, func(a, b heard) int { return cmp.Compare(a.Counter, b.Counter) })
@@ -97,6 +100,16 @@ func (w *Witness) noteRun(run heard) {
 	w.runs = slices.DeleteFunc(w.runs, func(noted heard) bool { return noted.Boot == run.Boot })
 	w.runs = append(w.runs[max(len(w.runs)-keptRuns+1, 0):], run)
 	w.setNote()
+}
+
+// Reached notes the run in which a sole voter is upgraded, as it may have been reverted to before that.
+func (w *Witness) Reached(version compat.Version) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.awaitsThird && version >= compat.Third {
+		w.noteRun(heard{Boot: w.boot, Counter: w.bootCounter})
+		w.awaitsThird, w.unsaved = false, true
+	}
 }
 
 // Linked ends a silence, since a peer can now hear this run.

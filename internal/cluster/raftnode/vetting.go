@@ -201,6 +201,7 @@ func (n *Node) saveEvidence() {
 		_, listed := findMember(n.members, id)
 		return listed
 	}
+	n.witness.Reached(n.Store.Version())
 	if n.witness.Save(maxMembers, isMember) {
 		n.writer.syncSoon()
 	}
