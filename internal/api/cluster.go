@@ -77,7 +77,7 @@ func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPro
 func (s clusterService) change(ctx context.Context, change state.MemberChange) ([]*pb.Member, error) {
 	// The log has the last word. But the leader vets a change before that, and a stranger must learn nothing from its refusals.
 	credential := s.credential(ctx)
-	if err := s.reads.MayAdminister(ctx, credential); err != nil {
+	if err := s.reads.MayChangeMembers(ctx, credential); err != nil {
 		return nil, replica.AsStatus(err)
 	}
 	members, err := s.replica.ChangeMembers(ctx, credential, change)

@@ -11,9 +11,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // The applicant logs these refusals.
@@ -36,6 +38,7 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err := json.Unmarshal(body, &applicant); err != nil {
 		return nil, err
 	}
+	a.dropEmptiedOpponent(ctx, applicant)
 	if way, _ := n.Routes.Get(); !way.Leading {
 		if from.Cluster != 0 || way.Upstream.URL == "" {
 			return nil, ErrNotLeader
@@ -74,6 +77,20 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	n.Logger.Info("admitted a new disk as a learner", "name", place.Name, "was", hexID(place.ID), "member", hexID(consent.Member))
 	consent.Since, consent.Members = result.Index, result.Members
 	return json.Marshal(consent)
+}
+
+// dropEmptiedOpponent lets a dispute end before the other side's replacement has committed. That
+// may need the log of a voter that waits for a file, which nobody in dispute sends.
+func (a admissions) dropEmptiedOpponent(ctx context.Context, applicant join.Application) {
+	n := a.node
+	if !n.Store.Disputed() || n.peers.hold() == store.NoHold {
+		return
+	}
+	members, _, _ := n.Store.Members() // an unreadable file stops the replica anyway
+	place, err := a.placeOf(ctx, applicant, members)
+	if _, heard := n.peers.recent(health.ReportLifetime)[place.ID]; err == nil && place.Claim != applicant.Disk && !heard {
+		n.Store.DropOpponent(place.ID)
+	}
 }
 
 // placeOf returns the member at whose address the applicant answers. One that

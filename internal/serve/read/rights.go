@@ -37,7 +37,22 @@ func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {
 
 // MayAdminister authorises what needs the root role.
 func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
-	_, err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: "root"}, Serializable)
+	_, err := r.may(ctx, c, lookAtRoot(), Serializable)
+	return rootDenial(err)
+}
+
+// MayChangeMembers is MayAdminister for a call that the log will authorise again. A removal is a
+// way out of a dispute, in which there may be no sound file to ask, so this replica's own then decides.
+func (r *Reader) MayChangeMembers(ctx context.Context, c state.Credential) error {
+	if r.file.store.Disputed() {
+		return rootDenial(r.query(ctx, c, lookAtRoot()).Err)
+	}
+	return r.MayAdminister(ctx, c)
+}
+
+func lookAtRoot() proto.Message { return &pb.AuthRoleGetRequest{Role: "root"} }
+
+func rootDenial(err error) error {
 	if errors.Is(err, rpctypes.ErrGRPCRoleNotFound) { // the caller was allowed to look
 		return nil
 	}

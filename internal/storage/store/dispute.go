@@ -27,6 +27,14 @@ func (s *Store) NoteDispute(index uint64, voters []uint64) error {
 	return s.UpdateIdentity(func(id *datadir.Identity) { id.Dispute = &dispute })
 }
 
+// DropOpponent takes a voter off the other side, until a restart or the next NoteDispute that names it.
+func (s *Store) DropOpponent(voter uint64) {
+	if known := s.Dispute(); known != nil {
+		others := slices.DeleteFunc(slices.Clone(known.With), func(id uint64) bool { return id == voter })
+		s.dispute.CompareAndSwap(known, &datadir.Dispute{Index: known.Index, With: others})
+	}
+}
+
 // SettleDispute ends the dispute, whether or not that can be saved. It must not be called during NoteDispute.
 func (s *Store) SettleDispute() error {
 	s.dispute.Store(nil)
