@@ -15,3 +15,5 @@ A first try looked only at commands flagged as expanding, and missed those that 
 **Left.** Values can grow between the check and the entry, by what is in flight. Nothing checks a transaction that passes only replicas of the first release.
 
 **Test.** `TestTransactionMayCopyOnlySoMuchDuringAnUpgradeFromTheFirstRelease` (lab/scenarios).
+
+A model-run test of the fix read the change and repeated its test, and found nothing. It tried no other transactions.

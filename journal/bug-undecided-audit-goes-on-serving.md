@@ -35,3 +35,6 @@ Nothing is known of a difference before an audit finds it.
 
 **Tests.** `TestReplicaThatDiffersWithoutAVerdictGivesNoWrongAnswer`, `TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk`, and the expected failure `TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer` (lab/scenarios);
 `TestWhatOpensAndSettlesADispute` (upkeep). `TestCopyOfAWrongFileDoesNotOutvoteTheRightOne` read the right value from the running replica. It now requires that all three refuse, and reads the value from that replica's file.
+
+A model-run test of the fix tried two, three and five voters, authentication, a paused third voter, and audits every second under kills, cuts and an upgrade, where no dispute opened. It found three bugs:
+[removals were refused](bug-dispute-refuses-removals.md), [a third voter that needed a file blocked the way out](bug-dispute-and-a-voter-that-needs-a-file.md), and [a wrong read replica served again](bug-read-replica-outlasts-a-dispute.md).

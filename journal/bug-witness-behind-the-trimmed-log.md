@@ -22,3 +22,5 @@ Two histories whose leaders had the same term still look alike, in the log too.
 
 **Tests.** `TestWitnessThatReturnsBehindTheTrimmedLogKeepsItsDisk`, `TestLeaderThatNeverHadTheTrimmedEntriesLetsAWitnessKeepItsDisk`, `TestReplicaThatLagsThroughChangesOfLeaderKeepsNothing` (lab/scenarios);
 `TestALeaderThatLacksCommittedEntriesIsNotFollowed` (raftnode); `TestLandmarksOutlastTheLog`, `TestLandmarksAreFewAndOfOneHistory` (store).
+
+A model-run test of the fix ran five voters and two read replicas on a short log, under kills, pauses, cuts and an upgrade. After 88 swaps, and 149 elections seen by one voter, none had set its disk aside.

@@ -359,3 +359,8 @@ Another model read the first three of these changes, and made the last two.
 
 Four tests of the state gained a report that ends the hearing, and assert what they did before. Three tests of known issues became ordinary ones, with more cases. Another model read them, and found each as strict.
 The survivor's test has a TTL of 6 s in place of 8. Against the code before its fix, its read replica's case failed in 2 runs of 2, and its voter's case, which is a race, in neither.
+
+## Replicas in dispute
+
+`TestCopyOfAWrongFileDoesNotOutvoteTheRightOne` read the right value from the running replica, which now refuses by design. It requires that refusal of all three, and reads the value from the replica's file.
+It restarts them together, since none could become whole in turn. It still requires that the right disk is kept and that both others are seen to differ. Another model read the change, and found the test as strict.

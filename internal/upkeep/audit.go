@@ -54,7 +54,7 @@ type Audit struct {
 	retrial  time.Duration
 	disputes disputes
 
-	// views has room for the one view that waits to be hashed, and skipped counts those that found none.
+	// views has room for the one view that waits to be hashed, and skipped counts those that a newer one pushed out.
 	views   chan heldView
 	skipped atomic.Int64
 	// agreed is the last verdict, for read replicas to compare with.
@@ -109,7 +109,9 @@ func (a *Audit) Tend(ctx context.Context) error {
 		return nil
 	}
 	a.started = time.Now()
-	return a.replica.Propose(ctx, state.Audit())
+	err := a.replica.Propose(ctx, state.Audit())
+	a.disputes.auditOwed = a.disputes.auditOwed && err != nil
+	return err
 }
 
 func (a *Audit) due() bool {
@@ -120,19 +122,19 @@ func (a *Audit) due() bool {
 		a.retrial = min(2*a.retrial, maxRetrial)
 		return true
 	}
-	return leading && a.Interval != 0 && idle >= a.Interval
+	return leading && (a.disputes.auditOwed || a.Interval != 0 && idle >= a.Interval)
 }
 
 // Offer takes the view at a marker from the applier. It does not block.
 func (a *Audit) Offer(view *backend.View) {
 	view.Retain()
-	held := heldView{view, a.replica.Store.Backend.BeginInspection()}
 	select {
-	case a.views <- held:
-	default:
-		held.release()
+	case older := <-a.views: // the others' ballots are for the newest
+		older.release()
 		a.skipped.Add(1)
+	default:
 	}
+	a.views <- heldView{view, a.replica.Store.Backend.BeginInspection()}
 }
 
 // Agreed returns the last hash that the voters decided on.

@@ -20,6 +20,8 @@ const ballotPatience = 5 * time.Second
 type disputes struct {
 	replica  Replica
 	withdraw func()
+	// auditOwed is set when a dispute ends with no verdict, since read replicas may have copies of the side that left. Only Tend uses it.
+	auditOwed bool
 
 	mu sync.Mutex
 	// since is when a difference was first seen after the last verdict.
@@ -68,7 +70,7 @@ func (d *disputes) settleIfUnopposed() error {
 	}
 	members, _, err := d.replica.Store.Members()
 	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return slices.Contains(open.With, m.ID) }) {
-		d.since = time.Time{}
+		d.since, d.auditOwed = time.Time{}, true
 		d.settle("those that differed are no longer members")
 	}
 	return err

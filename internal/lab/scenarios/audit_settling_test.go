@@ -20,13 +20,7 @@ func TestDisputeIsSettledByRemovingTheWrongVoter(t *testing.T) {
 	s.tamper(wrong, "key", "wrong")
 	s.run(wrong)
 	s.disputed(right, wrong)
-	s.eventually("the removal", func() error {
-		_, err := pb.NewClusterClient(right.Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: id})
-		if errors.Is(err, rpctypes.ErrGRPCMemberNotFound) { // the answer to an earlier try was lost
-			return nil
-		}
-		return err
-	})
+	s.removeID(right, id)
 	s.expect("key", "right", right)
 	s.put(right, "key", "later")
 }
@@ -79,4 +73,31 @@ func TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile(t *testing.
 	s.run(wrong)
 	s.expect("key", "right", s.Nodes()...)
 	s.whole(s.Nodes()...)
+}
+
+// Read replicas are compared only with a verdict, and the operator's choice is none.
+func TestReadReplicaOfTheWrongSideIsFoundOutOnceADisputeIsSettled(t *testing.T) {
+	s := start(t, 2)
+	right, wrong := s.Node(0), s.Node(1)
+	s.put(right, "key", "right")
+	reader, err := s.AddReadReplica(right)
+	s.must(err)
+	s.awaitLog(reader, "caught up and serving")
+	s.expect("key", "right", wrong)
+	id := s.whole(wrong)
+	s.tamper(reader, "key", "wrong")
+	s.run(reader)
+	s.tamper(wrong, "key", "wrong")
+	s.must(right.Terminate(s.within(patience)))
+	for _, n := range s.Voters() {
+		s.startWith(n, auditOften)
+	}
+	s.disputed(right, wrong)
+
+	// From here on, only the dispute calls for audits.
+	s.must(right.Terminate(s.within(patience)))
+	s.startWith(right, "--corrupt-check-time=1h")
+	s.removeID(right, id)
+	s.awaitLog(reader, "the majority's")
+	s.expect("key", "right", reader)
 }

@@ -46,7 +46,11 @@ func (s *stage) awaitLogNotService(n *node, text string) {
 
 func (s *stage) dropMember(through, n *node) {
 	s.t.Helper()
-	id := s.whole(n)
+	s.removeID(through, s.whole(n))
+}
+
+func (s *stage) removeID(through *node, id uint64) {
+	s.t.Helper()
 	s.eventually("a removal", func() error {
 		_, err := pb.NewClusterClient(through.Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: id})
 		if errors.Is(err, rpctypes.ErrGRPCMemberNotFound) { // the answer to an earlier try was lost
