@@ -12,3 +12,5 @@ The stream was moved, and the watch heard that put, in 3 runs of 3. Without the 
 **Cost.** None. After a crash there is no progress, and Go's client still resumes at the create's revision, by its own choice.
 
 **Test.** `TestWatchThatIsMovedBeforeItsReplicaReachesItsStartHearsNothingEarlier` failed without the fix.
+
+A model-run test of the fix confirmed that its test fails without it, and ran it on two busy cores.

@@ -19,8 +19,8 @@ func (n *Node) CutOff() bool {
 	if way, _ := n.Routes.Get(); n.inlet(way.Leader).lively(quietBeats * n.HeartbeatInterval) {
 		return false
 	}
-	reports := n.peers.recent(health.ReportLifetime)
-	return !hasMajority(confState(n.peers.membership.Load().members).GetVoters(), func(id uint64) bool {
+	roster, reports := n.peers.membership.Load(), n.peers.recent(health.ReportLifetime)
+	return roster == nil || !hasMajority(confState(roster.members).GetVoters(), func(id uint64) bool {
 		// A voter that waits for an election has nothing new to report, and may be silent for a second.
 		last, known := reports[id]
 		return id == n.id || known && last.Vitals.Measured && !last.Vitals.InTouch || n.inlet(id).lively(quietBeats*n.HeartbeatInterval)
