@@ -40,10 +40,7 @@ func (r *Replica) servePeers() {
 			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
 				return nil, raftnode.ErrNotLeader
 			}
-			if reply, passed := relay.Pass(ctx, from.Member, method, body); passed {
-				return reply, nil
-			}
-			return handler(ctx, body)
+			return relay.Serve(ctx, from.Member, method, body, handler)
 		})
 	}
 	r.donor = snapshot.NewDonor(snapshot.DonorOptions{

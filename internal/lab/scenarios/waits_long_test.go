@@ -16,6 +16,11 @@ import (
 
 func TestASilentPeerDelaysNoForwardedListByOver500ms(t *testing.T) {
 	f := startAlone(t, 5, shortLog...).beginFetching(nothing, nothing) // other tests would hold up its proxies
+	f.must(f.listPastSilentPeers())
+}
+
+// listPastSilentPeers pauses two followers, and returns an error if a list then takes over 500 ms.
+func (f fetching) listPastSilentPeers() error {
 	f.list(f.behind, prefix("k"))
 	for _, n := range f.Others(f.leader, f.behind)[:2] {
 		n.Pause()
@@ -32,12 +37,14 @@ func TestASilentPeerDelaysNoForwardedListByOver500ms(t *testing.T) {
 			return nil
 		})
 	}
-	f.must(lists.Wait())
+	return lists.Wait()
 }
+
+func fillSmall(f fetching) { f.fill(f.leader, "small/", 300, 1500) }
 
 // Each piece takes seconds, which must not pass for silence.
 func TestAForwardedListCrossesASlowLink(t *testing.T) {
-	f := startFetching(t, func(f fetching) { f.fill(f.leader, "small/", 300, 1500) }, nothing)
+	f := startFetching(t, fillSmall, nothing)
 	f.SetLinks(f.Others(f.behind), []*node{f.behind}, cluster.Link{BytesPerSecond: 128 << 10, PacketBytes: 1500})
 	f.sameList(f.list(f.behind, prefix("small/")), f.list(f.leader, prefix("small/")))
 	f.finish()

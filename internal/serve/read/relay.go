@@ -32,20 +32,24 @@ type relayedScan struct {
 // NewRelay returns a Relay that uses a Reader's helpers.
 func NewRelay(r *Reader) *Relay { return &Relay{reader: r, scans: map[uint64]*relayedScan{}} }
 
-// Pass returns another replica's reply to a call, unless this one should serve it.
-func (y *Relay) Pass(ctx context.Context, from uint64, method peer.Method, body []byte) (reply []byte, passed bool) {
+// Serve returns another replica's reply to a call, or else what this one answers here.
+func (y *Relay) Serve(ctx context.Context, from uint64, method peer.Method, body []byte, here func(context.Context, []byte) ([]byte, error)) ([]byte, error) {
 	switch method {
 	case peer.CallRead, peer.CallReadKeys:
-		reply, _, passed = y.ask(ctx, y.helpersFor(from, body), method, body)
+		if reply, _, ok := y.ask(ctx, y.helpersFor(from, body), method, body); ok {
+			return reply, nil
+		}
 	case peer.CallScan:
-		reply, passed = y.passPiece(ctx, from, body)
+		if len(body) >= 16 {
+			return y.servePiece(ctx, from, body)
+		}
 	case peer.CallEndScan:
 		if len(body) >= 8 {
 			y.endScan(binary.BigEndian.Uint64(body))
 		}
 	default:
 	}
-	return reply, passed
+	return here(ctx, body)
 }
 
 // helpersFor returns whom to ask, in order, for a call that starts with its index.
@@ -85,23 +89,45 @@ func (y *Relay) ask(ctx context.Context, helpers []peer.Address, method peer.Met
 	return nil, peer.Address{}, false
 }
 
-// passPiece keeps a scan with the replica that has its pin, after the long command too.
-func (y *Relay) passPiece(ctx context.Context, from uint64, body []byte) ([]byte, bool) {
-	if len(body) < 16 {
-		return nil, false
-	}
+// servePiece keeps a scan with the replica that has its pin, after the long command too.
+func (y *Relay) servePiece(ctx context.Context, from uint64, body []byte) ([]byte, error) {
 	id := binary.BigEndian.Uint64(body[8:])
 	helpers := y.helpersFor(from, body)
-	if holder, ok := y.holder(id); ok {
+	holder, held := y.holder(id)
+	if held {
 		helpers = slices.Insert(slices.DeleteFunc(helpers, func(a peer.Address) bool { return a == holder }), 0, holder)
 	}
-	reply, helper, ok := y.ask(ctx, helpers, peer.CallScan, body)
-	if parts, _ := peer.SplitList[[]byte](reply); len(parts) == 3 {
-		if next, err := state.DecodeCursor(parts[1]); err == nil && next.Revision != 0 && !next.Done {
-			y.notePin(id, helper)
+	reply, helper, passed := y.ask(ctx, helpers, peer.CallScan, body)
+	if !passed {
+		var err error
+		if reply, err = y.reader.ServeScan(ctx, body); err != nil || !held {
+			return reply, err
 		}
 	}
-	return reply, ok
+	parts, _ := peer.SplitList[[]byte](reply)
+	if len(parts) != 3 {
+		return nil, ErrBehind
+	}
+	var result state.Result
+	if err := result.UnmarshalBinary(parts[0]); err != nil {
+		return nil, err
+	}
+	// The asker takes every answer for this replica's own. Only the one with the pin may tell it to give up.
+	if fromHolder := passed && helper == holder; errors.Is(result.Err, state.ErrScanLost) && !fromHolder && (held || y.pinnedHere(id)) {
+		return nil, ErrBehind
+	}
+	if next, err := state.DecodeCursor(parts[1]); passed && err == nil && next.Revision != 0 && !next.Done {
+		y.notePin(id, helper)
+	}
+	return reply, nil
+}
+
+func (y *Relay) pinnedHere(id uint64) bool {
+	view := y.reader.pins.View(id)
+	if view != nil {
+		view.Release()
+	}
+	return view != nil
 }
 
 func (y *Relay) holder(id uint64) (_ peer.Address, ok bool) {
