@@ -9,7 +9,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
@@ -60,6 +62,32 @@ func TestScanOutlastsAHaltOfARelayThatHasItsPin(t *testing.T) {
 	s.must(err)
 	s.haltFor(halt/2, middle) // so that the leaf's next round is answered
 	finish()
+}
+
+func TestSortedListGetsPastFollowersThatKeepHalting(t *testing.T) {
+	f := startAlone(t, 5, shortLog...).beginFetching(fillSmall, nothing)
+	followers, behind := f.Others(f.leader, f.behind), []*node{f.behind}
+	smooth := cluster.Link{BytesPerSecond: 256 << 10, PacketBytes: 1500}
+	f.SetLinks(f.Others(f.behind), behind, smooth)
+	sorted := prefix("small/")
+	sorted.SortTarget, sorted.SortOrder = pb.RangeRequest_MOD, pb.RangeRequest_DESCEND
+	var got *pb.RangeResponse
+	f.eventually("a list is answered", func() error {
+		time.Sleep(2 * time.Second) // a reply that was given up has left the link
+		var list errgroup.Group
+		ctx := f.within(patience)
+		list.Go(func() (err error) {
+			got, err = pb.NewKVClient(f.behind.Conn()).Range(ctx, sorted)
+			return err
+		})
+		time.Sleep(halt) // the reply is under way, and the time for finding a helper is over
+		f.SetLinks(followers, behind, cluster.Link{Cut: cluster.BlackHole})
+		time.Sleep(halt)
+		f.SetLinks(followers, behind, smooth)
+		return list.Wait()
+	})
+	f.sameList(got, f.list(f.leader, sorted))
+	f.finish()
 }
 
 func TestAHaltingPeerThatGoesSilentDelaysNoListByOver500ms(t *testing.T) {

@@ -71,9 +71,11 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 	if r.forwarding.Add(1) > maxForwarding {
 		return
 	}
-	for hop, turn := 0, r.turn.Add(1); ctx.Err() == nil && round.left() > 0; hop++ {
-		if helper, ok := r.upstream.Helper(turn, hop%MaxHops); ok {
-			r.offer(ctx, round, j, helper, turn, hop%MaxHops)
+	// A helper can use up the time before it goes silent. It was given up for a better one, so that one is still asked.
+	dropped := false
+	for hop, turn := 0, r.turn.Add(1); ctx.Err() == nil && (round.left() > 0 || dropped && hop < MaxHops); hop++ {
+		if helper, ok := r.upstream.Helper(turn, hop%MaxHops); ok && (round.left() > 0 || dropped && !r.network.Halting(helper)) {
+			dropped = r.offer(ctx, round, j, helper, turn, hop%MaxHops) && !j.small()
 		}
 		if j.unanswered() == 0 {
 			return
@@ -90,8 +92,8 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 	}
 }
 
-// offer waits for a helper for as long as it is heard, unless the reads are small.
-func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Address, turn uint64, hop int) {
+// offer waits for a helper for as long as it is heard, unless the reads are small. It reports whether it stopped waiting.
+func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Address, turn uint64, hop int) (gaveUp bool) {
 	var cancel context.CancelFunc
 	limit := min(round.limits.hop, round.left())
 	switch q, isQuery := j.(*query); {
@@ -109,6 +111,7 @@ func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Addr
 	}
 	defer cancel()
 	j.offer(ctx, helper, round.Index)
+	return ctx.Err() != nil
 }
 
 // helpers returns those that a read of this turn is offered to, from a hop on.
