@@ -13,3 +13,5 @@
 **Test.** `TestReadReplicaInsideALongCommandLeavesASilentUpstream` failed without the fix.
 
 An upstream that is cut off from the voters still answers pings. That was [a bug of its own](bug-busy-read-replica-keeps-a-cut-off-upstream.md).
+
+A model-run test of the fix ran that test three times on two cores. Reads stopped for 0.9 s in each.

@@ -15,3 +15,5 @@ A member's call is never passed on, since members ask each other. A scan stays w
 **Cost.** During a long command, a read passes through each replica above that has yet to finish it. The voters carry those reads.
 
 **Tests.** `TestReadReplicaTwoHopsDownAnswersDuringALongCommand` failed without the fix. `TestReadsPassedUpDuringALongCommandAreCurrentAndOutlastIt` checks the answers, and failed on a build that forgot a scan's pin.
+
+A model-run test of the fix checked reads and scans two hops down under pauses, long commands and compaction, with replicas of the second release too. None was stale or mixed, but [a scan could end](bug-relayed-scan-ends-when-a-peer-halts.md).

@@ -24,3 +24,5 @@ A peer that was given up is not asked again until it is heard. It then counts as
 the first list of 375 KB took 6.9 s with its retries, in each of eight runs. Its bytes alone take 2.9 s. A halting peer that then goes silent can still delay a list by a second.
 
 **Tests.** `TestASilentPeerDelaysNoForwardedListByOver500ms` failed without the fix. `TestAForwardedListCrossesASlowLink` and `TestASlowReplyIsNoSilence` hold the other side.
+
+A model-run test of the fix tried halting links and peers of the second release, and found [two](bug-halting-followers-refuse-every-sorted-list.md) [bugs](bug-cancelled-piece-loses-a-second-release-pin.md). `TestAHaltingPeerThatGoesSilentDelaysNoListByOver500ms` shows the wait that is left, and is expected to fail.

@@ -364,3 +364,14 @@ The survivor's test has a TTL of 6 s in place of 8. Against the code before its 
 
 `TestCopyOfAWrongFileDoesNotOutvoteTheRightOne` read the right value from the running replica, which now refuses by design. It requires that refusal of all three, and reads the value from the replica's file.
 It restarts them together, since none could become whole in turn. It still requires that the right disk is kept and that both others are seen to differ. Another model read the change, and found the test as strict.
+
+## Silent peers, trickling and freezes
+
+A model that did not write these changes read them (`a222dbe`, `f6b7947`, `6a0a057`, `c080960`, `c3ce765`), and found each as strict as before.
+
+| Change | Finding |
+|---|---|
+| The silent-peer test runs alone | The same load and limit, and a miss now fails it |
+| Trickling passes 1 KiB at a time | Stricter: the same rate, and only the least rate may end the transfer. Other links pass what they did |
+| Setups became shared helpers | The same steps and limits |
+| Torture runs name the verdicts that they leave out | Earlier runs leave out the same one. The new excuse for starvation also applies to their limit on reads, but only within a silence, which that limit never counted |

@@ -154,7 +154,7 @@ func (s *scan) readPiece(ctx context.Context) {
 	case s.here:
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
-		heard, cancel := s.reader.whileHeard(ctx, s.helper)
+		heard, cancel := s.reader.whileHolderHeard(ctx, s.helper)
 		s.offer(heard, s.helper, s.index)
 		cancel()
 	case s.Diverted != nil, s.Consistency == Serializable && s.reader.holdsPresent():
