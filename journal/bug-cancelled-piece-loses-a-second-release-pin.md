@@ -10,4 +10,4 @@
 
 **Cost.** During an upgrade, a scan that is under way waits about a second for a silent peer, as it did in the second release. No test times that wait.
 
-**Test.** `TestScanOutlastsAHaltOfASecondReleasePeerWithItsPin`.
+**Test.** `TestScanOutlastsAHaltOfASecondReleasePeerWithItsPin` failed four runs of four without the fix.
