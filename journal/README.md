@@ -140,20 +140,27 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-accepted-founder-ignores-newer-disks](bug-accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks |
 | [bug-applied-write-passes-for-refused](bug-applied-write-passes-for-refused.md) | An applied write could get the code of a refused one |
 | [bug-backup-expires-a-transfer](bug-backup-expires-a-transfer.md) | A slow backup ended a transfer |
+| [bug-busy-read-replica-keeps-a-cut-off-upstream](bug-busy-read-replica-keeps-a-cut-off-upstream.md) | A busy read replica kept an upstream that was cut off |
 | [bug-busy-read-replica-keeps-a-dead-upstream](bug-busy-read-replica-keeps-a-dead-upstream.md) | A busy read replica kept a dead upstream |
 | [bug-busy-read-replica-keeps-a-silent-upstream](bug-busy-read-replica-keeps-a-silent-upstream.md) | A busy read replica kept a silent upstream |
+| [bug-cancelled-piece-loses-a-second-release-pin](bug-cancelled-piece-loses-a-second-release-pin.md) | A scan lost its pin when a peer of the second release halted |
 | [bug-cleaner-on-a-crowded-disk](bug-cleaner-on-a-crowded-disk.md) | On a crowded disk the cleaner could take the last room, and a failed defragmentation went on |
 | [bug-cleaner-takes-late-enospc-for-its-own](bug-cleaner-takes-late-enospc-for-its-own.md) | The cleaner committed a write that a full disk had dropped |
+| [bug-client-that-is-sent-away-waits-for-reads](bug-client-that-is-sent-away-waits-for-reads.md) | A client that is sent away from its only endpoint waits for reads |
 | [bug-client-with-password-stays-at-cut-off-endpoint](bug-client-with-password-stays-at-cut-off-endpoint.md) | A client with a password never left the cut-off one of two endpoints |
 | [bug-clone-with-memory-keeps-its-id](bug-clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original |
 | [bug-cloned-blank-disks-share-an-id](bug-cloned-blank-disks-share-an-id.md) | Blank disks from one image shared an ID |
 | [bug-compaction-revision-below-the-floor](bug-compaction-revision-below-the-floor.md) | A watcher was told a compaction revision below the floor |
 | [bug-copied-file-lacks-the-log](bug-copied-file-lacks-the-log.md) | The manual's copy of a leaderless replica lacked its last writes |
 | [bug-counts-in-a-write-stop-reads](bug-counts-in-a-write-stop-reads.md) | Counts at a past revision inside a write stopped all reads |
+| [bug-crowd-cuts-short-a-downstreams-reads](bug-crowd-cuts-short-a-downstreams-reads.md) | A crowd at a voter had its read replicas refuse reads early |
+| [bug-crowd-reads-its-own-tails](bug-crowd-reads-its-own-tails.md) | Watchers that got a large revision together stopped sharing it |
 | [bug-crowd-waits-over-500ms](bug-crowd-waits-over-500ms.md) | A crowd's reads wait over 500 ms in a swap |
 | [bug-cut-chain-replaces-a-good-one](bug-cut-chain-replaces-a-good-one.md) | A chain that was cut short replaced the good one |
 | [bug-damaged-last-batch-taken-for-torn](bug-damaged-last-batch-taken-for-torn.md) | Damage to the log's last batch passed for a torn write |
 | [bug-defrag-leaves-a-purged-value](bug-defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value |
+| [bug-dispute-and-a-voter-that-needs-a-file](bug-dispute-and-a-voter-that-needs-a-file.md) | A dispute never ended if the third voter needed a file |
+| [bug-dispute-refuses-removals](bug-dispute-refuses-removals.md) | A member could not be removed during a dispute |
 | [bug-empty-host-joins-another-store](bug-empty-host-joins-another-store.md) | Under `swapline host`, an empty disk joined another store |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
@@ -161,12 +168,14 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-few-descriptors-raise-no-alert](bug-few-descriptors-raise-no-alert.md) | Under a low open-file limit, clients were refused with no alert |
 | [bug-file-does-not-shrink-behind-large-value](bug-file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking |
 | [bug-finished-scan-keeps-its-pin](bug-finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer |
+| [bug-first-voter-reverted-to-before-its-upgrade](bug-first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history |
 | [bug-forwarded-lists-escape-the-budget](bug-forwarded-lists-escape-the-budget.md) | A lagging replica took in sorted lists that it had no room for |
 | [bug-forwarded-scan-ignores-own-file](bug-forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file |
 | [bug-forwarded-scan-lost-in-a-short-cut](bug-forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted |
 | [bug-fragment-header-runs-ahead](bug-fragment-header-runs-ahead.md) | A fragment's header claimed events that were yet to come |
 | [bug-freezes-were-never-judged](bug-freezes-were-never-judged.md) | No test judged a freeze, and other fault tests checked less than they claimed |
 | [bug-full-disk-read-replica-memory](bug-full-disk-read-replica-memory.md) | A read replica with a full disk kept every write in memory |
+| [bug-halting-followers-refuse-every-sorted-list](bug-halting-followers-refuse-every-sorted-list.md) | Followers that kept halting had every sorted list refused |
 | [bug-host-url-moves-to-another-cluster](bug-host-url-moves-to-another-cluster.md) | A change of layout put another cluster behind a URL |
 | [bug-huge-revision-memory](bug-huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy |
 | [bug-hung-read-replica-blocks-all-others](bug-hung-read-replica-blocks-all-others.md) | Read replicas that hung in a transfer kept new ones from starting |
@@ -210,6 +219,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
 | [bug-read-replica-deletes-the-last-copy](bug-read-replica-deletes-the-last-copy.md) | A read replica deleted the last copy of the data |
 | [bug-read-replica-follows-another-store](bug-read-replica-follows-another-store.md) | A read replica answered from an unrelated store |
+| [bug-read-replica-outlasts-a-dispute](bug-read-replica-outlasts-a-dispute.md) | A read replica with the wrong side's state served again after a dispute |
 | [bug-read-replica-refuses-behind-a-long-command](bug-read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command |
 | [bug-read-replica-stays-after-a-rollback](bug-read-replica-stays-after-a-rollback.md) | A read replica did not follow a restore to the first release |
 | [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
@@ -221,11 +231,14 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-reads-stop-on-member-change-in-long-write](bug-reads-stop-on-member-change-in-long-write.md) | A change of members stopped reads for the rest of a long write |
 | [bug-refusal-cancels-nodes-quiet-watches](bug-refusal-cancels-nodes-quiet-watches.md) | One refused watch had a Node client's quiet watches cancelled |
 | [bug-refused-auth-call-loses-all-leases](bug-refused-auth-call-loses-all-leases.md) | One refused call lost every short lease during a long write |
+| [bug-relayed-scan-ends-when-a-peer-halts](bug-relayed-scan-ends-when-a-peer-halts.md) | A relayed scan ended when a peer halted |
 | [bug-renewed-lease-lost-in-long-write](bug-renewed-lease-lost-in-long-write.md) | A lease was lost in a long write if its role gained a right |
 | [bug-replaced-first-voter-serves-for-good](bug-replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced |
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
-| [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refuses tokens until the write ends |
+| [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refused tokens until the write ended |
+| [bug-restart-in-long-write-unseats-leader](bug-restart-in-long-write-unseats-leader.md) | A peer's restart in a long write made the leader hand over |
 | [bug-restore-founds-one-cluster-per-voter](bug-restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own |
+| [bug-restored-founder-leaves-older-builds-behind](bug-restored-founder-leaves-older-builds-behind.md) | A restored founder founded a cluster that older builds could not join |
 | [bug-retired-client-authority-opens-peer-port](bug-retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' |
 | [bug-reverted-first-voter-outgrows-its-peers](bug-reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered |
 | [bug-reverted-first-voter-serves-alone](bug-reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called |
@@ -238,6 +251,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-shrink-to-one-voter-stuck-for-good](bug-shrink-to-one-voter-stuck-for-good.md) | A crash while two voters became one stopped the store for good |
 | [bug-sigterm-cuts-streamed-scans](bug-sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms |
 | [bug-silent-peer-delays-a-list](bug-silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list |
+| [bug-slow-lists-hold-every-turn](bug-slow-lists-hold-every-turn.md) | Slow lists held every turn of a lagging replica |
 | [bug-slow-reader-cut-by-others-large-reads](bug-slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third |
 | [bug-slow-sorted-list-refuses-all-others](bug-slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused |
 | [bug-space-alarm-stays-after-deleting-everything](bug-space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use |
@@ -258,6 +272,8 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-unread-watch-replies-escape-the-budget](bug-unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged |
 | [bug-upgraded-copies-outvote-the-right-one](bug-upgraded-copies-outvote-the-right-one.md) | After an upgrade, a wrong file and its copy could outvote the right one |
 | [bug-version-1-revocation-list-refused](bug-version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded |
+| [bug-voter-that-loses-only-its-leader-keeps-clients](bug-voter-that-loses-only-its-leader-keeps-clients.md) | A voter that had lost only its leader kept its lease holders |
+| [bug-waiting-replica-takes-itself-for-cut-off](bug-waiting-replica-takes-itself-for-cut-off.md) | A replica that was only waiting took itself for cut off |
 | [bug-watch-moved-before-its-start](bug-watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event |
 | [bug-wiped-deciding-founder-founds-twice](bug-wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice |
 | [bug-wiped-founders-found-again](bug-wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data |

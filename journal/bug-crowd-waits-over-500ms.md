@@ -56,3 +56,7 @@ On a starved core it found that [read replicas lost time too](bug-crowd-cuts-sho
 - A lap of over about 400 ms cannot be made up for. One core under 20,000 readers has such laps, and refusing costs nearly as much as answering. `TestACrowdOnFullProcessorsWaitsAtMost500ms` is expected to fail.
 - Scans give way to the crowd, so the swap added 1.6 to 5.1 s to the longest. Giving them more turns would lengthen the laps, and was not tried.
 - With eight cores for the generator the gate still fails, on the generator's own laps of up to 1 s. The gate is unchanged.
+
+## Beside the second release
+
+With 16 and 16 cores, in turn, the longest read of 610a612 took 366, 462 and 463 ms, and that of 1a11b0e 516, 399 and 504 ms. The longest scan took 2.6, 3.3 and 11.1 s, against 3.3, 2.5 and 3.6 s.
