@@ -375,3 +375,10 @@ A model that did not write these changes read them (`a222dbe`, `f6b7947`, `6a0a0
 | Trickling passes 1 KiB at a time | Stricter: the same rate, and only the least rate may end the transfer. Other links pass what they did |
 | Setups became shared helpers | The same steps and limits |
 | Torture runs name the verdicts that they leave out | Earlier runs leave out the same one. The new excuse for starvation also applies to their limit on reads, but only within a silence, which that limit never counted |
+
+## The crowd's scene in miniature
+
+`TestScenesGiveRightAnswers/crowd` took the crowd for aimed if over half of all reads reached the victim. The crowd is closed-loop and the rest have a set rate,
+so that share measures the machine: a loaded one gave 49.8%, and failed. It now requires that the victim gets more than its share of the paced reads, and that the others get
+no more than the paced reads and the victim's refusals. The load and timing are the same. That is stricter on aim, since a crowd that is half aimed passed before.
+It failed with the aim removed, and with the crowd removed. It also fails on a seventh of one core, where reads take seconds and the scene cannot be played.

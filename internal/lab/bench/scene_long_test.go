@@ -32,7 +32,7 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 		}},
 		"forgotten": {paused + " --compact-every 500ms --watches 200", func(r *Result) bool { return swapped(r) && r.Record.Rewatches > 0 }},
 		"crowd": {brief, func(r *Result) bool {
-			return swapped(r) && succeeded(r, record.Stream) && r.Defragmented != "" && r.Summary.Steady.victimShare() > 0.5
+			return swapped(r) && succeeded(r, record.Stream) && r.Defragmented != "" && crowdIsAimed(r)
 		}},
 		"push": {brief + " --lease-churn 20", func(r *Result) bool {
 			return swapped(r) && succeeded(r, record.Broadcast) && succeeded(r, record.Lease)
@@ -61,4 +61,14 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// crowdIsAimed reports whether the victim got more reads than its fifth of those with a set rate, and
+// the others no more than those and its refusals. How many the crowd makes depends on the machine.
+func crowdIsAimed(r *Result) bool {
+	steady := r.Summary.Steady
+	paced := r.Load.pace().Reads * steady.Window.Length().Seconds()
+	attempts, atVictim := steady.Latency[record.Wait].Count, steady.Latency[record.VictimWait].Count
+	repeated := attempts - steady.Latency[record.Read].Count - steady.Latency[record.Serializable].Count
+	return float64(atVictim) > paced/4 && float64(attempts-atVictim-repeated) < paced
 }
