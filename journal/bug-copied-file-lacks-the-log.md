@@ -10,7 +10,8 @@
 
 **Not chosen.** Having a replica that waits for a majority apply its log would narrow the gap and not close it. The commit index of the last acknowledged write is not on the disk, and a
 replica may not apply what it does not know to be committed. A restore cannot refuse a bare file either: nothing in it says whether a log went on from it.
-So a bare file that is copied after a crash still lacks those writes.
+Even the committed part cannot simply be applied: a long command in it may not be published before its leader has lifted the read barrier.
+So a bare file that is copied after a crash still lacks those writes, and `TestFileCopiedWithoutItsLogAfterACrashHasEveryWrite` is expected to fail.
 
 **Cost.** Room for a copy of the log.
 
