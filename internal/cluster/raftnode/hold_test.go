@@ -25,3 +25,14 @@ func TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbsenceDoesNotCountAsTimeSpentOnATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPeers()
+		p.record(1, report{NeedsLogAfter: 7})
+		time.Sleep(24 * time.Hour)
+		p.record(1, report{NeedsLogAfter: 7})
+		time.Sleep(time.Minute)
+		storetest.Equal(t, "the hold", p.hold(), store.NoHold)
+	})
+}

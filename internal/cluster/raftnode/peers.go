@@ -104,7 +104,7 @@ func (p *peers) record(from uint64, r report) {
 	defer p.mu.Unlock()
 	now := time.Now()
 	heard := heardReport{report: r, at: now, needsSince: now}
-	if last := p.reports[from]; last.NeedsLogAfter != 0 {
+	if last := p.reports[from]; last.holds(now) {
 		heard.needsSince = last.needsSince
 	}
 	p.reports[from] = heard
