@@ -17,3 +17,6 @@ helper while it is heard, and charges the reply to the client. The protocol is u
 **Left.** The first 64 KiB must arrive within one hop's time. By reading, they may not if the helper relays the read during a long command, since it gathers the whole reply first.
 
 **Test.** `TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched` (lab/scenarios) failed in both runs without the fix, and passed in all 18 with it.
+
+A model-run test of the fix read 1, 2 and 8 values of 64 KiB over slow links. All 24 tries were answered at 1 and 4 MiB/s, and all 12 were refused at 400 KiB/s.
+`TestLargeTransactionOfSingleKeysCrossesAVerySlowLink` shows that, and is expected to fail. Waiting for every reply would take the 500 ms limit from small transactions, so a fix needs the helper to send the size first.

@@ -10,17 +10,30 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The reply takes over 300 ms on the link.
 func TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched(t *testing.T) {
+	if err := readLargeValuesWhileFetching(t, slowLink); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The start of the reply, which would show that it is large, takes 250 ms.
+func TestLargeTransactionOfSingleKeysCrossesAVerySlowLink(t *testing.T) {
+	knownbug.FailsAtTimes(t, readLargeValuesWhileFetching(t, cluster.Link{BytesPerSecond: 256 << 10, PacketBytes: 1500}))
+}
+
+// readLargeValuesWhileFetching returns an error if a transaction is refused at every try.
+func readLargeValuesWhileFetching(t *testing.T, link cluster.Link) error {
 	const keys, size, tries = 32, 64 << 10, 5
 	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", 2*fileBytes/size, size)
 	s.lag(behind)
-	s.SetLinks(s.Others(behind), []*node{behind}, slowLink)
+	s.SetLinks(s.Others(behind), []*node{behind}, link)
 	s.SetLinks([]*node{behind}, s.Others(behind), cluster.Link{})
 	s.awaitMetric(behind, received, 1)
 
@@ -40,5 +53,5 @@ func TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched(t *testing.T)
 		_, bystander := s.tryGet(behind, "absent", false)
 		fault = errors.Join(fmt.Errorf("the transaction was refused %d times: %w", tries, err), bystander)
 	}
-	s.must(fault)
+	return fault
 }
