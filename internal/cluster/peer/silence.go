@@ -59,6 +59,11 @@ func (n *Network) OnSilence(to Address, p Patience, silent func()) (stop func())
 	ctx, cancel := context.WithCancel(n.ctx)
 	key, gap := linkKey{from: n.options.Identity(), to: to}, p.Short/looks
 	last := n.link(key).pulse()
+	// A distant peer is pinged from the start and at every look. A ping that waited for a quiet look would come back too late.
+	distant := n.RoundTrip(to) > gap
+	if distant && last.link != nil {
+		last.link.prompt(gap)
+	}
 	// Most calls are over before the first look, and so start no goroutine.
 	first := time.AfterFunc(gap, func() {
 		// Looks are counted, not timed, so that a pause of this process blames nobody.
@@ -71,11 +76,13 @@ func (n *Network) OnSilence(to Address, p Patience, silent func()) (stop func())
 				return
 			}
 			now := n.link(key).pulse()
-			if now.link != nil && (now != last || now.link.conn.HasUnread()) {
+			heard := now.link != nil && (now != last || now.link.conn.HasUnread())
+			if left -= gap; heard {
 				if last, left = now, p.Short; age >= p.Long {
 					left = p.Long
 				}
-			} else if left -= gap; now.link != nil {
+			}
+			if now.link != nil && (distant || !heard) {
 				now.link.prompt(gap)
 			}
 		}
