@@ -382,3 +382,20 @@ A model that did not write these changes read them (`a222dbe`, `f6b7947`, `6a0a0
 so that share measures the machine: a loaded one gave 49.8%, and failed. It now requires that the victim gets more than its share of the paced reads, and that the others get
 no more than the paced reads and the victim's refusals. The load and timing are the same. That is stricter on aim, since a crowd that is half aimed passed before.
 It failed with the aim removed, and with the crowd removed. It also fails on a seventh of one core, where reads take seconds and the scene cannot be played.
+
+## The silent peer's limit
+
+`TestASilentPeerDelaysNoForwardedListByOver500ms` timed real processes. Its slowest list took 271 ms in 20 runs beside other load, but it failed 2 of 28 runs in which the test's own process was stopped for 350 ms about once a second.
+A model that had not written it replaced it with two tests. That change has had no second check.
+
+| Test | What it holds | Without the fix |
+|---|---|---|
+| The same name, in serve/read | The same 500 ms and eight lists, over pipes on a fake clock. It adds sorted lists, one to three silent peers, and whether each list is answered | Fails at 1.2 s, and also with 50 ms more patience |
+| `TestAForwardedListDoesNotWaitForASilentPeersConnectionToEnd` | The same scene on real processes, with connections that last 10 s and a limit of 5 s | Fails, at 12.5 s |
+
+The same model made the second check of two earlier changes.
+
+| Change | Finding |
+|---|---|
+| `useUpRoom` takes 128 MiB | Needed: with 32 the test of tails makes none. `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` still fails if a lone watcher gets over 32 MiB |
+| The leaderless test passes over only progress below its event | Stricter. A watch that ends still fails it |

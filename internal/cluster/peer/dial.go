@@ -131,10 +131,14 @@ func (n *Network) connect(ctx context.Context, to Address) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	connect := n.options.Connect
+	if connect == nil {
+		connect = dialler.DialContext
+	}
 	var attempts []attempt[net.Conn]
 	for _, ip := range addresses {
 		attempts = append(attempts, func(ctx context.Context) (net.Conn, error) {
-			return dialler.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), u.Port()))
+			return connect(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), u.Port()))
 		})
 	}
 	socket, err := firstOf(ctx, headStart+n.RoundTrip(to), attempts)

@@ -44,7 +44,9 @@ type Options struct {
 	// ElectionTimeout lengthens the time limits if it is over a second. Optional.
 	ElectionTimeout time.Duration
 	// Lookup finds a host name's addresses. If it is nil, the system does.
-	Lookup  func(ctx context.Context, host string) ([]netip.Addr, error)
+	Lookup func(ctx context.Context, host string) ([]netip.Addr, error)
+	// Connect opens a socket. If it is nil, the system does.
+	Connect func(ctx context.Context, network, address string) (net.Conn, error)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }

@@ -95,5 +95,6 @@ func TestAHaltingPeerThatGoesSilentDelaysNoListByOver500ms(t *testing.T) {
 	for range 2 { // the links deliver in bursts, so each peer is taken for silent and then heard
 		f.list(f.behind, prefix("small/"))
 	}
-	knownbug.FailsAtTimes(t, f.listPastSilentPeers())
+	f.list(f.behind, prefix("k"))
+	knownbug.FailsAtTimes(t, f.listPastSilentPeers(500*time.Millisecond))
 }

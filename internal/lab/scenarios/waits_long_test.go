@@ -14,14 +14,18 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-func TestASilentPeerDelaysNoForwardedListByOver500ms(t *testing.T) {
-	f := startAlone(t, 5, shortLog...).beginFetching(nothing, nothing) // other tests would hold up its proxies
-	f.must(f.listPastSilentPeers())
+// The election timeout has a silent peer's connection last 10 s, and a list's patience does not
+// follow it. That leaves room for a busy machine. A test in serve/read holds the 500 ms, on a fake clock.
+func TestAForwardedListDoesNotWaitForASilentPeersConnectionToEnd(t *testing.T) {
+	f := startAlone(t, 5, append([]string{"--election-timeout=10000"}, shortLog...)...).beginFetching(nothing, nothing)
+	for range 4 { // these connect to each helper, and unlike a list take none for silent
+		f.expect("k", "old", f.behind)
+	}
+	f.must(f.listPastSilentPeers(5 * time.Second))
 }
 
-// listPastSilentPeers pauses two followers, and returns an error if a list then takes over 500 ms.
-func (f fetching) listPastSilentPeers() error {
-	f.list(f.behind, prefix("k"))
+// listPastSilentPeers pauses two followers, and returns an error if a list then takes over the limit.
+func (f fetching) listPastSilentPeers(limit time.Duration) error {
 	for _, n := range f.Others(f.leader, f.behind)[:2] {
 		n.Pause()
 	}
@@ -31,7 +35,7 @@ func (f fetching) listPastSilentPeers() error {
 		lists.Go(func() error {
 			began := time.Now()
 			_, _ = pb.NewKVClient(f.behind.Conn()).Range(ctx, prefix("k")) // a refusal would be in time too
-			if took := time.Since(began); took > 500*time.Millisecond {
+			if took := time.Since(began); took > limit {
 				return fmt.Errorf("a list of one key took %v", took)
 			}
 			return nil
