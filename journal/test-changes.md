@@ -399,3 +399,8 @@ The same model made the second check of two earlier changes.
 |---|---|
 | `useUpRoom` takes 128 MiB | Needed: with 32 the test of tails makes none. `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` still fails if a lone watcher gets over 32 MiB |
 | The leaderless test passes over only progress below its event | Stricter. A watch that ends still fails it |
+
+## Reports during a transfer
+
+`TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn` let 970 s of a transfer pass between two reports, which now counts as an absence. Its peer reports every second, as a real one does. The times and assertions are the same.
+The author of that fix changed the test, and it has had no second check.

@@ -15,8 +15,10 @@ func TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn(t *testing.T) {
 		p := newPeers()
 		for _, c := range []struct{ spent, lasts time.Duration }{{970 * time.Second, 140 * time.Second}, {0, 43 * time.Second}} {
 			p.record(1, report{NeedsLogAfter: 7})
-			time.Sleep(c.spent)
-			p.record(1, report{NeedsLogAfter: 7})
+			for range c.spent / reportAtLeastEvery {
+				time.Sleep(reportAtLeastEvery)
+				p.record(1, report{NeedsLogAfter: 7})
+			}
 			time.Sleep(c.lasts)
 			storetest.Equal(t, "the hold as the loan ends", p.hold(), 7)
 			time.Sleep(holdSlack + time.Second)
