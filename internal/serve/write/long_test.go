@@ -22,7 +22,18 @@ import (
 const longTime = 20 * time.Second
 
 // An applier is in a long command until a time.
-type applier struct{ until atomic.Pointer[time.Time] }
+type applier struct {
+	until   atomic.Pointer[time.Time]
+	applied atomic.Uint64
+}
+
+func (a *applier) Applied() uint64 { return a.applied.Load() }
+
+func (a *applier) Await(ctx context.Context, index uint64) error {
+	for a.Applied() < index && wait.Sleep(ctx, time.Millisecond) {
+	}
+	return ctx.Err()
+}
 
 func (a *applier) beginLong() { a.until.Store(new(time.Now().Add(longTime))) }
 
@@ -93,6 +104,28 @@ func TestOnlyKeepAlivesEnterTheLogBehindALongCommand(t *testing.T) {
 			clients.Wait()
 		})
 	}
+}
+
+func TestOnlyKeepAlivesEnterTheLogBehindAWideCommandOfAnEarlierTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &hop{wide: 7}
+		h.propose = func(command state.Command) state.Result {
+			if command.KeepsLeases() == (h.Applied() == h.wide) {
+				t.Errorf("a command that keeps leases (%v) entered at the wrong time", command.KeepsLeases())
+			}
+			return state.Result{}
+		}
+		p := h.path(t)
+		p.opts.Show = func(uint64) {}
+		p.opts.Courier.Routes.Set(route.Route{Leader: 1, Term: 2, Leading: true})
+		time.AfterFunc(time.Second, h.beginLong) // the applier has replayed what came before
+		time.AfterFunc(longTime, func() { h.applied.Store(h.wide) })
+		var clients sync.WaitGroup
+		for _, command := range []state.Command{storetest.Put(1), state.KeepAlives(nil)} {
+			clients.Go(func() { storetest.Must(t, p.Commit(t.Context(), command).Err) })
+		}
+		clients.Wait()
+	})
 }
 
 func TestABatchEntersTheWindowInPiecesOfBoundedWork(t *testing.T) {

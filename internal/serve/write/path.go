@@ -40,6 +40,8 @@ func Limit(electionTimeout time.Duration) time.Duration { return baseLimit + 2*e
 type Upstream interface {
 	// Propose commits commands on the leader.
 	Propose(ctx context.Context, commands []state.Command) ([]state.Result, error)
+	// LastWide returns the index of the last wide command in the log that is not applied, or zero.
+	LastWide() uint64
 	// Forward has the next hop call [Path.Serve] with an encoded list of the commands.
 	Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) (reply []byte, err error)
 }
@@ -110,7 +112,8 @@ type request struct {
 
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
-	p := &Path{opts: opts, waiting: opts.Memory.NewAccount(), window: newWindow(opts.Applier)}
+	applier := &heir{LongCommands: opts.Applier, routes: opts.Courier.Routes, lastWide: opts.Upstream.LastWide}
+	p := &Path{opts: opts, waiting: opts.Memory.NewAccount(), window: newWindow(applier)}
 	p.batches = batch.New(opts.Spacing, p.run)
 	return p
 }

@@ -25,6 +25,7 @@ type hop struct {
 	propose func(state.Command) state.Result
 	next    *Path
 	shown   uint64
+	wide    uint64
 	applier
 }
 
@@ -38,6 +39,8 @@ func (h *hop) Propose(_ context.Context, commands []state.Command) (results []st
 func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, commands []state.Command) ([]byte, error) {
 	return h.next.Serve(ctx, peer.AppendList(nil, commands))
 }
+
+func (h *hop) LastWide() uint64 { return h.wide }
 
 func (*hop) Undecided() bool                    { return false }
 func (*hop) AwaitDecision(context.Context) bool { return true }

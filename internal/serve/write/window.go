@@ -29,6 +29,8 @@ type LongCommands interface {
 	// InLong reports whether it is applying one now, and AwaitLong waits for that one.
 	InLong() bool
 	AwaitLong(ctx context.Context) error
+	Applied() uint64
+	Await(ctx context.Context, index uint64) error
 }
 
 // window bounds the writes that a leader has in its log but has not applied.
