@@ -15,6 +15,7 @@ An idle token outlasts the write, as it does with no restart.
 **Not chosen.** An unchanged raft term shows that the cluster ran, but not if the leader is the one that restarts. The reported pace alone will not do, since it also holds writes that have ended.
 
 **Cost.** No format changes. A write that closely follows a longer one shows no time until it has run as long, so tokens can still be refused then. If all members are down at once, that is an outage, and the vote on it still waits for the write.
+Both were [narrowed later](bug-restart-of-all-in-long-write-loses-leases.md).
 
 **Tests.** `TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders` (lab/scenarios). Its write was often too short to show the bug, and is now three times as long: it failed
 in 3 runs of 3 without the fix. Also `TestTheTimeOfAFinishedWriteIsNotTakenForTheNext` (health), `TestALongWriteExcusesOnlyItsOwnTimeAfterARestart` (token) and `TestTheTimeOfALongWriteOutlivesARestartOfEachMember` (health).

@@ -19,7 +19,17 @@ var Server = auth.Server
 // OpenSession encodes a login: see [auth.NewSession].
 func OpenSession(now auth.ClockReading, claim, proof string, life time.Duration) (_ Command, token func(index uint64) string) {
 	login, token := auth.NewSession(now, claim, proof, life)
-	return append(envelope{kind: kindOpenSession, credential: Server}.seal(len(login)), login...), token
+	return loginCommand(login), token
+}
+
+// ReserveSession encodes a login of nobody yet: see [auth.NewReserved].
+func ReserveSession(now auth.ClockReading, life time.Duration) (_ Command, session func(index uint64) auth.Reserved) {
+	login, session := auth.NewReserved(now, life)
+	return loginCommand(login), session
+}
+
+func loginCommand(login []byte) Command {
+	return append(envelope{kind: kindOpenSession, credential: Server}.seal(len(login)), login...)
 }
 
 // ExtendSessions encodes a report: see [auth.NewReport].

@@ -36,8 +36,8 @@ const (
 	retryPause = 250 * time.Millisecond
 	// wakePause is the least time between reports that are made before they are due.
 	wakePause = 50 * time.Millisecond
-	// replaceWait is how long a login waits to swap a good token for one with a proof. The log may be busy with a long write.
-	replaceWait = 300 * time.Millisecond
+	// openWait is how long a login waits for a new session, if another will do. The log may be busy with a long write.
+	openWait = 300 * time.Millisecond
 
 	// tokensInCommand keeps the applier for a few milliseconds.
 	tokensInCommand = 1024
@@ -54,6 +54,8 @@ type Options struct {
 	Member func() uint64
 	// CaughtUp reports whether the file has been up to date since the start.
 	CaughtUp func() bool
+	// Current reports whether the file is up to date now. It takes a read round.
+	Current func() bool
 	// Applying returns how long the cluster has been applying the entry that the file lacks next.
 	Applying func() time.Duration
 	Commit   func(context.Context, state.Command) state.Result
@@ -65,10 +67,11 @@ type Options struct {
 
 // A Keeper is one replica's part in keeping sessions. It is safe for concurrent use.
 type Keeper struct {
-	opts   Options
-	period time.Duration
-	uses   uses
-	wake   wait.Signal
+	opts    Options
+	period  time.Duration
+	uses    uses
+	reserve reserve
+	wake    wait.Signal
 	// settled is set once the token clock has made up for any time that this replica was stopped.
 	settled atomic.Bool
 	// asked is set once a token has been held back for that.
@@ -91,18 +94,21 @@ type logins struct {
 
 // NewKeeper returns a Keeper that extends nothing until Run is called.
 func NewKeeper(opts Options) *Keeper {
-	return &Keeper{opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, wake: wait.NewSignal(), logins: map[string]logins{}}
+	return &Keeper{
+		opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, wake: wait.NewSignal(), logins: map[string]logins{},
+		reserve: reserve{wake: wait.NewSignal(), drawn: map[string]drawn{}},
+	}
 }
 
 // Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
 func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, error) {
 	if auth.NeedsSession(answer) {
-		return k.open(ctx, answer, k.prove(answer, password))
+		return k.openPromptly(ctx, answer, k.prove(answer, password))
 	}
 	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
 		claim := auth.ClaimIn(answer)
 		if proof := k.prove(claim, password); proof != "" {
-			ctx, cancel := context.WithTimeout(ctx, replaceWait)
+			ctx, cancel := context.WithTimeout(ctx, openWait)
 			defer cancel()
 			if token, err := k.open(ctx, claim, proof); err == nil {
 				return token, nil
@@ -130,7 +136,7 @@ func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) 
 		return "", err
 	}
 	reading, _ := k.read()
-	command, tokenAt := state.OpenSession(reading, claim, proof, k.opts.TTL+slackPeriods*k.period)
+	command, tokenAt := state.OpenSession(reading, claim, proof, k.life())
 	result := k.opts.Commit(ctx, command)
 	if result.Err != nil {
 		return "", result.Err
@@ -155,7 +161,11 @@ func (k *Keeper) Wake() { k.wake.Raise() }
 // Unsure reports whether a token may have expired while the cluster was stopped,
 // though the token clock does not show it yet. That lasts for moments after a start.
 func (k *Keeper) Unsure(token string) bool {
-	if k.settled.Load() || !auth.Present(token, "", k.opts.Wall()).HasSession() {
+	if k.settled.Load() {
+		return false
+	}
+	c := auth.Present(token, "", k.opts.Wall())
+	if !c.HasSession() {
 		return false
 	}
 	k.asked.Store(true)
@@ -163,7 +173,14 @@ func (k *Keeper) Unsure(token string) bool {
 		return true // the file may not even know of the token clock
 	}
 	_, t := k.read()
-	return !k.settleBehindWrite(t) && k.doubts(t)
+	return !k.settleBehindWrite(t) && k.doubts(t) && !k.outlastsOutage(c.Token, t)
+}
+
+// outlastsOutage reports whether a token lives however the vote goes, which a long write may hold up.
+func (k *Keeper) outlastsOutage(token string, t auth.TokenTime) bool {
+	view := k.opts.Pin()
+	defer view.Release()
+	return auth.Outlasts(view, token, max(t.ByWall-k.opts.Applying(), t.Vote, t.Agreed)+slackPeriods*k.period)
 }
 
 // settleBehindWrite settles if a long write has held the token clock back, and no outage. This voter's
@@ -205,6 +222,9 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 
 // Run reports until ctx ends. What fails to be committed goes into the next report.
 func (k *Keeper) Run(ctx context.Context) {
+	var reserving sync.WaitGroup
+	defer reserving.Wait()
+	reserving.Go(func() { k.keepReserve(ctx) })
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
 	for next := min(pause, startPause); k.rest(ctx, next); {
@@ -221,6 +241,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			usesTaken = time.Time{}
 		}
 		if k.settled.Load() {
+			k.reserve.wake.Raise()
 			if next = pause; !reported || !k.agreedAt.IsZero() {
 				next = min(pause, retryPause)
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/statetest"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A trio is the state of three voters, whose keepers all apply their commands to it directly.
@@ -28,6 +29,8 @@ type trio struct {
 	ttl    time.Duration
 	claim  string // root's
 	closed atomic.Bool
+	// held has commands wait, as behind a long write.
+	held atomic.Bool
 	// applying is how long a write has been running.
 	applying atomic.Int64
 }
@@ -59,10 +62,15 @@ func newTrio(t *testing.T, ttl time.Duration) *trio {
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return true },
-		Upgraded: func() error { return nil },
+		Upgraded: func() error { return nil }, Current: func() bool { return !c.closed.Load() },
 		Applying: func() time.Duration { return time.Duration(c.applying.Load()) },
 		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
-		Commit: func(_ context.Context, command state.Command) state.Result {
+		Commit: func(ctx context.Context, command state.Command) state.Result {
+			for c.held.Load() {
+				if !wait.Sleep(ctx, time.Millisecond) {
+					return state.Result{Err: ctx.Err()}
+				}
+			}
 			if c.closed.Load() {
 				return state.Result{Err: rpctypes.ErrGRPCNoLeader}
 			}
@@ -190,5 +198,26 @@ func BenchmarkUse(b *testing.B) {
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i = (i + 7919) % len(fleet) {
 		k.Use(fleet[i])
+	}
+}
+
+// The vote may wait behind a long write, whose time no peer can vouch for.
+func TestAfterARestartOnlyATokenThatMayHaveEndedWaitsForTheVote(t *testing.T) {
+	const ttl = time.Hour
+	c := newTrio(t, ttl)
+	var ahead atomic.Int64
+	k, stop := c.run(1, &ahead)
+	old := c.login(k).Token
+	stop()
+	c.tick(ttl / 2)
+	ahead.Store(int64(ttl / 2))
+	k, stop = c.run(1, &ahead)
+	young := c.login(k).Token
+	stop()
+	c.closed.Store(true)
+	ahead.Add(int64(3 * ttl / 4))
+	k, _ = c.run(1, &ahead)
+	if k.Unsure(young) || !k.Unsure(old) {
+		t.Errorf("unsure of a token that has been idle for 45 minutes: %t, and for 75: %t", k.Unsure(young), k.Unsure(old))
 	}
 }

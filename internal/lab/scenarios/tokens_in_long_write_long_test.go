@@ -4,12 +4,45 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/token"
+	"github.com/swapline/swapline/internal/wait"
 )
+
+// tryFor repeats a call while it is unavailable, as a client does, up to a limit.
+func tryFor(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		if err := call(ctx); status.Code(err) != codes.Unavailable || !wait.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func renewOnce(ctx context.Context, n *node, lease int64) error {
+	stream, err := pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(ctx)
+	if err != nil {
+		return err
+	}
+	_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease}) // Recv has the reason
+	answer, err := stream.Recv()
+	if err == nil && answer.TTL <= 0 {
+		return errors.New("the lease has ended")
+	}
+	return err
+}
+
+func (s *stage) awaitKnownLeader(n *node) { s.awaitMetric(n, "etcd_server_has_leader", 1) }
 
 // The token clock stands still behind the write, which the restarted voter must not take for an outage.
 func TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders(t *testing.T) {
@@ -32,17 +65,9 @@ func TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders(t *testing.T) {
 	}()
 	time.Sleep(ttl / 4)
 	s.must(restarted.Restart())
-	renew := func() error {
-		stream, err := pb.NewLeaseClient(restarted.Conn()).LeaseKeepAlive(writing)
-		if err == nil {
-			_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}) // Recv has the reason
-			_, err = stream.Recv()
-		}
-		return err
-	}
 	var fault error
 	for began := time.Now(); writing.Err() == nil && fault == nil; time.Sleep(100 * time.Millisecond) {
-		err := renew()
+		err := renewOnce(writing, restarted, granted.ID)
 		if err == nil {
 			break
 		}
@@ -51,4 +76,61 @@ func TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders(t *testing.T) {
 		}
 	}
 	s.must(fault)
+}
+
+// A renewedWrite is a long write, and a lease whose holder has a token. Nobody waits for the write's end.
+type renewedWrite struct {
+	*stage
+	token context.Context
+	lease int64
+}
+
+func startRenewedWrite(t *testing.T, tokenTTL time.Duration) renewedWrite {
+	t.Helper()
+	s := startAlone(t, 3, fmt.Sprint("--auth-token-ttl=", tokenTTL.Seconds()))
+	leader, _ := s.roles()
+	s.fillCrowd(leader, 100_000, 0)
+	long := s.longWrite(leader, 24*time.Second)
+	granted, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{TTL: 600})
+	s.must(err)
+	s.enableRootLogin(leader)
+	s.awaitEveryVoter(reservedSessions, token.ReserveSize) // so each has reported its wall clock
+	w := renewedWrite{s, s.rootToken(leader), granted.ID}
+	go func() { _, _ = pb.NewKVClient(leader.Conn()).Txn(w.token, long) }()
+	s.awaitLongCommand(leader)
+	return w
+}
+
+// renewedEverywhere tries each replica, once it has a leader, for some time.
+func (w renewedWrite) renewedEverywhere(limit time.Duration) error {
+	for _, n := range w.Nodes() {
+		w.awaitKnownLeader(n)
+		if err := tryFor(w.token, limit, func(ctx context.Context) error { return renewOnce(ctx, n, w.lease) }); err != nil {
+			return fmt.Errorf("%s renewed nothing for %v: %w", n.Name, limit, err)
+		}
+	}
+	return nil
+}
+
+// The voters' votes on the outage wait for the write, and must neither get in behind it nor be waited for.
+func TestVotersThatAllRestartInALongWriteRenewLeasesOfTokenHolders(t *testing.T) {
+	const ttl = 20 * time.Second
+	w := startRenewedWrite(t, ttl)
+	w.KillAll()
+	time.Sleep(ttl / 4)
+	w.run(w.Nodes()...)
+	w.must(w.renewedEverywhere(4 * time.Second))
+}
+
+// No use can be reported behind the write, so the restart loses them all.
+func TestTokenInUseOutlastsARestartOfAllVotersInAWriteLongerThanItsTTL(t *testing.T) {
+	const ttl = 4 * time.Second
+	w := startRenewedWrite(t, ttl)
+	var fault error
+	for began := time.Now(); time.Since(began) < ttl && fault == nil; time.Sleep(ttl / 10) {
+		fault = w.renewedEverywhere(ttl)
+	}
+	w.KillAll()
+	w.run(w.Nodes()...)
+	knownbug.FailsAtTimes(t, errors.Join(fault, w.renewedEverywhere(ttl/2)))
 }

@@ -21,7 +21,11 @@ func Hide(token string, cluster compat.Version) (_ string, hidden bool) {
 		return token, false
 	}
 	ref, claim := splitSessionToken(token)
-	return hiddenPrefix + strconv.FormatUint(ref.index, 10) + "." + tokenEncoding.EncodeToString(ref.digest[:]) + "." + claim, true
+	return ref.hidden(claim), true
+}
+
+func (ref sessionRef) hidden(claim string) string {
+	return hiddenPrefix + strconv.FormatUint(ref.index, 10) + "." + tokenEncoding.EncodeToString(ref.digest[:]) + "." + claim
 }
 
 func isHidden(token string) bool { return strings.HasPrefix(token, hiddenPrefix) }

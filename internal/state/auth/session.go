@@ -21,7 +21,7 @@ import (
 const SessionsSince = compat.Second
 
 const (
-	// A session's token is "2.INDEX.RANDOM.CLAIM". RANDOM may end in a proof: see [Prove].
+	// A session's token is "2.INDEX.RANDOM.CLAIM". RANDOM may end in a proof and a signature: see [Prove] and [Reserved].
 	sessionPrefix = "2."
 	randomBytes   = 26 // of [rand.Text]
 
@@ -39,11 +39,11 @@ type session struct {
 	expires time.Duration // on the token clock
 }
 
-// A tokenDigest covers the part of a token after its index.
+// A tokenDigest covers the part of a token after its index, or the key that signed it.
 type tokenDigest [16]byte
 
-func digestOf(private string) tokenDigest {
-	sum := sha256.Sum256([]byte(private))
+func hashOf(secret string) tokenDigest {
+	sum := sha256.Sum256([]byte(secret))
 	return tokenDigest(sum[:])
 }
 
@@ -80,6 +80,7 @@ func ClaimIn(token string) string {
 func ProofIn(token string) string {
 	_, private, _ := strings.Cut(strings.TrimPrefix(token, sessionPrefix), ".")
 	random, _, _ := strings.Cut(private, ".")
+	random, _, _ = strings.Cut(random, signatureMark)
 	return random[min(len(random), randomBytes):]
 }
 
@@ -133,6 +134,13 @@ func EndsBefore(r backend.Reader, token string, deadline time.Duration) bool {
 	return left > 0 && s.expires < deadline
 }
 
+// Outlasts reports whether a token is live, and still will be at a time on the token clock.
+func Outlasts(r backend.Reader, token string, deadline time.Duration) bool {
+	ref, _ := splitSessionToken(token)
+	s, left, _ := lifeLeft(r, ref)
+	return left > 0 && s.expires > deadline
+}
+
 // A holder is a checked token. Its session may have been extended since, and is never shortened.
 type holder struct {
 	*Principal
@@ -169,9 +177,15 @@ func (a settings) sessionHolder(token string) (*Principal, error) {
 // it has gone unextended for life. token makes the client's token, given the login's log index.
 func NewSession(now ClockReading, claim, proof string, life time.Duration) (login []byte, token func(index uint64) string) {
 	private := rand.Text()[:randomBytes] + proof + "." + claim
-	digest := digestOf(private)
-	login = append(appendMillis(now.encode(), life), digest[:]...)
-	return login, func(index uint64) string { return sessionPrefix + strconv.FormatUint(index, 10) + "." + private }
+	return encodeLogin(now, life, digestOf(private)), func(index uint64) string { return sessionToken(index, private) }
+}
+
+func encodeLogin(now ClockReading, life time.Duration, digest tokenDigest) []byte {
+	return append(appendMillis(now.encode(), life), digest[:]...)
+}
+
+func sessionToken(index uint64, private string) string {
+	return sessionPrefix + strconv.FormatUint(index, 10) + "." + private
 }
 
 // NewReport encodes a tick of the token clock and the use of any number of tokens, for [ApplyReport].
