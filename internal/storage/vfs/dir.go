@@ -86,16 +86,36 @@ func WriteFile(step Step, path string, data []byte) error {
 
 // Lock takes the data directory for this process, until the result is closed
 // or the process ends. It fails at once with [ErrLocked] if another holds it.
+//
+// It locks a file, which earlier releases and other NFS clients see. Since that
+// can be deleted or moved, it also locks the directory, where the file system can.
 func Lock(dir string) (io.Closer, error) {
-	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, fileMode)
+	folder, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), f.Close())
+	if err := flock(folder); errors.Is(err, ErrLocked) {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), folder.Close())
 	}
-	return f, nil
+	file, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	held := dirLock{folder, file}
+	if err := flock(file); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), held.Close())
+	}
+	return held, nil
+}
+
+type dirLock struct{ folder, file *os.File }
+
+func (l dirLock) Close() error { return errors.Join(l.file.Close(), l.folder.Close()) }
+
+func flock(f *os.File) error {
+	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
 }
