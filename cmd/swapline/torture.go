@@ -140,6 +140,7 @@ func (c *tortureRecord) Run(ctx context.Context) error {
 	}
 	remote := torture.Remote{Load: c.load(), Endpoints: c.Endpoints, TLS: tls, Path: c.History, Duration: c.Duration}
 	remote.User, remote.Password, remote.OthersCompact = c.User, c.Password, c.OthersCompact
+	remote.Certified = c.Cert != ""
 	remote.Began = func() {
 		fmt.Fprintf(os.Stderr, "seed %d: recording for %v, or until interrupted\n", remote.Seed, c.Duration)
 	}

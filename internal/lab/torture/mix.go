@@ -97,7 +97,7 @@ func (m *mix) drawRead(req *request) {
 	}
 	req.Then = []history.Op{op}
 	req.Serializable = m.random.IntN(4) == 0
-	req.Anonymous = m.load.User != "" && m.random.IntN(20) == 0
+	req.Anonymous = m.load.User != "" && !m.load.Certified && m.random.IntN(20) == 0
 }
 
 // drawSwap is the compare-and-swap of a client that read the key a moment ago.

@@ -111,6 +111,9 @@ func (g guest) useEverywhere(token string) {
 				return createWatch(withToken(ctx), pb.NewWatchClient(r.bare), g.name)
 			})
 		}
+		if g.load.Certified {
+			return
+		}
 		_ = g.do(r, history.Maintain, readTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
 			reply, err := pb.NewMaintenanceClient(r.bare).Status(ctx, &pb.StatusRequest{})
 			return reply.GetHeader(), err
