@@ -14,3 +14,5 @@ Those are the grounds on which the leader would replace it. The change is not sa
 **Cost.** None outside a dispute. The cluster resumed about 10 s after the disk was emptied, in the one run that was timed, because the leader first waited out an audit that could not commit.
 
 **Test.** `TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile` (lab/scenarios). It failed without the fix.
+
+A model-run test of the fix damaged the right voter's disk in place of emptying the wrong one's. The wrong side [then counted as chosen](bug-healing-disk-chooses-a-side.md), about 7 s later.

@@ -11,3 +11,5 @@
 **Left.** Nobody can log in during a dispute, and `member list` is refused. The logs name the members that differ.
 
 **Tests.** `TestDisputeIsSettledByRemovingTheWrongVoter` and `TestStrangerRemovesNobodyInADispute` (lab/scenarios). Both failed without the fix.
+
+A model-run test of the fix removed a voter of three, while another was a learner with no file, and one of two with read replicas in dispute. Both worked.

@@ -11,3 +11,5 @@
 **Left.** Such a read replica answers until that audit has finished, as any replica does before an audit finds it. If the leader restarts first, the usual interval applies.
 
 **Test.** `TestReadReplicaOfTheWrongSideIsFoundOutOnceADisputeIsSettled` (lab/scenarios). It failed without the fix.
+
+A model-run test of the fix found, by reading, that only a leader that had itself been in dispute audited at once. That and what was left here are [fixed](bug-read-replica-serves-before-its-audit.md).

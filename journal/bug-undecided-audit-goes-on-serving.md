@@ -30,10 +30,9 @@ A verdict ends the dispute, and so does the other side's leaving the membership,
 between a swap or an upgrade from the first release and the next audit. A voter that returns behind the trimmed log gets no file from those in dispute, so an operator must then choose.
 A replica in dispute can no longer be read to see which is right: a copy of its directory can. Each report between members has one more byte.
 
-**Left.** Among mixed builds a difference may lie in the hashing alone, so it stops nobody. A read replica is compared only with a verdict, so it goes on with serializable reads.
-Nothing is known of a difference before an audit finds it.
+**Left.** [Mixed builds](bug-mixed-builds-differ-and-serve.md) and [read replicas](bug-read-replica-serves-before-its-audit.md) were fixed later. Nothing is known of a difference before an audit finds it.
 
-**Tests.** `TestReplicaThatDiffersWithoutAVerdictGivesNoWrongAnswer`, `TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk`, and the expected failure `TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer` (lab/scenarios);
+**Tests.** `TestReplicaThatDiffersWithoutAVerdictGivesNoWrongAnswer`, `TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk`, and `TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer` (lab/scenarios);
 `TestWhatOpensAndSettlesADispute` (upkeep). `TestCopyOfAWrongFileDoesNotOutvoteTheRightOne` read the right value from the running replica. It now requires that all three refuse, and reads the value from that replica's file.
 
 A model-run test of the fix tried two, three and five voters, authentication, a paused third voter, and audits every second under kills, cuts and an upgrade, where no dispute opened. It found three bugs:

@@ -404,3 +404,12 @@ The same model made the second check of two earlier changes.
 
 `TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn` let 970 s of a transfer pass between two reports, which now counts as an absence. Its peer reports every second, as a real one does. The times and assertions are the same.
 The author of that fix changed the test, and it has had no second check.
+
+## Replicas that differ among mixed builds
+
+| Change | Why it is as strict |
+|---|---|
+| `TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer` waited for an answer from the wrong replica, and expected a wrong one | It requires a refusal, and right answers from the others. It now covers both releases and a read replica |
+| `TestWhatOpensAndSettlesADispute` required that mixed builds open no dispute | That was the bug. The same two sets of ballots must now open one, and a replica with the majority's hash must not |
+| Both rolling upgrades under load | They also require that no replica saw another hash |
+| The set-up of `TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile` became a helper | The same steps |

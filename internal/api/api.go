@@ -87,10 +87,10 @@ func Serve(ctx context.Context, opts Options) error {
 
 	s.stopping.Store(true)
 	front.Drain() // first, so that clients reopen their streams elsewhere
-	s.replica.Watches().MoveAll()
+	s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped)
 	defer time.AfterFunc(streamGrace, func() {
 		s.streams.close(rpctypes.ErrGRPCStopped)
-		s.replica.Watches().MoveAll() // those that were on their way
+		s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped) // those that were on their way
 	}).Stop()
 	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()

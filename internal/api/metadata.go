@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -37,6 +39,12 @@ func tokenOf(call *rpc.Stream) string {
 
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
+	if s.replica.Disputed() && needsState(call) { // a peer's answer would only be the other side's
+		if followsLogin(call) {
+			call.SendAway()
+		}
+		return replica.ErrDisputed
+	}
 	if followsLogin(call) && (s.replica.Renewer().Stranded() || s.replica.LeaderlessFor(1)) {
 		call.SendAway()
 		return cmp.Or(s.checkLeader(call), read.ErrBehind)
@@ -45,6 +53,16 @@ func (s *server) check(call *rpc.Stream) error {
 		return read.ErrBehind
 	}
 	return s.checkLeader(call)
+}
+
+// needsState leaves out the services with which an operator looks into a dispute, and settles it.
+func needsState(call *rpc.Stream) bool {
+	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
+	switch service {
+	case pb.KV_ServiceDesc.ServiceName, pb.Watch_ServiceDesc.ServiceName, pb.Lease_ServiceDesc.ServiceName, pb.Auth_ServiceDesc.ServiceName:
+		return true
+	}
+	return false
 }
 
 // followsLogin picks the lasting streams for which etcd's Go client has just logged in. It takes its endpoints

@@ -71,6 +71,9 @@ func (s watchService) ready(call *rpc.Stream) bool {
 
 func (s watchService) awaitReady(ctx context.Context, call *rpc.Stream) error {
 	for !s.ready(call) {
+		if s.replica.Disputed() {
+			return replica.ErrDisputed
+		}
 		if !wait.Sleep(ctx, readyPoll) {
 			return status.FromContextError(ctx.Err()).Err()
 		}

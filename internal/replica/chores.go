@@ -29,8 +29,9 @@ func (r *Replica) wireUpkeep() {
 	self := upkeep.Replica{Store: r.store, Leading: r.leading, Propose: r.proposeAhead, Logger: c.Logger, Metrics: c.Metrics}
 	r.quota = upkeep.NewQuota(self, c.Quota, c.KeepAllHistory)
 	r.audit = upkeep.NewAudit(self, upkeep.AuditOptions{
-		Interval: c.AuditInterval, Build: r.build, Resign: r.resign, Withdraw: func() { r.watches.MoveAll() }, AnyDisputed: func() bool { return r.node.AnyDisputed() },
-		Ballots: func(own raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) { return r.source.Ballots(own) },
+		Interval: c.AuditInterval, Build: r.build, Resign: r.resign, Withdraw: func() { r.watches.MoveAll(ErrDisputed) },
+		AnyDisputed: func() bool { return r.node != nil && r.node.AnyDisputed() },
+		Ballots:     func(own raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) { return r.source.Ballots(own) },
 	})
 	metric.In(c.Metrics).GaugeFunc("swapline_kept_directories", "Directories under kept/, which only an operator may delete.",
 		func() float64 { return float64(len(r.store.Dir.Kept())) })
@@ -70,7 +71,7 @@ func (r *Replica) keepHouse(ctx context.Context) {
 	for pause := catchUpPause; wait.Beat(ctx, pause); {
 		chores := r.chores
 		if r.store.Disputed() {
-			r.watches.MoveAll() // any that came in as the dispute began
+			r.watches.MoveAll(ErrDisputed) // any that came in as the dispute began
 			chores = []chore{r.audit.Tend}
 		} else if !r.reads.CaughtUp() {
 			continue

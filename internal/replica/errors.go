@@ -5,6 +5,9 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// ErrDisputed refuses what needs the state, while that is in dispute.
+var ErrDisputed = status.Error(codes.Unavailable, "swapline: this replica's state is in dispute")
+
 var (
 	errNoVote   = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
 	errNoBackup = status.Error(codes.Unavailable,

@@ -180,7 +180,7 @@ func (r *Replica) wireReadReplica() {
 	c := r.config
 	follower := follow.New(follow.Options{
 		Seeds: c.Follow, URL: c.PeerURLs[0],
-		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Logger: c.Logger, Metrics: c.Metrics,
+		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Auditor: r.audit, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	r.source, r.follower = follower, follower
 	r.wireFeeds(follower.Position)
@@ -291,6 +291,9 @@ func (r *Replica) Memory() *memory.Pool { return r.memory }
 func (r *Replica) sound() bool {
 	return !r.outvoted.Load() && !r.store.Disputed() && r.life.Err() == nil
 }
+
+// Disputed reports whether clients are to get ErrDisputed.
+func (r *Replica) Disputed() bool { return r.store.Disputed() }
 
 // Renewer takes this replica's keep-alives.
 func (r *Replica) Renewer() *lease.Renewer { return r.renewer }

@@ -20,7 +20,8 @@ type hasher struct {
 }
 
 // Hash digests all replicated state. Replicas at one index have equal hashes,
-// however far their sweeps have got.
+// however far their sweeps have got, and whatever their builds: one that differs
+// stops serving, so another way of hashing needs a new cluster version.
 func Hash(ctx context.Context, r backend.Reader) (uint64, error) {
 	h := hasher{query: &query{keyspace: keyspaceOf(r), ctx: ctx}, digest: xxhash.New()}
 	h.add(nil, nil, h.revision, h.floor)

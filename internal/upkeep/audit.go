@@ -35,7 +35,7 @@ type AuditOptions struct {
 	// Ballots offers this replica's ballot to the others. It returns the latest
 	// of each member, and which of them vote.
 	Ballots func(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
-	// AnyDisputed reports whether some member waits for a verdict. Only the leader asks.
+	// AnyDisputed reports whether some member waits for a verdict. It is false on a read replica.
 	AnyDisputed func() bool
 	// Withdraw ends what clients have open, once this replica's state is in dispute.
 	Withdraw func()
@@ -49,9 +49,11 @@ type AuditOptions struct {
 // [judge] says when one is clear enough to act on.
 type Audit struct {
 	AuditOptions
-	replica  Replica
-	started  time.Time // when the last audit was, by this replica
-	retrial  time.Duration
+	replica Replica
+	started time.Time // when the last audit was, by this replica
+	retrial time.Duration
+	// owed is set from a dispute until an audit after it, for which read replicas wait.
+	owed     bool
 	disputes disputes
 
 	// views has room for the one view that waits to be hashed, and skipped counts those that a newer one pushed out.
@@ -102,6 +104,7 @@ func NewAudit(r Replica, options AuditOptions) *Audit {
 
 // Tend has the leader start an audit if one is due. It is called about once a second, in a dispute too.
 func (a *Audit) Tend(ctx context.Context) error {
+	a.owed = a.owed || a.AnyDisputed()
 	if err := a.disputes.settleIfUnopposed(); err != nil {
 		return err
 	}
@@ -109,20 +112,21 @@ func (a *Audit) Tend(ctx context.Context) error {
 		return nil
 	}
 	a.started = time.Now()
+	disputed := a.AnyDisputed()
 	err := a.replica.Propose(ctx, state.Audit())
-	a.disputes.auditOwed = a.disputes.auditOwed && err != nil
+	a.owed = a.owed && (disputed || err != nil)
 	return err
 }
 
 func (a *Audit) due() bool {
-	leading, idle := a.replica.Leading(), time.Since(a.started)
-	if !leading || !a.AnyDisputed() {
+	leading, disputed, idle := a.replica.Leading(), a.AnyDisputed(), time.Since(a.started)
+	if !leading || !disputed {
 		a.retrial = minRetrial
 	} else if idle >= a.retrial {
 		a.retrial = min(2*a.retrial, maxRetrial)
 		return true
 	}
-	return leading && (a.disputes.auditOwed || a.Interval != 0 && idle >= a.Interval)
+	return leading && (a.owed && !disputed || a.Interval != 0 && idle >= a.Interval)
 }
 
 // Offer takes the view at a marker from the applier. It does not block.
@@ -136,6 +140,12 @@ func (a *Audit) Offer(view *backend.View) {
 	}
 	a.views <- heldView{view, a.replica.Store.Backend.BeginInspection()}
 }
+
+// VotersDiffer puts a read replica in dispute, until a verdict at index or later.
+func (a *Audit) VotersDiffer(index uint64) { a.disputes.share(index) }
+
+// Replaced ends a read replica's dispute, since it has another file.
+func (a *Audit) Replaced() { a.disputes.drop() }
 
 // Agreed returns the last hash that the voters decided on.
 func (a *Audit) Agreed() raftnode.Ballot { return *a.agreed.Load() }

@@ -2,14 +2,12 @@ package upkeep
 
 // Replicas that differ with no verdict are in dispute. Any of them may be the wrong one, so
 // none answers from its state. That outlasts a restart, and ends with a verdict, or once an
-// operator has chosen by replacing or removing the voters on the other side.
+// operator has chosen by replacing or removing the voters on the other side. A read replica
+// may be a copy of either side, so only a verdict or another file ends its dispute.
 
 import (
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/swapline/swapline/internal/state"
 )
 
 // ballotPatience is how long a voter that is up has to give the ballot that may bring
@@ -20,12 +18,12 @@ const ballotPatience = 5 * time.Second
 type disputes struct {
 	replica  Replica
 	withdraw func()
-	// auditOwed is set when a dispute ends with no verdict, since read replicas may have copies of the side that left. Only Tend uses it.
-	auditOwed bool
 
 	mu sync.Mutex
 	// since is when a difference was first seen after the last verdict.
 	since time.Time
+	// confirmed is the index of the last verdict that this replica's state agreed with.
+	confirmed uint64
 }
 
 // weigh acts on the ballots so far, of a round that has had no verdict before.
@@ -35,14 +33,17 @@ func (d *disputes) weigh(r *round, v verdict) {
 	disk := d.replica.Store
 	if v.decided {
 		d.since = time.Time{}
+		if v.hash == r.own.Hash {
+			d.confirmed = r.own.Index
+		}
 		// After a restart, the log may bring an audit from before the difference.
-		if open := disk.Dispute(); open != nil && v.hash == r.own.Hash && r.own.Index >= open.Index {
+		if open := disk.Dispute(); open != nil && d.confirmed >= open.Index {
 			d.settle("an audit has confirmed it")
 		}
 		return
 	}
-	// Builds may hash alike states differently, and that must stop nobody.
-	if len(v.opposed) == 0 || v.mixed {
+	// An earlier release serves whatever it finds. A majority that stopped would leave the cluster to it.
+	if len(v.opposed) == 0 || v.mixed && v.backed {
 		return
 	}
 	if d.since.IsZero() {
@@ -51,10 +52,24 @@ func (d *disputes) weigh(r *round, v verdict) {
 	if v.awaited && time.Since(d.since) < ballotPatience+2*r.took {
 		return
 	}
-	if !disk.Disputed() {
-		d.replica.Logger.Error("voters differ and the audit cannot tell which is right: this replica answers nothing from its state until that is settled", "index", r.own.Index)
+	d.open(r.own.Index, v.opposed)
+}
+
+// share opens a dispute on a read replica, which does not know whose copy it has.
+func (d *disputes) share(index uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.confirmed < index && !d.replica.Store.Disputed() {
+		d.open(index, nil)
 	}
-	if err := disk.NoteDispute(r.own.Index, v.opposed); err != nil {
+}
+
+func (d *disputes) open(index uint64, opposed []uint64) {
+	disk := d.replica.Store
+	if !disk.Disputed() {
+		d.replica.Logger.Error("replicas differ and the audit cannot tell which is right: this replica answers nothing from its state until that is settled", "index", index)
+	}
+	if err := disk.NoteDispute(index, opposed); err != nil {
 		d.replica.Logger.Warn("cannot note that this replica's state is in dispute", "error", err)
 	}
 	d.withdraw()
@@ -65,15 +80,25 @@ func (d *disputes) settleIfUnopposed() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	open := d.replica.Store.Dispute()
-	if open == nil {
+	if open == nil || d.replica.Store.Identity().ReadReplica {
 		return nil
 	}
-	members, _, err := d.replica.Store.Members()
-	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return slices.Contains(open.With, m.ID) }) {
-		d.since, d.auditOwed = time.Time{}, true
+	members, index, err := d.replica.Store.Members()
+	// After a crash, the file may be from before the other side joined.
+	if err == nil && index >= open.Index && d.replica.Store.Unopposed(members) {
+		d.since = time.Time{}
 		d.settle("those that differed are no longer members")
 	}
 	return err
+}
+
+// drop ends a dispute over a state that this replica no longer has.
+func (d *disputes) drop() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.replica.Store.Disputed() {
+		d.settle("it has taken another file")
+	}
 }
 
 func (d *disputes) settle(reason string) {

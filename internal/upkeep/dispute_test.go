@@ -28,8 +28,7 @@ func TestWhatOpensAndSettlesADispute(t *testing.T) {
 	}
 	after("no other ballot", 7, ballots{}, false)
 	after("a learner that differs", 7, ballots{4: ballot(7, 'b', 4, 1)}, false)
-	after("another build that differs", 7, ballots{2: ballot(7, 'b', 2, 2)}, false)
-	after("a difference among mixed builds", 7, ballots{2: ballot(7, 'b', 2, 1), 3: ballot(7, 'b', 3, 2)}, false)
+	after("another build that differs from most", 7, ballots{2: ballot(7, 'b', 2, 2), 3: ballot(7, 'a', 3, 1)}, false)
 	late := ballots{2: ballot(7, 'b', 2, 1), 3: ballot(6, 'a', 3, 1)}
 	after("a difference while a ballot is awaited", 7, late, false)
 	d.since = time.Now().Add(-ballotPatience)
@@ -38,4 +37,16 @@ func TestWhatOpensAndSettlesADispute(t *testing.T) {
 	after("the other side's silence", 8, ballots{3: ballot(8, 'a', 1, 1)}, true)
 	after("a verdict", 9, ballots{3: ballot(9, 'a', 3, 1)}, false)
 	after("a difference while the third is down", 10, ballots{2: ballot(10, 'b', 2, 1)}, true)
+	after("a verdict of mixed builds", 11, ballots{2: ballot(11, 'a', 2, 2)}, false)
+	after("another build that differs", 12, ballots{2: ballot(12, 'b', 2, 2)}, true)
+	after("a verdict", 13, ballots{3: ballot(13, 'a', 3, 1)}, false)
+	after("a difference from most, among mixed builds", 14, ballots{2: ballot(14, 'b', 2, 1), 3: ballot(14, 'b', 3, 2)}, true)
+}
+
+func TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	d := disputes{replica: Replica{Store: disk.Store, Logger: slog.New(slog.DiscardHandler)}}
+	storetest.Must(t, disk.NoteDispute(disk.Applier.Applied()+2, []uint64{2}))
+	storetest.Must(t, d.settleIfUnopposed())
+	storetest.Equal(t, "in dispute", disk.Disputed(), true)
 }

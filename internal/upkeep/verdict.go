@@ -16,6 +16,8 @@ type verdict struct {
 	differing, opposed []uint64
 	// mixed is set if the ballots come from more than one build.
 	mixed bool
+	// backed is set if most of the voters have this replica's hash.
+	backed bool
 	// complete is set once no ballot is still to come.
 	complete bool
 	// awaited is set if a voter that is up has given no ballot.
@@ -63,6 +65,7 @@ func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uin
 			v.decided, v.hash = true, hash
 		}
 	}
+	v.backed = 2*voterCount[own.Hash] > len(voters)
 	v.complete = v.complete && silent == 0 && len(voters) > 0
 	return v
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 func TestAStreamThatReadsNoRepliesIsChargedAndStopsBeingRead(t *testing.T) {
@@ -56,7 +57,7 @@ func TestAMovedStreamWithABacklogStillTellsItsQuietWatcherWhereToResume(t *testi
 	c.watch(key("busy"))
 	f.Do(put("other", "1"), put("busy", "2"), &pb.CompactionRequest{Revision: 3})
 	f.settle()
-	f.hub.MoveAll()
+	f.hub.MoveAll(rpctypes.ErrGRPCStopped)
 	select {
 	case <-c.ended:
 		t.Fatal("the stream was ended with its progress unsent")

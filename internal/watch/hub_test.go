@@ -265,7 +265,7 @@ func TestMovedStreamIsToldWhereToResume(t *testing.T) {
 	reading.watch(key("quiet"))
 	stuck.request(key("quiet"))
 	f.Do(put("a", "1"), put("a", "2"), &pb.CompactionRequest{Revision: 3})
-	f.hub.MoveAll()
+	f.hub.MoveAll(rpctypes.ErrGRPCStopped)
 	if got := reading.next(); got.Header.Revision != 3 || got.Canceled {
 		t.Errorf("got %v, want progress at 3", got)
 	}

@@ -3,7 +3,6 @@ package watch
 import (
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -23,12 +22,12 @@ var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot k
 // first catch-up if a peer vouches for the permissions and the head.
 func (h *Hub) Ready() bool { return h.opts.Ready() || h.borrowing.Load() }
 
-// MoveAll is for a stop. It ends every stream within MoveGrace, and returns at once.
-func (h *Hub) MoveAll() {
+// MoveAll ends every stream within MoveGrace, and returns at once. Clients that do not resume are given the reason.
+func (h *Hub) MoveAll(reason error) {
 	h.inbox.post(func() {
 		h.move(h.movable())
 		for s := range h.streams {
-			s.sendAway(rpctypes.ErrGRPCStopped)
+			s.sendAway(reason)
 		}
 	})
 }

@@ -58,8 +58,17 @@ type Options struct {
 	Routes  *route.Table
 	// Health is reviewed every ReviewInterval.
 	Health  *health.Judge
+	Auditor Auditor
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+}
+
+// An Auditor decides whether a read replica's state, which is a copy of some voter's, is in dispute.
+type Auditor interface {
+	// VotersDiffer says that the voters are in dispute from index on.
+	VotersDiffer(index uint64)
+	// Replaced says that the state has given way to a file, which no replica in dispute sends.
+	Replaced()
 }
 
 // Follower keeps a read replica attached to the tree and fed.
@@ -129,6 +138,9 @@ func (f *Follower) look(ctx context.Context, s *search) *feed {
 	found := s.run(ctx, f.entryPoints())
 	if s.mostLeaderless {
 		f.leaderless.Store(new(time.Now()))
+	}
+	if found == nil && s.foundDispute() {
+		f.Auditor.VotersDiffer(slices.Max(s.disputes))
 	}
 	return found
 }

@@ -96,6 +96,8 @@ type beat struct {
 	Spared bool
 	// Voter is set by a read replica that follows one directly.
 	Voter peer.Address `json:",omitzero"`
+	// Dispute, unless it is zero, is the index from which the sender's state is in dispute.
+	Dispute uint64 `json:",omitempty"`
 
 	// heldUp is the receiver's note that the sender or its link has kept the beat back.
 	heldUp bool

@@ -42,7 +42,6 @@ type search struct {
 	levels []level
 	// answered is set if any replica of this cluster did, and anyCurrent if one of those was current.
 	answered, anyCurrent bool
-	anyVoter             bool
 	// strangers is set if another cluster answered at the top of the tree.
 	strangers bool
 	failed    []string
@@ -57,6 +56,9 @@ type search struct {
 	// leaderless counts the voters that knew of no leader, and mostLeaderless is set once that is a majority.
 	leaderless     int
 	mostLeaderless bool
+	// voters counts those that declined, and disputes has the index of each that is in dispute.
+	voters   int
+	disputes []uint64
 }
 
 // level is the replicas at one depth that have yet to be asked, and how many have declined.
@@ -74,6 +76,9 @@ type outcome struct {
 
 // mayBeReplaced reports whether another cluster answered, and no replica of this one is current.
 func (s *search) mayBeReplaced() bool { return s.strangers && !s.anyCurrent }
+
+// foundDispute reports whether most of the voters that answered are in dispute, and no replica is current.
+func (s *search) foundDispute() bool { return 2*len(s.disputes) > s.voters && !s.anyCurrent }
 
 func (s *search) noteFailure(err error) {
 	if len(s.failed) < keptFailures {
@@ -122,7 +127,7 @@ func (s *search) run(ctx context.Context, top []string) *feed {
 
 // fallBack adds the last resort to a search that has run out, unless it has been shown the tree.
 func (s *search) fallBack() bool {
-	if len(s.lastResort) == 0 || s.anyVoter || s.anyCurrent {
+	if len(s.lastResort) == 0 || s.voters > 0 || s.anyCurrent {
 		return false
 	}
 	s.levels, s.lastResort = append(s.levels, level{urls: s.lastResort}), nil
@@ -161,7 +166,10 @@ func (s *search) settles(o outcome) bool {
 		s.standIn = o.feed
 	}
 	if len(a.Beside) > 0 {
-		s.anyVoter = true
+		s.voters++
+		if a.Beat.Dispute != 0 {
+			s.disputes = append(s.disputes, a.Beat.Dispute)
+		}
 		if a.Beat.Leader == 0 {
 			s.leaderless++
 		}

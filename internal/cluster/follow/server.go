@@ -108,6 +108,9 @@ func (s *Server) beat() beat {
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
 	b.Voters = s.Health.Summary()
 	b.Distance = s.Routes.Distance()
+	if open := s.Store.Dispute(); open != nil {
+		b.Dispute = open.Index
+	}
 	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
 		b.Voter = way.Upstream
 	}

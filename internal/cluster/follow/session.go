@@ -183,7 +183,7 @@ func (s *session) hear(b beat) error {
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.Health.Review(health.Situation{InTouch: b.Current, Fetching: s.fetching})
+	s.Health.Review(health.Situation{InTouch: b.Current && !s.Store.Disputed(), Fetching: s.fetching})
 	current := b.Current && !late
 	s.caughtUp = s.caughtUp || current && s.Health.Following()
 	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
@@ -336,6 +336,7 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 		return err
 	}
 	s.received.Store(file.Mark().Index)
+	s.Auditor.Replaced()
 	s.mu.Lock()
 	s.fetching = false
 	s.mu.Unlock()

@@ -28,6 +28,8 @@ type Application struct {
 	// Disk is the random ID that the disk has drawn.
 	Disk     uint64
 	PeerURLs []string
+	// Healing is set if the replica has set its last disk aside by itself, so that no operator has emptied it.
+	Healing bool `json:",omitempty"`
 }
 
 // Admission is the leader's consent.
@@ -79,7 +81,8 @@ func (j *Joiner) addressesOf(ctx context.Context, cluster []answer, asked []stri
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
 func (j *Joiner) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
-	body, _ := json.Marshal(Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs}) // strings and numbers cannot fail
+	application := Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs, Healing: j.store.Dir.Doubted().Exists()}
+	body, _ := json.Marshal(application) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte
 		err   error

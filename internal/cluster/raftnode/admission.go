@@ -24,6 +24,9 @@ var (
 		"no member has this replica's peer URL: add it with `etcdctl member add`")
 	errPlaceTaken = status.Error(codes.FailedPrecondition,
 		"the member with this replica's peer URL is still running")
+	errWouldChoose = status.Error(codes.FailedPrecondition,
+		"voters are in dispute, and replacing this replica's disk could leave the wrong side unopposed: "+
+			"to choose the other side, move this data directory away")
 )
 
 // admissions lets new disks into the cluster. The leader decides.
@@ -38,7 +41,9 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err := json.Unmarshal(body, &applicant); err != nil {
 		return nil, err
 	}
-	a.dropEmptiedOpponent(ctx, applicant)
+	if err := a.weighInDispute(ctx, applicant); err != nil {
+		return nil, err
+	}
 	if way, _ := n.Routes.Get(); !way.Leading {
 		if from.Cluster != 0 || way.Upstream.URL == "" {
 			return nil, ErrNotLeader
@@ -67,6 +72,9 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	}
 	change := state.MemberChange{Kind: state.MemberClaim, ID: place.ID, Member: state.Member{Claim: applicant.Disk}}
 	if place.Claim != 0 {
+		if a.wouldChoose(applicant, place, members) {
+			return nil, errWouldChoose
+		}
 		change = state.MemberChange{Kind: state.MemberReplace, ID: place.ID, Member: state.Member{ID: applicant.Disk}}
 		consent.Member = applicant.Disk
 	}
@@ -79,18 +87,32 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	return json.Marshal(consent)
 }
 
-// dropEmptiedOpponent lets a dispute end before the other side's replacement has committed. That
-// may need the log of a voter that waits for a file, which nobody in dispute sends.
-func (a admissions) dropEmptiedOpponent(ctx context.Context, applicant join.Application) {
+// weighInDispute needs no leader. It lets a dispute end before the other side's replacement has committed,
+// since that may need the log of a voter that waits for a file, which nobody in dispute sends.
+func (a admissions) weighInDispute(ctx context.Context, applicant join.Application) error {
 	n := a.node
-	if !n.Store.Disputed() || n.peers.hold() == store.NoHold {
-		return
+	if !n.Store.Disputed() {
+		return nil
 	}
 	members, _, _ := n.Store.Members() // an unreadable file stops the replica anyway
 	place, err := a.placeOf(ctx, applicant, members)
-	if _, heard := n.peers.recent(health.ReportLifetime)[place.ID]; err == nil && place.Claim != applicant.Disk && !heard {
+	replaces := err == nil && place.Claim != applicant.Disk // the leader answers any other
+	if replaces && a.wouldChoose(applicant, place, members) {
+		return errWouldChoose
+	}
+	if _, heard := n.peers.recent(health.ReportLifetime)[place.ID]; replaces && !heard && n.peers.hold() != store.NoHold {
 		n.Store.DropOpponent(place.ID)
 	}
+	return nil
+}
+
+// wouldChoose reports whether mere damage could end a dispute, by taking away the last voter
+// of one side. A member that is not in the dispute does not know the sides.
+func (a admissions) wouldChoose(applicant join.Application, place state.Member, members []state.Member) bool {
+	if !a.node.Store.Disputed() {
+		return applicant.Healing && a.node.AnyDisputed()
+	}
+	return applicant.Healing && a.node.Store.Unopposed(slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.ID == place.ID }))
 }
 
 // placeOf returns the member at whose address the applicant answers. One that

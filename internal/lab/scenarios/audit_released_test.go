@@ -3,8 +3,14 @@
 package scenarios
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
@@ -27,23 +33,133 @@ func TestDisksOfTheFirstReleaseOutvoteNobodyUntilAnAuditHasConfirmedThem(t *test
 	m.keepTheirDisks(right)
 }
 
-// The difference may lie in the builds alone, so it must stop nobody. Here it does not.
 func TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
-	m := startReleased(t, 3, auditOften)
-	old, upgraded := m.Node(0), m.Node(1)
+	for release, start := range releases {
+		t.Run(release, func(t *testing.T) {
+			m := start(t, 3, auditOften)
+			upgraded, old := m.Node(0), m.Nodes()[1:]
+			m.put(old[0], "key", "right")
+			reader := m.addReader()
+			m.roll(m.current, reader)
+			m.expect("key", "right", reader)
+			m.tamper(reader, "key", "wrong")
+			m.run(reader)
+			m.disputed(reader)
+			reader.Kill()
+
+			m.roll(m.current, upgraded)
+			m.converged(m.Voters()...)
+			m.tamper(upgraded, "key", "wrong")
+			m.run(upgraded)
+			m.disputed(upgraded)
+			m.expect("key", "right", old...)
+			m.put(old[0], "other", "written")
+
+			// The next to be upgraded has the majority's state, and so carries on.
+			m.roll(m.current, old[0])
+			m.awaitMetric(old[0], differingMembers, 1)
+			m.keepTheirDisks(m.Voters()...)
+			m.expect("key", "right", old...)
+			m.disputed(upgraded)
+		})
+	}
+}
+
+// Nothing that this build could send would stop it.
+func TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer(t *testing.T) {
+	m := startSecondRelease(t, 3, auditOften)
+	old, upgraded := m.Node(0), m.Nodes()[1:]
 	m.put(old, "key", "right")
-	m.roll(m.current, upgraded)
+	m.roll(m.current, upgraded...)
 	m.converged(m.Nodes()...)
-	m.tamper(upgraded, "key", "wrong")
-	m.run(upgraded)
-	m.awaitLog(upgraded, "mixedBuilds=true")
+	m.tamper(old, "key", "wrong")
+	m.run(old)
+	m.awaitLog(old, "mixedBuilds=true")
 	var fault error
-	m.eventually("an answer", func() error {
-		got, err := m.tryGet(upgraded, "key", true)
-		if got == "wrong" {
+	m.throughout(longEnough, func() error {
+		if got, _ := m.tryGet(old, "key", true); got == "wrong" {
 			fault = errors.New("a read gave the wrong value, after the audit had found the difference")
 		}
+		return nil
+	})
+	for _, n := range upgraded {
+		if m.metric(n, inDispute) != 0 {
+			t.Errorf("%s has stopped, and left its clients to the wrong replica", n.Name)
+		}
+	}
+	knownbug.Fails(t, fault)
+}
+
+// A difference stops an upgraded replica, so every kind of state must hash as it did.
+func TestBuildsHashAlike(t *testing.T) {
+	for release, start := range releases {
+		t.Run(release, func(t *testing.T) {
+			m := start(t, 3, auditOften)
+			upgraded, old := m.Node(0), m.Node(1)
+			m.storeEveryKind(old, 1)
+			m.roll(m.current, upgraded)
+			for i, leader := range []*node{upgraded, old} {
+				m.lead(leader)
+				m.storeEveryKind(leader, int64(2+i))
+				m.awaitMetric(upgraded, audits, m.metric(upgraded, audits)+2)
+			}
+			m.enableRootLogin(upgraded)
+			m.rootToken(upgraded)
+			m.rootToken(old)
+			m.awaitMetric(upgraded, audits, m.metric(upgraded, audits)+2)
+			m.neverDiffered(m.Nodes()...)
+		})
+	}
+}
+
+var releases = map[string]func(t *testing.T, size int, flags ...string) *mixed{"first": startReleased, "second": startSecondRelease}
+
+func (m *mixed) neverDiffered(nodes ...*node) {
+	m.t.Helper()
+	for _, n := range nodes {
+		if log := n.Log(); strings.Contains(log, "differs from this one's") {
+			m.t.Errorf("%s has seen another hash than its own", n.Name)
+		}
+	}
+}
+
+// storeEveryKind leaves compacted and live history, deletions, a lease with a key, a user and a role.
+func (m *mixed) storeEveryKind(n *node, round int64) {
+	m.t.Helper()
+	name := fmt.Sprint("round", round)
+	kv, auth := pb.NewKVClient(n.Conn()), pb.NewAuthClient(n.Conn())
+	m.fill(n, "key/", 200, 100)
+	m.grant(n, round, 600)
+	deleteSome := func(from, to string) (revision int64) {
+		m.eventually("a deletion", func() error {
+			reply, err := kv.DeleteRange(m.within(patience), &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)})
+			revision = reply.GetHeader().GetRevision()
+			return err
+		})
+		return revision
+	}
+	floor := deleteSome("key/", "key0")
+	m.fill(n, "key/", 100, 100)
+	deleteSome("key/", "key0")
+	m.fill(n, "key/", 50, 100)
+	once := func(what string, repeated error, call func(context.Context) error) {
+		m.eventually(what, func() error {
+			if err := call(m.within(patience)); !errors.Is(err, repeated) {
+				return err
+			}
+			return nil
+		})
+	}
+	once("a compaction", rpctypes.ErrGRPCCompacted, func(ctx context.Context) error {
+		_, err := kv.Compact(ctx, &pb.CompactionRequest{Revision: floor})
 		return err
 	})
-	knownbug.FailsAtTimes(t, fault) // a peer may answer for a replica that has just started
+	once("a new user", rpctypes.ErrGRPCUserAlreadyExist, func(ctx context.Context) error {
+		_, err := auth.UserAdd(ctx, &pb.AuthUserAddRequest{Name: name, Password: name})
+		return err
+	})
+	once("a new role", rpctypes.ErrGRPCRoleAlreadyExist, func(ctx context.Context) error {
+		_, err := auth.RoleAdd(ctx, &pb.AuthRoleAddRequest{Name: name})
+		return err
+	})
 }

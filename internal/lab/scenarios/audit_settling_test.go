@@ -44,9 +44,9 @@ func TestStrangerRemovesNobodyInADispute(t *testing.T) {
 	}
 }
 
-// The emptied voter's replacement needs the laggard's log, which needs a file from the one in dispute.
-func TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile(t *testing.T) {
-	s := start(t, 3, append([]string{auditOften}, shortLog...)...)
+// startDisputeWithALaggard has two voters in dispute, and a third that waits for a file.
+func startDisputeWithALaggard(t *testing.T) (s *stage, right, wrong *node) {
+	s = start(t, 3, append([]string{auditOften}, shortLog...)...)
 	right, wrong, laggard := s.Node(0), s.Node(1), s.Node(2)
 	s.put(right, "key", "right")
 	s.expect("key", "right", wrong, laggard)
@@ -68,7 +68,12 @@ func TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile(t *testing.
 	s.run(laggard)
 	s.awaitLog(laggard, "fetching a file failed")
 	s.disputed(right, wrong)
+	return s, right, wrong
+}
 
+// The emptied voter's replacement needs the laggard's log, which needs a file from the one in dispute.
+func TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile(t *testing.T) {
+	s, _, wrong := startDisputeWithALaggard(t)
 	s.must(wrong.Wipe())
 	s.run(wrong)
 	s.expect("key", "right", s.Nodes()...)

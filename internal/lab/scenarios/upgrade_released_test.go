@@ -105,6 +105,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		m.awaitMetric(first, audits, m.metric(first, audits)+2)
 	})
 	m.converged(m.Nodes()...)
+	m.neverDiffered(m.Nodes()...)
 	for _, n := range m.Nodes() {
 		if strings.Contains(n.Log(), "cannot be trusted") {
 			t.Errorf("%s set its disk aside", n.Name)

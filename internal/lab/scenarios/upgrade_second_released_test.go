@@ -42,6 +42,7 @@ func TestRollingUpgradeFromTheSecondReleaseUnderLoad(t *testing.T) {
 		m.awaitMetric(first, audits, m.metric(first, audits)+2)
 	})
 	m.converged(m.Nodes()...)
+	m.neverDiffered(m.Nodes()...)
 
 	m.restartAs(m.released, last)
 	<-last.Exited()

@@ -81,7 +81,7 @@ func (d *Dir) release(disk Disk, cluster, index uint64) error {
 // that was founded from the same data: a read replica's disk may then be the last copy.
 func (d Disk) supersededBy(cluster, index uint64) bool {
 	id, _ := d.Identity() // either part may be missing or damaged
-	if id.Keep {
+	if id.Keep || id.Dispute != nil {
 		return false
 	}
 	fileCluster, mark, _ := d.Origin()

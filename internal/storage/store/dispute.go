@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
@@ -11,6 +12,12 @@ func (s *Store) Dispute() *datadir.Dispute { return s.dispute.Load() }
 
 // Disputed reports whether there is one. Nothing may then be answered from the state.
 func (s *Store) Disputed() bool { return s.Dispute() != nil }
+
+// Unopposed reports whether there is one whose other side is not among these members.
+func (s *Store) Unopposed(members []state.Member) bool {
+	open := s.Dispute()
+	return open != nil && !slices.ContainsFunc(members, func(m state.Member) bool { return slices.Contains(open.With, m.ID) })
+}
 
 // NoteDispute records that these voters' state differs at index. That holds at
 // once, and whether or not it can be saved.

@@ -1,0 +1,121 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// loseLog damages a replica's disk, so that it sets that aside at its next start.
+func (s *stage) loseLog(n *node) {
+	s.t.Helper()
+	s.must(n.Terminate(s.within(patience)))
+	s.must(os.RemoveAll(liveDisk(n).Log()))
+}
+
+// neverSayWrong waits until the healing replica has been turned away, and requires that no node gives the wrong value.
+func (s *stage) neverSayWrong(healing *node, nodes ...*node) {
+	s.t.Helper()
+	check := func() {
+		for _, n := range nodes {
+			if got, _ := s.tryGet(n, "key", true); got == "wrong" {
+				s.t.Fatalf("%s gave the wrong value, which nobody has chosen", n.Name)
+			}
+		}
+	}
+	s.eventually(healing.Name+" is turned away", func() error {
+		if check(); !strings.Contains(healing.Log(), "voters are in dispute") {
+			return errors.New("it has not been")
+		}
+		return nil
+	})
+	s.throughout(longEnough, func() error { check(); return nil })
+}
+
+func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
+	s := start(t, 3)
+	right, wrong, copied := s.Node(0), s.Node(1), s.Node(2)
+	s.put(right, "key", "right")
+	s.expect("key", "right", wrong)
+	s.tamper(wrong, "key", "wrong")
+	s.run(wrong)
+	s.whole(wrong)
+	s.eventually("the third takes the wrong file", func() error {
+		s.lead(right) // a follower is the first choice of donor
+		s.must(copied.Wipe())
+		s.run(copied)
+		s.whole(copied)
+		if got, err := s.tryGet(copied, "key", true); got != "wrong" {
+			return errors.Join(err, fmt.Errorf("it has %q", got))
+		}
+		return nil
+	})
+	for _, n := range s.Nodes() {
+		s.must(n.Terminate(s.within(patience)))
+	}
+	for _, n := range s.Nodes() {
+		s.startWith(n, auditOften)
+	}
+	s.disputed(s.Nodes()...)
+
+	s.loseLog(right)
+	s.run(right)
+	s.neverSayWrong(right, s.Nodes()...)
+	if files, _ := filepath.Glob(filepath.Join(right.DataDir, "doubted", "state", "*.db")); len(files) == 0 {
+		t.Error("the only right file is gone")
+	}
+
+	// An operator can still choose the others.
+	s.must(right.Wipe())
+	s.run(right)
+	s.expect("key", "wrong", s.Nodes()...)
+}
+
+func TestDiskThatHealsInADisputeGetsALaggardNoFile(t *testing.T) {
+	s, right, wrong := startDisputeWithALaggard(t)
+	s.loseLog(right)
+	s.run(right)
+	s.awaitLog(right, "voters are in dispute")
+	s.throughout(4*longEnough, func() error { // a leader first waits out an audit that cannot commit
+		if s.metric(wrong, inDispute) == 0 {
+			return errors.New("the wrong replica takes itself for chosen")
+		}
+		return nil
+	})
+}
+
+// The third voter knows nothing of the dispute, and is handed the lead for that reason.
+func TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt(t *testing.T) {
+	s := start(t, 3, auditOften)
+	right, wrong, down := s.Node(0), s.Node(1), s.Node(2)
+	s.put(right, "key", "right")
+	s.expect("key", "right", wrong, down)
+	id := s.whole(wrong)
+	down.Kill()
+	s.tamper(wrong, "key", "wrong")
+	s.run(wrong)
+	s.disputed(right, wrong)
+	s.loseLog(right)
+	s.must(wrong.Terminate(s.within(patience)))
+	for _, n := range s.Nodes() {
+		s.startWith(n, "--corrupt-check-time=1h")
+	}
+
+	// Once the third differs too, the wrong one has an opponent left.
+	s.eventually("the damaged disk is replaced", func() error {
+		if got, _ := s.tryGet(wrong, "key", true); got == "wrong" {
+			t.Fatal("the wrong replica serves again")
+		}
+		if !strings.Contains(right.Log(), "joining as a learner") {
+			return errors.New("it has not been")
+		}
+		return nil
+	})
+	s.disputed(wrong, down)
+	s.removeID(down, id)
+	s.expect("key", "right", down, right)
+	s.awaitMetric(right, "swapline_kept_directories", 1)
+}
