@@ -14,3 +14,5 @@ If the upstream is unfit and a fit replica declines to feed it, it leaves anyway
 **Cost.** A new call between replicas, five times a second while the applier is behind. An upstream of an earlier release refuses it, and is kept as before.
 
 **Test.** `TestReadReplicaInsideALongCommandLeavesAnUpstreamThatIsCutOff` (lab/scenarios) failed in both runs without the fix.
+
+A model-run test of the fix cut followers off at random for 70 s, between and during long commands. The read replica moved 12 times, needed no second file, and went at most 0.45 s without an answer. It also kept up with voters of the first release.

@@ -14,7 +14,8 @@ helper while it is heard, and charges the reply to the client. The protocol is u
 
 **Cost.** Such a transaction can take over 500 ms, where it was refused. One that reads a single key keeps the limit.
 
-**Left.** The first 64 KiB must arrive within one hop's time. By reading, they may not if the helper relays the read during a long command, since it gathers the whole reply first.
+**Left.** The first 64 KiB must arrive within one hop's time. They may not if the helper relays the read during a long command, since it gathers the whole reply first.
+With 4 MiB over a relay's link of 12 MiB/s, all 3 tries were refused, and 2 of 3 reads of one key after them. With no cap on the link, all 11 were answered. No test holds that case.
 
 **Test.** `TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched` (lab/scenarios) failed in both runs without the fix, and passed in all 18 with it.
 

@@ -17,3 +17,5 @@ Now `View.Resident` reads it in parts that never wait, and one that is on the di
 
 **Tests.** `TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort` (serve/read) failed without the fix. `TestALargeValueIsRefusedIn500msBehindOthersThatWaitForTheDisk` stands in for the disk, which no test here slows.
 `TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory` asks again on the new error in place of the old.
+
+A model-run test of the transaction's deadline read pairs of values from 32 KiB to 1.4 MiB while parts of the file were evicted. All 14,153 replies were exact.

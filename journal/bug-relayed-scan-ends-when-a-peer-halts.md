@@ -12,3 +12,5 @@ The reverse also happened: a relay that had the pin itself passed on a call with
 **Cost.** A relayed scan whose pin is gone for good ends 5 s later, with "catching up" as its reason.
 
 **Tests.** `TestRelayedScanOutlastsAHaltOfThePeerWithItsPin` and `TestScanOutlastsAHaltOfARelayThatHasItsPin` failed without the fix.
+
+A model-run test of the fix scanned at two voters, a relay and its downstream under pauses, cuts, long commands and compactions. All 405 scans that began were whole and current. With kills too, 364 were, and none was wrong.
