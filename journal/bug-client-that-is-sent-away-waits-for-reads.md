@@ -1,13 +1,17 @@
 # A client that is sent away from its only endpoint waits for reads
 
-**Found by** a model-run test of the fix for [a client that never left a cut-off endpoint](bug-client-with-password-stays-at-cut-off-endpoint.md), which caused it. **It is open.**
+**Found by** a model-run test of the fix for [a client that never left a cut-off endpoint](bug-client-with-password-stays-at-cut-off-endpoint.md), which caused it.
 
 **How it shows.** A Go client with a fixed token holds a lease at its only endpoint, which is cut off. Its serializable reads took 1 to 2 s, in 3 runs of 3. Before that fix none took over 500 ms, in 2 runs.
 
 **Cause.** The replica takes it for a client that has logged in elsewhere, and greets its next connection 1 s late. The two send the same call. By reading, another client behind the same proxy can wait too.
 
-**Why the fix stays.** Without it, clients with passwords lose leases and their watches stay silent.
+**Fix.** The absence lasts 350 ms, and is timed to cover the client's next attempt. That comes 500 ms after a refused keep-alive stream, so the absence starts at 470 ms.
+A watch is tried again and again, so there it starts at 100 ms, which also lets waiting calls through between two absences. It is dropped if the replica has recovered by then.
+It runs from the GOAWAY, so the handshakes of a distant client fall within it. In eight runs with twelve clients that had passwords and two endpoints, six of them with watches too, no lease of 3 or 5 s was lost.
 
-**Not built.** The client tries again after 500 ms, so an absence from 450 to 850 ms after the refusal might serve, and would keep reads within their limit. A slow login would miss it.
+**Wrong guess.** The token cannot tell the two clients apart, since a login can return the live token that it was shown.
 
-**Test.** `TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff` is expected to fail.
+**Cost.** Such a client's reads still wait up to 350 ms. A login elsewhere has 320 ms, where it had 500. After a slower one the client picks an endpoint at random, and may need another round of 500 ms.
+
+**Test.** `TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff` failed without the fix, with six reads of about 1 s.

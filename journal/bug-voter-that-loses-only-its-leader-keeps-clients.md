@@ -1,6 +1,6 @@
 # A voter that had lost only its leader kept its lease holders
 
-**Found by** a model-run test of the fixes for cut-off endpoints. **It is fixed for long leases, and open for short ones.**
+**Found by** a model-run test of the fixes for cut-off endpoints.
 
 **How it showed.** The link between one follower and the leader was cut, and both still reached the third voter. Go clients with a password and those two endpoints lost leases of 12 s.
 With or without a password, about half lost leases of 3 or 5 s.
@@ -11,7 +11,6 @@ With or without a password, about half lost leases of 3 or 5 s.
 
 **Cost.** A Go client with a fixed token is also sent away in a long election.
 
-**Open.** The 2 s remain. The follower could give up once a peer reports a leader that it lacks, but it also lacks one while a large message crosses a slow link, and
-[a false verdict loses leases](bug-waiting-replica-takes-itself-for-cut-off.md). That was reasoned, not built.
+**Short leases** needed [a second fix](bug-short-lease-lost-with-the-link-to-the-leader.md).
 
-**Tests.** `TestClientWithAPasswordLeavesAVoterThatHasLostOnlyItsLeader` failed without the fix. `TestShortLeaseOutlivesTheLossOfItsEndpointsLinkToTheLeader` is expected to fail.
+**Test.** `TestClientWithAPasswordLeavesAVoterThatHasLostOnlyItsLeader` failed without the fix.

@@ -413,3 +413,14 @@ The author of that fix changed the test, and it has had no second check.
 | `TestWhatOpensAndSettlesADispute` required that mixed builds open no dispute | That was the bug. The same two sets of ballots must now open one, and a replica with the majority's hash must not |
 | Both rolling upgrades under load | They also require that no replica saw another hash |
 | The set-up of `TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile` became a helper | The same steps |
+
+## Keep-alives behind a huge revocation, and at a cut-off replica
+
+These were changed by the author of the fixes, and await a second check.
+
+| Test | Change |
+|---|---|
+| `TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream`, `TestKeepAlivesAreAnsweredInOrderBehindAHugeRevocation` | They required a 0 for a keep-alive that is concurrent with the revocation, where [a TTL is as right](bug-huge-revocation-holds-up-ordered-stream.md). The lease now expires, which still leaves its keep-alives waiting. The assertions and numbers of keys are the same, and the names say `Expiry` |
+| `TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` | It was expected to fail. It now renews throughout the revocation and checks each answer's order. It has 500,000 keys, since a forecast takes 0.2 s of the 0.9 s that 100,000 took |
+| `TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff` | It was expected to fail. It also watches, runs for 8 s and not 5, and excuses one slow read for a busy machine. The bug gave six |
+| `TestReplicaThatIsOnlyWaitingKeepsItsKeepAliveStreams` | Its stream says that it is Go's. Any other now gets a second, and would pass whatever the verdict |

@@ -127,7 +127,7 @@ func newServer(opts Options) *server {
 		reads:          opts.Replica.Reads(),
 		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
 		clientCertAuth: opts.ClientCertAuth,
-		streams:        newStreams(opts.Replica.LeaderlessFor),
+		streams:        newStreams(opts.Replica),
 		log:            opts.Logger,
 	}
 }

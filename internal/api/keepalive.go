@@ -3,9 +3,11 @@ package api
 import (
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -28,6 +30,9 @@ const (
 	renewalRounds = 5
 	// checkedTogether keep-alives share a read round, where each needs a read.
 	checkedTogether = 256
+	// leastPatience is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
+	// Only etcd's Go client is told sooner. It hides the error, and pauses for half a second before it moves.
+	leastPatience = time.Second
 )
 
 // A standing says what a stream's keep-alives take to the log, which has the last word on them.
@@ -50,12 +55,14 @@ type keepAliveStream struct {
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
 	aside    aside
+	gone     map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
 	sending  sync.Mutex
 }
 
 // A keepAlive is one request. The rest is set once done is.
 type keepAlive struct {
 	id            int64
+	came          time.Time
 	done          sync.WaitGroup
 	ttl, revision int64
 	err           error
@@ -68,6 +75,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
 	k.asked.Init(func(asked []*keepAlive) {
 		k.endOn(k.answer(asked))
+		maps.DeleteFunc(k.gone, func(_ int64, at time.Time) bool { return at.Before(asked[len(asked)-1].came) })
 		for _, one := range asked {
 			if one.charged {
 				k.call.Account().Add(-keepAliveBytes)
@@ -98,8 +106,8 @@ func (k *keepAliveStream) receive() error {
 	}
 	if err == nil {
 		charged := k.awaitRoom()
-		one := k.begin(request.ID)
-		one.charged = charged
+		one := &keepAlive{id: request.ID, came: time.Now(), charged: charged}
+		k.begin(one)
 		k.asked.Push(one)
 	}
 	return err
@@ -116,22 +124,23 @@ func (k *keepAliveStream) awaitRoom() (charged bool) {
 }
 
 // begin sends a keep-alive to the log, or else leaves it unsettled.
-func (k *keepAliveStream) begin(id int64) *keepAlive {
+func (k *keepAliveStream) begin(one *keepAlive) {
 	if k.standing.Load() == unseen {
-		k.standing.Store(k.firstImpression(id))
+		k.standing.Store(k.firstImpression(one.id))
 	}
-	one, warrant := &keepAlive{id: id, ttl: state.Unsettled}, state.Presented
+	one.ttl, one.err = state.Unsettled, nil
+	warrant := state.Presented
 	var credential state.Credential
 	switch standing, upgraded := k.standing.Load(), k.logAuthorises(); {
 	case standing == vouched && upgraded:
 		credential = k.credentialOf(k.call)
 	case standing != anonymous:
-		return one
+		return
 	case !upgraded:
 		warrant = state.AuthOff
 	}
 	one.done.Add(1)
-	k.replica.Renewer().Renew(paceOf(k.call), warrant, []state.KeepAlive{{ID: id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
+	k.replica.Renewer().Renew(paceOf(k.call), warrant, []state.KeepAlive{{ID: one.id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
 		if err == nil {
 			one.ttl, one.revision = ttls[0], revision
 		} else if !errors.Is(err, state.ErrAuthIsOn) {
@@ -139,7 +148,19 @@ func (k *keepAliveStream) begin(id int64) *keepAlive {
 		}
 		one.done.Done()
 	})
-	return one
+}
+
+// persist sends the keep-alives that have failed to the log again, until the first has an answer or has had leastPatience.
+func (k *keepAliveStream) persist(asked []*keepAlive) {
+	failed := func(one *keepAlive) bool {
+		one.done.Wait()
+		return errors.Is(one.err, lease.ErrCannotRenew)
+	}
+	for failed(asked[0]) && !fromGoClient(k.call) && time.Since(asked[0].came) < leastPatience && wait.Sleep(k.stream.Context(), asidePause) {
+		for _, one := range slices.DeleteFunc(slices.Clone(asked), func(one *keepAlive) bool { return !failed(one) }) {
+			k.begin(one)
+		}
+	}
 }
 
 // logAuthorises reports whether keep-alives can carry their credentials.
@@ -165,8 +186,11 @@ func (k *keepAliveStream) firstImpression(id int64) standing {
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
 	for ; len(asked) > 0; asked = asked[1:] {
 		next := asked[0]
-		if next.done.Wait(); next.err == nil && k.aside.join(next.id) {
+		if k.persist(asked); next.err == nil && k.aside.join(next.id) {
 			continue
+		}
+		if next.ttl > 0 && next.came.Before(k.gone[next.id]) { // its answer may be the older of the two
+			next.ttl, next.retried = state.Unsettled, false
 		}
 		if next.err == nil && next.ttl == state.Unsettled && !next.retried {
 			next.err = k.settle(asked)
@@ -181,9 +205,18 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 			k.aside.add(next.id)
 		} else if err := k.send(next.id, next.ttl, next.revision); err != nil {
 			return err
+		} else if next.ttl == 0 {
+			k.noteGone(next.id)
 		}
 	}
 	return nil
+}
+
+func (k *keepAliveStream) noteGone(id int64) {
+	if k.gone == nil {
+		k.gone = map[int64]time.Time{}
+	}
+	k.gone[id] = time.Now()
 }
 
 // send gives an answer that the log gave at a revision.
@@ -234,7 +267,15 @@ func (k *keepAliveStream) retryInPlace(asked []*keepAlive) error {
 	if err := k.renew(state.Presented, credential, unsettledOf(asked)); err != nil || asked[0].ttl != state.Unsettled {
 		return err
 	}
-	return k.firstDenial(credential, []*keepAlive{{id: asked[0].id}})
+	if err := k.firstDenial(credential, []*keepAlive{{id: asked[0].id}}); err != nil {
+		return err
+	}
+	// A read can find the lease gone while the leader, which is slower than its followers, is still ending it.
+	reply, err := k.reads.ReadAfter(k.stream.Context(), k.reads.AwaitRound(paceOf(k.call)), credential, &pb.LeaseTimeToLiveRequest{ID: asked[0].id})
+	if found, ok := reply.(*pb.LeaseTimeToLiveResponse); err == nil && ok && found.TTL < 0 {
+		asked[0].ttl, asked[0].revision = 0, found.GetHeader().GetRevision()
+	}
+	return nil
 }
 
 func unsettledOf(asked []*keepAlive) []*keepAlive {

@@ -41,12 +41,12 @@ func tokenOf(call *rpc.Stream) string {
 func (s *server) check(call *rpc.Stream) error {
 	if s.replica.Disputed() && needsState(call) { // a peer's answer would only be the other side's
 		if followsLogin(call) {
-			call.SendAway()
+			call.SendAway(nextAttempt(call), s.replica.Disputed)
 		}
 		return replica.ErrDisputed
 	}
-	if followsLogin(call) && (s.replica.Renewer().Stranded() || s.replica.LeaderlessFor(1)) {
-		call.SendAway()
+	if followsLogin(call) && s.forsaken() {
+		call.SendAway(nextAttempt(call), s.forsaken)
 		return cmp.Or(s.checkLeader(call), read.ErrBehind)
 	}
 	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) {
@@ -63,6 +63,18 @@ func needsState(call *rpc.Stream) bool {
 		return true
 	}
 	return false
+}
+
+// forsaken reports whether a client that could log in elsewhere is better off there.
+func (s *server) forsaken() bool { return s.replica.Renewer().Stranded() || s.replica.LeaderlessFor(1) }
+
+// nextAttempt is a time shortly before etcd's Go client opens a refused stream again. It pauses for 500 ms
+// before a keep-alive stream. A watch it tries again and again, and calls that had to wait go first.
+func nextAttempt(call *rpc.Stream) time.Duration {
+	if call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName {
+		return 470 * time.Millisecond
+	}
+	return 100 * time.Millisecond
 }
 
 // followsLogin picks the lasting streams for which etcd's Go client has just logged in. It takes its endpoints
@@ -85,10 +97,15 @@ func requiresLeader(call *rpc.Stream) bool {
 	return call.Metadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
+// takesDetour reports whether a call has a leader though its replica has none.
+func takesDetour(r *replica.Replica, call *rpc.Stream) bool {
+	return call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName && r.HasDetour()
+}
+
 // checkLeader refuses a call that asked for a leader once there has been none for an
 // election timeout. The clients of a leader that has stopped arrive in the middle of the election.
 func (s *server) checkLeader(call *rpc.Stream) error {
-	if requiresLeader(call) && s.replica.LeaderlessFor(1) {
+	if requiresLeader(call) && s.replica.LeaderlessFor(1) && !takesDetour(s.replica, call) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil

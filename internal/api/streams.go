@@ -22,15 +22,15 @@ const (
 
 // streams knows every long-lived stream.
 type streams struct {
-	leaderlessFor func(timeouts int) bool
+	replica *replica.Replica
 
 	mu     sync.Mutex
 	open   map[*rpc.Stream]bool // true if close spares it
 	closed error                // why no more may open
 }
 
-func newStreams(leaderlessFor func(timeouts int) bool) *streams {
-	return &streams{leaderlessFor: leaderlessFor, open: map[*rpc.Stream]bool{}}
+func newStreams(r *replica.Replica) *streams {
+	return &streams{replica: r, open: map[*rpc.Stream]bool{}}
 }
 
 // serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
@@ -101,11 +101,11 @@ func (s *streams) close(err error) {
 // endWhenLeaderless enforces require-leader on open streams until ctx ends.
 func (s *streams) endWhenLeaderless(ctx context.Context) {
 	for wait.Beat(ctx, leaderCheckInterval) {
-		if !s.leaderlessFor(leaderlessTimeouts) {
+		if !s.replica.LeaderlessFor(leaderlessTimeouts) {
 			continue
 		}
 		for _, call := range s.all() {
-			if requiresLeader(call) {
+			if requiresLeader(call) && !takesDetour(s.replica, call) {
 				call.End(rpctypes.ErrGRPCNoLeader)
 			}
 		}

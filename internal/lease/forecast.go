@@ -30,6 +30,8 @@ type ForecastOptions struct {
 	LogEnd func() (index, term uint64)
 	// Committed returns some of the committed entries from an index on, or none if there are none.
 	Committed func(from uint64) ([]*raftpb.Entry, error)
+	// Withheld returns [state.Backlog.Withheld] as of now.
+	Withheld func() uint64
 	// Renewed is told a lease's TTL in seconds before any client is.
 	Renewed func(id, ttl int64)
 }
@@ -172,6 +174,7 @@ func (f *Forecaster) answer(view *backend.View, e *raftpb.Entry) {
 		return
 	}
 	f.unapplied = append(f.unapplied, arrival{e.GetIndex(), w.since})
+	f.backlog.Withheld = f.opts.Withheld() // which is asked only after the keep-alives have come
 	if ttls, _ := f.backlog.Foresee(view, all); ttls != nil {
 		for i, ttl := range ttls {
 			if ttl > 0 {

@@ -35,8 +35,9 @@ func withStuckLeader(t *testing.T, test func(*testing.T, *stuckLeader)) {
 		store := statetest.New(t)
 		l := &stuckLeader{applied: store.Do(&pb.LeaseGrantRequest{ID: 1, TTL: 10}).Index}
 		l.Forecaster = NewForecaster(ForecastOptions{
-			Pin:     store.Pin,
-			Renewed: func(_, ttl int64) { l.renewed.Store(ttl) },
+			Withheld: func() uint64 { return 0 },
+			Pin:      store.Pin,
+			Renewed:  func(_, ttl int64) { l.renewed.Store(ttl) },
 			LogEnd: func() (index, term uint64) {
 				l.mu.Lock()
 				defer l.mu.Unlock()

@@ -163,7 +163,7 @@ func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, all []
 	began := time.Now()
 	defer time.AfterFunc(commitTimeout, func() {
 		for ctx.Err() == nil && (r.opts.SlowElsewhere() || time.Since(began) < commitTimeout+r.opts.CommitTime()) {
-			wait.Sleep(ctx, retryWindow)
+			wait.Sleep(ctx, min(retryWindow, retryPause+r.opts.CommitTime()))
 		}
 		cancel()
 	}).Stop()

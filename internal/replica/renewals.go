@@ -24,6 +24,8 @@ const (
 	slowdownForSome = 2
 	// syncsInACommit allows for the sync that is running, the commit's own, and one to spare.
 	syncsInACommit = 3
+	// tripsWithMove allows a read replica a commit, and a move to another upstream in the middle of it.
+	tripsWithMove = 6
 	// blindBeats heartbeats pass before a follower knows that its leader has lost its
 	// majority: the leader misses three, reports it, and may be missed for three itself.
 	blindBeats = 7
@@ -35,11 +37,23 @@ const (
 type renewals struct{ *Replica }
 
 func (r renewals) wireRenewer() {
+	way := &detour{renewals: r}
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: r.carry, Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, CutOff: r.cutOff,
+		Commit: func(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error) {
+			return r.carry(ctx, way, w, all)
+		},
+		Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, CutOff: r.cutOff,
 		Logger: r.config.Logger, Metrics: r.config.Metrics,
-		CommitTime: func() time.Duration { return 2*r.routes.Distance() + syncsInACommit*r.health.SyncTime() },
+		CommitTime: r.commitTime,
 	})
+}
+
+func (r renewals) commitTime() time.Duration {
+	trips := 2 * r.routes.Distance()
+	if r.follower != nil {
+		trips = tripsWithMove * r.follower.Distance()
+	}
+	return trips + syncsInACommit*r.health.SyncTime()
 }
 
 // wireMember adds what only a member has.
@@ -51,19 +65,25 @@ func (r renewals) wireMember() {
 		Expire:    r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 	r.timers.Rebuild()
-	r.forecaster = lease.NewForecaster(lease.ForecastOptions{Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed, Renewed: r.timers.Prolong})
+	r.forecaster = lease.NewForecaster(lease.ForecastOptions{
+		Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed, Renewed: r.timers.Prolong,
+		Withheld: func() uint64 { return r.node.Barrier.Withheld() },
+	})
 }
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
 // it to the next hop's renewer, so batches merge on the way up.
-func (r renewals) carry(ctx context.Context, w state.Warrant, all []state.KeepAlive) (result state.Result, err error) {
+func (r renewals) carry(ctx context.Context, way *detour, w state.Warrant, all []state.KeepAlive) (result state.Result, err error) {
 	if r.node != nil {
 		defer r.watchLateness()()
 	}
 	if w != state.Presented {
 		return r.carryIDs(ctx, w, state.LeaseIDs(all))
 	}
-	command := state.KeepAlives(all)
+	return way.carry(ctx, state.KeepAlives(all))
+}
+
+func (r renewals) carryStraight(ctx context.Context, command state.Command) (result state.Result, err error) {
 	err = r.courier.Run(ctx, route.Errand{
 		Repeatable: true,
 		Here: func(ctx context.Context) error {

@@ -30,7 +30,7 @@ func (r *Replica) servePeers() {
 		peer.CallExposure:      r.serveExposure,
 		peer.CallEvents:        r.serveExcerpt,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
-		peer.CallKeepAlives:    r.forLeader(renewals{r}.serveKeepAlives),
+		peer.CallKeepAlives:    renewals{r}.servingDetours(r.forLeader(renewals{r}.serveKeepAlives)),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.settling(r.writes.Serve)),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),

@@ -8,6 +8,7 @@ import (
 const (
 	fromVoter byte = 1 << iota
 	relaxed
+	detoured // keep-alives from a member that cannot reach the leader; earlier versions refuse them
 )
 
 // callHeader starts a call that is meant for the leader.

@@ -101,8 +101,10 @@ func (s *Server) startAccepting() bool {
 // greet finds out which protocol a new connection speaks, and passes it on.
 func (s *Server) greet(accepted *countedConn, from Listener) {
 	raw := accepted.Conn
-	if !from.HTTPOnly && s.absentees.take(raw.RemoteAddr()) {
-		wait.Sleep(s.draining, absence)
+	if !from.HTTPOnly {
+		if left := s.absentees.take(raw.RemoteAddr()); left > 0 {
+			wait.Sleep(s.draining, left)
+		}
 	}
 	_ = raw.SetDeadline(time.Now().Add(greetingTimeout)) // on failure, so does the read
 	defer context.AfterFunc(s.draining, func() { _ = raw.SetDeadline(time.Unix(1, 0)) })()

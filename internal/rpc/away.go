@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// absence is how long a client that was sent away has to do without this endpoint.
-const absence = time.Second
+// absence is how long a client that was sent away has to do without this endpoint. It is long enough
+// for a login elsewhere, and a client that has no other endpoint still gets a read answered within 500 ms.
+const absence = 350 * time.Millisecond
 
 // absentees are the clients that have just been sent away, and have yet to connect again.
 type absentees struct {
@@ -34,24 +35,38 @@ func (a *absentees) add(client net.Addr) {
 	a.until = time.Now().Add(absence)
 }
 
-// take reports whether a new connection is, as far as its host can tell, that of an absentee.
-func (a *absentees) take(client net.Addr) bool {
+// take returns what is left of the absence, if a new connection is, as far as its host can tell, that of an absentee.
+func (a *absentees) take(client net.Addr) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	host := hostOf(client)
 	if a.byHost[host] == 0 || time.Now().After(a.until) {
-		return false
+		return 0
 	}
 	a.byHost[host]--
-	return true
+	return time.Until(a.until)
 }
 
-// SendAway takes this endpoint out of the client's turn for a moment. Only [Options.Check] may call it.
+// SendAway takes this endpoint out of the client's turn for a moment, after a delay and if that is still
+// wanted. Of several delays the first of the longest counts. Only [Options.Check] may call it.
 // A gRPC client that is told to go away connects again at once, but makes no call
 // there until it has been greeted. Its open streams go on.
-func (s *Stream) SendAway() {
-	if c := s.conn; c.phase == serving {
-		c.server.absentees.add(c.sock.remote)
-		c.warnOfShutdown()
+func (s *Stream) SendAway(delay time.Duration, wanted func() bool) {
+	c := s.conn
+	if delay <= c.awayDelay {
+		return
 	}
+	c.awayDelay = delay
+	time.AfterFunc(delay, func() {
+		goes := wanted()
+		c.mu.Lock()
+		defer c.unlock()
+		if c.awayDelay != delay {
+			return
+		}
+		if c.awayDelay = 0; goes && c.phase == serving {
+			c.server.absentees.add(c.sock.remote)
+			c.warnOfShutdown()
+		}
+	})
 }

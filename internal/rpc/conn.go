@@ -38,6 +38,7 @@ type conn struct {
 	awaited    uint32 // epoll events
 	phase      phase
 	phaseStart time.Time
+	awayDelay  time.Duration // of the [Stream.SendAway] that is pending, or zero
 
 	// Input.
 	parser     *parser // lent for a turn

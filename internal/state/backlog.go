@@ -18,9 +18,13 @@ import (
 // them can be answered first. Each number in it is the last log index at which
 // something may happen. The zero value is empty.
 type Backlog struct {
+	// Withheld is the index of a command that no client can have seen yet, nor any after it, or zero.
+	Withheld uint64
+
 	anything uint64           // a change of everyone's rights, or a command that is not understood here
 	anyGrant uint64           // a grant whose ID is yet to be picked
-	changed  map[int64]uint64 // by lease: its grant or its end
+	changed  map[int64]uint64 // by lease: its grant or its expiry
+	revoked  map[int64]uint64
 	attached map[int64][]attachment
 	ticks    auth.PendingTicks
 	// users and roles are those that may lose a right or a token.
@@ -36,7 +40,7 @@ type attachment struct {
 // Add takes the next command of the log.
 func (b *Backlog) Add(index uint64, cmd Command) {
 	if b.changed == nil {
-		b.changed, b.attached = map[int64]uint64{}, map[int64][]attachment{}
+		b.changed, b.revoked, b.attached = map[int64]uint64{}, map[int64]uint64{}, map[int64][]attachment{}
 		b.users, b.roles = map[string]uint64{}, map[string]uint64{}
 	}
 	e, err := cmd.open()
@@ -74,7 +78,7 @@ func (b *Backlog) addRequest(index uint64, req proto.Message) {
 			b.anyGrant = index
 		}
 	case *pb.LeaseRevokeRequest:
-		b.changed[req.ID] = index
+		b.revoked[req.ID] = index
 	case *pb.RangeRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.AlarmRequest:
 	case *pb.AuthUserAddRequest, *pb.AuthRoleAddRequest, *pb.AuthUserGrantRoleRequest: // these take no right away
 	case *pb.AuthUserDeleteRequest, *pb.AuthUserChangePasswordRequest, *pb.AuthUserRevokeRoleRequest:
@@ -90,7 +94,9 @@ func (b *Backlog) addRequest(index uint64, req proto.Message) {
 
 // Trim frees what concerns the commands up to an applied index.
 func (b *Backlog) Trim(applied uint64) {
-	maps.DeleteFunc(b.changed, func(_ int64, index uint64) bool { return index <= applied })
+	for _, leases := range []map[int64]uint64{b.changed, b.revoked} {
+		maps.DeleteFunc(leases, func(_ int64, index uint64) bool { return index <= applied })
+	}
 	maps.DeleteFunc(b.attached, func(_ int64, keys []attachment) bool { return keys[len(keys)-1].index <= applied })
 	for _, names := range []map[string]uint64{b.users, b.roles} {
 		maps.DeleteFunc(names, func(_ string, index uint64) bool { return index <= applied })
@@ -102,9 +108,15 @@ func (b *Backlog) restricts(caller *auth.Principal, applied uint64) bool {
 	return b.users[caller.Name()] > applied || caller.HoldsAny(func(role string) bool { return b.roles[role] > applied })
 }
 
+// changes reports whether a keep-alive must wait for what becomes of its lease. A revocation that nobody has
+// seen is still in progress, so the keep-alive may count as having come first. An expiry must not follow a renewal.
+func (b *Backlog) changes(id int64, applied uint64) bool {
+	return b.changed[id] > applied || b.revoked[id] > applied && b.Withheld != applied+1
+}
+
 // Foresee returns the TTLs that applying keep-alives will give, if every command
-// between r and them has been added. Those that depend on the backlog are [Unsettled].
-// It returns nil if any keep-alive at all would.
+// between r and them has been added. Those that depend on the backlog are [Unsettled],
+// except behind a revocation that is withheld. It returns nil if any keep-alive at all would.
 func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 	applied := r.Mark().Index
 	if b.anything > applied {
@@ -122,7 +134,7 @@ func (b *Backlog) Foresee(r backend.Reader, all []KeepAlive) ([]int64, error) {
 			ttl = Unsettled
 		}
 		forbidden := func(a attachment) bool { return a.index > applied && caller.MayWrite(a.key, nil) != nil }
-		if ttl == Unsettled || b.changed[k.ID] > applied || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {
+		if ttl == Unsettled || b.changes(k.ID, applied) || ttl == 0 && b.anyGrant > applied || slices.ContainsFunc(b.attached[k.ID], forbidden) {
 			ttl = Unsettled
 		}
 		if ttl != Unsettled && b.restricts(caller, applied) {

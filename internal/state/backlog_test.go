@@ -117,3 +117,33 @@ func TestForecastIsWhatApplyingGives(t *testing.T) {
 		})
 	}
 }
+
+func TestKeepAliveComesBeforeARevocationThatNobodyHasSeen(t *testing.T) {
+	revoke, err := state.Internal(&pb.LeaseRevokeRequest{ID: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expire := state.Expire([]state.LeaseStamp{{ID: 1}})
+	for name, c := range map[string]struct {
+		waiting  []state.Command
+		withheld uint64 // counts from the applied index
+		want     int64
+	}{
+		"it is withheld":                 {[]state.Command{revoke}, 1, 10},
+		"only a later command is":        {[]state.Command{revoke, nil}, 2, state.Unsettled},
+		"an expiry is withheld":          {[]state.Command{expire}, 1, state.Unsettled},
+		"an expiry follows, if it fails": {[]state.Command{revoke, expire}, 1, state.Unsettled},
+	} {
+		s, all := leasedStore(t)
+		applied := s.Apply(nil).Index
+		backlog := state.Backlog{Withheld: applied + c.withheld}
+		for i, command := range c.waiting {
+			backlog.Add(applied+1+uint64(i), command)
+		}
+		view := s.Pin()
+		ttls, err := backlog.Foresee(view, all[:1])
+		if view.Release(); err != nil || ttls[0] != c.want {
+			t.Errorf("%s: the forecast is %v (%v), want %d", name, ttls, err, c.want)
+		}
+	}
+}

@@ -129,7 +129,13 @@ func (f *Follower) Leaderless() bool {
 // one may be silent and a search for the next may take.
 func (f *Follower) CutOff() bool {
 	way, _ := f.Routes.Get()
-	return way.Upstream.URL == "" && time.Since(f.Health.UpstreamHeard()) >= upstreamSilence+searchTrips*f.Routes.Distance()
+	return way.Upstream.URL == "" && time.Since(f.Health.UpstreamHeard()) >= upstreamSilence+searchTrips*f.Distance()
+}
+
+// Distance is that of the route, for limits that must not be too short. The route's is slow to follow
+// a path that has grown longer, so the latest round trips count too, with those of a search that is running.
+func (f *Follower) Distance() time.Duration {
+	return max(f.Routes.Distance(), f.Network.LongestLately())
 }
 
 // look runs a search from the top of the tree.

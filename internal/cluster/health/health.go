@@ -166,6 +166,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 		j.alone = 0
 	}
 	v.cutOff = j.alone > max(aloneLimit, silentBeats*j.Interval)
+	v.peerAdrift = slices.ContainsFunc(j.peers, func(p *record) bool { return p.Measured && !p.InTouch })
 	j.verdict.Store(v)
 	return before, v
 }

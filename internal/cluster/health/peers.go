@@ -149,6 +149,31 @@ func (j *Judge) Helpers() []peer.Address {
 	return helpers
 }
 
+// justHeard reports whether a member's reports are arriving at every heartbeat.
+func (j *Judge) justHeard(p *record, now time.Time) bool {
+	return now.Sub(p.heard) < silentBeats*j.Interval+p.roundTrip
+}
+
+// PeerInTouch reports whether another member has just said that it is in touch.
+func (j *Judge) PeerInTouch() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.ContainsFunc(j.peers, func(p *record) bool { return p.InTouch && j.justHeard(p, time.Now()) })
+}
+
+// Relays returns the members that could pass a call on to the leader, with the one that was heard last first.
+func (j *Judge) Relays() (members []peer.Address) {
+	leader := j.Leader()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, p := range slices.SortedFunc(slices.Values(j.peers), func(a, b *record) int { return b.heard.Compare(a.heard) }) {
+		if p.InTouch && p.address.Member != leader && p.address.URL != "" {
+			members = append(members, p.address)
+		}
+	}
+	return members
+}
+
 // SetDonor names the member that is sending this one a file, or nobody with zero.
 func (j *Judge) SetDonor(id uint64) {
 	j.mu.Lock()

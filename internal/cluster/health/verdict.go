@@ -9,7 +9,7 @@ type verdict struct {
 	sick                           bool
 	summary                        Summary
 	quorate, awaitsDisks, canElect bool
-	cutOff                         bool
+	cutOff, peerAdrift             bool
 	at                             time.Time
 }
 
@@ -48,6 +48,10 @@ func (j *Judge) InTouch() bool { return j.fresh().InTouch }
 // CutOff reports whether this member has heard neither a leader nor a majority of the voters
 // for a while. In an election they hear each other.
 func (j *Judge) CutOff() bool { return j.fresh().cutOff }
+
+// PeerAdrift reports whether another member is out of touch. Only a report at every
+// heartbeat then tells it an election or one broken link from being cut off.
+func (j *Judge) PeerAdrift() bool { return j.fresh().peerAdrift }
 
 // Quorate reports whether this member could see a renewal committed just now: it
 // applies entries, and hears a leader that hears a majority.

@@ -32,7 +32,7 @@ func (j *Judge) otherVoters(voters []uint64, own Report) panel {
 func (j *Judge) hearsMajority(s Situation, now time.Time) bool {
 	heard := 0
 	for _, id := range s.Voters {
-		if p := j.find(id); id == s.Self || now.Sub(p.heard) < silentBeats*j.Interval+p.roundTrip {
+		if id == s.Self || j.justHeard(j.find(id), now) {
 			heard++
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	// sample. A queue or a pause lengthens some samples, and only distance lengthens all.
 	sampleSpan = 2 * time.Second
 	keptSpans  = 12
+	// A peer's latest sample counts for up to lateSpans.
+	lateSpans = 3
 	// maxMeasured bounds the table, since a read replica meets many others.
 	maxMeasured = 1024
 	// usualElectionTimeout is the one that the fixed limits suit.
@@ -21,6 +23,10 @@ const (
 // RoundTrip returns the quickest recent round trip to a peer, or zero if none
 // has been measured. It goes by the member, or by the URL if that is zero.
 func (n *Network) RoundTrip(to Address) time.Duration { return n.roundTrips.get(to.key()) }
+
+// LongestLately returns the longest of the peers' latest round trips. Unlike RoundTrip
+// it follows a longer path at once, and takes a queue or a pause for one.
+func (n *Network) LongestLately() time.Duration { return n.roundTrips.longestLately(time.Now()) }
 
 // NoteRoundTrip adds a sample. Handshakes and the pings of Calls add their own.
 func (n *Network) NoteRoundTrip(to Address, took time.Duration) {
@@ -60,6 +66,7 @@ type samples struct {
 	// quickest has one sample for each span, and the last span began at since.
 	quickest []time.Duration
 	since    time.Time
+	latest   time.Duration
 }
 
 func (r *roundTrips) get(key Address) time.Duration {
@@ -71,6 +78,17 @@ func (r *roundTrips) get(key Address) time.Duration {
 	return 0
 }
 
+func (r *roundTrips) longestLately(now time.Time) (longest time.Duration) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, s := range r.byPeer {
+		if now.Sub(s.since) < lateSpans*sampleSpan {
+			longest = max(longest, s.latest)
+		}
+	}
+	return longest
+}
+
 func (r *roundTrips) add(key Address, took time.Duration, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -79,8 +97,9 @@ func (r *roundTrips) add(key Address, took time.Duration, now time.Time) {
 		maps.DeleteFunc(r.byPeer, func(_ Address, s samples) bool { return now.Sub(s.since) > keptSpans*sampleSpan })
 	}
 	if last := len(s.quickest) - 1; known && now.Sub(s.since) < sampleSpan {
-		s.quickest[last] = min(s.quickest[last], took)
+		s.quickest[last], s.latest = min(s.quickest[last], took), took
+		r.byPeer[key] = s
 		return
 	}
-	r.byPeer[key] = samples{append(s.quickest[max(0, len(s.quickest)+1-keptSpans):], took), now}
+	r.byPeer[key] = samples{append(s.quickest[max(0, len(s.quickest)+1-keptSpans):], took), now, took}
 }

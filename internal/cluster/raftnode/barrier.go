@@ -88,6 +88,18 @@ func (b *Barrier) readIndex(term, commit uint64) uint64 {
 	return commit
 }
 
+// Withheld returns the index of the long command that no replica can have shown yet, since
+// this leader is holding reads back. It returns zero if there is none.
+func (b *Barrier) Withheld() (index uint64) {
+	n := b.node
+	n.drive(func() {
+		if t := n.testify(question{}); t.Commit != 0 && t.Commit < n.raft.BasicStatus().GetCommit() {
+			index = t.Commit + 1
+		}
+	})
+	return index
+}
+
 func (b *Barrier) liftTo(index uint64) { b.lifted = max(b.lifted, index) }
 
 // appended takes the entries that have just entered the log.

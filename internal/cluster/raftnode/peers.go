@@ -166,7 +166,7 @@ func (n *Node) announce() {
 	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.needsLogAfter() == 0) {
 		return
 	}
-	if r := n.report(); r != p.sent || age > reportAtLeastEvery-n.HeartbeatInterval {
+	if r := n.report(); r != p.sent || n.Health.PeerAdrift() || age > reportAtLeastEvery-n.HeartbeatInterval {
 		p.sent, p.sentAt = r, time.Now()
 		n.links.broadcast(r.frame())
 	}

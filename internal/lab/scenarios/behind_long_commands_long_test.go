@@ -153,19 +153,21 @@ func TestNoLeaseIsLostToWhatIsSentDuringALongCommand(t *testing.T) {
 // awaitLongCommand returns once the node has stood before one committed entry for a while.
 func (s *stage) awaitLongCommand(n *node) {
 	s.t.Helper()
-	const applied, committed = "etcd_server_proposals_applied_total", "etcd_server_proposals_committed_total"
-	s.eventually("a long command begins", func() error {
-		next := s.metric(n, committed)
-		if time.Sleep(100 * time.Millisecond); s.metric(n, applied) >= next {
-			return errors.New("the applier keeps up")
-		}
-		return nil
-	})
+	s.eventually("a long command begins", func() error { return s.standsBeforeAnEntry(n) })
 }
 
-// The revocation is itself the long command, so its lease's keep-alives cannot be answered until it ends.
-func TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
-	answers := renewBehindAHugeRevocation(t, *crowdSize, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+func (s *stage) standsBeforeAnEntry(n *node) error {
+	const applied, committed = "etcd_server_proposals_applied_total", "etcd_server_proposals_committed_total"
+	next := s.metric(n, committed)
+	if time.Sleep(100 * time.Millisecond); s.metric(n, applied) >= next {
+		return errors.New("the applier keeps up")
+	}
+	return nil
+}
+
+// The expiry is itself the long command, so its lease's keep-alives cannot be answered until it ends.
+func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
+	answers := renewBehindAHugeExpiry(t, *crowdSize, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
 	ttls := map[int64][]int64{}
 	for _, a := range answers {
 		ttls[a.id] = append(ttls[a.id], a.ttl)
@@ -176,28 +178,21 @@ func TestRevokingAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
 }
 
 // Any client but etcd's Go client may match answers to requests by their place.
-func TestKeepAlivesAreAnsweredInOrderBehindAHugeRevocation(t *testing.T) {
+func TestKeepAlivesAreAnsweredInOrderBehindAHugeExpiry(t *testing.T) {
 	want := []leaseAnswer{{crowdLease, 0}, {bystanderLease, 600}, {crowdLease, 0}, {bystanderLease, 600}}
-	if got := renewBehindAHugeRevocation(t, 100_000); !slices.Equal(got, want) {
+	if got := renewBehindAHugeExpiry(t, 100_000); !slices.Equal(got, want) {
 		t.Errorf("the answers are %v, want %v", got, want)
 	}
 }
 
 type leaseAnswer struct{ id, ttl int64 }
 
-// renewBehindAHugeRevocation renews the revoked lease and another by turns, on a stream with these headers.
-func renewBehindAHugeRevocation(t *testing.T, keys int64, headers ...string) (answers []leaseAnswer) {
+// renewBehindAHugeExpiry renews the expired lease and another by turns, on a stream with these headers.
+func renewBehindAHugeExpiry(t *testing.T, keys int64, headers ...string) (answers []leaseAnswer) {
 	t.Helper()
-	s, leader, followers := startSmallVoters(t)
-	s.grant(leader, crowdLease, 600)
-	s.grant(leader, bystanderLease, 600)
-	s.fillCrowd(leader, keys, crowdLease)
-	ctx := s.within(3 * patience)
-	stream, err := pb.NewLeaseClient(followers[0].Conn()).LeaseKeepAlive(metadata.AppendToOutgoingContext(ctx, headers...))
+	s, _, follower := startHugeExpiry(t, keys)
+	stream, err := pb.NewLeaseClient(follower.Conn()).LeaseKeepAlive(metadata.AppendToOutgoingContext(s.within(3*patience), headers...))
 	s.must(err)
-	s.begin(func(context.Context) {
-		_, _ = pb.NewLeaseClient(leader.Conn()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: crowdLease})
-	}, leader)
 	asked := []int64{crowdLease, bystanderLease, crowdLease, bystanderLease}
 	for _, id := range asked {
 		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))

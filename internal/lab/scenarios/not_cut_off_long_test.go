@@ -9,11 +9,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestReplicaThatIsOnlyWaitingKeepsItsKeepAliveStreams(t *testing.T) {
@@ -53,7 +55,9 @@ func (s *stage) expectPatientRenewal(fault func() (at *node, mend func())) {
 		at, mend := fault()
 		time.Sleep(500 * time.Millisecond)
 		began := time.Now()
-		stream, opened := pb.NewLeaseClient(at.Conn()).LeaseKeepAlive(s.within(patience))
+		// Any other client than Go's is given a second anyway.
+		asGo := metadata.AppendToOutgoingContext(s.within(patience), rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+		stream, opened := pb.NewLeaseClient(at.Conn()).LeaseKeepAlive(asGo)
 		s.must(opened)
 		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 		_, err = stream.Recv()
@@ -100,5 +104,6 @@ func TestClientWithAPasswordLeavesAVoterThatHasLostOnlyItsLeader(t *testing.T) {
 }
 
 func TestShortLeaseOutlivesTheLossOfItsEndpointsLinkToTheLeader(t *testing.T) {
-	knownbug.FailsAtTimes(t, start(t, 3).partFromLeader(clientv3.Config{}, 3))
+	s := start(t, 3)
+	s.must(s.partFromLeader(clientv3.Config{}, 3))
 }

@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The replica takes the client for one that has logged in elsewhere, and so has another endpoint.
@@ -23,14 +21,18 @@ func TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff(t 
 	s.must(err)
 	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{cut.ClientURL}, Token: login.Token})
 	(&holder{Client: client, stage: s, lost: make(chan clientv3.LeaseID, 1)}).hold(1, 3)
+	<-client.Watch(s.within(patience), "k", clientv3.WithCreatedNotify())
 	s.Partition(cluster.BlackHole, cut)
-	var fault error
-	for end := time.Now().Add(5 * time.Second); fault == nil && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+	// The client is sent away again and again, so a fault would show many times. A busy machine can delay one read.
+	var slow []time.Duration
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		began := time.Now()
 		_, _ = client.Get(s.within(requestTimeout), "k", clientv3.WithSerializable()) // a prompt refusal would do
 		if took := time.Since(began); took > 500*time.Millisecond {
-			fault = fmt.Errorf("a serializable read took %v", took)
+			slow = append(slow, took)
 		}
 	}
-	knownbug.FailsAtTimes(t, fault)
+	if len(slow) > 1 {
+		t.Errorf("serializable reads took %v", slow)
+	}
 }

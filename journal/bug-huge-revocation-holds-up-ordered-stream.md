@@ -1,0 +1,21 @@
+# A huge revocation held up the other leases on a stream that keeps its order
+
+**Found by** a model-run test of leases.
+
+**How it showed.** A client other than Go's renewed two leases on one stream, and one was revoked with 500,000 keys. The other's answer waited for 6.8 s, which was all of the revocation.
+
+**Cause.** The revoked lease had no answer until the revocation was applied, and the next answer could not pass it.
+
+**Fix.** [Earlier](leads-leases.md) only two answers were weighed, a late one and an early 0. There is a third. While the leader holds reads back behind the revocation, no client can have seen it,
+so the keep-alive may count as having come first, and gets its TTL. If the revocation is then denied, the keep-alive renews as usual. The longest wait was then 0.22 s, in two runs.
+
+Two things go with that. Once the barrier is lifted, a linearizable read that finds the lease gone gives the 0, so a slow leader delays nothing.
+And a TTL that was worked out before the stream sent a 0 for that lease is worked out again, so that no lease seems to come back. That race has no test.
+
+**Cost.** A holder learns of the revocation at its first keep-alive after the end, and not from the one that it sent meanwhile.
+
+**Open.** An expiry cannot be treated so: no lease may expire within a TTL of a renewal that was acknowledged. An early 0 would be contradicted by reads, which still find the keys.
+It takes a keep-alive for a huge lease that has already run out. `TestExpiryOfAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` is expected to fail.
+
+**Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` failed without the fix. `TestHugeLeaseIsNotRenewedOnceAFollowerHasShownItsRevocation` and
+`TestKeepAliveComesBeforeARevocationThatNobodyHasSeen` hold its limits.
