@@ -10,6 +10,7 @@
 A leader that is not in the dispute does not know the sides, so it refuses all of them until it is, or the dispute ends. A disk that was in dispute goes to `kept/`, and is not deleted.
 
 By reading, the same mistake had a second form: after a crash, the file could be from before the other side joined. Its members now count only from the dispute's index on.
+And a voter that had just joined the dispute could admit the disk before the wrong one had looked at its ballot. A dispute now stays open while any voter's latest ballot differs.
 
 **Also considered.**
 
@@ -21,6 +22,7 @@ By reading, the same mistake had a second form: after a crash, the file could be
 **Cost.** That replica waits for a verdict or an operator.
 
 **Left.** A data directory that comes back wholly empty cannot be told from an operator's choice. An earlier release does not say that it heals.
+By reading, a ballot can take 50 ms to go out, so the wrong side could still serve for a moment if the replacement commits within that time.
 
 **Tests.** `TestDiskThatHealsInADisputeChoosesNoSide`, `TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt` and `TestDiskThatHealsInADisputeGetsALaggardNoFile` (lab/scenarios);
-`TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute` (upkeep). All failed without the fix. The third passed without it at first, since it watched for less time than a leader waits for an audit to commit.
+`TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute` and `TestBallotThatCameSinceTheLastComparisonKeepsADisputeOpen` (upkeep). All failed without the fix. The third passed without it at first, since it watched for less time than a leader waits for an audit to commit.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,9 @@ type Audit struct {
 	// views has room for the one view that waits to be hashed, and skipped counts those that a newer one pushed out.
 	views   chan heldView
 	skipped atomic.Int64
+	// offered is the last ballot that the others were given.
+	offering sync.Mutex
+	offered  raftnode.Ballot
 	// agreed is the last verdict, for read replicas to compare with.
 	agreed atomic.Pointer[raftnode.Ballot]
 
@@ -105,8 +109,10 @@ func NewAudit(r Replica, options AuditOptions) *Audit {
 // Tend has the leader start an audit if one is due. It is called about once a second, in a dispute too.
 func (a *Audit) Tend(ctx context.Context) error {
 	a.owed = a.owed || a.AnyDisputed()
-	if err := a.disputes.settleIfUnopposed(); err != nil {
-		return err
+	if a.replica.Store.Disputed() && !a.opposed() {
+		if err := a.disputes.settleIfUnopposed(); err != nil {
+			return err
+		}
 	}
 	if !a.due() {
 		return nil
@@ -116,6 +122,14 @@ func (a *Audit) Tend(ctx context.Context) error {
 	err := a.replica.Propose(ctx, state.Audit())
 	a.owed = a.owed && (disputed || err != nil)
 	return err
+}
+
+// opposed reports whether a voter differs by its latest ballot, which may have come since the last comparison.
+func (a *Audit) opposed() bool {
+	a.offering.Lock()
+	defer a.offering.Unlock()
+	ballots, voters := a.Ballots(a.offered)
+	return len(judge(a.offered, ballots, voters).opposed) > 0
 }
 
 func (a *Audit) due() bool {
@@ -212,7 +226,10 @@ func (a *Audit) drop(count int64, reason string, key string, value any) {
 
 // compare acts on the ballots so far, and reports whether all are in.
 func (a *Audit) compare(r *round) (complete bool) {
+	a.offering.Lock()
+	a.offered = r.own
 	ballots, voters := a.Ballots(r.own)
+	a.offering.Unlock()
 	v := judge(r.own, ballots, voters)
 	for _, id := range v.differing {
 		if !slices.Contains(r.reported, id) {

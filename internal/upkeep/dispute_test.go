@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -49,4 +51,24 @@ func TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute(t *testing.T) {
 	storetest.Must(t, disk.NoteDispute(disk.Applier.Applied()+2, []uint64{2}))
 	storetest.Must(t, d.settleIfUnopposed())
 	storetest.Equal(t, "in dispute", disk.Disputed(), true)
+}
+
+func TestBallotThatCameSinceTheLastComparisonKeepsADisputeOpen(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1}, state.Member{ID: 2})
+	own := raftnode.Ballot{Audit: raftnode.Audit{Index: disk.Applier.Applied(), Hash: 'a'}}
+	ballots := map[uint64]raftnode.Ballot{1: own}
+	a := NewAudit(
+		Replica{Store: disk.Store, Leading: func() bool { return false }, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()},
+		AuditOptions{
+			AnyDisputed: disk.Disputed,
+			Ballots:     func(raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) { return ballots, []uint64{1, 2} },
+		})
+	storetest.Must(t, disk.NoteDispute(own.Index, []uint64{3}))
+	a.compare(&round{own: own})
+	ballots[2] = raftnode.Ballot{Audit: raftnode.Audit{Index: own.Index, Hash: 'b'}}
+	storetest.Must(t, a.Tend(t.Context()))
+	storetest.Equal(t, "in dispute", disk.Disputed(), true)
+	delete(ballots, 2)
+	storetest.Must(t, a.Tend(t.Context()))
+	storetest.Equal(t, "in dispute with nobody against it", disk.Disputed(), false)
 }
