@@ -2,8 +2,11 @@ package join
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,6 +46,10 @@ func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
 	voters := slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
 	needed = len(voters) / 2
 	return needed, slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self })
+}
+
+func (r Roster) has(id uint64) bool {
+	return slices.ContainsFunc(r.Members, func(m state.Member) bool { return m.ID == id })
 }
 
 func (r Roster) hasVoter(id uint64) bool {
@@ -99,7 +106,7 @@ func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)
 			return nil
 		case passes < needed && time.Since(inquired) > inquiryInterval:
 			var answers []answer
-			if known, answers, err = j.inquire(ctx, known, link); err != nil {
+			if known, answers, err = j.inquire(ctx, w, known, link); err != nil {
 				return err
 			}
 			complaints.make(j.whyNoMajority(answers, passes, needed))
@@ -122,7 +129,7 @@ func (j *Joiner) grace(known Roster) (longest time.Duration) {
 
 // inquire returns the newest membership in this replica's log or at a peer, since
 // the file may list voters that have left. It also returns the peers' answers.
-func (j *Joiner) inquire(ctx context.Context, known Roster, link func(Roster)) (Roster, []answer, error) {
+func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link func(Roster)) (Roster, []answer, error) {
 	applied, err := j.applyMemberChanges(ctx)
 	if applied && err == nil {
 		if known, err = j.roster(); err == nil {
@@ -132,7 +139,7 @@ func (j *Joiner) inquire(ctx context.Context, known Roster, link func(Roster)) (
 	if err != nil {
 		return known, nil, err
 	}
-	id, answers := j.store.Identity(), j.survey(ctx, j.othersURLs(nil, known.Members))
+	id, answers := j.store.Identity(), slices.Concat(j.survey(ctx, j.othersURLs(nil, known.Members)), j.askPassers(ctx, w))
 	for _, a := range answers {
 		switch theirs := (Roster{a.Members, a.AsOf}); {
 		case a.Cluster != id.Cluster:
@@ -143,6 +150,28 @@ func (j *Joiner) inquire(ctx context.Context, known Roster, link func(Roster)) (
 		}
 	}
 	return known, answers, nil
+}
+
+// askPassers returns the answers of the peers that have passed this disk, and list it. They
+// may have joined or moved since the membership that it knows, and be all that is running of a majority.
+func (j *Joiner) askPassers(ctx context.Context, w *Witness) []answer {
+	w.mu.Lock()
+	ids := slices.Collect(maps.Keys(w.passed))
+	w.mu.Unlock()
+	answers := make([]answer, len(ids))
+	var asking sync.WaitGroup
+	for i, id := range ids {
+		asking.Go(func() {
+			to, _ := j.network.Directory.Address(id) // a peer that has left has none, and the call fails
+			ctx, cancel := context.WithTimeout(ctx, j.callTimeout(to.URL))
+			defer cancel()
+			if reply, err := j.network.Call(ctx, to, peer.CallStanding, nil); err == nil {
+				_ = json.Unmarshal(reply, &answers[i].Standing) // a malformed one lists nobody
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(answers, func(a answer) bool { return !Roster{Members: a.Members}.has(j.store.Identity().Member) })
 }
 
 func (j *Joiner) whyNoMajority(answers []answer, passes, needed int) notYet {
