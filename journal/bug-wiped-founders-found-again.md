@@ -11,7 +11,7 @@ of one of its own members, unless their tokens differ or it is itself at one of 
 clients until it is restarted and hears no survivor. Nothing is deleted.
 
 **Not chosen.** Resuming when the survivor falls silent: its restart would bring the wrong answers back. Asking for most of the members to match: after replacements a survivor may list only one founder.
-Letting a disk at a founder's own address contest: one stale volume would stop a store that was rebuilt on purpose. A read replica contests nothing, as it has no token to tell another store by.
+Letting a disk at a founder's own address contest: one stale volume would stop a store that was rebuilt on purpose. A read replica [has stricter rules](bug-wiped-founders-ignore-a-read-replica.md).
 
 **Cost.** A forgotten voter stops a store that was rebuilt under its peers' names and token, until it is stopped and they are restarted. Clusters that an earlier release founded are not contested.
 Until a survivor calls, the empty cluster answers. [No fix is possible for that](bug-wiped-founders-hear-no-survivor.md).

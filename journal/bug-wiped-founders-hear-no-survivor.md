@@ -25,4 +25,4 @@ A fix therefore needs an input that differs. Each candidate either is not there,
 **Test.** `TestWipedFoundersThatHearNoSurvivorDenyNothing` is the second run with one founder, and is expected to fail.
 
 **A model-run test of the proof** found it sound where nobody calls the founders. **It does not cover a read replica that does call.** With one running throughout, three wiped founders founded again and denied a saved key.
-Its dials carry its cluster's ID, so they are an input that differs, and a blank founder could wait on hearing one. That is untried. It would let a read replica of any store, with a stale `--follow`, keep a new store from being founded.
+That case [is fixed](bug-wiped-founders-ignore-a-read-replica.md).

@@ -13,10 +13,20 @@ An older one cannot have been founded in that member's place. Each side measures
 a healthy one whose founders were replaced. Contesting only where a member was reached would do the same for founders that lose their disks during a move, and a member that was away would not know what the others had reached.
 
 **Cost.** One more change of members after each move. Empty machines that found a cluster first, and are given to the members by an update only afterwards, are not contested: that is the very history of a wrong address.
-Until a moved member arrives, a clock that is set by more than the time between the update and the founding can decide wrongly. A store that gives the wrong address before its upgrade has finished still contests.
+Until a moved member arrives, a clock that is set by more than the time between the update and the founding can decide wrongly.
 
 **Tests.** `TestWrongAddressInAnotherStoreStopsNoCluster` failed without the fix. `TestFounderThatLostItsDiskInAMoveIsContested`, `TestMemberThatRunsAtItsNewAddressEndsItsMove` and
 `TestAMoveIsKeptFromTheThirdVersionUntilTheMemberArrives` (state) hold its limits.
 
-**A model-run test of the fix** gave the wrong address under the second release, and then upgraded. The other store stopped, so that case **is open**, and `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` is expected to fail.
+**A model-run test of the fix** gave the wrong address under the second release, and then upgraded. The other store stopped.
 Such an update has no time. Sparing every address from before the upgrade would spare wiped founders too, which is worse. Moves among kills, some with the update repeated, found nothing.
+
+**Second fix.** Such an update has a latest possible time, since every release saves the identity with each change of members. This build notes that file's time when it first opens the disk, and the time of each later change of address before version 3.
+A cluster that is older than that, and has at most half of the voters' places, is spared. `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` failed without it, and `TestFounderThatMovedBeforeAnUpgradeAndLostItsDiskIsContested` holds its limit.
+
+**Its cost,** by reading. A wiped minority that founds again on this build is spared by a survivor that saves its identity later, on an earlier release or for a move before version 3. Settings that let a minority found are refused on growth and at a start.
+
+**Left.** Wrong addresses for most of the voters, before version 3. The file's time is only a bound, so sparing those would spare wiped founders with their usual settings. `TestWrongAddressesOfMostMembersFromBeforeAnUpgradeStopNoOtherStore` is expected to fail.
+
+**A third cause,** found by reading. The other cluster's age was compared with the update's at the moment when the answer was looked at. A replica that stalled in between, for longer than the time from the founding to the update, contested wrongly.
+It now takes the moment at which it asked, so a slow answer can only spare a cluster until the next. `TestALateLookAtAnAnswerMakesNoClusterYounger` (join) holds that.

@@ -48,6 +48,9 @@ func (r *Replica) SettleMembers(ctx context.Context) error {
 
 // runSource lets a member that is removed answer the call that removed it, before it stops.
 func (r *Replica) runSource(ctx context.Context) error {
+	if r.follower != nil {
+		return r.runFollower(ctx)
+	}
 	err := r.source.Run(ctx)
 	if errors.Is(err, raftnode.ErrRemoved) {
 		r.changing.Lock()

@@ -1,7 +1,7 @@
 package join
 
 // Founders that have all lost their disks, and hear nobody in time, found again,
-// since nothing tells that from a first start. A member that has the data finds
+// since nothing tells that from a first start. A replica that has the data finds
 // out when it dials them, and contests their cluster. That then refuses clients,
 // and leaves the choice between the two to an operator. Nothing is deleted.
 
@@ -22,14 +22,15 @@ import (
 )
 
 const contestAdvice = "To go back to the earlier cluster, stop the empty one, move its data directories away and start its replicas again. " +
-	"To keep the empty one, stop the earlier cluster's members for good, and then restart the others"
+	"To keep the empty one, stop the earlier cluster's members and read replicas for good, and then restart the others"
 
 // ErrContested ends a replica's life. Opened again, it refuses clients.
-var ErrContested = errors.New("a member of an earlier cluster has data that this one lacks")
+var ErrContested = errors.New("a replica of an earlier cluster has data that this one lacks")
 
-// contest is what a survivor tells the members of Cluster.
+// contest is what a survivor tells the members of Cluster, or a Disk that has no cluster.
 type contest struct {
 	Cluster  uint64
+	Disk     uint64 `json:",omitempty"`
 	Survivor string
 }
 
@@ -37,65 +38,98 @@ type contest struct {
 // founded empty in place of this one, it tells each of its members.
 func (j *Joiner) Contest(ctx context.Context, member uint64) {
 	known, _ := j.roster() // the store is told of a failed read
-	for _, a := range j.survey(ctx, j.othersURLs(nil, known.only(member))) {
-		if !j.survives(a, known) {
+	answers := j.survey(ctx, j.othersURLs(nil, known.only(member)))
+	j.contest(ctx, slices.DeleteFunc(answers, func(a answer) bool { return !j.survives(a, known) }))
+}
+
+// contest tells those that answered, and the members of their clusters, that this replica has data.
+func (j *Joiner) contest(ctx context.Context, answers []answer) {
+	survivor, notices := fmt.Sprintf("%q at %s", j.Name, j.PeerURLs[0]), map[string]contest{}
+	for _, a := range answers {
+		if !a.inCluster() {
+			notices[a.url] = contest{Disk: a.ID, Survivor: survivor}
 			continue
 		}
 		j.contests.Do(func() {
 			j.logger.Error("another cluster was founded empty in place of this one, whose data this disk has. "+contestAdvice,
 				"other", hexID(a.Cluster), "at", a.url)
 		})
-		body, _ := json.Marshal(contest{a.Cluster, fmt.Sprintf("%q at %s", j.Name, j.PeerURLs[0])}) // a string and a number cannot fail
-		var telling sync.WaitGroup
 		for _, url := range append(j.othersURLs(nil, a.Members), a.url) {
-			telling.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
-				defer cancel()
-				_, _ = j.network.Tell(ctx, url, peer.CallContest, body) // the next failed dial repeats it
-			})
+			notices[url] = contest{Cluster: a.Cluster, Survivor: survivor}
 		}
-		telling.Wait()
 	}
+	var telling sync.WaitGroup
+	for url, notice := range notices {
+		telling.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
+			defer cancel()
+			body, _ := json.Marshal(notice)                         // a string and numbers cannot fail
+			_, _ = j.network.Tell(ctx, url, peer.CallContest, body) // it is repeated for as long as they answer
+		})
+	}
+	telling.Wait()
 }
 
-// survives reports whether this replica has data, and was overlooked by the empty founders of the cluster that answered.
+// survives reports whether this member has data, and was overlooked by the empty founders of the cluster that answered.
 func (j *Joiner) survives(a answer, known Roster) bool {
 	id := j.store.Identity()
-	// A cluster that an earlier release founded is left alone, or an upgrade could stop it.
-	if a.Cluster == id.Cluster || a.Founding == nil || a.Founding.Contents.Index > 0 || a.Founding.Version < compat.Third {
+	if !a.foundedEmptyBeside(id.Cluster) || j.store.Applier.Applied() == 0 || tokensDiffer(a.Token, j.Token) {
 		return false
 	}
 	// A disk that turns up at one of their own addresses is only a stranger to them.
 	own := slices.Concat(j.PeerURLs, j.othersURLs(nil, known.only(id.Member)))
 	atOwnAddress := func(m state.Member) bool { return peer.Overlap(m.PeerURLs, own) }
-	wasOurs := func(founder state.Member) bool {
-		return slices.ContainsFunc(known.Members, func(m state.Member) bool {
-			return m.Name == founder.Name && peer.Overlap(m.PeerURLs, founder.PeerURLs) && !a.predatesMoveOf(m)
-		})
-	}
-	return j.store.Applier.Applied() > 0 && !tokensDiffer(a.Token, j.Token) &&
-		slices.ContainsFunc(a.Founding.Members, wasOurs) && !slices.ContainsFunc(slices.Concat(a.Founding.Members, a.Members), atOwnAddress)
+	taken := a.placesOf(a.Founding.Members, known.Members)
+	return len(taken) > 0 && !j.mayHaveMistaken(a, taken, known) && !slices.ContainsFunc(slices.Concat(a.Founding.Members, a.Members), atOwnAddress)
 }
 
-// predatesMoveOf reports whether the cluster that answered was there before an update gave a member
-// an address at which it has never run. It has then taken nobody's place: the address is wrong.
-func (a answer) predatesMoveOf(m state.Member) bool {
-	moved := time.UnixMilli(m.Moved)
-	if min(moved.Year(), a.Founding.At.Year()) < firstYear { // it has not moved, or a clock was not set
+// mayHaveMistaken reports whether an update from before the third version, which has no time, may have given these members
+// their addresses after the cluster there was founded. They must be a minority, which may not have the settings to found one.
+func (j *Joiner) mayHaveMistaken(a answer, taken []state.Member, known Roster) bool {
+	id := j.store.Identity()
+	latest := id.Relisted
+	if j.store.Version() < compat.Third && !datadir.SameAddresses(id.Members, known.Members) { // it is about to be noted
+		latest = time.Now()
+	}
+	return 2*len(taken) <= len(futureVoters(known.Members)) && a.predates(latest)
+}
+
+// foundedEmptyBeside reports whether a founder of another cluster answered, which began with no data.
+// One that an earlier release founded is left alone, or an upgrade could stop it.
+func (a answer) foundedEmptyBeside(own uint64) bool {
+	return a.Cluster != own && a.Founding != nil && a.Founding.Contents.Index == 0 && a.Founding.Version >= compat.Third
+}
+
+// placesOf returns those of our members whose name and address one of theirs has. A cluster that was there
+// before an update gave a member an address at which it has never run has taken nobody's place: the address is wrong.
+func (a answer) placesOf(theirs, ours []state.Member) []state.Member {
+	return slices.DeleteFunc(slices.Clone(ours), func(m state.Member) bool {
+		return a.predates(time.UnixMilli(m.Moved)) ||
+			!slices.ContainsFunc(theirs, func(other state.Member) bool { return m.Name == other.Name && peer.Overlap(m.PeerURLs, other.PeerURLs) })
+	})
+}
+
+// predates reports whether the cluster that answered was founded before a time by this replica's clock.
+func (a answer) predates(event time.Time) bool {
+	if a.Founding == nil || min(event.Year(), a.Founding.At.Year()) < firstYear { // there was no such event, or a clock was not set
 		return false
 	}
-	return a.Clock.Sub(a.Founding.At) > time.Since(moved) // ages, as the two clusters' clocks need not agree
+	// It compares ages, as the two clusters' clocks need not agree. A slow answer can only spare the cluster, until the next.
+	return a.Clock.Sub(a.Founding.At) > a.asked.Sub(event)
 }
 
 // HearContest takes a survivor's call. It returns ErrContested if the replica must stop serving.
 func (j *Joiner) HearContest(body []byte) error {
 	var got contest
-	if err := json.Unmarshal(body, &got); err != nil || got.Cluster == 0 || got.Cluster != j.store.Identity().Cluster {
+	id := j.store.Identity()
+	if err := json.Unmarshal(body, &got); err != nil || got.Cluster != id.Cluster || got.Cluster == 0 && got.Disk != id.Member {
 		return err
 	}
-	j.survivor.Store(&got.Survivor)
-	if j.store.Identity().Contested {
-		return nil // awaitUncontested has it
+	if j.survivor.Swap(&got.Survivor) == nil && id.Cluster == 0 {
+		j.logger.Warn("a read replica has the data of a store in whose place this empty disk is", "replica", got.Survivor)
+	}
+	if id.Cluster == 0 || id.Contested {
+		return nil // found or awaitUncontested has it
 	}
 	if err := j.store.UpdateIdentity(func(id *datadir.Identity) { id.Contested = true }); err != nil {
 		return err

@@ -102,6 +102,9 @@ func choose(founders []Standing) (Standing, error) {
 	}
 	for _, s := range founders {
 		switch {
+		case !best.hasData() && s.Survivor != "":
+			return best, notYetf("the read replica %s has the data of a store with these names and addresses: restore a backup, or a copy of its storage file; "+
+				"to start with no data, stop that store's read replicas and restart the founders, or give those another --initial-cluster-token", s.Survivor)
 		case !s.hasData():
 		case s.Raise != best.Raise:
 			return best, notYetf("only one of %q and %q was restored or accepted with --keep-revision: do it again, alike", best.Name, s.Name)

@@ -72,19 +72,23 @@ type Joiner struct {
 	stranded atomic.Bool
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
-	// survivor names the last replica to have contested this one's cluster.
+	// survivor names the last replica to have contested this one's cluster, or its founding of an empty one.
 	survivor atomic.Pointer[string]
 	contests rate.Sometimes
 }
 
 // New prepares a Joiner and registers its calls with the network.
 func New(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Joiner {
-	j := &Joiner{Settings: settings, store: disk, network: network, logger: logger, contests: rate.Sometimes{Interval: complaintInterval}}
+	j := newJoiner(settings, disk, network, logger)
 	j.former, _ = disk.Dir.Doubted().Identity()
 	j.listener.period = network.Stretch(peer.Address{}, listeningPeriod(settings.PeerURLs), 0)
 	network.HandleCall(peer.CallStanding, j.serveStanding)
 	network.HandleCall(peer.CallInvite, j.listener.serve)
 	return j
+}
+
+func newJoiner(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Joiner {
+	return &Joiner{Settings: settings, store: disk, network: network, logger: logger, contests: rate.Sometimes{Interval: complaintInterval}}
 }
 
 // Join returns once the disk belongs to a cluster.

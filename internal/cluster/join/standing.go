@@ -56,6 +56,8 @@ type Standing struct {
 	Listening bool `json:",omitempty"`
 	// Stranded is set by a replica that is about to stop with ErrStranded.
 	Stranded bool `json:",omitempty"`
+	// Survivor names a read replica that has called it, and has the data of a store in whose place it is.
+	Survivor string `json:",omitempty"`
 	// Token is its --initial-cluster-token.
 	Token string `json:",omitempty"`
 	// WouldFoundWith names the founders that its settings allow it on an empty disk.
@@ -85,6 +87,9 @@ func (j *Joiner) standing() (Standing, error) {
 	s.HasDoubted, s.Listening, s.Stranded = j.store.Dir.Doubted().Exists(), j.listener.listening(), j.stranded.Load()
 	s.MayFound = !s.Listening && !invited && !j.chosen.Load() && !j.lacksFounders() &&
 		(id.Seed != nil || !j.Existing && !s.HasDoubted && len(id.Members) == 0)
+	if survivor := j.survivor.Load(); survivor != nil {
+		s.Survivor = *survivor
+	}
 	s.Charter = fmt.Sprintf("token %q, members %s", j.Token, strings.Join(names(j.founders()), ","))
 	if id.Seed == nil {
 		return s, nil
@@ -121,10 +126,11 @@ func (j *Joiner) callTimeout(url string) time.Duration {
 	return j.network.Stretch(peer.Address{URL: url}, standingTimeout, trips)
 }
 
-// answer is a standing, and where it came from.
+// answer is a standing, and where and when it was asked for.
 type answer struct {
 	Standing
-	url string
+	url   string
+	asked time.Time
 }
 
 // survey returns the answers at these URLs.
@@ -132,7 +138,7 @@ func (j *Joiner) survey(ctx context.Context, urls []string) []answer {
 	answers := make([]answer, len(urls))
 	var asking sync.WaitGroup
 	for i, url := range urls {
-		answers[i].url = url
+		answers[i].url, answers[i].asked = url, time.Now()
 		asking.Go(func() { answers[i].Standing, _ = j.ask(ctx, url) })
 	}
 	asking.Wait()

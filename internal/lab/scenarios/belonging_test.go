@@ -248,7 +248,7 @@ func TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty(t *testing.T
 	s.expect("saved", "yes", reader)
 	s.awaitMetric(reader, installs, 1)
 	voter.Kill()
-	s.startWith(voter, "--data-dir="+t.TempDir())
+	s.startWith(voter, "--data-dir="+t.TempDir(), "--initial-cluster-token=other")
 	s.put(voter, "saved", "theirs")
 	s.eventually("the read replica says why it stays", func() error {
 		if value, err := s.tryGet(reader, "saved", true); err == nil && value != "yes" {

@@ -32,12 +32,7 @@ func TestWrongAddressInAnotherStoreStopsNoCluster(t *testing.T) {
 		return err
 	})
 	s.awaitLog(bystander, "the peer belongs to another cluster")
-
-	var fault error
-	for until := time.Now().Add(10 * time.Second); fault == nil && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
-		_, fault = s.tryGet(bystander, "saved", false)
-	}
-	s.must(fault)
+	s.staysUncontestedFor(10*time.Second, bystander)
 }
 
 // The founder never runs at its new address with its disk. But the empty cluster there is younger than the update.

@@ -1,0 +1,115 @@
+package join
+
+// A read replica's file can be all that is left of a store. It is no member, so it
+// has no place to offer an empty disk. But it can object to an empty store in its voters' places.
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// callsPerListening is how often an outpost calls while a founder listens.
+	callsPerListening = 4
+	// outpostRest is the pause while it has no cause to call, and meetingPause that after a meeting that failed.
+	outpostRest  = 100 * time.Millisecond
+	meetingPause = 5 * time.Second
+)
+
+// Outpost is a read replica, as a survivor of its cluster.
+type Outpost struct {
+	// Current reports whether it follows its cluster, and Orphaned whether it finds no trace of that.
+	Current, Orphaned func() bool
+
+	joiner *Joiner
+}
+
+// NewOutpost returns an Outpost whose functions must be set before Run. It serves no calls.
+func NewOutpost(name string, peerURLs []string, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
+	return &Outpost{joiner: newJoiner(Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger)}
+}
+
+// Run watches the voters' places until ctx ends.
+func (o *Outpost) Run(ctx context.Context) {
+	var (
+		// metAt is the cluster's version at the last meeting. An earlier release does not tell its token.
+		metAt compat.Version
+		tried time.Time
+	)
+	for pause := outpostRest; wait.Sleep(ctx, pause); {
+		pause = outpostRest
+		switch version := o.joiner.store.Version(); {
+		case o.joiner.store.Applier.Applied() == 0:
+		case o.Orphaned():
+			voters := o.voters()
+			o.object(ctx, voters)
+			pause = listeningPeriod(o.joiner.othersURLs(nil, voters)) / callsPerListening
+		case metAt < version && time.Since(tried) > meetingPause && o.Current():
+			if tried = time.Now(); o.meet(ctx) {
+				metAt = version
+			}
+		}
+	}
+}
+
+func (o *Outpost) voters() []state.Member {
+	known, _ := o.joiner.roster() // the store is told of a failed read
+	return slices.DeleteFunc(slices.Clone(known.Members), func(m state.Member) bool { return m.Learner })
+}
+
+// meet notes the store's token, and that the cluster was alive. An added member needs no token, so it may ask several.
+func (o *Outpost) meet(ctx context.Context) (met bool) {
+	j := o.joiner
+	meeting := datadir.Meeting{At: time.Now(), Token: j.store.Identity().Met.Token}
+	for _, url := range j.othersURLs(nil, o.voters()) {
+		s, err := j.ask(ctx, url)
+		if err != nil || s.Cluster != j.store.Identity().Cluster {
+			continue
+		}
+		if met = true; given(s.Token) || s.Founding != nil {
+			meeting.Token = s.Token
+			break
+		}
+	}
+	return met && j.store.UpdateIdentity(func(id *datadir.Identity) { id.Met = meeting }) == nil
+}
+
+// object tells the voters' namesakes that the store has data, if they are empty and have at least half of the places.
+func (o *Outpost) object(ctx context.Context, voters []state.Member) {
+	j := o.joiner
+	id := j.store.Identity()
+	var (
+		usurpers []answer
+		places   = map[string]bool{}
+	)
+	for _, a := range j.survey(ctx, j.othersURLs(nil, voters)) {
+		if sameToken := tokensAgree(a.Token, id.Met.Token) || !given(a.Token) && !given(id.Met.Token); !sameToken {
+			continue
+		}
+		var taken []state.Member
+		switch {
+		case !a.inCluster() && !a.hasData():
+			taken = a.placesOf([]state.Member{{Name: a.Name, PeerURLs: []string{a.url}}}, voters)
+		case a.foundedEmptyBeside(id.Cluster) && !a.predates(id.Met.At):
+			taken = a.placesOf(a.Founding.Members, voters)
+		}
+		for _, m := range taken {
+			places[m.Name] = true
+		}
+		if len(taken) > 0 {
+			usurpers = append(usurpers, a)
+		}
+	}
+	if 2*len(places) >= len(voters) {
+		j.contest(ctx, usurpers)
+	}
+}
