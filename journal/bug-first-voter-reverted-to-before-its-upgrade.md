@@ -12,6 +12,9 @@ With them in reach again, it went on answering linearizable reads with a value t
 **Cost.** One sync, when a sole voter is upgraded.
 
 **Left.** An earlier release notes no runs. A reverted voter that outgrows its peers on one, and is upgraded only then, is not exposed by the counter. Its disk looks like a sound one whose peer last heard it before the upgrade.
-`TestACounterThatADiskPassedBeforeItsUpgradeIsNotBelieved` (join) is expected to fail. That case was not run on separate processes.
+`TestACounterThatADiskPassedBeforeItsUpgradeIsNotBelieved` (join) is expected to fail. Peers that have a leader [now expose it in another way](bug-reverted-first-voter-goes-on-beside-its-peers.md).
 
 **Test.** `TestFirstVoterRevertedToBeforeItsUpgradeGivesWay` (lab/scenarios) failed without the fix.
+
+**A model-run test of the fix** found no fault in eight runs from both releases, on a build with the later fix too. Four killed a reverted voter just after its version rose, or after 60 writes, and it gave way.
+Four killed a sound one five times around its upgrade, grew it, and restarted it 32 times while one peer or the other was away. No disk was doubted.

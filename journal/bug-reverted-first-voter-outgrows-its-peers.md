@@ -21,6 +21,6 @@ Taking every forgotten counter for a rollback would let a member that was long a
 **Cost.** Under 1 kB more in the note, which each log segment repeats, and which is written again when a peer's counter is saved. A sole voter's first sync after its first link is not told until there is another.
 
 **Tests.** `TestRevertedFirstVoterThatWroteMuchAloneGivesWay` and `TestRevertedFirstVoterThatRestartedOftenAloneGivesWay` each failed without its fix. `TestNothingThatADiskToldCastsDoubtOnIt` (join) guards sound disks.
-`TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` (join) is expected to fail.
+What was left has [a later fix](bug-reverted-first-voter-goes-on-beside-its-peers.md).
 
 **A model-run test of the second fix** grew and shrank stores of one to three voters, from this build and both releases, with kills around each first link. In 1,440 random steps no sound disk was doubted.

@@ -114,19 +114,25 @@ func TestNothingThatADiskToldCastsDoubtOnIt(t *testing.T) {
 	}
 }
 
-// After a revert, the disk was given new peers. Its runs with those push out the one that would expose it.
+// After a revert, the disk was given new peers. It has more runs with those than its note has room for.
 func TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved(t *testing.T) {
 	d := newDiskRuns(t)
 	foreign := Testimony{Heard: d.Log.Counter() + 1, HeardBoot: 1}
-	for range keptRuns {
-		d.start(false)
-		d.count(2)
+	var told []Testimony
+	for range 3 * keptRuns {
+		w := d.start(false)
+		for range 2 {
+			d.count(1)
+			told = append(told, Testimony{Heard: w.Tellable(), HeardBoot: w.boot})
+		}
 	}
-	var fault error
-	if d.start(false).Check(2, foreign) == nil {
-		fault = errors.New("a counter from another history was believed")
+	w := d.start(false)
+	if w.Check(2, foreign) == nil {
+		t.Error("a counter from another history was believed")
 	}
-	knownbug.Fails(t, fault)
+	for _, heard := range told {
+		storetest.Must(t, w.Check(2, heard))
+	}
 }
 
 // After a revert, the disk outgrew its peers' counter in runs that an earlier release does not note.

@@ -47,7 +47,15 @@ type heard struct {
 	Boot, Counter uint64
 	// Silent marks any number of this disk's runs in a row that told nobody anything.
 	Silent bool `json:",omitempty"`
+	// Merged marks any number of this disk's runs in a row that share Boot's era.
+	Merged bool `json:",omitempty"`
 }
+
+// eraBits are those of a boot that a run takes from the one before, until the disk is the only
+// voter. So one that is reverted to when it was alone goes on in another era than its peers heard.
+const eraBits uint64 = math.MaxUint32 << 32
+
+func sameEra(a, b uint64) bool { return a&eraBits == b&eraBits }
 
 // exposes reports whether a run began with less than another had synced.
 func (h heard) exposes(boot, counter uint64) bool { return h.Boot != boot && h.Counter > counter }
@@ -89,15 +97,24 @@ func NewWitness(log *raftlog.Log, version compat.Version, alone bool) (*Witness,
 			w.tellFrom = untilLinked
 			w.noteRun(heard{Boot: w.boot, Counter: w.bootCounter, Silent: true})
 		default:
+			if len(w.runs) > 0 {
+				w.boot = w.runs[len(w.runs)-1].Boot&eraBits | w.boot&^eraBits
+			}
 			w.noteRun(heard{Boot: w.boot, Counter: w.bootCounter})
 		}
 	}
 	return w, nil
 }
 
-// noteRun adds this run to the note, for the next sync.
+// noteRun adds this run to the note, for the next sync. For room it merges two old runs, or else drops the oldest.
 func (w *Witness) noteRun(run heard) {
 	w.runs = slices.DeleteFunc(w.runs, func(noted heard) bool { return noted.Boot == run.Boot })
+	for i := 1; i < len(w.runs) && len(w.runs) >= keptRuns; i++ {
+		if a, b := &w.runs[i-1], w.runs[i]; !a.Silent && !b.Silent && sameEra(a.Boot, b.Boot) {
+			a.Merged = true
+			w.runs = slices.Delete(w.runs, i, i+1)
+		}
+	}
 	w.runs = append(w.runs[max(len(w.runs)-keptRuns+1, 0):], run)
 	w.setNote()
 }
@@ -144,7 +161,7 @@ func (w *Witness) toldByAnother(h heard) bool {
 		}
 		// A run's last counter is told by the next run too, unless that comes after a silence.
 		if run.Counter < h.Counter && (h.Counter < end || h.Counter == end && run.Silent) {
-			return run.Silent || run.Boot != h.Boot
+			return run.Silent || !sameEra(run.Boot, h.Boot) || !run.Merged && run.Boot != h.Boot
 		}
 	}
 	return false

@@ -74,6 +74,7 @@ type Node struct {
 	witness  *join.Witness
 	links    *links
 	inlets   *inlets
+	forks    *forks
 	prober   *prober
 	changes  *changes
 	peers    *peers
@@ -139,7 +140,7 @@ func New(o Options) (*Node, error) {
 	if n.witness, err = join.NewWitness(o.Store.Log, o.Store.Version(), n.joiner.Alone()); err != nil {
 		return nil, err
 	}
-	n.links, n.inlets = newLinks(n), &inlets{node: n}
+	n.links, n.inlets, n.forks = newLinks(n), &inlets{node: n}, newForks(n)
 	n.prober = newProber(n.links, o.Network)
 	n.changes = &changes{node: n, turn: make(chan struct{}, 1)}
 	n.silence.node = n
@@ -151,6 +152,8 @@ func New(o Options) (*Node, error) {
 	o.Network.Handle(peer.Raft, n.inlets.serve)
 	o.Network.HandleCall(peer.CallAdmit, admissions{n}.serve)
 	o.Network.HandleCall(peer.CallContest, n.serveContest)
+	o.Network.HandleCall(peer.CallMembers, n.forks.serveMembers)
+	o.Network.HandleCall(peer.CallForked, n.forks.serveForked)
 	return n, nil
 }
 

@@ -28,6 +28,16 @@ type greeting struct {
 	Refill bool `json:"Feed,omitempty"`
 	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
 	Unpacks bool `json:",omitempty"`
+	// Outnumbers says that the sender lists the receiver as a voter, and enough others for a majority.
+	Outnumbers bool `json:",omitempty"`
+}
+
+// address returns where the sender says that it takes calls.
+func (g greeting) address(id uint64) peer.Address {
+	if len(g.PeerURLs) == 0 {
+		return peer.Address{Member: id}
+	}
+	return peer.Address{URL: g.PeerURLs[0], Member: id}
 }
 
 // verdict is the answer to a greeting. The sender acts on it, so one on a
@@ -84,6 +94,7 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello.Testimony = n.witness.Testify(conn.Remote.Member)
+	hello.Outnumbers = outnumbers(n.forks.listed(), conn.Remote.Member)
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)
@@ -109,7 +120,7 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 // may hold writes that it has acknowledged and nobody else has.
 func (n *Node) yield(why error) {
 	if doubt, ok := errors.AsType[*store.Doubt](why); ok {
-		doubt.Keep = n.joiner.Alone()
+		doubt.Keep = doubt.Keep || n.joiner.Alone()
 	}
 	n.stop(why)
 }
@@ -147,12 +158,15 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	from := conn.Remote.Member
 	if err := n.witness.Check(from, hello.Testimony); err != nil {
 		n.yield(err)
+		n.forks.followUp(ctx, hello.address(from))
 		return greeting{}, false
 	}
 	answer := n.listed(from, hello)
 	switch {
 	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
 		return greeting{}, false // it would leave, and a crash could make this node need it again
+	case answer != verdictWelcome && n.forks.holdsBack(ctx, from, hello):
+		return greeting{}, false
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):
 		answer = verdictRolledBack

@@ -1,0 +1,184 @@
+package raftnode
+
+// A sole voter commits by itself, so one that was reverted starts a second history,
+// in which the members of the first look removed. No record tells the two apart, but
+// a read does: it covers every removal, so a removed member cannot find itself listed after one.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// proofElections is how many election timeouts an unlisted peer has to show that it is a member.
+	proofElections = 10
+	// proofLimit bounds one try, within the time that the peer waits for its verdict.
+	proofLimit = greetingLimit / 2
+	proofTrips = 5
+)
+
+// forks looks for another history behind the peers that this node does not list.
+type forks struct {
+	node *Node
+
+	mu       sync.Mutex
+	unlisted map[uint64]chance
+}
+
+// chance is the time that one run of an unlisted peer has. One that this node saw leave has none.
+type chance struct {
+	boot  uint64
+	until time.Time
+	left  bool
+}
+
+func newForks(n *Node) *forks { return &forks{node: n, unlisted: map[uint64]chance{}} }
+
+// sawLeave notes a peer that was removed in this history.
+func (f *forks) sawLeave(id uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unlisted[id] = chance{left: true}
+}
+
+func (f *forks) hasChance(id, boot uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c, known := f.unlisted[id]
+	if !known || !c.left && c.boot != boot {
+		c = chance{boot: boot, until: time.Now().Add(f.patience())}
+		f.unlisted[id] = c
+	}
+	return time.Now().Before(c.until)
+}
+
+func (f *forks) patience() time.Duration { return proofElections * f.node.ElectionTimeout }
+
+// outnumbers reports whether these members have a majority without one of their voters.
+func outnumbers(members []state.Member, voter uint64) bool {
+	voters := confState(members).GetVoters()
+	return len(voters) > 2 && slices.Contains(voters, voter)
+}
+
+// holdsBack reports whether a sole voter must not tell an unlisted peer that it was removed, at least yet. If the peer
+// shows that it is a member, the node gives way. One with other voters does not: the peer's history could as well be the false one.
+func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool {
+	witness := hello.address(from)
+	if !hello.Outnumbers || !f.node.joiner.Alone() || !f.hasChance(from, hello.Boot) {
+		return false
+	}
+	own := f.listed()
+	current, err := f.currentMembers(ctx, witness)
+	if err != nil {
+		return true
+	}
+	if !lists(current, witness.Member) || !outnumbers(current, f.node.id) {
+		return false
+	}
+	f.node.yield(forked(witness.Member))
+	f.dismiss(context.WithoutCancel(ctx), own, current)
+	return true
+}
+
+// followUp runs once a witness has stopped this node. The members that only this disk's history has would go on without it.
+func (f *forks) followUp(ctx context.Context, witness peer.Address) {
+	own := f.listed()
+	if len(own) < 2 || lists(own, witness.Member) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.patience())
+	defer cancel()
+	for again := true; again; again = wait.Sleep(ctx, redialPause) {
+		if current, err := f.currentMembers(ctx, witness); err == nil {
+			f.dismiss(context.WithoutCancel(ctx), own, current)
+			return
+		}
+	}
+}
+
+func (f *forks) listed() []state.Member {
+	if known := f.node.peers.membership.Load(); known != nil {
+		return known.members
+	}
+	return nil
+}
+
+func lists(members []state.Member, id uint64) bool {
+	_, listed := findMember(members, id)
+	return listed
+}
+
+// dismiss stops those that were members before the current ones were read, and are not among them.
+func (f *forks) dismiss(ctx context.Context, before, current []state.Member) {
+	var telling sync.WaitGroup
+	for _, m := range before {
+		if m.ID == f.node.id || lists(current, m.ID) {
+			continue
+		}
+		for _, url := range m.PeerURLs {
+			telling.Go(func() {
+				to := peer.Address{URL: url, Member: m.ID}
+				ctx, cancel := context.WithTimeout(ctx, f.node.Network.Stretch(to, f.patience(), proofTrips))
+				defer cancel()
+				if _, err := f.node.Network.Call(ctx, to, peer.CallForked, nil); err != nil {
+					f.node.Logger.Warn("a member that the cluster does not list may go on with another history: stop it", "name", m.Name, "url", url, "error", err)
+				}
+			})
+		}
+	}
+	telling.Wait()
+}
+
+func forked(witness uint64) error {
+	return &store.Doubt{Reason: fmt.Sprintf("peer %x shows that the cluster has gone on with other members than this disk has: a voter was rolled back", witness), Keep: true}
+}
+
+func (f *forks) serveForked(_ context.Context, from peer.Identity, _ []byte) ([]byte, error) {
+	if from.Cluster == 0 || from.Cluster != f.node.Store.Identity().Cluster {
+		return nil, peer.ErrNoService
+	}
+	f.node.stop(forked(from.Member))
+	return nil, nil
+}
+
+// currentMembers asks a peer for a linearizable read of the membership.
+func (f *forks) currentMembers(ctx context.Context, of peer.Address) (members []state.Member, err error) {
+	if unencrypted(of.URL) && !slices.ContainsFunc(f.node.PeerURLs, unencrypted) { // anybody could answer there
+		return nil, peer.ErrNoService
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.node.Network.Stretch(of, proofLimit, proofTrips))
+	defer cancel()
+	reply, err := f.node.Network.Call(ctx, of, peer.CallMembers, nil)
+	if err == nil {
+		err = json.Unmarshal(reply, &members)
+	}
+	return members, err
+}
+
+func (f *forks) serveMembers(ctx context.Context, from peer.Identity, _ []byte) ([]byte, error) {
+	n := f.node
+	if from.Cluster == 0 || from.Cluster != n.Store.Identity().Cluster {
+		return nil, peer.ErrNoService
+	}
+	index, err := n.ReadIndex(ctx)
+	if err == nil {
+		err = n.Store.Applier.Await(ctx, index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	members, _, err := n.Store.Members()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(members)
+}

@@ -1,0 +1,61 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+// regrownStore returns a first voter that was reverted out of its peers' reach, and the two voters that it was then given.
+func regrownStore(t *testing.T) (s *stage, first *node, added []*node) {
+	s, first, disk := grownStore(t)
+	first.Kill()
+	added = []*node{s.nextNode(), s.nextNode()}
+	s.Partition(cluster.Reset, append(added, first)...)
+	s.must(disk.RollBack())
+	s.startWith(first, joinOnly, s.everyVoter())
+	for _, n := range added {
+		s.must(s.tryToGrow(n))
+	}
+	s.expect("saved", "alone", added...)
+	s.expect("saved", "together", s.Node(1), s.Node(2))
+	return s, first, added
+}
+
+// awaitGivingWay waits until a reverted voter answers from its peers' history.
+func (s *stage) awaitGivingWay(first *node) {
+	s.t.Helper()
+	s.eventually("the reverted voter gives way", func() error {
+		got, err := s.tryGet(first, "saved", false)
+		if err == nil && got != "together" {
+			return fmt.Errorf("with its peers in reach, it still answers %q", got)
+		}
+		return err
+	})
+}
+
+func TestVotersThatARevertedOneWasGivenStopWithIt(t *testing.T) {
+	s, first, added := regrownStore(t)
+	s.Heal()
+	for _, n := range added {
+		s.awaitLog(n, "a voter was rolled back")
+	}
+	s.awaitGivingWay(first)
+	s.serveNothing(added...)
+	s.allServe(first, s.Node(1), s.Node(2))
+}
+
+// Only the reverted voter knows both groups, and it forgets the second with its disk.
+func TestVotersThatMissARevertedOnesGivingWayDoNotGoOn(t *testing.T) {
+	s, first, added := regrownStore(t)
+	s.Partition(cluster.Reset, added...)
+	s.SetLinks([]*node{first, s.Node(1), s.Node(2)}, []*node{first, s.Node(1), s.Node(2)}, cluster.Link{})
+	s.awaitGivingWay(first)
+	var fault error
+	if cluster.Poll(s.within(patience), func() error { _, err := s.tryGet(added[0], "saved", false); return err }) == nil {
+		fault = fmt.Errorf("%s goes on with another history", added[0].Name)
+	}
+	knownbug.Fails(t, fault)
+}
