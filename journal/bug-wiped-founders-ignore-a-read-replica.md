@@ -13,6 +13,8 @@ An empty cluster is [contested](bug-wiped-founders-found-again.md).
 **Not chosen.** An invitation: it has no token, and holds back a restore too. Waiting on any dial from a cluster: a stale `--follow` of any store would stop a founding.
 The members' rule for tokens, where none matches any: a store with no token could then not be replaced by one that has one. Leaving out the time: a read replica of an empty store, founded while the volumes were not mounted, would stop the real one.
 
+**A failed try.** The note first saved the run's own ID with it, which `TestCrashPoints` (crashtest) takes for a disk that was set aside. A read replica's disk now keeps the ID of its first start.
+
 **Cost.** A forgotten read replica, or a disk image of one, stops a store that was rebuilt empty under the same names, addresses and token. Each start makes one more call and one more write of the identity.
 An orphaned read replica asks each voter's address every 500 ms, or 125 ms on loopback. That was not measured with many of them.
 

@@ -10,6 +10,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,6 +55,8 @@ type Store struct {
 	trimmer   trimmer
 	landmarks landmarks
 	dispute   atomic.Pointer[datadir.Dispute]
+	// diskID is the ID that stays on a read replica's disk, while this run has another.
+	diskID uint64
 	// lastDonor is the peer that Fetch last reached.
 	lastDonor peer.Address
 
@@ -113,7 +116,7 @@ func Open(o Options) (_ *Store, err error) {
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, Logger: o.Logger, Metrics: o.Metrics})
 	s.trimmer = trimmer{Retention: o.Retention, lastCut: s.Applier.Applied()}
 	if o.ReadReplica && id.Member != 0 {
-		id.Member = datadir.NewID() // copies of this disk may be running too
+		s.diskID, id.Member = id.Member, datadir.NewID() // copies of this disk may be running too
 	}
 	if id.Cluster != 0 && id.Version < compat.Third && id.Relisted.IsZero() { // every release saves it with each change of members
 		id.Relisted = live.IdentitySaved()
@@ -226,7 +229,9 @@ func (s *Store) UpdateIdentity(change func(*datadir.Identity)) error {
 	id := *s.Identity()
 	change(&id)
 	id.Version = max(id.Version, s.Identity().Version)
-	if err := s.Dir.Live().SaveIdentity(id); err != nil {
+	saved := id
+	saved.Member = cmp.Or(s.diskID, id.Member)
+	if err := s.Dir.Live().SaveIdentity(saved); err != nil {
 		return err
 	}
 	s.identity.Store(&id)
