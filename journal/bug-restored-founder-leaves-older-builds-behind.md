@@ -13,3 +13,6 @@ They never heard of that founding, and drew new IDs at their first start on this
 **Cost.** None.
 
 **Test.** `TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld` (lab/scenarios) failed without the fix.
+
+**A model-run test of the fix** found no fault in six runs. They had restored or accepted disks beside one or two blank founders of each release, with an old build first by name. Nothing answered before the upgrade, and all did after it.
+The rule for clocks that were never set was only read.

@@ -424,3 +424,15 @@ These were changed by the author of the fixes, and await a second check.
 | `TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` | It was expected to fail. It now renews throughout the revocation and checks each answer's order. It has 500,000 keys, since a forecast takes 0.2 s of the 0.9 s that 100,000 took |
 | `TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff` | It was expected to fail. It also watches, runs for 8 s and not 5, and excuses one slow read for a busy machine. The bug gave six |
 | `TestReplicaThatIsOnlyWaitingKeepsItsKeepAliveStreams` | Its stream says that it is Go's. Any other now gets a second, and would pass whatever the verdict |
+
+## Tests of identity on a starved machine
+
+Two tests passed 13 runs between them on one core beside 40 busy loops. Each failed when the replicas that it asks were paused for 3 s, although the product did right. Each replacement passes with that pause.
+
+| Change | Strictness |
+|---|---|
+| `TestWrongAddressInAnotherStoreStopsNoCluster` failed on any refused read in 10 s. It now requires the right value throughout, and no contest in the log | A contest of any length fails it, also one between two reads. A refusal with no contest is tried again |
+| `TestDisksOfTwoClustersAreNeverRanked` failed on advice to accept that was given while nobody answered. The old disk now starts with a fresh log and a long election timeout, so it waits for the answers | The same check of that run's whole log |
+| `TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty` gives the empty store another token | The same checks. With the same token it required [a bug](bug-wiped-founders-ignore-a-read-replica.md) |
+| `TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld` waits for cluster version 3 before its backup | The same checks. By reading, the backup could be of version 2 |
+| `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` and `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` are no longer expected to fail | Stricter: the first adds a restart, and the second has three times the runs and checks that sound counters pass |

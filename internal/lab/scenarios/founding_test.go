@@ -225,7 +225,9 @@ func TestDisksOfTwoClustersAreNeverRanked(t *testing.T) {
 	s.put(pair[0], "saved", "new")
 	newCluster := s.status(pair[0]).Header.ClusterId
 
-	s.run(away)
+	// The advice is right while nobody answers, so this run alone counts, and it waits long for answers.
+	s.must(os.Remove(away.LogPath))
+	s.startWith(away, "--election-timeout=40000")
 	s.awaitLog(away, "If that cluster has replaced this one")
 	if strings.Contains(away.Log(), "swapline accept") {
 		t.Error("the disk of the old cluster advises accepting")

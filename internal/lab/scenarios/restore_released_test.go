@@ -5,6 +5,7 @@ package scenarios
 import (
 	"testing"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
@@ -19,6 +20,7 @@ func TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld(t *testing.T) {
 		m.whole(m.Nodes()...)
 	}
 	upgrade(m.Nodes()...)
+	m.awaitMetric(restored, clusterVersion, float64(compat.Newest))
 	m.put(restored, "saved", "yes")
 	backup := m.saveBackup(restored)
 
