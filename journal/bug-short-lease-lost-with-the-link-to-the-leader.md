@@ -25,3 +25,4 @@ Ending streams sooner was turned down: [a false verdict loses leases](bug-waitin
 Logins, writes and linearizable reads take no detour, so a Go client with a token that opens a new stream there is still sent away.
 
 **Tests.** `TestShortLeaseOutlivesTheLossOfItsEndpointsLinkToTheLeader` and both cases of `TestLeaseOutlivesTheLossOfItsOnlyEndpointsLinkToTheLeader` failed without the fix.
+Six torture runs of 35 s with passwords, bridges, one-way cuts, pauses and kills passed.

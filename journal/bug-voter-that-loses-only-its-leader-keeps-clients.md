@@ -14,3 +14,5 @@ With or without a password, about half lost leases of 3 or 5 s.
 **Short leases** needed [a second fix](bug-short-lease-lost-with-the-link-to-the-leader.md).
 
 **Test.** `TestClientWithAPasswordLeavesAVoterThatHasLostOnlyItsLeader` failed without the fix.
+
+A model-run test of the fix lost no lease of 5 s with passwords and full processors. It found that a cut in one direction, or a holder with one endpoint, lost leases too. The second fix covers both.

@@ -18,3 +18,7 @@ A read replica allows four times its distance for a search. In the last row that
 10 s after such a change, the last row still lost 11 and 12 leases in two runs.
 
 **Tests.** Both cases of `TestReplicaThatIsOnlyWaitingKeepsItsKeepAliveStreams` failed without the fix, and `TestDistantReplicaIsNotCutOffWhileItMoves` has the read replica's rule. The third row is a race, and has no test of its own.
+
+A model-run test of the fix had twelve clients with passwords go through cuts of 0.8 to 1.8 s, a paused majority and a paused leader. With 24 busy loops on the cluster's three cores it also tried
+no fault, a paused or killed leader, slow links and real cuts. None of those lost a lease, in one run each. It confirmed the loss after a path has grown, which is [now fixed](bug-longer-path-passes-for-a-cut.md).
+It did not try a blank member that has no list of members.
