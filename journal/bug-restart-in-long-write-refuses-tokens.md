@@ -17,5 +17,8 @@ An idle token outlasts the write, as it does with no restart.
 **Cost.** No format changes. A write that closely follows a longer one shows no time until it has run as long, so tokens can still be refused then. If all members are down at once, that is an outage, and the vote on it still waits for the write.
 Both were [narrowed later](bug-restart-of-all-in-long-write-loses-leases.md).
 
+A model-run test of the fix restarted each voter in turn in one write, the leader too, and each renewed within 0.6 s. It stopped a majority in a write, and found that [an idle token outlived the outage](bug-idle-token-outlives-an-outage-in-a-long-write.md).
+It did not try peers of the second release.
+
 **Tests.** `TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders` (lab/scenarios). Its write was often too short to show the bug, and is now three times as long: it failed
 in 3 runs of 3 without the fix. Also `TestTheTimeOfAFinishedWriteIsNotTakenForTheNext` (health), `TestALongWriteExcusesOnlyItsOwnTimeAfterARestart` (token) and `TestTheTimeOfALongWriteOutlivesARestartOfEachMember` (health).

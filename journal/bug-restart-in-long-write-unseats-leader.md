@@ -11,3 +11,5 @@
 **Cost.** None measured. A hung applier still shows, since its peers get past the entry.
 
 **Test.** `TestAPeerThatRestartsInALongWriteIsNoQuicker` (health) failed without the fix.
+
+A model-run test of the fix, on real processes, restarted both followers in turn in one long write. The leader kept its office, in the one run.

@@ -436,3 +436,10 @@ Two tests passed 13 runs between them on one core beside 40 busy loops. Each fai
 | `TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty` gives the empty store another token | The same checks. With the same token it required [a bug](bug-wiped-founders-ignore-a-read-replica.md) |
 | `TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld` waits for cluster version 3 before its backup | The same checks. By reading, the backup could be of version 2 |
 | `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` and `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` are no longer expected to fail | Stricter: the first adds a restart, and the second has three times the runs and checks that sound counters pass |
+
+## Tokens in a long write
+
+| Test | Change |
+|---|---|
+| `TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders` | A model-made check of its longer write: that is as strict, since the limit is the same and the end of the write excuses less. But a keep-alive that was never answered passed, before and after. It now fails, within the same 4 s. A restart took 0.3 to 0.6 s of those |
+| `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` | It was expected to fail. It waits for the reserve before the write, repeats a login that is refused within the same 2 s, and also uses the token. This awaits a second check |

@@ -131,14 +131,19 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	before, v = j.verdict.Load(), &verdict{at: time.Now()}
 	// A longer gap is a pause of the whole process, which is no part's fault.
 	elapsed := min(v.at.Sub(before.at), 3*j.Interval)
-	j.measure(work, elapsed)
+	// A long write cannot end without a majority, and a peer that returns must not take the outage for the write's time.
+	served := elapsed
+	if !s.InTouch {
+		served = 0
+	}
+	j.measure(work, elapsed, served)
 	// Time out of touch leaves no marks, so a replica that returns is held to the first news that it gets.
 	if s.InTouch {
 		j.trail.note(v.at, max(j.newest, work.Applied))
 	}
 	j.agePeers(v.at, elapsed)
 
-	applying := j.applying(work.Applied, before.Applying+elapsed)
+	applying := j.applying(work.Applied, before.Applying+served)
 	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Applying: applying, Vitals: Vitals{
 		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
 		Following: s.InTouch && !s.Fetching && work.Applied >= j.floor(v.at, 0),
@@ -171,10 +176,10 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	return before, v
 }
 
-func (j *Judge) measure(work Work, elapsed time.Duration) {
+func (j *Judge) measure(work Work, elapsed, served time.Duration) {
 	j.meters[Log].look(j.syncs.Progress(), elapsed)
 	j.meters[Flusher].look(work.Flusher, elapsed)
-	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed}, elapsed)
+	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed}, served)
 }
 
 // applying returns [Report.Applying], given what it has come to if the applier is still at the same entry.

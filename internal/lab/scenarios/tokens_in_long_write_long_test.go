@@ -65,24 +65,19 @@ func TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders(t *testing.T) {
 	}()
 	time.Sleep(ttl / 4)
 	s.must(restarted.Restart())
-	var fault error
-	for began := time.Now(); writing.Err() == nil && fault == nil; time.Sleep(100 * time.Millisecond) {
-		err := renewOnce(writing, restarted, granted.ID)
-		if err == nil {
-			break
-		}
-		if refused := time.Since(began); refused > ttl/2 && writing.Err() == nil {
-			fault = fmt.Errorf("keep-alives were refused for %v after the restart: %w", refused, err)
-		}
+	err = tryFor(writing, ttl/2, func(ctx context.Context) error { return renewOnce(ctx, restarted, granted.ID) })
+	if err != nil && writing.Err() == nil {
+		t.Errorf("no keep-alive was answered within %v of the restart: %v", ttl/2, err)
 	}
-	s.must(fault)
 }
 
 // A renewedWrite is a long write, and a lease whose holder has a token. Nobody waits for the write's end.
 type renewedWrite struct {
 	*stage
-	token context.Context
-	lease int64
+	leader *node
+	// token has sent the write, and idle has never been used.
+	token, idle context.Context
+	lease       int64
 }
 
 func startRenewedWrite(t *testing.T, tokenTTL time.Duration) renewedWrite {
@@ -95,7 +90,7 @@ func startRenewedWrite(t *testing.T, tokenTTL time.Duration) renewedWrite {
 	s.must(err)
 	s.enableRootLogin(leader)
 	s.awaitEveryVoter(reservedSessions, token.ReserveSize) // so each has reported its wall clock
-	w := renewedWrite{s, s.rootToken(leader), granted.ID}
+	w := renewedWrite{s, leader, s.rootToken(leader), s.rootToken(leader), granted.ID}
 	go func() { _, _ = pb.NewKVClient(leader.Conn()).Txn(w.token, long) }()
 	s.awaitLongCommand(leader)
 	return w
@@ -120,6 +115,26 @@ func TestVotersThatAllRestartInALongWriteRenewLeasesOfTokenHolders(t *testing.T)
 	time.Sleep(ttl / 4)
 	w.run(w.Nodes()...)
 	w.must(w.renewedEverywhere(4 * time.Second))
+}
+
+// The survivor is at the same write throughout, which must not pass for time in which the cluster ran.
+func TestIdleTokenEndsWhileAMajorityIsStoppedInALongWrite(t *testing.T) {
+	const ttl = 4 * time.Second
+	w := startRenewedWrite(t, ttl)
+	stopped := w.Others(w.leader)
+	for _, n := range stopped {
+		n.Kill()
+	}
+	time.Sleep(2 * ttl)
+	w.run(stopped...)
+	for _, n := range stopped {
+		w.awaitKnownLeader(n)
+	}
+	for _, n := range stopped {
+		if tryFor(w.idle, ttl/2, func(ctx context.Context) error { return renewOnce(ctx, n, w.lease) }) == nil {
+			t.Fatalf("%s accepted a token that was idle through an outage of two TTLs", n.Name)
+		}
+	}
 }
 
 // No use can be reported behind the write, so the restart loses them all.

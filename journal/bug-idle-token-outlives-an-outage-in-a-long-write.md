@@ -1,0 +1,13 @@
+# An idle token outlived an outage that fell in a long write
+
+**Found by** a model-run test of [the fix](bug-restart-in-long-write-refuses-tokens.md) that caused it. No release has the bug.
+
+**How it showed.** Two of three voters were stopped for two token TTLs in a long write. Back again, they accepted a token that had been idle throughout, in 3 runs of 3.
+
+**Cause.** A restarted voter takes the time for which its peers have been at the write off the outage. The survivor cannot publish a long write without a majority, so its time at the write included the outage.
+
+**Fix.** A replica's applier is not timed while the replica is out of touch.
+
+**Cost.** An election in a long write counts as an outage of that length. A survivor of the second release still reports the whole time.
+
+**Test.** `TestIdleTokenEndsWhileAMajorityIsStoppedInALongWrite` (lab/scenarios) failed without the fix.
