@@ -9,9 +9,10 @@ With the default TTL, in one run of two, each took them and answered none.
 
 1. A voter whose wall clock was a quarter of the TTL ahead of the token clock refused every token until its vote was applied, and the vote waited for the write.
    The same happened at one voter if the write closely followed a longer one, whose time no peer vouches for.
+   And a voter that had first to replay that earlier write refused every token until it had caught up: for over 6 s, in 2 runs of 2.
 2. The new leader's window was open until its applier came to the write again. The votes got into the log behind it. A vote may end any token, so no keep-alive with a token could be forecast.
 
-**Fix.** A voter refuses only the tokens that have been idle for a TTL by its wall clock or by the votes. The others live however the vote goes. And a new leader
+**Fix.** A voter refuses only the tokens that have been idle for a TTL by its wall clock or by the votes. The others live however the vote goes, which an old file can show too. And a new leader
 counts a wide command in its log as long until that is applied, so nothing but keep-alives gets in behind it, after any election.
 
 **Cost.** A new leader reads the entries that it has not applied once more. If one of them is wide, other writes enter the log only after it is applied.

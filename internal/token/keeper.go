@@ -169,18 +169,20 @@ func (k *Keeper) Unsure(token string) bool {
 		return false
 	}
 	k.asked.Store(true)
-	if !k.opts.CaughtUp() {
-		return true // the file may not even know of the token clock
-	}
+	caughtUp := k.opts.CaughtUp()
 	_, t := k.read()
-	return !k.settleBehindWrite(t) && k.doubts(t) && !k.outlastsOutage(c.Token, t)
+	if !caughtUp { // the file may not even know of the token clock
+		return !t.Compared || !k.outlastsOutage(c.Token, t, 0)
+	}
+	return !k.settleBehindWrite(t) && k.doubts(t) && !k.outlastsOutage(c.Token, t, k.opts.Applying())
 }
 
 // outlastsOutage reports whether a token lives however the vote goes, which a long write may hold up.
-func (k *Keeper) outlastsOutage(token string, t auth.TokenTime) bool {
+// held is the time that was no outage. An old file will do, since no session is ever shortened.
+func (k *Keeper) outlastsOutage(token string, t auth.TokenTime, held time.Duration) bool {
 	view := k.opts.Pin()
 	defer view.Release()
-	return auth.Outlasts(view, token, max(t.ByWall-k.opts.Applying(), t.Vote, t.Agreed)+slackPeriods*k.period)
+	return auth.Outlasts(view, token, max(t.ByWall-held, t.Vote, t.Agreed)+slackPeriods*k.period)
 }
 
 // settleBehindWrite settles if a long write has held the token clock back, and no outage. This voter's

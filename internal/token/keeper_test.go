@@ -29,6 +29,8 @@ type trio struct {
 	ttl    time.Duration
 	claim  string // root's
 	closed atomic.Bool
+	// behind is set while no file has caught up.
+	behind atomic.Bool
 	// held has commands wait, as behind a long write.
 	held atomic.Bool
 	// applying is how long a write has been running.
@@ -61,7 +63,7 @@ func newTrio(t *testing.T, ttl time.Duration) *trio {
 // run starts a voter's keeper, whose wall clock is ahead by so many nanoseconds.
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
-		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return true },
+		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
 		Upgraded: func() error { return nil }, Current: func() bool { return !c.closed.Load() },
 		Applying: func() time.Duration { return time.Duration(c.applying.Load()) },
 		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
@@ -217,7 +219,13 @@ func TestAfterARestartOnlyATokenThatMayHaveEndedWaitsForTheVote(t *testing.T) {
 	c.closed.Store(true)
 	ahead.Add(int64(3 * ttl / 4))
 	k, _ = c.run(1, &ahead)
-	if k.Unsure(young) || !k.Unsure(old) {
-		t.Errorf("unsure of a token that has been idle for 45 minutes: %t, and for 75: %t", k.Unsure(young), k.Unsure(old))
+	for _, behind := range []bool{true, false} {
+		if c.behind.Store(behind); k.Unsure(young) || !k.Unsure(old) {
+			t.Errorf("behind is %t: unsure of a token that has been idle for 45 minutes: %t, and for 75: %t", behind, k.Unsure(young), k.Unsure(old))
+		}
+	}
+	c.behind.Store(true)
+	if uncompared, _ := c.run(2, &ahead); !uncompared.Unsure(young) {
+		t.Error("a voter is sure by a file that knows nothing of its wall clock")
 	}
 }
