@@ -19,6 +19,6 @@
 But leader and follower then refused the new token as invalid, for reads and keep-alives, and accepted it after the write. So it saved no lease, and a token seemed to come back. It was dropped.
 The rest was not built: the forecast would have to know pending sessions, and each replica would have to tell a pending token from a dead one, though the barrier hides its entry from reads.
 
-The login was [fixed in another way](bug-first-login-waits-for-a-long-write.md).
+The login was [fixed in another way](bug-first-login-waits-for-a-long-write.md), and so was [the case of an upgraded leader](bug-keepalives-wait-beside-a-first-release-follower.md).
 
 **Test.** `TestLeaseOutlivesALongWriteUnderALeaderOfTheFirstRelease` (lab/scenarios), which is expected to fail.

@@ -73,7 +73,7 @@ func NewForecaster(opts ForecastOptions) *Forecaster {
 	return &Forecaster{opts: opts, wake: wait.NewSignal()}
 }
 
-// Commit puts a command made by [state.KeepAlives] through the log with commit.
+// Commit puts a command made by [state.KeepAlives] or [state.Renew] through the log with commit.
 // It returns commit's result, or a forecast of it if that comes first.
 func (f *Forecaster) Commit(command state.Command, commit func() state.Result) state.Result {
 	answer := make(chan state.Result, 2)
@@ -163,7 +163,7 @@ func (f *Forecaster) scan() {
 
 // answer gives a forecast to whoever waits for this entry.
 func (f *Forecaster) answer(view *backend.View, e *raftpb.Entry) {
-	all, err := state.Command(e.GetData()).KeepAlives()
+	all, mayBeUnsettled, err := state.Command(e.GetData()).Renewals()
 	if err != nil {
 		return
 	}
@@ -176,6 +176,9 @@ func (f *Forecaster) answer(view *backend.View, e *raftpb.Entry) {
 	f.unapplied = append(f.unapplied, arrival{e.GetIndex(), w.since})
 	f.backlog.Withheld = f.opts.Withheld() // which is asked only after the keep-alives have come
 	if ttls, _ := f.backlog.Foresee(view, all); ttls != nil {
+		if !mayBeUnsettled && slices.Contains(ttls, state.Unsettled) {
+			return
+		}
 		for i, ttl := range ttls {
 			if ttl > 0 {
 				f.opts.Renewed(all[i].ID, ttl)

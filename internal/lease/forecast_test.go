@@ -93,6 +93,34 @@ func TestOnlyAKeepAlivesOwnCommittedEntryIsForecast(t *testing.T) {
 	}
 }
 
+// The first release knows of no answer but a TTL.
+func TestARenewalOfTheFirstVersionIsForecastWholeOrNotAtAll(t *testing.T) {
+	const appliedTTL = 99
+	renewal := state.Renew(state.AuthOff, []int64{1, 2})
+	enable, _ := state.Internal(&pb.AuthEnableRequest{})
+	for name, c := range map[string]struct {
+		ahead state.Command
+		want  []int64
+	}{
+		"nothing":                    {nil, []int64{10, 0}},
+		"an expiry":                  {state.Expire([]state.LeaseStamp{{ID: 1}}), []int64{appliedTTL, appliedTTL}},
+		"enabling of authentication": {enable, []int64{appliedTTL, appliedTTL}},
+	} {
+		withStuckLeader(t, func(t *testing.T, l *stuckLeader) {
+			l.commit(1, c.ahead)
+			got := l.Commit(renewal, func() state.Result {
+				l.commit(1, renewal)
+				time.Sleep(time.Minute)
+				return state.Result{TTLs: []int64{appliedTTL, appliedTTL}}
+			})
+			if !slices.Equal(got.TTLs, c.want) {
+				t.Errorf("behind %s: got %v, want %v", name, got.TTLs, c.want)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestAForecastRenewalOnlyEverLengthensATimer(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		f.grant(1, 10)

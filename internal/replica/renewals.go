@@ -99,12 +99,8 @@ func (r renewals) carryStraight(ctx context.Context, command state.Command) (res
 	return result, err
 }
 
-// carryIDs is carry at cluster version 1, where each voter makes entries of its own.
+// carryIDs is carry at cluster version 1, where keep-alives enter the log without credentials.
 func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
-	if r.node != nil {
-		result = r.writes.Commit(ctx, state.Renew(w, ids))
-		return result, result.Err
-	}
 	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
 	if err != nil {
 		return result, err
@@ -112,10 +108,18 @@ func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (r
 	if w == state.AuthOff {
 		body = append(body, byte(w)) // see serveIDs
 	}
-	err = r.courier.Run(ctx, route.Errand{Repeatable: true, There: func(ctx context.Context, to peer.Address) (err error) {
-		result, err = r.call(ctx, to, peer.CallRenew, body)
-		return err
-	}})
+	err = r.courier.Run(ctx, route.Errand{
+		Repeatable: true,
+		Here: func(ctx context.Context) error {
+			command := state.Renew(w, ids)
+			result = r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
+			return result.Err
+		},
+		There: func(ctx context.Context, to peer.Address) (err error) {
+			result, err = r.call(ctx, to, peer.CallRenew, body)
+			return err
+		},
+	})
 	return result, err
 }
 
