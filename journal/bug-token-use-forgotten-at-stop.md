@@ -10,6 +10,8 @@
 
 Still open: a use is answered before it is reported. So a replica that crashes within that commit, or stays cut off, loses it. Closing that for a crash would make such reads wait for a write.
 For a replica that stays cut off no fix is possible: the others see the same log whether the token was shown there or was idle, and an idle one must end.
+A second model checked both, and agrees. The other way out is to refuse a token that has under a TTL left until its use is committed. That would stop serializable reads
+at a cut-off replica and reads in a long write, which are both promised.
 
 **Cost.** A stop can take 500 ms longer if there is no leader. A replica makes up to 20 small reports a second while rarely used tokens come in.
 

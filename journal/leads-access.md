@@ -12,4 +12,6 @@ Three partial ways were weighed, and none was built:
 - Accepting only tokens that a new replica saw before the version rose ends those that were idle meanwhile, and a forger can show his in time too.
 - Refusing only root's breaks the promise for root, and leaves every other user's rights open.
 
+A second model checked this against the code, and agrees. A limit on the expiry would refuse the test's forgery, but a forger can pick a likely one.
+
 `TestBackupSignsNoTokenJustAfterAnUpgradeFromTheFirstRelease` is expected to fail. Disabling and enabling authentication ends the hour early.
