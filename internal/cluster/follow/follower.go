@@ -206,10 +206,16 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		if found := f.look(ctx, s); found != nil {
 			return f.orLastDonor(ctx, found), nil
 		}
+		if s.forked {
+			return nil, &store.Doubt{
+				Reason: "this file has writes that the voters have lost, as in a rollback of their disks",
+				Keep:   true, Successor: f.blankOf(f.Store.Identity().Cluster),
+			}
+		}
 		if next := f.replacedBy(ctx, s); next != 0 {
 			return nil, &store.Doubt{
 				Reason:    fmt.Sprintf("cluster %x has taken the voters' places, and this file is from before", next),
-				Successor: &datadir.Identity{Cluster: next, Members: f.members(), ReadReplica: true}, // the seeds may lead there no longer
+				Successor: f.blankOf(next),
 			}
 		}
 		if s.mayBeReplaced() && f.received.Load() == 0 { // it has no file yet, so its seeds decide
@@ -236,6 +242,11 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	return nil, nil
 }
 
+// blankOf is the identity of a new disk that follows a cluster, to which the seeds may lead no longer.
+func (f *Follower) blankOf(cluster uint64) *datadir.Identity {
+	return &datadir.Identity{Cluster: cluster, Members: f.members(), ReadReplica: true}
+}
+
 // orLastDonor prefers the upstream that can send the rest of a file to one that would send it all.
 func (f *Follower) orLastDonor(ctx context.Context, found *feed) *feed {
 	donor, ok := f.Store.Unfinished()
@@ -257,6 +268,7 @@ func (f *Follower) orLastDonor(ctx context.Context, found *feed) *feed {
 
 func (f *Follower) newSearch() *search {
 	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true, Newest: compat.Newest}, asked: []string{f.URL}}
+	s.request.Applied = lastApplied(f.Store)
 	if f.latest != nil {
 		s.stagger = f.latest.stagger()
 	}

@@ -5,7 +5,8 @@
 // Invariants:
 //  1. A feed carries only entries that its sender has applied. They are
 //     committed, so any two feeds of one cluster agree, and a replica can
-//     change its upstream at any index.
+//     change its upstream at any index. Only a rollback of the voters' disks
+//     breaks that: see fork.go.
 //  2. The tree's shape only affects speed. A read is linearizable because of
 //     its read index, which comes from the leader by whatever path.
 //  3. A replica feeds no more others than its fan-out, and sends one of them a
@@ -24,6 +25,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 )
 
 const (
@@ -53,6 +55,8 @@ type request struct {
 	URL string
 	// After is the last index that the replica has.
 	After uint64
+	// Applied is the last entry in its file. Earlier versions send none.
+	Applied raftlog.Position `json:",omitzero"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
@@ -70,6 +74,8 @@ type answer struct {
 	// entries then start once an ack has said which file was swapped in.
 	NeedsFile uint64
 	Beat      beat
+	// Forked declines because the replica has applied entries that the answerer's history lacks.
+	Forked bool `json:",omitempty"`
 	// TooOld declines because the log does not reach back far enough.
 	TooOld bool
 	// Busy adds that the answerer is sending its file to another, so sources are on their way.

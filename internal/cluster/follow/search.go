@@ -47,6 +47,8 @@ type search struct {
 	failed    []string
 	// tooOld is set if some replica's log did not reach back far enough.
 	tooOld bool
+	// forked is set if a current voter has another history.
+	forked bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
 	// standIn is a replica that declined, but is current and so can pass requests up.
@@ -162,7 +164,8 @@ func (s *search) settles(o outcome) bool {
 	}
 	_ = o.feed.conn.Close()
 	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
-	if a.Beat.Current && (s.standIn == nil || s.standIn.answer.Beat.Spared) {
+	s.forked = s.forked || a.Forked && a.Beat.Current && len(a.Beside) > 0
+	if a.Beat.Current && !a.Forked && (s.standIn == nil || s.standIn.answer.Beat.Spared) {
 		s.standIn = o.feed
 	}
 	if len(a.Beside) > 0 {

@@ -201,6 +201,12 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
 		}
 	}
+	if reply.Forked = contradicts(s.Store, req.Applied); reply.Forked {
+		return nil, reply
+	}
+	if max(reply.Beat.Term, lastApplied(s.Store).Term) < req.Applied.Term {
+		reply.Beat.Current = false // it has missed an election, or lost one in a rollback
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
