@@ -1,6 +1,6 @@
 # A read replica went on with writes that the voters had lost
 
-**Found by** a model-run test of the operator's tools. **One case is open.**
+**Found by** a model-run test of the operator's tools. **Two cases are open.**
 
 **How it showed.** A sole voter's volume, or the volumes of three together, went back to a block snapshot, which the voters cannot detect. A read replica that had not gone back passed `/readyz`, gave the lost writes to linearizable reads,
 and denied writes that were acknowledged after the revert. Once the voters passed its index it applied their entries on top of its own. That showed in 6 of 6 runs, and not in one without the revert. The next audit replaced it.
@@ -13,5 +13,7 @@ An upstream in an earlier term than that entry declines too, and passes on no re
 **Cost.** Two optional fields in the feed's handshake, which earlier releases ignore. A read replica whose voters went back to an earlier term refuses linearizable reads until they pass its index or its term.
 
 **What is left.** If the voters use the lost writes' term again, the terms agree, and only the audit finds the difference. A comparison of the entries themselves has not been tried; it would need the replica's last entry, which a swap or a trim takes away.
+And where three voters were reverted to an earlier term and back in under a second, a tree of five read replicas still gave wrong answers just afterwards, in 3 of 13 runs. After an outage of 3 s it gave none in 18.
+By reading, a replica keeps a way to the voters for that long without a feed. That case has no test of its own.
 
 **Tests.** `TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem` gave a wrong answer in each of its three cases without the fix. `TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm` is marked as a known bug.
