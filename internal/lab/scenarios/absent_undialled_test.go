@@ -1,0 +1,30 @@
+package scenarios
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+// It can dial the two new disks, but knows their addresses by the old disks' IDs.
+func TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem(t *testing.T) {
+	s := start(t, 5)
+	absent, healed := s.Node(4), []*node{s.Node(0), s.Node(1)}
+	absent.Kill()
+	s.put(s.Node(2), "saved", "yes")
+	for _, n := range healed {
+		old := s.whole(n)
+		s.must(errors.Join(n.Wipe(), n.Start()))
+		s.awaitNewID(n, old)
+	}
+	s.KillAll()
+	absent.Move(s.spareURL(), absent.PeerURL)
+	s.run(append(healed, absent)...)
+	knownbug.Fails(t, cluster.Poll(s.within(8*time.Second), func() error {
+		_, err := s.tryGet(healed[0], "saved", false)
+		return err
+	}))
+}
