@@ -18,10 +18,12 @@
 **Wrong guesses.** Both were dropped by reading. Letting a voter that has other voters give way to such a read: a reverted voter with new members can give one too, and would stop the sound cluster.
 Letting a healed voter stop any group that invites it: a reverted voter that was replaced would stop its successors.
 
-**Cost.** Two calls in the protocol, and a field in the greeting and in the note. A member that was removed while down can wait ten election timeouts to hear of it, if a single voter is left and has restarted since.
+**Cost.** Two calls in the protocol, and a field in the greeting and in the note. A member that an earlier release removed while it was down can wait ten election timeouts to hear of it, if a single voter is left.
 A voter that is exposed by an unlisted peer with no leader waits as long before it heals.
 
 **Left.** Steps 2 and 3 need the old peers to have a leader, and step 3 is tried once. Step 2 does not help a voter that has new voters. A disk that has been alone and grown again six times since the revert still forgets the run.
 `TestVotersThatMissARevertedOnesGivingWayDoNotGoOn` and `TestACounterThatADiskPassedBeforeItsUpgradeIsNotBelieved` are expected to fail. No rule about counters can pass the second: a sound disk whose peer last heard it before the upgrade has the same inputs.
 
 **Tests.** `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` (join), `TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay` and `TestVotersThatARevertedOneWasGivenStopWithIt` each failed without the fix.
+
+**A model-run test of the fix** found that step 2 let [removed voters depose a sound one](bug-removed-voters-depose-the-last-one.md).

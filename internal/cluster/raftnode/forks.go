@@ -3,6 +3,7 @@ package raftnode
 // A sole voter commits by itself, so one that was reverted starts a second history,
 // in which the members of the first look removed. No record tells the two apart, but
 // a read does: it covers every removal, so a removed member cannot find itself listed after one.
+// Removed members that were reverted together can, so a disk hears none that it has ever listed.
 
 import (
 	"context"
@@ -34,27 +35,19 @@ type forks struct {
 	unlisted map[uint64]chance
 }
 
-// chance is the time that one run of an unlisted peer has. One that this node saw leave has none.
+// chance is the time that one run of an unlisted peer has.
 type chance struct {
 	boot  uint64
 	until time.Time
-	left  bool
 }
 
 func newForks(n *Node) *forks { return &forks{node: n, unlisted: map[uint64]chance{}} }
-
-// sawLeave notes a peer that was removed in this history.
-func (f *forks) sawLeave(id uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.unlisted[id] = chance{left: true}
-}
 
 func (f *forks) hasChance(id, boot uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c, known := f.unlisted[id]
-	if !known || !c.left && c.boot != boot {
+	if !known || c.boot != boot {
 		c = chance{boot: boot, until: time.Now().Add(f.patience())}
 		f.unlisted[id] = c
 	}
@@ -73,7 +66,7 @@ func outnumbers(members []state.Member, voter uint64) bool {
 // shows that it is a member, the node gives way. One with other voters does not: the peer's history could as well be the false one.
 func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool {
 	witness := hello.address(from)
-	if !hello.Outnumbers || !f.node.joiner.Alone() || !f.hasChance(from, hello.Boot) {
+	if !hello.Outnumbers || !f.node.joiner.Alone() || f.node.Store.Identity().HasListed(from) || !f.hasChance(from, hello.Boot) {
 		return false
 	}
 	own := f.listed()

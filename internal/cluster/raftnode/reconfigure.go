@@ -62,7 +62,6 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 		if _, stays := findMember(members, old.ID); !stays {
 			n.peers.forget(old.ID)
 			n.witness.Forget(old.ID)
-			n.forks.sawLeave(old.ID)
 			delete(n.lastHeard, old.ID)
 			delete(n.polls.heard, old.ID)
 		}
