@@ -8,7 +8,10 @@ and the three elected nobody. They resume if it can be dialled, and once a voter
 **Cause.** It dials the two addresses for the old IDs, and is refused. Its inquiry does get the newer membership there, but `inquire` (`join/vetting.go`)
 opens links only to the members of a roster that it has applied itself. No link comes in to introduce the others.
 
-**Fix.** None yet, and none was tried. Passing the newer roster to `link` would also make it the one that verdicts go by, and, by reading, replaying an older change
-would close those links again. The members should be introduced as sightings instead, which outlast that.
+**Fix.** A link that finds another ID at its address asks that replica for its membership (`join/newcomers.go`). If that is a later one of the same cluster, and lists the asker,
+links are opened to the members that are new in it. They count as sightings, so verdicts still go by the applied membership, and replaying an older change does not close them.
+The first idea was to pass the newer roster from `inquire` to `link`. That runs only at a start, and would have left out a voter that was cut off and kept running.
 
-**Test.** `TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem` (lab/scenarios), expected to fail.
+**Cost.** One more call at each dial of an address that has changed hands.
+
+**Test.** `TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem` (lab/scenarios) failed without the fix.

@@ -119,6 +119,15 @@ func (ls *links) introduce(s peer.Sighting) {
 	ls.update(s.Member, func(l *link) { l.advertised, l.since = s.PeerURLs, s.Since })
 }
 
+// meet opens links to members that are only heard of. What one has said of itself counts for more.
+func (ls *links) meet(newcomers []peer.Sighting) {
+	for _, s := range newcomers {
+		if ls.get(s.Member) == nil {
+			ls.introduce(s)
+		}
+	}
+}
+
 // update changes what is known of a peer, and opens a link to it if there is none.
 func (ls *links) update(id uint64, change func(*link)) {
 	if ls.closed {
@@ -220,6 +229,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 		}
 		if errors.Is(err, peer.ErrOtherMember) {
 			n.joiner.Invite(ctx, l.id)
+			ls.meet(n.joiner.Newcomers(ctx, l.id))
 		}
 		if errors.Is(err, peer.ErrOtherCluster) {
 			n.joiner.Contest(ctx, l.id)

@@ -3,10 +3,6 @@ package scenarios
 import (
 	"errors"
 	"testing"
-	"time"
-
-	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // It can dial the two new disks, but knows their addresses by the old disks' IDs.
@@ -23,8 +19,5 @@ func TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem(t *testing.
 	s.KillAll()
 	absent.Move(s.spareURL(), absent.PeerURL)
 	s.run(append(healed, absent)...)
-	knownbug.Fails(t, cluster.Poll(s.within(8*time.Second), func() error {
-		_, err := s.tryGet(healed[0], "saved", false)
-		return err
-	}))
+	s.expect("saved", "yes", append(healed, absent)...)
 }
