@@ -22,7 +22,10 @@ And a voter that had just joined the dispute could admit the disk before the wro
 **Cost.** That replica waits for a verdict or an operator.
 
 **Left.** A data directory that comes back wholly empty cannot be told from an operator's choice. An earlier release does not say that it heals.
-By reading, a ballot can take 50 ms to go out, so the wrong side could still serve for a moment if the replacement commits within that time.
+`TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide` is expected to fail. Refusing empty disks too would leave a wrong voter that cannot be removed, as when root has no token, no way to be replaced.
 
 **Tests.** `TestDiskThatHealsInADisputeChoosesNoSide`, `TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt` and `TestDiskThatHealsInADisputeGetsALaggardNoFile` (lab/scenarios);
 `TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute` and `TestBallotThatCameSinceTheLastComparisonKeepsADisputeOpen` (upkeep). All failed without the fix. The third passed without it at first, since it watched for less time than a leader waits for an audit to commit.
+
+A model-run test of the fix closed one more race, found by reading and not seen on real processes: a ballot waited for the next report, so a replacement could reach the wrong side ahead of it.
+A new ballot now goes out at once, on the link that the replacement takes later (`TestANewBallotGoesOutBeforeAnythingIsDoneAboutIt`, raftnode, which failed without that). Outvoted disks still healed after a verdict.

@@ -23,7 +23,9 @@ type Ballot struct {
 // Ballots tells the peers this node's latest ballot. It returns that of each
 // member that has been heard from lately, this one too, and the voters.
 func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) {
-	n.peers.ballot.Store(&own)
+	if *n.peers.ballot.Swap(&own) != own {
+		n.drive(n.announce) // ahead of any change of members that a dispute over it lets in
+	}
 	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
 	for id, r := range n.peers.recent(health.ReportLifetime) {
 		ballots[id] = cmp.Or(r.Ballot, Ballot{Audit: r.Audit, Origin: store.UnknownOrigin})

@@ -159,11 +159,11 @@ func (n *Node) report() report {
 	}
 }
 
-// announce sends a report if one is due. A new need for the log cannot wait.
+// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new ballot.
 func (n *Node) announce() {
 	p := n.peers
 	age := time.Since(p.sentAt)
-	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.needsLogAfter() == 0) {
+	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.needsLogAfter() == 0) && p.sent.Ballot == *p.ballot.Load() {
 		return
 	}
 	if r := n.report(); r != p.sent || n.Health.PeerAdrift() || age > reportAtLeastEvery-n.HeartbeatInterval {

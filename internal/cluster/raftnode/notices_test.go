@@ -1,0 +1,16 @@
+package raftnode
+
+import (
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func TestANewBallotGoesOutBeforeAnythingIsDoneAboutIt(t *testing.T) {
+	r := newRig(t)
+	r.drive(func() { r.peers.sentAt = time.Now().Add(time.Hour) }) // so that no other report is due
+	own := Ballot{Audit: Audit{Index: 7, Hash: 'a'}}
+	r.Ballots(own)
+	r.drive(func() { storetest.Equal(t, "the ballot in the last report", r.peers.sent.Ballot, own) })
+}
