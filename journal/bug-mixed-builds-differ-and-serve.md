@@ -27,3 +27,18 @@ A stream of keep-alives that is already open goes on, with the leader's answers.
 
 **Tests.** `TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer`, which failed without the fix, and the expected failure `TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer`.
 `TestBuildsHashAlike` and both rolling upgrades under load require that no hash differs (lab/scenarios).
+
+**A model-run test of the fix** looked for a false dispute, and found none. It also compared the three builds' hashing and applying by reading.
+
+| Upgrades from both releases, with audits throughout | Amount |
+|---|---|
+| Random requests of every kind that writes, many malformed, with logins, alarms, changes of members and kills | 290,495 in 4 upgrades |
+| Stores restored from backups or from etcd, also by founders of different builds | 42 |
+| Compactions under load, conversions after a kill, files from the other build, and deletions of over 60,000 keys | 2 |
+
+Two parts stay open, each with an expected failure.
+
+| Test | Why it stays |
+|---|---|
+| `TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer` | A read replica compares only with a verdict. The second release passes none on while a voter differs, and the right voters may all run it |
+| `TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer` | Counting copies as one would also stop two right disks of the first release, which count as copies, and leave the cluster to a wrong third |

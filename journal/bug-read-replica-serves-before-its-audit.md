@@ -21,3 +21,7 @@ That lasts, through restarts, until a verdict agrees with its hash or it takes a
 **Left.** A read replica that was away for the whole dispute answers until it has hashed, as any replica does before an audit finds it.
 
 **Test.** `TestReadReplicasAnswerNothingFromADisputeUntilTheyAreAudited` (lab/scenarios). It failed without the fix.
+
+A model-run test of the fix settled disputes in six ways, each with four read replicas. All resumed, except those that were down until every voter had restarted.
+That wait and the replica that was away are expected failures: `TestReadReplicaThatMissedTheAuditAfterADisputeResumes` and `TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer`.
+An audit at every start would shorten both, but would add a pass over every file to each restart. Letting read replicas call audits would let a thousand of them keep the voters hashing. Neither was built.

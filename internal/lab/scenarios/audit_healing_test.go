@@ -35,8 +35,9 @@ func (s *stage) neverSayWrong(healing *node, nodes ...*node) {
 	s.throughout(longEnough, func() error { check(); return nil })
 }
 
-func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
-	s := start(t, 3)
+// spreadAWrongFile leaves the first of three voters right, the second wrong, and the third with a copy of the second's file.
+func (s *stage) spreadAWrongFile() {
+	s.t.Helper()
 	right, wrong, copied := s.Node(0), s.Node(1), s.Node(2)
 	s.put(right, "key", "right")
 	s.expect("key", "right", wrong)
@@ -53,12 +54,38 @@ func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
 		}
 		return nil
 	})
-	for _, n := range s.Nodes() {
-		s.must(n.Terminate(s.within(patience)))
+}
+
+// restartAllWith stops all of the nodes before it starts any.
+func (s *stage) restartAllWith(flag string, nodes ...*node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		if n.Running() {
+			s.must(n.Terminate(s.within(patience)))
+		}
 	}
-	for _, n := range s.Nodes() {
-		s.startWith(n, auditOften)
+	for _, n := range nodes {
+		s.startWith(n, flag)
 	}
+}
+
+// wrongAnswer returns an error if a node gives the wrong value within a while.
+func (s *stage) wrongAnswer(n *node) (fault error) {
+	s.t.Helper()
+	s.throughout(longEnough, func() error {
+		if got, _ := s.tryGet(n, "key", true); got == "wrong" {
+			fault = fmt.Errorf("%s gave the wrong value", n.Name)
+		}
+		return nil
+	})
+	return fault
+}
+
+func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
+	s := start(t, 3)
+	right := s.Node(0)
+	s.spreadAWrongFile()
+	s.restartAllWith(auditOften, s.Nodes()...)
 	s.disputed(s.Nodes()...)
 
 	s.loseLog(right)
@@ -101,7 +128,7 @@ func TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt(t *testing.T) {
 	s.loseLog(right)
 	s.must(wrong.Terminate(s.within(patience)))
 	for _, n := range s.Nodes() {
-		s.startWith(n, "--corrupt-check-time=1h")
+		s.startWith(n, auditSeldom)
 	}
 
 	// Once the third differs too, the wrong one has an opponent left.

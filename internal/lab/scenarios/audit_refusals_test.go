@@ -88,7 +88,7 @@ func TestReadReplicasAnswerNothingFromADisputeUntilTheyAreAudited(t *testing.T) 
 	// From here on, only the dispute calls for audits.
 	for _, n := range []*node{right, readers[0]} {
 		s.must(n.Terminate(s.within(patience)))
-		s.startWith(n, "--corrupt-check-time=1h")
+		s.startWith(n, auditSeldom)
 	}
 	s.removeID(right, id)
 	s.expect("key", "right", readers...)

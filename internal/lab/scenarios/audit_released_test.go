@@ -75,19 +75,41 @@ func TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer(t *testing.T) {
 	m.tamper(old, "key", "wrong")
 	m.run(old)
 	m.awaitLog(old, "mixedBuilds=true")
-	var fault error
-	m.throughout(longEnough, func() error {
-		if got, _ := m.tryGet(old, "key", true); got == "wrong" {
-			fault = errors.New("a read gave the wrong value, after the audit had found the difference")
-		}
-		return nil
-	})
+	fault := m.wrongAnswer(old)
 	for _, n := range upgraded {
 		if m.metric(n, inDispute) != 0 {
 			t.Errorf("%s has stopped, and left its clients to the wrong replica", n.Name)
 		}
 	}
 	knownbug.Fails(t, fault)
+}
+
+// Such a read replica may be a copy of that voter, or share its bug.
+func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
+	m := startSecondRelease(t, 3, auditOften)
+	upgraded := m.Node(0)
+	m.put(upgraded, "key", "right")
+	reader := m.addReader()
+	m.roll(m.current, reader, upgraded)
+	m.converged(m.Nodes()...)
+	m.tamper(reader, "key", "wrong")
+	m.tamper(upgraded, "key", "wrong")
+	m.run(upgraded)
+	m.disputed(upgraded)
+	m.run(reader)
+	m.awaitAnswerOrDispute(reader)
+	knownbug.FailsAtTimes(t, m.wrongAnswer(reader)) // its log may still bring it an audit with a verdict
+}
+
+func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
+	m := startSecondRelease(t, 3)
+	wrong := m.Node(1)
+	m.roll(m.current, wrong, m.Node(2))
+	m.spreadAWrongFile()
+	m.restartAllWith(auditOften, m.Nodes()...)
+	m.awaitLog(wrong, "mixedBuilds=true")
+	m.awaitAnswerOrDispute(wrong)
+	knownbug.FailsAtTimes(t, m.wrongAnswer(wrong)) // an audit may come before the copy has started
 }
 
 // A difference stops an upgraded replica, so every kind of state must hash as it did.

@@ -1,0 +1,100 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
+)
+
+const auditSeldom = "--corrupt-check-time=1h"
+
+func (s *stage) awaitAnswerOrDispute(n *node) {
+	s.t.Helper()
+	s.eventually(n.Name+" answers or is in dispute", func() error {
+		if _, err := s.tryGet(n, "key", false); err != nil && s.metric(n, inDispute) == 0 {
+			return err
+		}
+		return nil
+	})
+}
+
+// An operator who chooses the other side takes the same steps.
+func TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide(t *testing.T) {
+	s := start(t, 3)
+	right, wrong := s.Node(0), s.Node(1)
+	s.spreadAWrongFile()
+	s.restartAllWith(auditOften, s.Nodes()...)
+	s.disputed(s.Nodes()...)
+
+	s.must(right.Wipe())
+	s.run(right)
+	s.eventually("the empty disk is turned away, or the others resume", func() error {
+		if _, err := s.tryGet(wrong, "key", true); err != nil && !strings.Contains(right.Log(), "voters are in dispute") {
+			return err
+		}
+		return nil
+	})
+	knownbug.Fails(t, s.wrongAnswer(wrong))
+}
+
+// startPairWithAReader returns two voters and a read replica, which all have the right value.
+func startPairWithAReader(t *testing.T) (s *stage, right, wrong, reader *node) {
+	s = start(t, 2)
+	right, wrong = s.Node(0), s.Node(1)
+	s.put(right, "key", "right")
+	reader, err := s.AddReadReplica(right)
+	s.must(err)
+	s.awaitLog(reader, "caught up and serving")
+	s.expect("key", "right", wrong, reader)
+	return s, right, wrong, reader
+}
+
+// disputeAndForget settles a dispute of two voters, and restarts the one that is left, which then has no verdict to pass on.
+func (s *stage) disputeAndForget(right, wrong *node, meanwhile func()) {
+	s.t.Helper()
+	id := s.whole(wrong)
+	s.tamper(wrong, "key", "wrong")
+	s.restartAllWith(auditOften, right, wrong)
+	s.disputed(right, wrong)
+	meanwhile()
+	s.removeID(right, id)
+	s.expect("key", "right", right)
+	s.restartAllWith(auditSeldom, right)
+	s.expect("key", "right", right)
+}
+
+func TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer(t *testing.T) {
+	s, right, wrong, reader := startPairWithAReader(t)
+	s.tamper(reader, "key", "wrong")
+	s.disputeAndForget(right, wrong, func() {})
+	s.run(reader)
+	s.awaitAnswerOrDispute(reader)
+	knownbug.FailsAtTimes(t, s.wrongAnswer(reader)) // the voter may replay an audit as it starts
+}
+
+func TestReadReplicaThatMissedTheAuditAfterADisputeResumes(t *testing.T) {
+	s, right, wrong, reader := startPairWithAReader(t)
+	s.disputeAndForget(right, wrong, func() {
+		s.disputed(reader)
+		reader.Kill()
+	})
+	s.run(reader)
+	applied := s.status(right).RaftAppliedIndex
+	s.eventually("the read replica catches up", func() error {
+		if s.status(reader).RaftAppliedIndex < applied {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	var fault error
+	s.throughout(longEnough, func() error {
+		if _, fault = s.tryGet(reader, "key", false); fault != nil {
+			fault = fmt.Errorf("the voter serves, and its read replica does not: %w", fault)
+		}
+		return nil
+	})
+	knownbug.FailsAtTimes(t, fault) // the voter may replay an audit as it starts
+}
