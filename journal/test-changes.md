@@ -386,7 +386,7 @@ It failed with the aim removed, and with the crowd removed. It also fails on a s
 ## The silent peer's limit
 
 `TestASilentPeerDelaysNoForwardedListByOver500ms` timed real processes. Its slowest list took 271 ms in 20 runs beside other load, but it failed 2 of 28 runs in which the test's own process was stopped for 350 ms about once a second.
-A model that had not written it replaced it with two tests. That change has had no second check.
+A model that had not written it replaced it with two tests.
 
 | Test | What it holds | Without the fix |
 |---|---|---|
@@ -403,7 +403,6 @@ The same model made the second check of two earlier changes.
 ## Reports during a transfer
 
 `TestLogIsHeldForASilentPeerWhileItsTransferCouldGoOn` let 970 s of a transfer pass between two reports, which now counts as an absence. Its peer reports every second, as a real one does. The times and assertions are the same.
-The author of that fix changed the test, and it has had no second check.
 
 ## Replicas that differ among mixed builds
 
@@ -443,3 +442,16 @@ Two tests passed 13 runs between them on one core beside 40 busy loops. Each fai
 |---|---|
 | `TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders` | A model-made check of its longer write: that is as strict, since the limit is the same and the end of the write excuses less. But a keep-alive that was never answered passed, before and after. It now fails, within the same 4 s. A restart took 0.3 to 0.6 s of those |
 | `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` | It was expected to fail. It waits for the reserve before the write, repeats a login that is refused within the same 2 s, and also uses the token. This awaits a second check |
+
+## A second check of the tests of disputes, silent peers and the crowd
+
+A model that had written none of these changes made the check.
+
+| Change | Finding |
+|---|---|
+| The tests of mixed builds, and both rolling upgrades | Stricter. The mixed-build test fails without its fix, and `TestBuildsHashAlike` with one number added to the hash. The two reversed cases required the bug |
+| The hold's peer reports every second | As strict. It still fails if the time spent on a transfer is ignored |
+| The silent peer's 500 ms, on a fake clock | Stricter on the reader and the peer protocol, where the limit is kept. A delay of under 5 s that arose only in the API or in the choice of helpers would now pass. The real scene met 500 ms in 5 runs of 5 |
+| The crowd's aim | Stricter on aim, and less strict on size, on purpose: the victim needs 250 reads, where it needed about 800. In 23 runs on three busy cores it got at least 2,244, and the others 760 to 901 of the 1,000 allowed |
+
+That model moved set-up of `TestDiskThatHealsInADisputeChoosesNoSide`, and the watch for a wrong answer in `TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer`, into helpers. The steps are the same.
