@@ -44,12 +44,14 @@ func (l Listener) reserve() int64 {
 // Serve accepts connections. It returns nil after Drain, which closes the
 // listener, and an error if something else closed it. No other failure ends it.
 func (s *Server) Serve(listener Listener) error {
-	defer listener.Close()
+	// A second Close would return while the first still held the port, which a replica that rejoins takes again.
+	release := sync.OnceFunc(func() { listener.Close() })
+	defer release()
 	if !s.startAccepting() {
 		return nil
 	}
 	defer s.accepting.Done()
-	defer context.AfterFunc(s.draining, func() { listener.Close() })()
+	defer context.AfterFunc(s.draining, release)()
 	listener.TLS = listener.withProtocols(listener.TLS)
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	// A gRPC client makes no call until it has been greeted, so those already
