@@ -15,3 +15,6 @@ that it knew for a newer one, at the addresses that it knew. New or moved voters
 
 **Test.** `TestVoterThatMissedAGrowthResumesWithTheNewVotersAlone`, `TestVoterRejoinsAfterAllThatItKnewHaveLeft` and
 `TestVoterThatMissedAShrinkResumesWithOneThatHasMoved` (lab/scenarios). Each fails without the fix.
+
+A model-run test of the fix reverted such a voter to before the changes. New voters that had heard from it exposed it, and a learner did not vouch for it. Two voters that had joined and been removed
+without ever hearing from it did vouch, and the three served an old state until a present voter returned. The second release does the same: it is the known issue of a revert that no reachable peer saw.

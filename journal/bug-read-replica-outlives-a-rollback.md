@@ -17,3 +17,5 @@ And where three voters were reverted to an earlier term and back in under a seco
 By reading, a replica keeps a way to the voters for that long without a feed. That case has no test of its own.
 
 **Tests.** `TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem` gave a wrong answer in each of its three cases without the fix. `TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm` is marked as a known bug.
+
+A model-run test of the fix found [two ways past it](bug-read-replica-slips-past-the-comparison-of-terms.md), both closed. No sound read replica was doubted under kills, pauses, swaps and upgrades. An upstream of an earlier release compares nothing.

@@ -15,3 +15,5 @@ Likewise, `snapshot restore` wrote into the directory of a replica that was stil
 **Cost.** One descriptor.
 
 **Test.** `TestRunningReplicaHoldsItsDirectoryWithoutItsLockFile` failed for both commands without the fix.
+
+A model-run test of the fix ran `serve`, `accept` and `snapshot restore` of this build and both releases against a live replica, on ext4, tmpfs, overlayfs, a bind mount and FUSE, and through a symbolic link. Each was refused. NFS was not tried.

@@ -14,19 +14,37 @@ func lastApplied(disk *store.Store) raftlog.Position {
 	return raftlog.Position{Index: view.Mark().Index, Term: view.Mark().Term}
 }
 
-// contradicts reports whether what a disk has applied rules out another replica's committed entry.
-func contradicts(disk *store.Store, theirs raftlog.Position) bool {
+// kinship is what a disk can tell of another replica's history.
+type kinship int
+
+const (
+	shared kinship = iota
+	forked
+	undecided
+)
+
+// compare judges another replica's committed entry, for a disk whose leader is in this term.
+func compare(disk *store.Store, term uint64, theirs raftlog.Position) kinship {
 	own := lastApplied(disk)
-	if theirs.Index == 0 || own.Index == 0 {
-		return false
+	switch {
+	case theirs.Index == 0 || own.Index == 0:
+		return shared
+	case theirs.Contradicts(own) || theirs.Index < own.Index && pastContradicts(disk, own, theirs):
+		return forked
+	case theirs.Index > own.Index && theirs.Term != max(term, own.Term):
+		// Only the entries that it has yet to apply will show whether the leader has that one.
+		return undecided
 	}
-	if contrary := theirs.Contradicts(own); contrary || theirs.Index >= own.Index {
-		return contrary
-	}
+	return shared
+}
+
+// pastContradicts reports whether the entries before a disk's last rule out theirs.
+func pastContradicts(disk *store.Store, own, theirs raftlog.Position) bool {
 	// During a swap the log may still have entries that were never committed.
-	if term, err := disk.Log.Term(own.Index); err != nil || term != own.Term {
-		return false
+	if term, err := disk.Log.Term(own.Index); err == nil && term == own.Term {
+		if term, err := disk.Log.Term(theirs.Index); err == nil {
+			return term != theirs.Term
+		}
 	}
-	term, err := disk.Log.Term(theirs.Index)
-	return err == nil && term != theirs.Term
+	return disk.TrimmedContradicts(theirs)
 }

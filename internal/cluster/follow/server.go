@@ -201,11 +201,13 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
 		}
 	}
-	if reply.Forked = contradicts(s.Store, req.Applied); reply.Forked {
+	switch compare(s.Store, reply.Beat.Term, req.Applied) {
+	case forked:
+		reply.Forked = true
 		return nil, reply
-	}
-	if max(reply.Beat.Term, lastApplied(s.Store).Term) < req.Applied.Term {
-		reply.Beat.Current = false // it has missed an election, or lost one in a rollback
+	case undecided:
+		reply.Beat.Current = false // so it neither feeds the replica nor passes on its requests
+	case shared:
 	}
 
 	s.mu.Lock()

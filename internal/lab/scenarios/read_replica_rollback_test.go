@@ -19,8 +19,8 @@ type rolledBackVoter struct {
 const lostWrites = 50
 
 // rollBackUnderAReader leaves the reader stopped. Each restart, before the rollback or after it, gives that history one more term.
-func rollBackUnderAReader(t *testing.T, restartsBefore, restartsAfter int) rolledBackVoter {
-	s := start(t, 1)
+func rollBackUnderAReader(t *testing.T, restartsBefore, restartsAfter int, flags ...string) rolledBackVoter {
+	s := start(t, 1, flags...)
 	voter, reader := s.Node(0), s.startReader()
 	restart := func(times int) {
 		for range times {
@@ -71,6 +71,15 @@ func TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem(t *tes
 	t.Run("overtaken in a later term", func(t *testing.T) {
 		r := rollBackUnderAReader(t, 0, 2)
 		r.overtake()
+		r.run(r.reader)
+		r.must(r.firstAnswer(""))
+		r.kept(r.reader, "*")
+	})
+	t.Run("behind the trimmed log", func(t *testing.T) {
+		r := rollBackUnderAReader(t, 0, 2, shortLog...)
+		r.overtake()
+		r.lag(r.reader)
+		r.Heal()
 		r.run(r.reader)
 		r.must(r.firstAnswer(""))
 		r.kept(r.reader, "*")

@@ -34,6 +34,14 @@ func (s *Store) Landmarks() []raftlog.Position {
 	return mergeLandmarks(l.known, s.loggedLandmarks(s.LastIndex()))
 }
 
+// TrimmedContradicts reports whether the entries that the log no longer has rule out another. It may run beside Trim.
+func (s *Store) TrimmedContradicts(other raftlog.Position) bool {
+	l := &s.landmarks
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.known, other.Contradicts)
+}
+
 // KeepLandmarks takes landmarks of entries that the log is about to lose, or that a file has brought.
 func (s *Store) KeepLandmarks(more []raftlog.Position) {
 	if len(more) == 0 || s.Identity().ReadReplica { // which never leads

@@ -1,0 +1,56 @@
+package follow
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func commitPuts(d storetest.Disk, first, last, term uint64) {
+	var entries []apply.Entry
+	for i := first; i <= last; i++ {
+		d.Log.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Commit: new(i)})
+		entries = append(entries, apply.Entry{Index: i, Term: term, Command: storetest.Put(i)})
+	}
+	applied := make(chan struct{})
+	d.Applier.Enqueue(entries, func([]state.Member) { close(applied) })
+	<-applied
+}
+
+func TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow(t *testing.T) {
+	d := storetest.Found(t, store.Retention{Every: 10, Keep: 2}, state.Member{ID: 1, Name: "a", PeerURLs: []string{"http://a"}})
+	commitPuts(d, 2, 9, 2)
+	commitPuts(d, 10, 30, 4)
+	check := func(when string) {
+		for name, c := range map[string]struct {
+			leaderTerm, index, term uint64
+			want                    kinship
+		}{
+			"no file":                             {4, 0, 0, shared},
+			"the end of an old term":              {4, 9, 2, shared},
+			"the start of the next":               {4, 10, 4, shared},
+			"past the end of an old term":         {4, 10, 2, forked},
+			"a term that is not in the log":       {4, 5, 3, forked},
+			"level, after an election":            {5, 30, 4, shared},
+			"ahead in the leader's term":          {4, 40, 4, shared},
+			"ahead in a new leader's term":        {5, 40, 5, shared},
+			"ahead in a term that has ended here": {4, 40, 2, forked},
+			"ahead in a later term":               {4, 40, 5, undecided},
+			"ahead, after an election":            {5, 40, 4, undecided},
+		} {
+			storetest.Equal(t, name+", "+when, compare(d.Store, c.leaderTerm, raftlog.Position{Index: c.index, Term: c.term}), c.want)
+		}
+	}
+	check("with the whole log")
+	storetest.Must(t, d.Log.Sync())
+	storetest.Must(t, d.Backend.Flush(t.Context()))
+	d.Trim(30, store.NoHold)
+	storetest.Equal(t, "first index", d.FirstIndex(), 29)
+	check("after trimming")
+}
