@@ -9,7 +9,7 @@ import (
 
 // runFollower feeds a read replica, which meanwhile watches for an empty store in its voters' places.
 func (r *Replica) runFollower(ctx context.Context) error {
-	outpost := join.NewOutpost(r.config.Name, r.config.PeerURLs, r.store, r.network, r.config.Logger)
+	outpost := join.NewOutpost(r.config.Name, r.config.PeerURLs, r.config.Follow, r.store, r.network, r.config.Logger)
 	outpost.Current = func() bool { return r.follower.Position().Current }
 	outpost.Orphaned = func() bool {
 		way, _ := r.routes.Get()

@@ -38,8 +38,31 @@ type contest struct {
 // founded empty in place of this one, it tells each of its members.
 func (j *Joiner) Contest(ctx context.Context, member uint64) {
 	known, _ := j.roster() // the store is told of a failed read
-	answers := j.survey(ctx, j.othersURLs(nil, known.only(member)))
-	j.contest(ctx, slices.DeleteFunc(answers, func(a answer) bool { return !j.survives(a, known) }))
+	spared := func(a answer) bool { return !j.survives(a, known) }
+	answers := slices.DeleteFunc(j.survey(ctx, j.othersURLs(nil, known.only(member))), spared)
+	// The member may have left, and its machine gone to another store. The log or a peer would know.
+	// Later calls do not wait for those, since a contested cluster listens only briefly.
+	if len(answers) > 0 && answers[0].Cluster != j.contested.Load() {
+		if change, err := j.unappliedChange(); change != 0 || err != nil {
+			return // the next failed dial repeats it
+		}
+		known = j.latest(j.survey(ctx, j.othersURLs(j.Founders, known.Members)))
+		if answers = slices.DeleteFunc(answers, spared); len(answers) > 0 {
+			j.contested.Store(answers[0].Cluster)
+		}
+	}
+	j.contest(ctx, answers)
+}
+
+// latest returns the newest membership of this disk's, these answers' and earlier ones': a peer that told of one may fall silent.
+func (j *Joiner) latest(answers []answer) Roster {
+	known, _ := j.roster() // the store is told of a failed read
+	if heard := j.heard.Load(); heard != nil && heard.Index > known.Index {
+		known = *heard
+	}
+	known = j.newest(known, answers)
+	j.heard.Store(&known)
+	return known
 }
 
 // contest tells those that answered, and the members of their clusters, that this replica has data.

@@ -74,6 +74,10 @@ type Joiner struct {
 	chosen atomic.Bool
 	// survivor names the last replica to have contested this one's cluster, or its founding of an empty one.
 	survivor atomic.Pointer[string]
+	// contested is the last cluster that this replica has contested.
+	contested atomic.Uint64
+	// heard is the last membership that it has weighed a contest by.
+	heard    atomic.Pointer[Roster]
 	contests rate.Sometimes
 }
 

@@ -6,7 +6,6 @@ package join
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -31,11 +30,12 @@ type Outpost struct {
 	Current, Orphaned func() bool
 
 	joiner *Joiner
+	seeds  []string
 }
 
 // NewOutpost returns an Outpost whose functions must be set before Run. It serves no calls.
-func NewOutpost(name string, peerURLs []string, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
-	return &Outpost{joiner: newJoiner(Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger)}
+func NewOutpost(name string, peerURLs, seeds []string, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
+	return &Outpost{joiner: newJoiner(Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger), seeds: seeds}
 }
 
 // Run watches the voters' places until ctx ends.
@@ -50,9 +50,8 @@ func (o *Outpost) Run(ctx context.Context) {
 		switch version := o.joiner.store.Version(); {
 		case o.joiner.store.Applier.Applied() == 0:
 		case o.Orphaned():
-			voters := o.voters()
-			o.object(ctx, voters)
-			pause = listeningPeriod(o.joiner.othersURLs(nil, voters)) / callsPerListening
+			o.object(ctx)
+			pause = listeningPeriod(o.joiner.othersURLs(nil, o.voters())) / callsPerListening
 		case metAt < version && time.Since(tried) > meetingPause && o.Current():
 			if tried = time.Now(); o.meet(ctx) {
 				metAt = version
@@ -63,7 +62,7 @@ func (o *Outpost) Run(ctx context.Context) {
 
 func (o *Outpost) voters() []state.Member {
 	known, _ := o.joiner.roster() // the store is told of a failed read
-	return slices.DeleteFunc(slices.Clone(known.Members), func(m state.Member) bool { return m.Learner })
+	return known.voters()
 }
 
 // meet notes the store's token, and that the cluster was alive. An added member needs no token, so it may ask several.
@@ -84,14 +83,17 @@ func (o *Outpost) meet(ctx context.Context) (met bool) {
 }
 
 // object tells the voters' namesakes that the store has data, if they are empty and have at least half of the places.
-func (o *Outpost) object(ctx context.Context, voters []state.Member) {
+// It goes by the newest membership, since voters may have left while it was away.
+func (o *Outpost) object(ctx context.Context) {
 	j := o.joiner
 	id := j.store.Identity()
+	answers := j.survey(ctx, j.othersURLs(nil, j.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
+	voters := j.latest(answers).voters()
 	var (
 		usurpers []answer
 		places   = map[string]bool{}
 	)
-	for _, a := range j.survey(ctx, j.othersURLs(nil, voters)) {
+	for _, a := range answers {
 		if sameToken := tokensAgree(a.Token, id.Met.Token) || !given(a.Token) && !given(id.Met.Token); !sameToken {
 			continue
 		}

@@ -41,9 +41,13 @@ func (j *Joiner) roster() (Roster, error) {
 	return Roster{members, index}, err
 }
 
+func (r Roster) voters() []state.Member {
+	return slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
+}
+
 // quorum returns how many others a member needs for a majority, and the other voters.
 func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
-	voters := slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
+	voters := r.voters()
 	needed = len(voters) / 2
 	return needed, slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self })
 }
@@ -139,7 +143,13 @@ func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link fun
 	if err != nil {
 		return known, nil, err
 	}
-	id, answers := j.store.Identity(), slices.Concat(j.survey(ctx, j.othersURLs(nil, known.Members)), j.askPassers(ctx, w))
+	answers := slices.Concat(j.survey(ctx, j.othersURLs(nil, known.Members)), j.askPassers(ctx, w))
+	return j.newest(known, answers), answers, nil
+}
+
+// newest returns the latest membership of this cluster, of one that is known and those in the answers.
+func (j *Joiner) newest(known Roster, answers []answer) Roster {
+	id := j.store.Identity()
 	for _, a := range answers {
 		switch theirs := (Roster{a.Members, a.AsOf}); {
 		case a.Cluster != id.Cluster:
@@ -149,7 +159,7 @@ func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link fun
 			known.Members = a.Members // the first release gives no index, but it has got its vote since
 		}
 	}
-	return known, answers, nil
+	return known
 }
 
 // askPassers returns the answers of the peers that have passed this disk, and list it. They
@@ -188,11 +198,20 @@ func (j *Joiner) whyNoMajority(answers []answer, passes, needed int) notYet {
 // applyMemberChanges applies the log up to its last committed change of members,
 // and reports whether the file lacked one.
 func (j *Joiner) applyMemberChanges(ctx context.Context) (bool, error) {
-	log, applier := j.store.Log, j.store.Applier
-	var lastChange uint64
-	for entries, err := range between(log, applier.Applied(), log.HardState().GetCommit()) {
+	lastChange, err := j.unappliedChange()
+	if err != nil {
+		return false, err
+	}
+	applier := j.store.Applier
+	return lastChange != 0, replay(ctx, applier, between(j.store.Log, applier.Applied(), lastChange))
+}
+
+// unappliedChange returns the index of the last committed change of members, or zero if the file has it.
+func (j *Joiner) unappliedChange() (lastChange uint64, _ error) {
+	log := j.store.Log
+	for entries, err := range between(log, j.store.Applier.Applied(), log.HardState().GetCommit()) {
 		if err != nil {
-			return false, err
+			return 0, err
 		}
 		for _, e := range entries {
 			if e.GetType() == raftpb.EntryConfChange {
@@ -200,5 +219,5 @@ func (j *Joiner) applyMemberChanges(ctx context.Context) (bool, error) {
 			}
 		}
 	}
-	return lastChange != 0, replay(ctx, applier, between(log, applier.Applied(), lastChange))
+	return lastChange, nil
 }
