@@ -22,3 +22,7 @@ An orphaned read replica asks each voter's address every 500 ms, or 125 ms on lo
 
 **Tests.** `TestWipedFoundersThatHearAReadReplicaFoundOnlyFromData` and `TestEmptyClusterStopsAnsweringOnceItHearsAReadReplica` failed without the fix.
 `TestReadReplicaStopsNoStoreWithAnotherToken` and `TestReadReplicaStopsNoStoreThatWasThereBeforeItsOwn` hold its limits.
+
+**A model-run test of the fix** followed the manual beside a running read replica: a restore from its file, `accept`, shrinking and growing, another token, and rebuilds under `swapline host`, also after an upgrade. None was held up wrongly. Its tests pass under TLS too.
+One with an old file, 200 ms from its moved voters, stopped the store at their former addresses before it had attached. With [a later fix](bug-absent-replica-contests-a-reused-machine.md) it does not, though one that was 600 ms away still interrupted that store.
+Thirty orphaned read replicas used 5.7 s of CPU in 5 s, and 5.4 s before the fix, in one run each.

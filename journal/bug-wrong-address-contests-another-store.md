@@ -24,7 +24,7 @@ Such an update has no time. Sparing every address from before the upgrade would 
 **Second fix.** Such an update has a latest possible time, since every release saves the identity with each change of members. This build notes that file's time when it first opens the disk, and the time of each later change of address before version 3.
 A cluster that is older than that, and has at most half of the voters' places, is spared. `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` failed without it, and `TestFounderThatMovedBeforeAnUpgradeAndLostItsDiskIsContested` holds its limit.
 
-**Its cost,** by reading. A wiped minority that founds again on this build is spared by a survivor that saves its identity later, on an earlier release or for a move before version 3. Settings that let a minority found are refused on growth and at a start.
+**A model-run test of the second fix** found that it [spared a wiped first voter too](bug-wiped-minority-is-spared-during-an-upgrade.md). A namesake with the member's client URL is therefore no longer spared.
 
 **Left.** Wrong addresses for most of the voters, before version 3. The file's time is only a bound, so sparing those would spare wiped founders with their usual settings. `TestWrongAddressesOfMostMembersFromBeforeAnUpgradeStopNoOtherStore` is expected to fail.
 

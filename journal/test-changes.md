@@ -436,6 +436,9 @@ Two tests passed 13 runs between them on one core beside 40 busy loops. Each fai
 | `TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld` waits for cluster version 3 before its backup | The same checks. By reading, the backup could be of version 2 |
 | `TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore` and `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` are no longer expected to fail | Stricter: the first adds a restart, and the second has three times the runs and checks that sound counters pass |
 
+A second, model-made check found each as strict for what it is about. The first now lets a refused read pass if no contest caused it, and its helper still fails on a contest.
+The second failed on a build that was made to give that advice. The others were only read and run.
+
 ## Tokens in a long write
 
 | Test | Change |
