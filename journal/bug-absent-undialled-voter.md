@@ -15,3 +15,5 @@ The first idea was to pass the newer roster from `inquire` to `link`. That runs 
 **Cost.** One more call at each dial of an address that has changed hands.
 
 **Test.** `TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem` (lab/scenarios) failed without the fix.
+
+A model-run test of the fix reverted a voter beside new voters and beside a learner, and its disk was not believed. The test above passed 10 of 10 runs on two cores.

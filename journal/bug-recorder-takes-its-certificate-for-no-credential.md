@@ -11,3 +11,5 @@
 **Cost.** That check is also left out where the certificate names no user. The runs that start their own cluster keep it.
 
 **Test.** `TestRecorderTakesItsCertificateForACredential` failed without the fix.
+
+A model-run test of the fix ran that test 10 times on two cores, and found by reading that only the calls with no token are left out.

@@ -458,3 +458,5 @@ A model that had written none of these changes made the check.
 | The crowd's aim | Stricter on aim, and less strict on size, on purpose: the victim needs 250 reads, where it needed about 800. In 23 runs on three busy cores it got at least 2,244, and the others 760 to 901 of the 1,000 allowed |
 
 That model moved set-up of `TestDiskThatHealsInADisputeChoosesNoSide`, and the watch for a wrong answer in `TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer`, into helpers. The steps are the same.
+
+A model-made check of `TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem`, which lost its known-bug mark: it now requires the saved value at all three voters, where it asked for any answer at one. It waits as long as other tests do, not 8 s.
