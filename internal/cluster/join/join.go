@@ -85,7 +85,8 @@ type Joiner struct {
 func New(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Joiner {
 	j := newJoiner(settings, disk, network, logger)
 	j.former, _ = disk.Dir.Doubted().Identity()
-	j.listener.period = network.Stretch(peer.Address{}, listeningPeriod(settings.PeerURLs), 0)
+	// A survivor waits out each URL that is silent, in its dial and again in its calls.
+	j.listener.period = network.Stretch(peer.Address{}, listeningPeriod(settings.PeerURLs), 0) * time.Duration(max(1, len(settings.PeerURLs)))
 	network.HandleCall(peer.CallStanding, j.serveStanding)
 	network.HandleCall(peer.CallInvite, j.listener.serve)
 	return j
