@@ -6,12 +6,22 @@
 
 **Cause.** Such a token is replaced at the next login, and Go's client logs in only for a new stream. So the whole fleet did that at the next restart.
 
-**Fix.** At cluster version 3 a replica ends the keep-alive stream of one such client every 250 ms, just after an answer. The client logs in and opens another, and its application sees nothing.
-Each token has one turn at a replica. A stream with a lease of under 5 s has no time for a login, and is left alone.
+**A fix that was undone.** At cluster version 3 each replica ended the keep-alive stream of one such client every 250 ms, so that it logged in again.
+But Go's client logs in at its endpoints in turn, with no time limit. If one was silent just then, a holder at a healthy replica lost its leases.
 
-**Cost.** Each holder's renewals pause once, for half a second and a login. If its login fails for most of a TTL just then, it loses a lease that it would have kept.
-Five replicas take over half an hour for 40,000 holders.
+A model-run test of the fix upgraded three voters from the second release, one after another, on three cores. Each Go client had a password, all three endpoints, a watch and a lease of 5 s,
+and took a new lease when it lost one. These are leases lost, in one run each. No watch ended or missed an event.
 
-**Still open.** The restarts of the upgrade itself, which no build can mend, and any restart before a holder's turn. `TestTokenFromBeforeTheThirdVersionProvesItsPassword` is still expected to fail.
+| Fleet | When | With the fix | Without |
+|---|---|---|---|
+| 300 users | The upgrade and 30 s after it | 451 | 343 |
+| 300 users | The next rolling restart | 0 | 0 |
+| 500 users | The upgrade and 30 s after it | 952 | 897 |
+| 500 users | The next rolling restart | 0 | 25 |
+| 300 clients of 3 users | A voter is paused 6 s after the upgrade. Holders at the others that lost a lease | 13 of 283 | 0 of 290 |
 
-**Tests.** `TestHoldersGetTokensWithProofsSoonAfterAnUpgrade` (lab/scenarios) failed without the fix. `TestHoldersArePromptedInTurnOnceAndOnlyWithTimeToLogIn` (api) has the rules. No large fleet was run.
+Most of a fleet gets its proofs anyway, when the last replica restarts. So the fix spared little, and only fleets that the upgrade had already cost far more. What it put at risk was a fleet of any size.
+
+**Still open.** `TestTokenFromBeforeTheThirdVersionProvesItsPassword` (state) is expected to fail.
+
+**Test.** `TestHoldersWithTokensFromBeforeAnUpgradeOutliveAnotherEndpointsSilence` (lab/scenarios) failed with the fix, in 2 runs of 2.

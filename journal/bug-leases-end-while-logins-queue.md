@@ -12,7 +12,7 @@ A password that does not match takes the usual way. While the holder of a token 
 
 Still open: a token from before version 3 has no proof until its next login. So the restarts of the upgrade itself, and the first after it, queue as before.
 No build can mend the first of those: when the first replica stops, its clients log in at replicas of the earlier release. At an upgraded one, the only record of
-such a client's password is its bcrypt hash, so the choice is to hash or to accept a password unchecked. The restart after the upgrade was [mended later](bug-fleet-queues-at-first-restart-after-upgrade.md).
+such a client's password is its bcrypt hash, so the choice is to hash or to accept a password unchecked. A fix for the restart after the upgrade was [built and undone](bug-fleet-queues-at-first-restart-after-upgrade.md).
 
 **Other ways.** These were reasoned, not built. Slowing the lease clock alone saves no stock client, which gives up after a TTL. Taking the token in place of the password has
 `Authenticate` accept wrong passwords. Saving the remembered passwords on disk gives every reader of the disk a quick hash. Asking a peer fails when all restart.

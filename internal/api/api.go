@@ -139,7 +139,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
 	registrar.Screen(pb.KV_Txn_FullMethodName, state.ScreenTxn)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
-	pb.RegisterLeaseServer(registrar, newPrompter(leaseService{server: s}))
+	pb.RegisterLeaseServer(registrar, leaseService{server: s})
 	registrar.Renewals(pb.Lease_LeaseKeepAlive_FullMethodName)
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})

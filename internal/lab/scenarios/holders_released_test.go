@@ -3,71 +3,38 @@
 package scenarios
 
 import (
-	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/state/auth"
 )
 
-// A loginWatcher is a holder that notes the tokens which its logins get.
-type loginWatcher struct {
-	*holder
-	token atomic.Pointer[string]
-}
-
-func (s *stage) watchLogins(n *node) *loginWatcher {
-	w := new(loginWatcher)
-	note := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		err := call(ctx, method, req, reply, conn, opts...)
-		if login, ok := reply.(*pb.AuthenticateResponse); ok && err == nil {
-			w.token.Store(&login.Token)
-		}
-		return err
-	}
-	config := clientv3.Config{
-		Endpoints: []string{n.ClientURL}, Username: "holder", Password: "holder",
-		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(note)},
-	}
-	w.holder = &holder{Client: clustertest.Client(s.t, config), stage: s, lost: make(chan clientv3.LeaseID, 1)}
-	return w
-}
-
-func (w *loginWatcher) hasProof() bool { return auth.ProofIn(*w.token.Load()) != "" }
-
-// With a proof, its login at the next restart needs no bcrypt.
-func TestHoldersGetTokensWithProofsSoonAfterAnUpgrade(t *testing.T) {
+// Go's client would log in for another stream, and wait at the silent endpoint while its lease ran out.
+func TestHoldersWithTokensFromBeforeAnUpgradeOutliveAnotherEndpointsSilence(t *testing.T) {
+	const ttl = 7
 	m := startSecondRelease(t, 3)
-	first := m.Node(0)
-	m.roll(m.current, first, m.Node(1))
+	first, silent := m.Node(0), m.Node(1)
+	m.roll(m.current, first, silent)
 	m.lead(first)
 	m.admitHolders(first)
-	holders := []*loginWatcher{m.watchLogins(first), m.watchLogins(first)}
-	for _, h := range holders {
-		if h.hold(1, 10); h.hasProof() {
-			t.Fatal("a token has a proof before the upgrade")
-		}
+	holders := make([]*holder, 2)
+	for i := range holders {
+		h := m.holderAt(first, "holder")
+		h.hold(1, ttl)
+		answers, err := h.KeepAlive(t.Context(), h.leases[0])
+		m.must(err)
+		<-answers // so its stream is open, at the first endpoint
+		h.SetEndpoints(first.ClientURL, silent.ClientURL)
+		holders[i] = h
 	}
 	m.roll(m.current, m.Node(2))
 	m.awaitMetric(first, clusterVersion, float64(compat.Newest))
-	for _, h := range holders {
-		m.eventually("a holder logs in again", func() error {
-			if !h.hasProof() {
-				return errors.New("its token has no proof")
-			}
-			return nil
-		})
-	}
-	time.Sleep(time.Second)
+	silent.Pause()
+	time.Sleep(2 * ttl * time.Second)
+	silent.Resume()
 	for _, h := range holders {
 		h.keeps(0)
 	}
