@@ -8,6 +8,11 @@
 
 **Fix.** A replica's applier is not timed while the replica is out of touch.
 
-**Cost.** An election in a long write counts as an outage of that length. A survivor of the second release still reports the whole time.
+**Cost.** An election in a long write counts as an outage of that length.
 
 **Test.** `TestIdleTokenEndsWhileAMajorityIsStoppedInALongWrite` (lab/scenarios) failed without the fix.
+
+**Beside the second release.** Such a survivor reports the whole time. A model-run test of the fix showed that on real processes: in one of the two runs whose write lasted over 20 s,
+a returned voter accepted the idle token as the write ended. Below cluster version 3 a write now excuses no time, as in that release, and two more runs refused the token.
+The cost is that, during an upgrade, a voter that restarts in a write about as long as the token TTL refuses tokens until it ends.
+`TestALongWriteExcusesNoTimeBeforeTheThirdVersion` (token) failed without that.

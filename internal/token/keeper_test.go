@@ -37,7 +37,9 @@ type trio struct {
 	applying atomic.Int64
 }
 
-func newTrio(t *testing.T, ttl time.Duration) *trio {
+func newTrio(t *testing.T, ttl time.Duration) *trio { return newTrioAt(t, ttl, compat.Newest) }
+
+func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 	t.Parallel()
 	c := &trio{Store: statetest.New(t), t: t, ttl: ttl}
 	var voters []state.Member
@@ -45,7 +47,7 @@ func newTrio(t *testing.T, ttl time.Duration) *trio {
 		voters = append(voters, state.Member{ID: id + 1, PeerURLs: []string{fmt.Sprint("http://", id)}})
 	}
 	batch := c.Begin()
-	foundErr := errors.Join(state.Found(batch, 1, voters), state.SetClusterVersion(batch, compat.Newest))
+	foundErr := errors.Join(state.Found(batch, 1, voters), state.SetClusterVersion(batch, version))
 	batch.Publish()
 	hash, hashErr := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
 	c.Do(&pb.AuthUserAddRequest{Name: "root", HashedPassword: base64.StdEncoding.EncodeToString(hash)},
@@ -160,6 +162,22 @@ func TestALongWriteExcusesOnlyItsOwnTimeAfterARestart(t *testing.T) {
 		if c.applying.Store(int64(step.applying)); k.Unsure(token) != step.unsure {
 			t.Errorf("%s: want unsure to be %t", step.when, step.unsure)
 		}
+	}
+}
+
+// A survivor of the second release counts an outage as time at the write.
+func TestALongWriteExcusesNoTimeBeforeTheThirdVersion(t *testing.T) {
+	const ttl = time.Hour
+	c := newTrioAt(t, ttl, compat.Second)
+	var ahead atomic.Int64
+	k, stop := c.run(1, &ahead)
+	token := c.login(k).Token
+	stop()
+	c.closed.Store(true)
+	ahead.Store(int64(2 * ttl))
+	c.applying.Store(int64(2 * ttl))
+	if k, _ = c.run(1, &ahead); !k.Unsure(token) {
+		t.Error("a token that was idle for two TTLs need not wait for the vote")
 	}
 }
 
