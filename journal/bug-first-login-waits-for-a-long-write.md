@@ -18,7 +18,10 @@ all of them alive. Signed tokens with no session would need a second way to exte
 with one costs a check of its signature, and so does any call with a made-up token of that form. The login counts as a use, so a crash before that is reported takes off what the write added to the token's age.
 
 **Still open.** A replica that starts during the write has no reserve, and one reserve serves 33 to 64 users. Drawing on a peer's would cover the first, and was not built: it needs a new call between replicas.
-`TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite` is expected to fail.
+`TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite` and `TestLoginPassesALongWriteAfterTheReserveIsUsedUp` (token) are expected to fail.
 
 **Tests.** `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` (lab/scenarios) fails without the fix. It now waits for the reserve before the write begins, and also renews with the new token at every voter.
 `token/reserve_test.go` has the rules.
+
+A model-run test of the fix drew 20 tokens in a long write, at three voters and a read replica whose reserves were older than a TTL. Every replica took each at once. They ended with a change of password,
+a deleted user, idleness, and authentication going off and on. Eight altered forms were refused, and no data directory held any token's secret part.

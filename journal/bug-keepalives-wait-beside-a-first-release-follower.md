@@ -15,3 +15,5 @@ no "unsettled", so a batch with one such lease waits whole. The wait in that wri
 and a read must wait, since a replica of the first release shows a long write unannounced.
 
 **Tests.** `TestKeepAlivesPassALongWriteBesideAFollowerOfTheFirstRelease` (lab/scenarios) failed without the fix. `TestARenewalOfTheFirstVersionIsForecastWholeOrNotAtAll` (lease) has the rules.
+
+A model-run test of the fix revoked a lease of 60,000 keys through a voter of the first release, six times, under leaders of both builds. None of about 1,800 keep-alives at the three voters was answered "alive" if it began after the end had been seen.

@@ -22,3 +22,6 @@ Letting reports pass the write would have the forecast extend and end sessions, 
 
 **Tests.** `TestVotersThatAllRestartInALongWriteRenewLeasesOfTokenHolders` (lab/scenarios) and `TestAfterARestartOnlyATokenThatMayHaveEndedWaitsForTheVote` (token) fail without the first fix.
 `TestOnlyKeepAlivesEnterTheLogBehindAWideCommandOfAnEarlierTerm` (serve/write) fails without the second, and so did the scenario in 4 runs of 4.
+
+A model-run test of the fix had eight elections around a wide write, by kills, pauses and handovers. Writes went on within about 2 s of each.
+A voter that was restarted while cut off answered none of nine kinds of call with a young token that had ended while it was down.

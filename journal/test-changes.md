@@ -444,7 +444,7 @@ The second failed on a build that was made to give that advice. The others were 
 | Test | Change |
 |---|---|
 | `TestVoterThatRestartsInALongWriteRenewsLeasesOfTokenHolders` | A model-made check of its longer write: that is as strict, since the limit is the same and the end of the write excuses less. But a keep-alive that was never answered passed, before and after. It now fails, within the same 4 s. A restart took 0.3 to 0.6 s of those |
-| `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` | It was expected to fail. It waits for the reserve before the write, repeats a login that is refused within the same 2 s, and also uses the token. This awaits a second check |
+| `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` | It was expected to fail. It waits for the reserve before the write, repeats a login that is refused within the same 2 s, and also uses the token. A model-made check found it stricter: the limit is the same, a miss now fails it, and the case that the wait leaves out has its own test |
 
 ## A second check of the tests of disputes, silent peers and the crowd
 

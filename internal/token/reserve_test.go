@@ -2,6 +2,7 @@ package token
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -110,4 +112,18 @@ func TestReserveGivesNoSessionThatMayHaveAged(t *testing.T) {
 	if _, found := k.draw(c.claim, "proof"); !found {
 		t.Error("the old sessions were not replaced")
 	}
+}
+
+func TestLoginPassesALongWriteAfterTheReserveIsUsedUp(t *testing.T) {
+	c := newTrio(t, time.Hour)
+	k, stop := c.runWithReserve()
+	stop()
+	for user := range ReserveSize {
+		k.draw(fmt.Sprint("the claim of user ", user), "proof")
+	}
+	c.held.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*openWait)
+	defer cancel()
+	_, fault := k.Issue(ctx, c.claim, "secret")
+	knownbug.Fails(t, fault)
 }
