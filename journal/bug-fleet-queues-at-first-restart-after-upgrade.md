@@ -20,7 +20,7 @@ and took a new lease when it lost one. These are leases lost, in one run each. N
 | 500 users | The next rolling restart | 0 | 25 |
 | 300 clients of 3 users | A voter is paused 6 s after the upgrade. Holders at the others that lost a lease | 13 of 283 | 0 of 290 |
 
-Most of a fleet gets its proofs anyway, when the last replica restarts. So the fix spared little, and only fleets that the upgrade had already cost far more. What it put at risk was a fleet of any size.
+Without the fix, 243 of the 300 users and 372 of the 500 had proofs 30 s after the upgrade, from the logins that it had caused. So the fix spared little, and only fleets that the upgrade had already cost far more. What it put at risk was a fleet of any size.
 
 **Still open.** `TestTokenFromBeforeTheThirdVersionProvesItsPassword` (state) is expected to fail.
 

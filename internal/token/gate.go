@@ -94,7 +94,9 @@ func (g *Gate) verify(ctx context.Context, l *lane, attempt auth.Attempt) (numbe
 	}
 	_ = g.slots.Acquire(ctx, 1)
 	defer g.slots.Release(1)
-	number, right = l.hashes.Add(1), attempt.Verify()
+	if right = attempt.Known(); !right { // another holder of this password may have had it hashed meanwhile
+		number, right = l.hashes.Add(1), attempt.Verify()
+	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -154,3 +154,23 @@ func TestTokenWithoutAProofSlowsLeasesAndIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestHolderThatQueuedNeedsNoHashOnceItsPasswordIsKnown(t *testing.T) {
+	d := newDoor(t, "fleet")
+	k, _ := d.run(1, new(atomic.Int64))
+	view := d.Pin()
+	first, firstErr := auth.BeginLogin(view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "fleet", Password: "secret"}, time.Now()))
+	view.Release()
+	old, openErr := k.open(t.Context(), first.Answer, "")
+	if err := errors.Join(firstErr, openErr); err != nil {
+		t.Fatal(err)
+	}
+	l, free, done := d.enter("fleet", old), d.occupy(), make(chan error)
+	go func() { done <- d.try(t.Context(), "fleet", "secret", old) }()
+	d.soon("the holder queues", func() bool { return d.holders.Load() == 1 })
+	first.Verify()
+	free()
+	if err := <-done; err != nil || l.hashes.Load() != 0 {
+		t.Errorf("got %v, after %d hashes", err, l.hashes.Load())
+	}
+}
