@@ -10,7 +10,7 @@
 so the keep-alive may count as having come first, and gets its TTL. If the revocation is then denied, the keep-alive renews as usual. The longest wait was then 0.22 s, in two runs.
 
 Two things go with that. Once the barrier is lifted, a linearizable read that finds the lease gone gives the 0, so a slow leader delays nothing.
-And a TTL that was worked out before the stream sent a 0 for that lease is worked out again, so that no lease seems to come back. That race has no test.
+And a TTL that was worked out before the stream sent a 0 for that lease is worked out again, so that no lease seems to come back. [That race](bug-ttl-follows-a-zero-on-a-stream.md) is older than this fix.
 
 **Cost.** A holder learns of the revocation at its first keep-alive after the end, and not from the one that it sent meanwhile.
 
@@ -19,3 +19,6 @@ It takes a keep-alive for a huge lease that has already run out. `TestExpiryOfAH
 
 **Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` failed without the fix. `TestHugeLeaseIsNotRenewedOnceAFollowerHasShownItsRevocation` and
 `TestKeepAliveComesBeforeARevocationThatNobodyHasSeen` hold its limits.
+
+**A model-run test of the fix** recorded keep-alives and reads at three voters and a read replica through 24 revocations of 200,000 keys, half of them with a voter of the second release. The leader was slowed, paused, killed, cut off,
+parted from one follower, or moved. None of 67,825 requests that were sent after some client knew of the end found the lease alive. A build that ignores the barrier gave 1,136 such answers in one round.

@@ -26,3 +26,6 @@ Logins, writes and linearizable reads take no detour, so a Go client with a toke
 
 **Tests.** `TestShortLeaseOutlivesTheLossOfItsEndpointsLinkToTheLeader` and both cases of `TestLeaseOutlivesTheLossOfItsOnlyEndpointsLinkToTheLeader` failed without the fix.
 Six torture runs of 35 s with passwords, bridges, one-way cuts, pauses and kills passed.
+
+**A model-run test of the fix** kept leases of 4 s on five voters: with one and with two parted from the leader, with two relays of the second release, and with a leader of that release. A voter that hears only one of the
+four others counts as cut off, and sends its clients away as before, though that one reaches the leader. Its sole client lost its lease, and the manual now names the majority.

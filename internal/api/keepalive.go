@@ -55,8 +55,9 @@ type keepAliveStream struct {
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
 	aside    aside
-	gone     map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
-	sending  sync.Mutex
+
+	sending sync.Mutex
+	gone    map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
 }
 
 // A keepAlive is one request. The rest is set once done is.
@@ -75,7 +76,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
 	k.asked.Init(func(asked []*keepAlive) {
 		k.endOn(k.answer(asked))
-		maps.DeleteFunc(k.gone, func(_ int64, at time.Time) bool { return at.Before(asked[len(asked)-1].came) })
+		k.forgetGoneBefore(asked[len(asked)-1].came)
 		for _, one := range asked {
 			if one.charged {
 				k.call.Account().Add(-keepAliveBytes)
@@ -189,7 +190,7 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 		if k.persist(asked); next.err == nil && k.aside.join(next.id) {
 			continue
 		}
-		if next.ttl > 0 && next.came.Before(k.gone[next.id]) { // its answer may be the older of the two
+		if next.ttl > 0 && k.saidGoneSince(next) { // its answer may be the older of the two
 			next.ttl, next.retried = state.Unsettled, false
 		}
 		if next.err == nil && next.ttl == state.Unsettled && !next.retried {
@@ -205,18 +206,22 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 			k.aside.add(next.id)
 		} else if err := k.send(next.id, next.ttl, next.revision); err != nil {
 			return err
-		} else if next.ttl == 0 {
-			k.noteGone(next.id)
 		}
 	}
 	return nil
 }
 
-func (k *keepAliveStream) noteGone(id int64) {
-	if k.gone == nil {
-		k.gone = map[int64]time.Time{}
-	}
-	k.gone[id] = time.Now()
+// saidGoneSince reports whether the stream has sent a TTL of 0 for a keep-alive's lease since that keep-alive came.
+func (k *keepAliveStream) saidGoneSince(one *keepAlive) bool {
+	k.sending.Lock()
+	defer k.sending.Unlock()
+	return one.came.Before(k.gone[one.id])
+}
+
+func (k *keepAliveStream) forgetGoneBefore(oldest time.Time) {
+	k.sending.Lock()
+	defer k.sending.Unlock()
+	maps.DeleteFunc(k.gone, func(_ int64, at time.Time) bool { return at.Before(oldest) })
 }
 
 // send gives an answer that the log gave at a revision.
@@ -228,6 +233,12 @@ func (k *keepAliveStream) send(id, ttl, revision int64) error {
 	known := k.reads.CaughtUp()
 	if present := k.reads.Revision(); ttl > 0 && known || present > revision {
 		revision = present
+	}
+	if ttl == 0 {
+		if k.gone == nil {
+			k.gone = map[int64]time.Time{}
+		}
+		k.gone[id] = time.Now()
 	}
 	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})
 }
