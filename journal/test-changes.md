@@ -415,7 +415,7 @@ The same model made the second check of two earlier changes.
 
 ## Keep-alives behind a huge revocation, and at a cut-off replica
 
-These were changed by the author of the fixes, and await a second check.
+These were changed by the author of the fixes. [A second check](#a-second-check-of-the-tests-of-keep-alives) follows below.
 
 | Test | Change |
 |---|---|
@@ -460,3 +460,25 @@ A model that had written none of these changes made the check.
 That model moved set-up of `TestDiskThatHealsInADisputeChoosesNoSide`, and the watch for a wrong answer in `TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer`, into helpers. The steps are the same.
 
 A model-made check of `TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem`, which lost its known-bug mark: it now requires the saved value at all three voters, where it asked for any answer at one. It waits as long as other tests do, not 8 s.
+
+## A second check of the tests of keep-alives
+
+A model that had written none of those changes made the check. Its own changes, in the second table, have had no second check.
+
+| Change | Finding |
+|---|---|
+| The two tests that now use an expiry | As strict. But `TestExpiryOfAHugeLeaseHoldsUpNoOtherOnItsStream` had never checked that the other lease's answers pass |
+| `TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` | Stricter on order, with the same limit of half the time |
+| `TestReplicaThatIsOnlyWaitingKeepsItsKeepAliveStreams` | As strict |
+| The fixed token's one excused read | **Less strict:** a fault that delayed only the first read would have passed every time |
+
+| Test | Change |
+|---|---|
+| `TestExpiryOfAHugeLeaseHoldsUpNoOtherOnItsStream` | The other lease's answer must come first, in one of two trials |
+| `TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff` | No read is excused. One of three trials, each on a new cluster, must have no slow read |
+| `TestOverloadSparesRaftAndKeepAlives` | The same load and checks. If the term or the compaction is wrong **and** a replica has logged a stall of its disk, a second trial decides. The lease must live in both |
+
+The overload test had failed once, with an election and no compaction, and the logs were not kept. On three cores it then passed 16 runs alone, and 14 two at a time, half of them on the build from before the detour.
+Of six more with busy loops beside them, one failed for want of a refused write. Pausing the test's own process for 0.6 s, and with it the proxies, did no harm. What gave both signs was one stall of the leader's flusher for 7 s, and that on
+the earlier build: the leader hands over, as it should, and has not applied the compaction. A stall gave the election on both builds. So a disk that was shared with other work is the likely cause. With a stall in
+the first trial the test now passes, and with one in both it fails. A stall of all three disks for most of the flood can still fail it.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -185,7 +186,10 @@ func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 }
 
 // 6,000 writers keep 190 MiB in flight, and send again as soon as they are refused.
-func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
+func TestOverloadSparesRaftAndKeepAlives(t *testing.T) { inTrials(t, 2, overload) }
+
+// overload returns what went wrong if a replica's disk stalled meanwhile, for which a leader rightly hands over.
+func overload(t *testing.T) (doubt error) {
 	s := startAlone(t, 3, "--auto-compaction-retention=1s", "--snapshot-count=5000")
 	const live, writersPerNode = 1, 2000
 	s.grant(s.Node(0), live, 3)
@@ -212,13 +216,19 @@ func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	if refused.Load() == 0 {
 		t.Error("no write was refused, so the cluster was never overloaded")
 	}
+	var fault error
 	if s.metric(s.Node(0), compactedBelow) <= float64(before.Header.Revision) {
-		t.Error("none of the flood was compacted")
+		fault = errors.New("none of the flood was compacted")
 	}
 	s.expect(leaseKey(live), "held", s.Nodes()...)
 	if got := s.status(s.Node(0)).RaftTerm; got != term {
-		t.Errorf("the term went from %d to %d", term, got)
+		fault = errors.Join(fault, fmt.Errorf("the term went from %d to %d", term, got))
 	}
+	diskStall := regexp.MustCompile(`has stalled while its peers have not.* part=(log|flusher)`)
+	if !slices.ContainsFunc(s.Nodes(), func(n *node) bool { return diskStall.MatchString(n.Log()) }) {
+		s.must(fault)
+	}
+	return fault
 }
 
 // Clients take every descriptor that they can get. The replica must still rotate its log and install a file.

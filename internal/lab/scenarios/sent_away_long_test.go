@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,7 +15,13 @@ import (
 
 // The replica takes the client for one that has logged in elsewhere, and so has another endpoint.
 func TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff(t *testing.T) {
-	s := start(t, 1)
+	t.Parallel()
+	inTrials(t, 3, readWhileSentAway)
+}
+
+// readWhileSentAway returns an error for the first slow read.
+func readWhileSentAway(t *testing.T) error {
+	s := startAlone(t, 1)
 	s.admitHolders(s.Node(0))
 	cut := s.addReadReplicas(1)[0]
 	login, err := s.as("root", cut).Authenticate(s.within(patience), "root", "root")
@@ -23,16 +30,12 @@ func TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff(t 
 	(&holder{Client: client, stage: s, lost: make(chan clientv3.LeaseID, 1)}).hold(1, 3)
 	<-client.Watch(s.within(patience), "k", clientv3.WithCreatedNotify())
 	s.Partition(cluster.BlackHole, cut)
-	// The client is sent away again and again, so a fault would show many times. A busy machine can delay one read.
-	var slow []time.Duration
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		began := time.Now()
 		_, _ = client.Get(s.within(requestTimeout), "k", clientv3.WithSerializable()) // a prompt refusal would do
 		if took := time.Since(began); took > 500*time.Millisecond {
-			slow = append(slow, took)
+			return fmt.Errorf("a serializable read took %v", took)
 		}
 	}
-	if len(slow) > 1 {
-		t.Errorf("serializable reads took %v", slow)
-	}
+	return nil
 }
