@@ -133,6 +133,9 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [unreleased-work](unreleased-work.md) | The work that was taken out, and which of its fixes came back |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release |
 | [contradictions](contradictions.md) | How each of 24 contradictions in the documents was settled |
+| [bug-absent-replica-contests-a-reused-machine](bug-absent-replica-contests-a-reused-machine.md) | A replica that missed a removal stopped the store that had reused the machine |
+| [bug-absent-undialled-voter](bug-absent-undialled-voter.md) | A voter that missed healings, and cannot be dialled, does not link to the new disks |
+| [bug-absent-voter-ignores-new-voters](bug-absent-voter-ignores-new-voters.md) | A voter that missed changes of members could not use the new voters |
 | [bug-accept-fails-on-a-mounted-log](bug-accept-fails-on-a-mounted-log.md) | `accept` failed if the log's folder was a mount point |
 | [bug-accept-prefers-an-uncommitted-term](bug-accept-prefers-an-uncommitted-term.md) | `accept` preferred a later term to a committed write |
 | [bug-accept-takes-the-older-copy](bug-accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory |
@@ -157,10 +160,12 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-crowd-reads-its-own-tails](bug-crowd-reads-its-own-tails.md) | Watchers that got a large revision together stopped sharing it |
 | [bug-crowd-waits-over-500ms](bug-crowd-waits-over-500ms.md) | A crowd's reads wait over 500 ms in a swap |
 | [bug-cut-chain-replaces-a-good-one](bug-cut-chain-replaces-a-good-one.md) | A chain that was cut short replaced the good one |
+| [bug-cut-off-replica-ends-streams-too-soon](bug-cut-off-replica-ends-streams-too-soon.md) | A cut-off replica ended streams sooner than promised |
 | [bug-damaged-last-batch-taken-for-torn](bug-damaged-last-batch-taken-for-torn.md) | Damage to the log's last batch passed for a torn write |
 | [bug-defrag-leaves-a-purged-value](bug-defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value |
 | [bug-dispute-and-a-voter-that-needs-a-file](bug-dispute-and-a-voter-that-needs-a-file.md) | A dispute never ended if the third voter needed a file |
 | [bug-dispute-refuses-removals](bug-dispute-refuses-removals.md) | A member could not be removed during a dispute |
+| [bug-distant-peer-taken-for-silent](bug-distant-peer-taken-for-silent.md) | A distant peer that was slow to list was taken for silent |
 | [bug-empty-host-joins-another-store](bug-empty-host-joins-another-store.md) | Under `swapline host`, an empty disk joined another store |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
@@ -168,23 +173,32 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-few-descriptors-raise-no-alert](bug-few-descriptors-raise-no-alert.md) | Under a low open-file limit, clients were refused with no alert |
 | [bug-file-does-not-shrink-behind-large-value](bug-file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking |
 | [bug-finished-scan-keeps-its-pin](bug-finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer |
+| [bug-first-login-waits-for-a-long-write](bug-first-login-waits-for-a-long-write.md) | A holder with no live token could not log in during a long write |
 | [bug-first-voter-reverted-to-before-its-upgrade](bug-first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history |
+| [bug-fleet-queues-at-first-restart-after-upgrade](bug-fleet-queues-at-first-restart-after-upgrade.md) | A fleet with passwords queued for bcrypt at the first restart after an upgrade |
 | [bug-forwarded-lists-escape-the-budget](bug-forwarded-lists-escape-the-budget.md) | A lagging replica took in sorted lists that it had no room for |
 | [bug-forwarded-scan-ignores-own-file](bug-forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file |
 | [bug-forwarded-scan-lost-in-a-short-cut](bug-forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted |
 | [bug-fragment-header-runs-ahead](bug-fragment-header-runs-ahead.md) | A fragment's header claimed events that were yet to come |
 | [bug-freezes-were-never-judged](bug-freezes-were-never-judged.md) | No test judged a freeze, and other fault tests checked less than they claimed |
 | [bug-full-disk-read-replica-memory](bug-full-disk-read-replica-memory.md) | A read replica with a full disk kept every write in memory |
+| [bug-go-client-with-own-interceptor-is-not-moved](bug-go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved |
 | [bug-halting-followers-refuse-every-sorted-list](bug-halting-followers-refuse-every-sorted-list.md) | Followers that kept halting had every sorted list refused |
+| [bug-healing-disk-chooses-a-side](bug-healing-disk-chooses-a-side.md) | A disk that healed in a dispute chose the other side |
+| [bug-holders-of-one-password-each-hash-it](bug-holders-of-one-password-each-hash-it.md) | Holders of one password each had it hashed, and lost leases in an upgrade |
 | [bug-host-url-moves-to-another-cluster](bug-host-url-moves-to-another-cluster.md) | A change of layout put another cluster behind a URL |
 | [bug-huge-revision-memory](bug-huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy |
+| [bug-huge-revocation-holds-up-ordered-stream](bug-huge-revocation-holds-up-ordered-stream.md) | A huge revocation held up the other leases on a stream that keeps its order |
 | [bug-hung-read-replica-blocks-all-others](bug-hung-read-replica-blocks-all-others.md) | Read replicas that hung in a transfer kept new ones from starting |
+| [bug-idle-token-outlives-a-long-write](bug-idle-token-outlives-a-long-write.md) | An idle token outlives its TTL in a long write |
 | [bug-idle-token-outlives-an-early-outage](bug-idle-token-outlives-an-early-outage.md) | An outage just after `auth enable` did not count against tokens |
+| [bug-idle-token-outlives-an-outage-in-a-long-write](bug-idle-token-outlives-an-outage-in-a-long-write.md) | An idle token outlived an outage that fell in a long write |
 | [bug-idle-watch-with-long-metadata-is-cut](bug-idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled |
 | [bug-ignore-value-unbounded-in-an-upgrade](bug-ignore-value-unbounded-in-an-upgrade.md) | During an upgrade from the first release, one transaction could copy without limit |
 | [bug-issuer-under-both-roots-opens-peer-port](bug-issuer-under-both-roots-opens-peer-port.md) | An issuer that both roots had signed made its clients peers |
 | [bug-keepalive-header-goes-back](bug-keepalive-header-goes-back.md) | A keep-alive's header was below what its replica had shown |
 | [bug-keepalives-lost-behind-revoked-lease](bug-keepalives-lost-behind-revoked-lease.md) | A lease that another client revoked took its holder's others with it |
+| [bug-keepalives-wait-beside-a-first-release-follower](bug-keepalives-wait-beside-a-first-release-follower.md) | Keep-alives waited for a long write under an upgraded leader, at cluster version 1 |
 | [bug-kept-read-replica-disk-cannot-be-saved](bug-kept-read-replica-disk-cannot-be-saved.md) | The manual's way to a kept disk's data failed for a read replica |
 | [bug-killed-restore-then-empty-store](bug-killed-restore-then-empty-store.md) | A start after an interrupted restore founded an empty store |
 | [bug-lagging-replica-lists-a-voter-too-soon](bug-lagging-replica-lists-a-voter-too-soon.md) | A lagging replica listed a voter before a restarted majority would count it |
@@ -205,8 +219,10 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-login-waits-for-a-long-write](bug-login-waits-for-a-long-write.md) | A login during a long write lost the lease |
 | [bug-long-keys-overrun-the-quota](bug-long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm |
 | [bug-long-write-with-an-old-leader-or-no-token](bug-long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token (open) |
+| [bug-longer-path-passes-for-a-cut](bug-longer-path-passes-for-a-cut.md) | A path that had just grown longer passed for a cut |
 | [bug-many-leases-on-one-stream-lost-in-long-write](bug-many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write |
 | [bug-marker-lost-in-failed-hand-over](bug-marker-lost-in-failed-hand-over.md) | A voter that was promoted during a failed hand-over stayed unhealthy |
+| [bug-mixed-builds-differ-and-serve](bug-mixed-builds-differ-and-serve.md) | Replicas of different builds differed, and both served |
 | [bug-moved-watch-hears-the-past](bug-moved-watch-hears-the-past.md) | A moved watch heard an event from before its start |
 | [bug-new-store-founder-joins-another-cluster](bug-new-store-founder-joins-another-cluster.md) | The founder of a new store became a voter of another |
 | [bug-node-refusal-livelock](bug-node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever |
@@ -217,10 +233,14 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-probes-at-the-connection-limit](bug-probes-at-the-connection-limit.md) | A full client port silenced the metrics port |
 | [bug-quiet-watch-cancelled-by-a-move](bug-quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted |
 | [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
+| [bug-quota-rule-loses-retention-after-a-restart](bug-quota-rule-loses-retention-after-a-restart.md) | A quota by the manual's rule does not keep the whole retention |
 | [bug-read-replica-deletes-the-last-copy](bug-read-replica-deletes-the-last-copy.md) | A read replica deleted the last copy of the data |
 | [bug-read-replica-follows-another-store](bug-read-replica-follows-another-store.md) | A read replica answered from an unrelated store |
 | [bug-read-replica-outlasts-a-dispute](bug-read-replica-outlasts-a-dispute.md) | A read replica with the wrong side's state served again after a dispute |
+| [bug-read-replica-outlives-a-rollback](bug-read-replica-outlives-a-rollback.md) | A read replica went on with writes that the voters had lost |
 | [bug-read-replica-refuses-behind-a-long-command](bug-read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command |
+| [bug-read-replica-serves-before-its-audit](bug-read-replica-serves-before-its-audit.md) | A read replica of the wrong side answered until it was audited |
+| [bug-read-replica-slips-past-the-comparison-of-terms](bug-read-replica-slips-past-the-comparison-of-terms.md) | A read replica with lost writes got past the comparison of terms |
 | [bug-read-replica-stays-after-a-rollback](bug-read-replica-stays-after-a-rollback.md) | A read replica did not follow a restore to the first release |
 | [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
 | [bug-read-replica-waiting-for-a-file-serves-nothing](bug-read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing |
@@ -229,17 +249,22 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-reads-stop-behind-queued-long-writes](bug-reads-stop-behind-queued-long-writes.md) | Queued long writes stopped reads on every replica |
 | [bug-reads-stop-on-leader-change-in-long-write](bug-reads-stop-on-leader-change-in-long-write.md) | Reads stopped for a whole long command if the leader changed |
 | [bug-reads-stop-on-member-change-in-long-write](bug-reads-stop-on-member-change-in-long-write.md) | A change of members stopped reads for the rest of a long write |
+| [bug-recorder-takes-its-certificate-for-no-credential](bug-recorder-takes-its-certificate-for-no-credential.md) | The recorder reported answers without a credential on a sound cluster |
 | [bug-refusal-cancels-nodes-quiet-watches](bug-refusal-cancels-nodes-quiet-watches.md) | One refused watch had a Node client's quiet watches cancelled |
 | [bug-refused-auth-call-loses-all-leases](bug-refused-auth-call-loses-all-leases.md) | One refused call lost every short lease during a long write |
+| [bug-rejoining-replica-finds-its-own-port-taken](bug-rejoining-replica-finds-its-own-port-taken.md) | A replica that rejoined found its own client port taken |
 | [bug-relayed-scan-ends-when-a-peer-halts](bug-relayed-scan-ends-when-a-peer-halts.md) | A relayed scan ended when a peer halted |
+| [bug-removed-voters-depose-the-last-one](bug-removed-voters-depose-the-last-one.md) | Removed voters that were reverted together deposed the last one |
 | [bug-renewed-lease-lost-in-long-write](bug-renewed-lease-lost-in-long-write.md) | A lease was lost in a long write if its role gained a right |
 | [bug-replaced-first-voter-serves-for-good](bug-replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced |
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
 | [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refused tokens until the write ended |
 | [bug-restart-in-long-write-unseats-leader](bug-restart-in-long-write-unseats-leader.md) | A peer's restart in a long write made the leader hand over |
+| [bug-restart-of-all-in-long-write-loses-leases](bug-restart-of-all-in-long-write-loses-leases.md) | Token holders lost their leases when all voters restarted in a long write |
 | [bug-restore-founds-one-cluster-per-voter](bug-restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own |
 | [bug-restored-founder-leaves-older-builds-behind](bug-restored-founder-leaves-older-builds-behind.md) | A restored founder founded a cluster that older builds could not join |
 | [bug-retired-client-authority-opens-peer-port](bug-retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' |
+| [bug-reverted-first-voter-goes-on-beside-its-peers](bug-reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned |
 | [bug-reverted-first-voter-outgrows-its-peers](bug-reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered |
 | [bug-reverted-first-voter-serves-alone](bug-reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called |
 | [bug-reverted-volume-forgets-writes](bug-reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write |
@@ -247,10 +272,14 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
 | [bug-revoking-one-lease-loses-others](bug-revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others |
 | [bug-scrub-never-reads-the-disk](bug-scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file |
+| [bug-second-process-without-the-lock-file](bug-second-process-without-the-lock-file.md) | A second process got onto a data directory whose lock file was gone |
+| [bug-sending-away-delays-others-behind-a-proxy](bug-sending-away-delays-others-behind-a-proxy.md) | Sending a client away delayed others behind a proxy |
 | [bug-short-lease-lost-behind-cut-off-endpoint](bug-short-lease-lost-behind-cut-off-endpoint.md) | A short lease was lost behind a cut-off endpoint |
+| [bug-short-lease-lost-with-the-link-to-the-leader](bug-short-lease-lost-with-the-link-to-the-leader.md) | A short lease was lost with its endpoint's link to the leader |
 | [bug-shrink-to-one-voter-stuck-for-good](bug-shrink-to-one-voter-stuck-for-good.md) | A crash while two voters became one stopped the store for good |
 | [bug-sigterm-cuts-streamed-scans](bug-sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms |
 | [bug-silent-peer-delays-a-list](bug-silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list |
+| [bug-silent-peer-url](bug-silent-peer-url.md) | A wiped founder with a silent peer URL founded a second cluster |
 | [bug-slow-lists-hold-every-turn](bug-slow-lists-hold-every-turn.md) | Slow lists held every turn of a lagging replica |
 | [bug-slow-reader-cut-by-others-large-reads](bug-slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third |
 | [bug-slow-sorted-list-refuses-all-others](bug-slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused |
@@ -266,6 +295,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-token-in-use-ends-when-a-majority-returns](bug-token-in-use-ends-when-a-majority-returns.md) | A token in use at a survivor ended when a majority returned together |
 | [bug-token-use-forgotten-at-stop](bug-token-use-forgotten-at-stop.md) | A replica that stopped forgot the last uses of tokens |
 | [bug-tokens-in-use-end-when-a-voter-returns](bug-tokens-in-use-end-when-a-voter-returns.md) | Tokens in use ended when a second voter returned |
+| [bug-ttl-follows-a-zero-on-a-stream](bug-ttl-follows-a-zero-on-a-stream.md) | A stream gave a TTL for a lease that it had called gone |
 | [bug-two-reused-addresses-join-another-store](bug-two-reused-addresses-join-another-store.md) | Empty disks joined a store that had lost two of their addresses |
 | [bug-undecided-audit-goes-on-serving](bug-undecided-audit-goes-on-serving.md) | A replica that differed went on serving if the audit had no verdict |
 | [bug-unread-keepalive-replies](bug-unread-keepalive-replies.md) | Keep-alives whose answers were not read escaped the memory budget |
@@ -274,10 +304,13 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-version-1-revocation-list-refused](bug-version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded |
 | [bug-voter-that-loses-only-its-leader-keeps-clients](bug-voter-that-loses-only-its-leader-keeps-clients.md) | A voter that had lost only its leader kept its lease holders |
 | [bug-waiting-replica-takes-itself-for-cut-off](bug-waiting-replica-takes-itself-for-cut-off.md) | A replica that was only waiting took itself for cut off |
+| [bug-watch-hangs-in-a-dispute](bug-watch-hangs-in-a-dispute.md) | A new watch hung in a dispute, and an open one was told of a stop |
 | [bug-watch-moved-before-its-start](bug-watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event |
 | [bug-wiped-deciding-founder-founds-twice](bug-wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice |
 | [bug-wiped-founders-found-again](bug-wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data |
 | [bug-wiped-founders-hear-no-survivor](bug-wiped-founders-hear-no-survivor.md) | Wiped founders that hear no survivor found an empty store |
+| [bug-wiped-founders-ignore-a-read-replica](bug-wiped-founders-ignore-a-read-replica.md) | Wiped founders founded an empty store beside a read replica with the data |
+| [bug-wiped-minority-is-spared-during-an-upgrade](bug-wiped-minority-is-spared-during-an-upgrade.md) | A wiped first voter that founded again during an upgrade was never contested |
 | [bug-wiped-voter-joins-another-cluster](bug-wiped-voter-joins-another-cluster.md) | An emptied voter healed into another store |
 | [bug-witness-behind-the-trimmed-log](bug-witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes |
 | [bug-wrong-address-contests-another-store](bug-wrong-address-contests-another-store.md) | A wrong address in one store stopped another |

@@ -60,3 +60,20 @@ On a starved core it found that [read replicas lost time too](bug-crowd-cuts-sho
 ## Beside the second release
 
 With 16 and 16 cores, in turn, the longest read of 610a612 took 366, 462 and 463 ms, and that of 1a11b0e 516, 399 and 504 ms. The longest scan took 2.6, 3.3 and 11.1 s, against 3.3, 2.5 and 3.6 s.
+
+### On a host that withheld processor time
+
+1acbc72 ran three times in turn with 1a11b0e, each run being the full load with 1 GB and then the crowd on 16 and 16 cores. No answer was wrong.
+The machine's cores waited 370 to 1,780 s for the host in each run of about 160 s, so these show starvation, and say little about a quiet machine.
+
+| | 1acbc72 | 1a11b0e |
+|---|---|---|
+| Seconds lost to the host | 929, 1,769, 370 | 898, 1,780, 1,765 |
+| Full load: longest read | 129, 420, 297 ms | 513, 542, 753 ms |
+| Full load: steady write p50 | 19, 22, 23 ms | 39, 42, 34 ms |
+| Crowd: longest read | 946, 1,310, 511 ms | 849, 882, 1,130 ms |
+| Crowd: reads refused and retried | 648,741, 921,113, 49,604 | 34,540, 48,161, 54,300 |
+| Crowd: the victim's memory, steady → swap | 523 → 682, 475 → 637, 460 → 624 MB | 503 → 1,000, 478 → 808, 487 → 903 MB |
+| Crowd: scans that failed in the swap | 2, 1, 0 | 0, 2, 3 |
+
+Starved like that, counting the socket's wait refuses about twenty times as many reads, and still misses the limit.

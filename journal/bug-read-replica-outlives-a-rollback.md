@@ -19,3 +19,7 @@ By reading, a replica keeps a way to the voters for that long without a feed. Th
 **Tests.** `TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem` gave a wrong answer in each of its three cases without the fix. `TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm` is marked as a known bug.
 
 A model-run test of the fix found [two ways past it](bug-read-replica-slips-past-the-comparison-of-terms.md), both closed. No sound read replica was doubted under kills, pauses, swaps and upgrades. An upstream of an earlier release compares nothing.
+
+**Two ways that were weighed for the reused term, and not built.** Comparing entries fails where the last ones are alike, as markers and repeated keep-alives are, and while the replica is ahead of the voters.
+The other way is never to use a term again: a voter that starts, and hears of no leader, raises its term to a figure from the clock. Raft allows that at any time, and a wrong clock leaves things as they are.
+It would cover voters and `accept` too. But a late starter could depose a leader that has just been elected, and `voteRefused` and `votesAwaitDisks` count terms from the last leader's.
