@@ -77,3 +77,22 @@ The machine's cores waited 370 to 1,780 s for the host in each run of about 160 
 | Crowd: scans that failed in the swap | 2, 1, 0 | 0, 2, 3 |
 
 Starved like that, counting the socket's wait refuses about twenty times as many reads, and still misses the limit.
+
+### On a quiet host again
+
+The same commands at 45f3ba3, with 3 to 31 s lost to the host in a run. No answer was wrong.
+
+| | 45f3ba3 | 1a11b0e |
+|---|---|---|
+| Full load: longest read in the swap | 30, 27, 32 ms | 30, 59, 41 ms |
+| Full load: steady write p50 | 6.5, 6.3, 6.1 ms | 6.0, 5.6, 6.1 ms |
+| Full load: steady write p99 | 17, 11, 13 ms | 11, 10, 14 ms |
+| Full load: CPU for a request | 132, 123, 120 µs | 132, 119, 135 µs |
+| Crowd: longest read | 444, **518**, 454 ms | 550, 447, 524 ms |
+| Crowd: reads refused and retried | 5,772, 17,906, 11,392 | 1,046, 0, 1,280 |
+| Crowd: longest scan | 3.3, 11.9, 9.3 s | 3.2, 2.6, 3.4 s |
+| Crowd: catch-up | 17.5, 19.0, 15.8 s | 14.1, 13.3, 15.5 s |
+| Crowd: the file | 3.6, 3.3, 3.6 GB | 2.5 GB each time |
+
+So the three runs of three at 610a612 were partly luck, and the limit is not kept reliably. The longer scans and the larger file were not traced.
+The scene asks for a defragmentation as the replica returns. That [now runs again](bug-defrag-leaves-a-purged-value.md) on the new file, while 32 scans pin it, which would explain the size.
