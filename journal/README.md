@@ -234,6 +234,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-quiet-watch-cancelled-by-a-move](bug-quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted |
 | [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
 | [bug-quota-rule-loses-retention-after-a-restart](bug-quota-rule-loses-retention-after-a-restart.md) | A quota by the manual's rule does not keep the whole retention |
+| [bug-read-replica-answers-just-after-a-rollback](bug-read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback |
 | [bug-read-replica-deletes-the-last-copy](bug-read-replica-deletes-the-last-copy.md) | A read replica deleted the last copy of the data |
 | [bug-read-replica-follows-another-store](bug-read-replica-follows-another-store.md) | A read replica answered from an unrelated store |
 | [bug-read-replica-outlasts-a-dispute](bug-read-replica-outlasts-a-dispute.md) | A read replica with the wrong side's state served again after a dispute |

@@ -13,8 +13,7 @@ An upstream in an earlier term than that entry declines too, and passes on no re
 **Cost.** Two optional fields in the feed's handshake, which earlier releases ignore. A read replica whose voters went back to an earlier term refuses linearizable reads until they pass its index or its term.
 
 **What is left.** If the voters use the lost writes' term again, the terms agree, and only the audit finds the difference. A comparison of the entries themselves has not been tried; it would need the replica's last entry, which a swap or a trim takes away.
-And where three voters were reverted to an earlier term and back in under a second, a tree of five read replicas still gave wrong answers just afterwards, in 3 of 13 runs. After an outage of 3 s it gave none in 18.
-By reading, a replica keeps a way to the voters for that long without a feed. That case has no test of its own.
+A wrong moment just after a quick rollback [is fixed](bug-read-replica-answers-just-after-a-rollback.md).
 
 **Tests.** `TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem` gave a wrong answer in each of its three cases without the fix. `TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm` is marked as a known bug.
 

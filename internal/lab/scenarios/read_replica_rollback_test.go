@@ -3,11 +3,16 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // rolledBackVoter is a sole voter that has lost writes which its read replica has, and has saved another since.
@@ -99,4 +104,52 @@ func TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm(t *testing.T
 	r.overtake()
 	r.run(r.reader)
 	knownbug.FailsAtTimes(t, r.firstAnswer(""))
+}
+
+// The readers keep running, and the voters are back before they have all noticed that those went.
+func TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback(t *testing.T) {
+	s := start(t, 3, "--fan-out=1")
+	voters := slices.Clone(s.Nodes())
+	var readers []*node
+	for range 5 {
+		readers = append(readers, s.startReader())
+	}
+	var disks []*torture.Disk
+	stop := func() {
+		for _, n := range voters {
+			n.Kill()
+		}
+	}
+	stop()
+	for _, n := range voters {
+		disk, err := torture.SaveDisk(n.DataDir)
+		s.must(err)
+		disks = append(disks, disk)
+	}
+	for range 4 {
+		stop()
+		s.run(voters...)
+		s.put(voters[0], "saved", "before the rollback")
+	}
+	s.fill(voters[0], "lost/", lostWrites, 1)
+	s.converged(s.Nodes()...)
+	stop()
+	for _, disk := range disks {
+		s.must(disk.RollBack())
+	}
+	s.run(voters...)
+	s.put(voters[0], "saved", "after the rollback")
+	faults, began := make([]error, len(readers)), time.Now()
+	var reading sync.WaitGroup
+	for i, n := range readers {
+		reading.Go(func() {
+			for faults[i] == nil && time.Since(began) < longEnough {
+				if got, err := s.tryGet(n, "saved", false); err == nil && got != "after the rollback" {
+					faults[i] = fmt.Errorf("%s gave %q after a later write was acknowledged", n.Name, got)
+				}
+			}
+		})
+	}
+	reading.Wait()
+	s.must(errors.Join(faults...))
 }

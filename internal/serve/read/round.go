@@ -118,7 +118,7 @@ func (r *Reader) findIndex(reads int, info batch.Info, waited time.Duration) Rou
 	round.limits, round.arrived = round.limits.after(waited, credited), round.opened.Add(-waited)
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
-	round.Index, round.Err = r.upstream.ReadIndex(ctx, reads, info.Pace)
+	round.Index, round.Err = r.readIndex(ctx, reads, info.Pace)
 	r.roundCount.Inc()
 	took := time.Since(round.opened)
 	if round.Err != nil {
@@ -126,6 +126,17 @@ func (r *Reader) findIndex(reads int, info batch.Info, waited time.Duration) Rou
 	}
 	r.load.NoteRound(took, round.Err != nil)
 	return round
+}
+
+// readIndex covers all that any replica had applied before the call, unless the voters' disks were
+// rolled back. A read replica may ask them before its feed has compared their history with its own.
+func (r *Reader) readIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error) {
+	applied := r.file.store.Applier.Applied()
+	index, err := r.upstream.ReadIndex(ctx, reads, pace)
+	if err == nil && r.readReplica && index < applied {
+		return 0, ErrBehind
+	}
+	return index, err
 }
 
 // awaitFeed waits, for as long as it would for the index, on a read replica that

@@ -1,0 +1,17 @@
+# Read replicas gave lost writes for a moment after a quick rollback
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** Three voters were reverted to an earlier term, and were back in under a second. A tree of five running read replicas gave linearizable reads a value from before the revert, in 3 of 13 runs.
+
+**Cause.** Terms are compared when a feed opens, but a replica can get a read index without a feed. Its file was past that index, so it took itself for current.
+
+**Fix.** A read index covers all that any replica had applied when it was asked for. A read replica now refuses a round whose index is below what it had applied before asking.
+Members are left alone, since raft compares their logs. By reading, a moment is left if the voters also pass the replica's index within that second.
+
+**Wrong guesses.** A sole voter with three readers never showed it, in 12 runs. With three voters the test showed it in 7 of 20 runs at d26ecbb and in 0 of 16 at 45f3ba3,
+so 3fe81d9 seemed to have closed it. Sixty more runs at 45f3ba3 showed it 17 times.
+
+**Cost.** One comparison in each round. Serializable reads are as before.
+
+**Test.** `TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback` (lab/scenarios) showed it in 17 of 76 runs without the fix, and in 0 of 72 with it.
