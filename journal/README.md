@@ -231,6 +231,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-overwriting-keys-raises-space-alarm](bug-overwriting-keys-raises-space-alarm.md) | Overwrites of the same size raised the space alarm |
 | [bug-paused-replicas-age-tokens](bug-paused-replicas-age-tokens.md) | Each replica that was paused in an outage aged tokens by a quarter of their TTL |
 | [bug-probes-at-the-connection-limit](bug-probes-at-the-connection-limit.md) | A full client port silenced the metrics port |
+| [bug-python-test-mixes-its-lines](bug-python-test-mixes-its-lines.md) | The Python test of lost rights failed now and then |
 | [bug-quiet-watch-cancelled-by-a-move](bug-quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted |
 | [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
 | [bug-quota-rule-loses-retention-after-a-restart](bug-quota-rule-loses-retention-after-a-restart.md) | A quota by the manual's rule does not keep the whole retention |

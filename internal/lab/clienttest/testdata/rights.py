@@ -7,23 +7,28 @@ client = etcd3.client(sys.argv[1], int(sys.argv[2]), user="machine", password=sy
 client.watcher._credentials = None  # gRPC sends these only under TLS, and the token is in the metadata too
 
 
+def say(*words):
+    """Writes a line in one piece. print writes each word apart, and callbacks run on another thread."""
+    sys.stdout.write(" ".join(map(str, words)) + "\n")
+
+
 def watch(key):
     def hear(response):
         if isinstance(response, Exception):
-            print("error", key, response.details())
+            say("error", key, response.details())
         else:
             for event in response.events:
-                print("event", key, event.value.decode())
+                say("event", key, event.value.decode())
 
     try:
         client.add_watch_callback(key, hear)
     except Exception as error:
-        print("error", key, error)
+        say("error", key, error)
 
 
 watch("lost")
 watch("kept")
-print("watching")
+say("watching")
 sys.stdin.readline()
 watch("lost")
 sys.stdin.readline()
