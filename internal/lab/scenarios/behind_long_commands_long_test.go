@@ -166,10 +166,7 @@ func (s *stage) standsBeforeAnEntry(n *node) error {
 }
 
 // The expiry is itself the long command, so its lease's keep-alives cannot be answered until it ends.
-func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) { inTrials(t, 2, passAHugeExpiry) }
-
-// passAHugeExpiry returns an error if the other lease's answer did not come first. The expiry may have ended too soon for that.
-func passAHugeExpiry(t *testing.T) error {
+func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
 	answers := renewBehindAHugeExpiry(t, *crowdSize, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
 	ttls := map[int64][]int64{}
 	for _, a := range answers {
@@ -179,9 +176,8 @@ func passAHugeExpiry(t *testing.T) error {
 		t.Errorf("the TTLs are %s, want %s", got, want)
 	}
 	if answers[0].id != bystanderLease {
-		return fmt.Errorf("the other lease's answers waited: %v", answers)
+		t.Errorf("the other lease's answers waited: %v", answers)
 	}
-	return nil
 }
 
 // Any client but etcd's Go client may match answers to requests by their place.

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -186,10 +185,7 @@ func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 }
 
 // 6,000 writers keep 190 MiB in flight, and send again as soon as they are refused.
-func TestOverloadSparesRaftAndKeepAlives(t *testing.T) { inTrials(t, 2, overload) }
-
-// overload returns what went wrong if a replica's disk stalled meanwhile, for which a leader rightly hands over.
-func overload(t *testing.T) (doubt error) {
+func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	s := startAlone(t, 3, "--auto-compaction-retention=1s", "--snapshot-count=5000")
 	const live, writersPerNode = 1, 2000
 	s.grant(s.Node(0), live, 3)
@@ -216,19 +212,13 @@ func overload(t *testing.T) (doubt error) {
 	if refused.Load() == 0 {
 		t.Error("no write was refused, so the cluster was never overloaded")
 	}
-	var fault error
 	if s.metric(s.Node(0), compactedBelow) <= float64(before.Header.Revision) {
-		fault = errors.New("none of the flood was compacted")
+		t.Error("none of the flood was compacted")
 	}
 	s.expect(leaseKey(live), "held", s.Nodes()...)
 	if got := s.status(s.Node(0)).RaftTerm; got != term {
-		fault = errors.Join(fault, fmt.Errorf("the term went from %d to %d", term, got))
+		t.Errorf("the term went from %d to %d", term, got)
 	}
-	diskStall := regexp.MustCompile(`has stalled while its peers have not.* part=(log|flusher)`)
-	if !slices.ContainsFunc(s.Nodes(), func(n *node) bool { return diskStall.MatchString(n.Log()) }) {
-		s.must(fault)
-	}
-	return fault
 }
 
 // Clients take every descriptor that they can get. The replica must still rotate its log and install a file.

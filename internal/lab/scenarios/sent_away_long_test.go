@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -15,12 +14,6 @@ import (
 
 // The replica takes the client for one that has logged in elsewhere, and so has another endpoint.
 func TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff(t *testing.T) {
-	t.Parallel()
-	inTrials(t, 3, readWhileSentAway)
-}
-
-// readWhileSentAway returns an error for the first slow read.
-func readWhileSentAway(t *testing.T) error {
 	s := startAlone(t, 1)
 	s.admitHolders(s.Node(0))
 	cut := s.addReadReplicas(1)[0]
@@ -34,8 +27,7 @@ func readWhileSentAway(t *testing.T) error {
 		began := time.Now()
 		_, _ = client.Get(s.within(requestTimeout), "k", clientv3.WithSerializable()) // a prompt refusal would do
 		if took := time.Since(began); took > 500*time.Millisecond {
-			return fmt.Errorf("a serializable read took %v", took)
+			t.Errorf("a serializable read took %v", took)
 		}
 	}
-	return nil
 }
