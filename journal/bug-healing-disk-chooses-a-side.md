@@ -21,8 +21,7 @@ And a voter that had just joined the dispute could admit the disk before the wro
 
 **Cost.** That replica waits for a verdict or an operator.
 
-**Left.** A data directory that comes back wholly empty cannot be told from an operator's choice. An earlier release does not say that it heals.
-`TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide` is expected to fail. Refusing empty disks too would leave a wrong voter that cannot be removed, as when root has no token, no way to be replaced.
+**Left.** A data directory that came back wholly empty still counted as a choice. That was [fixed later](bug-lost-directory-chooses-a-side.md).
 
 **Tests.** `TestDiskThatHealsInADisputeChoosesNoSide`, `TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt` and `TestDiskThatHealsInADisputeGetsALaggardNoFile` (lab/scenarios);
 `TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute` and `TestBallotThatCameSinceTheLastComparisonKeepsADisputeOpen` (upkeep). All failed without the fix. The third passed without it at first, since it watched for less time than a leader waits for an audit to commit.

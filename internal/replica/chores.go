@@ -95,6 +95,9 @@ func (r *Replica) catchUp(ctx context.Context) {
 	}
 	r.config.Logger.Info("caught up and serving", "index", r.store.Applier.Applied())
 	dir := r.store.Dir
+	if err := dir.EndConcession(); err != nil {
+		r.config.Logger.Warn("cannot delete the file that concedes a dispute", "error", err)
+	}
 	if dir.Doubted().Exists() {
 		if err := dir.ReleaseDoubted(r.store.Applier.Applied()); err != nil {
 			r.config.Logger.Warn("cannot dispose of the disk that was set aside", "error", err)

@@ -28,8 +28,8 @@ type Application struct {
 	// Disk is the random ID that the disk has drawn.
 	Disk     uint64
 	PeerURLs []string
-	// Healing is set if the replica has set its last disk aside by itself, so that no operator has emptied it.
-	Healing bool `json:",omitempty"`
+	// Concedes is set if an operator has said that the last disk was on the wrong side of a dispute.
+	Concedes bool `json:",omitempty"`
 }
 
 // Admission is the leader's consent.
@@ -81,7 +81,7 @@ func (j *Joiner) addressesOf(ctx context.Context, cluster []answer, asked []stri
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
 func (j *Joiner) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
-	application := Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs, Healing: j.store.Dir.Doubted().Exists()}
+	application := Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs, Concedes: j.store.Dir.Concedes()}
 	body, _ := json.Marshal(application) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte

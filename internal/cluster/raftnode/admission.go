@@ -15,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -26,7 +27,7 @@ var (
 		"the member with this replica's peer URL is still running")
 	errWouldChoose = status.Error(codes.FailedPrecondition,
 		"voters are in dispute, and replacing this replica's disk could leave the wrong side unopposed: "+
-			"to choose the other side, move this data directory away")
+			"to choose the other side, create a file named `"+datadir.ConcedeName+"` in this data directory")
 )
 
 // admissions lets new disks into the cluster. The leader decides.
@@ -106,13 +107,13 @@ func (a admissions) weighInDispute(ctx context.Context, applicant join.Applicati
 	return nil
 }
 
-// wouldChoose reports whether mere damage could end a dispute, by taking away the last voter
+// wouldChoose reports whether the mere loss of a disk could end a dispute, by taking away the last voter
 // of one side. A member that is not in the dispute does not know the sides.
 func (a admissions) wouldChoose(applicant join.Application, place state.Member, members []state.Member) bool {
 	if !a.node.Store.Disputed() {
-		return applicant.Healing && a.node.AnyDisputed()
+		return !applicant.Concedes && a.node.AnyDisputed()
 	}
-	return applicant.Healing && a.node.Store.Unopposed(slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.ID == place.ID }))
+	return !applicant.Concedes && a.node.Store.Unopposed(slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.ID == place.ID }))
 }
 
 // placeOf returns the member at whose address the applicant answers. One that

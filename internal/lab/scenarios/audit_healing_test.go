@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // loseLog damages a replica's disk, so that it sets that aside at its next start.
@@ -14,6 +16,15 @@ func (s *stage) loseLog(n *node) {
 	s.t.Helper()
 	s.must(n.Terminate(s.within(patience)))
 	s.must(os.RemoveAll(liveDisk(n).Log()))
+}
+
+// concede gives up a voter's side of a dispute, as an operator does, and starts it on an empty disk.
+func (s *stage) concede(n *node) {
+	s.t.Helper()
+	s.must(n.Wipe())
+	s.must(os.Mkdir(n.DataDir, 0o700))
+	s.must(os.WriteFile(filepath.Join(n.DataDir, datadir.ConcedeName), nil, 0o600))
+	s.run(n)
 }
 
 // neverSayWrong waits until the healing replica has been turned away, and requires that no node gives the wrong value.
@@ -56,6 +67,29 @@ func (s *stage) spreadAWrongFile() {
 	})
 }
 
+// startDisputeWithACopy has three voters in dispute, of which only the first is right.
+func startDisputeWithACopy(t *testing.T) (s *stage, right *node) {
+	s = start(t, 3)
+	s.spreadAWrongFile()
+	s.restartAllWith(auditOften, s.Nodes()...)
+	s.disputed(s.Nodes()...)
+	return s, s.Node(0)
+}
+
+// startDisputeWithOneDown has two voters in dispute, while the third, which is right, is down.
+func startDisputeWithOneDown(t *testing.T) (s *stage, right, wrong, down *node, wrongID uint64) {
+	s = start(t, 3, auditOften)
+	right, wrong, down = s.Node(0), s.Node(1), s.Node(2)
+	s.put(right, "key", "right")
+	s.expect("key", "right", wrong, down)
+	wrongID = s.whole(wrong)
+	down.Kill()
+	s.tamper(wrong, "key", "wrong")
+	s.run(wrong)
+	s.disputed(right, wrong)
+	return s, right, wrong, down, wrongID
+}
+
 // restartAllWith stops all of the nodes before it starts any.
 func (s *stage) restartAllWith(flag string, nodes ...*node) {
 	s.t.Helper()
@@ -82,12 +116,7 @@ func (s *stage) wrongAnswer(n *node) (fault error) {
 }
 
 func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
-	s := start(t, 3)
-	right := s.Node(0)
-	s.spreadAWrongFile()
-	s.restartAllWith(auditOften, s.Nodes()...)
-	s.disputed(s.Nodes()...)
-
+	s, right := startDisputeWithACopy(t)
 	s.loseLog(right)
 	s.run(right)
 	s.neverSayWrong(right, s.Nodes()...)
@@ -96,9 +125,21 @@ func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
 	}
 
 	// An operator can still choose the others.
+	s.concede(right)
+	s.expect("key", "wrong", s.Nodes()...)
+	s.eventually("the concession is used up", func() error {
+		if _, err := os.Stat(filepath.Join(right.DataDir, datadir.ConcedeName)); !errors.Is(err, os.ErrNotExist) {
+			return errors.Join(err, errors.New("it is not"))
+		}
+		return nil
+	})
+}
+
+func TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide(t *testing.T) {
+	s, right := startDisputeWithACopy(t)
 	s.must(right.Wipe())
 	s.run(right)
-	s.expect("key", "wrong", s.Nodes()...)
+	s.neverSayWrong(right, s.Nodes()...)
 }
 
 func TestDiskThatHealsInADisputeGetsALaggardNoFile(t *testing.T) {
@@ -116,15 +157,7 @@ func TestDiskThatHealsInADisputeGetsALaggardNoFile(t *testing.T) {
 
 // The third voter knows nothing of the dispute, and is handed the lead for that reason.
 func TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt(t *testing.T) {
-	s := start(t, 3, auditOften)
-	right, wrong, down := s.Node(0), s.Node(1), s.Node(2)
-	s.put(right, "key", "right")
-	s.expect("key", "right", wrong, down)
-	id := s.whole(wrong)
-	down.Kill()
-	s.tamper(wrong, "key", "wrong")
-	s.run(wrong)
-	s.disputed(right, wrong)
+	s, right, wrong, down, id := startDisputeWithOneDown(t)
 	s.loseLog(right)
 	s.must(wrong.Terminate(s.within(patience)))
 	for _, n := range s.Nodes() {

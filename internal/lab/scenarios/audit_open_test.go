@@ -3,7 +3,6 @@ package scenarios
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
@@ -19,25 +18,6 @@ func (s *stage) awaitAnswerOrDispute(n *node) {
 		}
 		return nil
 	})
-}
-
-// An operator who chooses the other side takes the same steps.
-func TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide(t *testing.T) {
-	s := start(t, 3)
-	right, wrong := s.Node(0), s.Node(1)
-	s.spreadAWrongFile()
-	s.restartAllWith(auditOften, s.Nodes()...)
-	s.disputed(s.Nodes()...)
-
-	s.must(right.Wipe())
-	s.run(right)
-	s.eventually("the empty disk is turned away, or the others resume", func() error {
-		if _, err := s.tryGet(wrong, "key", true); err != nil && !strings.Contains(right.Log(), "voters are in dispute") {
-			return err
-		}
-		return nil
-	})
-	knownbug.Fails(t, s.wrongAnswer(wrong))
 }
 
 // startPairWithAReader returns two voters and a read replica, which all have the right value.

@@ -74,8 +74,7 @@ func startDisputeWithALaggard(t *testing.T) (s *stage, right, wrong *node) {
 // The emptied voter's replacement needs the laggard's log, which needs a file from the one in dispute.
 func TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile(t *testing.T) {
 	s, _, wrong := startDisputeWithALaggard(t)
-	s.must(wrong.Wipe())
-	s.run(wrong)
+	s.concede(wrong)
 	s.expect("key", "right", s.Nodes()...)
 	s.whole(s.Nodes()...)
 }

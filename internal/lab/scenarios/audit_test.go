@@ -89,30 +89,8 @@ func TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped(t *testing.T) {
 }
 
 func TestCopyOfAWrongFileDoesNotOutvoteTheRightOne(t *testing.T) {
-	s := start(t, 3)
-	right, wrong, wiped := s.Node(0), s.Node(1), s.Node(2)
-	s.put(right, "key", "right")
-	s.expect("key", "right", wrong)
-	s.tamper(wrong, "key", "wrong")
-	s.run(wrong)
-	s.whole(wrong)
-	s.eventually("the wiped replica takes the wrong file", func() error {
-		s.lead(right) // a follower is the first choice of donor
-		s.must(wiped.Wipe())
-		s.run(wiped)
-		s.whole(wiped)
-		if got, err := s.tryGet(wiped, "key", true); got != "wrong" {
-			return errors.Join(err, fmt.Errorf("it has %q", got))
-		}
-		return nil
-	})
-	// It must remember whose copy it has.
-	for _, n := range []*node{wiped, wrong, right} {
-		s.must(n.Terminate(s.within(patience)))
-	}
-	for _, n := range s.Nodes() {
-		s.must(n.StartWith([]string{auditOften}, nil))
-	}
+	s, right := startDisputeWithACopy(t)
+	wrong := s.Node(1)
 	s.awaitMetric(right, differingMembers, 2)
 	s.awaitMetric(wrong, differingMembers, 1)
 	s.keepTheirDisks(right)
@@ -123,13 +101,7 @@ func TestCopyOfAWrongFileDoesNotOutvoteTheRightOne(t *testing.T) {
 }
 
 func TestTwoThatDifferSaySoWhileTheThirdIsDown(t *testing.T) {
-	s := start(t, 3, auditOften)
-	right, wrong, down := s.Node(0), s.Node(1), s.Node(2)
-	s.put(right, "key", "right")
-	s.expect("key", "right", wrong, down)
-	down.Kill()
-	s.tamper(wrong, "key", "wrong")
-	s.run(wrong)
+	s, right, wrong, down, _ := startDisputeWithOneDown(t)
 	for _, n := range []*node{right, wrong} {
 		s.awaitLog(n, "another replica's state differs")
 		s.awaitMetric(n, differingMembers, 1)

@@ -117,8 +117,7 @@ func TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk(t *testing.T) {
 		return nil
 	})
 
-	s.must(wrong.Wipe())
-	s.run(wrong)
+	s.concede(wrong)
 	s.expect("key", "right", s.Nodes()...)
 	s.expect(leaseKey(lease), "held", right)
 }

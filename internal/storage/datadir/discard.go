@@ -3,7 +3,7 @@ package datadir
 // This file has every removal from a data directory above the level of the log
 // and the storage file. Two rules hold:
 //
-//  1. Only files that Swapline made are deleted. Others are moved to kept/.
+//  1. Only files that Swapline made are deleted. Others are moved to kept/, but for a concession.
 //  2. A disk is deleted only if its own cluster is known to have gone on from it.
 
 import (
@@ -28,6 +28,27 @@ func (d *Dir) Kept() (paths []string) {
 		paths = append(paths, filepath.Join(d.path, KeptName, e.Name()))
 	}
 	return paths
+}
+
+// ConcedeName names the file with which an operator gives up a voter's side of a dispute.
+// No loss or damage makes a file, so it tells a choice from an accident.
+const ConcedeName = "concede"
+
+// Concedes reports whether that file is there.
+func (d *Dir) Concedes() bool {
+	_, err := os.Lstat(filepath.Join(d.path, ConcedeName))
+	return err == nil
+}
+
+// EndConcession deletes it, so that it does not speak for a later dispute.
+func (d *Dir) EndConcession() error {
+	if !d.Concedes() {
+		return nil
+	}
+	if err := vfs.Remove("rejoin.drop", filepath.Join(d.path, ConcedeName)); err != nil {
+		return err
+	}
+	return vfs.SyncDir("rejoin.syncdir", d.path)
 }
 
 // Keep moves a directory of this one to kept/, under the time and its own name.
