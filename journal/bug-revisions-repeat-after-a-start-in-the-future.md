@@ -1,6 +1,6 @@
 # Revisions repeat after a cluster that started in the future
 
-**Found by** reading, with the fix for [restores in quick succession](bug-revisions-repeat-after-quick-second-restore.md). **One trigger is fixed, and the rest is open.**
+**Found by** reading, with the fix for [restores in quick succession](bug-revisions-repeat-after-quick-second-restore.md). **Two triggers are fixed, and the rest is open.**
 
 **How it showed.** One of three restored founders had a clock two hours ahead. It was put right, and the same backup was restored again. A write then got a revision about seven billion below one that a client had seen.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Each founder tells its clock, and the median counts. So a minority of wrong clocks, ahead or behind, sets nothing. It costs one field in a message.
 
-**What is left.** Half or more of the clocks were ahead, as a sole voter's can be, or `--bump-revision` passed the clock.
+**What is left.** All the clocks were ahead, as a sole voter's can be, or `--bump-revision` passed the clock.
 
 **No rule can fix all of that.** Take a restore on new machines, with the old ones gone. Its inputs are the backup, the flags and the clocks. Compare two runs in which those are equal.
 
@@ -33,3 +33,10 @@ The only other way is to keep every cluster out of the future. A wrong clock tha
 **A model-run test of the fix** found, by reading, that two clocks which were never set outvoted a right one at the deciding founder, which used to count alone.
 The earliest clock that has been set now stands in for such a median. `TestClocksThatWereNeverSetOutvoteNoOther` (join) failed without that.
 It found the proof sound. The proof also covers clocks that are mostly behind at the second restore, since by those the first cluster started in the future. The README now names that trigger.
+
+**A second check of the proof** found a part that it does not cover. It needs a first restore that could not know better, and founders whose clocks disagree do know.
+So a founding that raises the revision now waits while a clock that has been set is over a minute behind the median, and logs which. With one right clock, no cluster starts more than a minute ahead by its clocks.
+The cost is that one slow clock holds up a restore until it is corrected. `TestMostFoundersClocksAheadStartNoClusterInTheFuture` (lab/scenarios) failed without that.
+
+Most clocks behind, with one right, looks exactly like one clock ahead. Waiting there would close that case too, but a restore with one clock ahead is promised to work, and it was left so.
+For equal clocks and for a bump, the proof holds.

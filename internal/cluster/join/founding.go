@@ -51,6 +51,9 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 		founding.Version = min(founding.Version, s.Newest.OrFirst())
 	}
 	if self.Raise && self.hasData() {
+		if err := requireNoClockBehind(founders, founding.At); err != nil {
+			return err
+		}
 		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, founding.At)
 	}
 	return j.becomeFounder(datadir.NewID(), founding)
@@ -140,6 +143,17 @@ func middleClock(founders []Standing) time.Time {
 	slices.SortFunc(clocks, time.Time.Compare)
 	firstSet := slices.IndexFunc(clocks, func(clock time.Time) bool { return clock.Year() >= firstYear })
 	return clocks[max(len(clocks)/2, firstSet)]
+}
+
+// requireNoClockBehind refuses a time that may be in the future: the next restore would start below it.
+func requireNoClockBehind(founders []Standing, at time.Time) error {
+	const tolerance = time.Minute
+	for _, s := range founders {
+		if lag := at.Sub(s.Clock); s.Clock.Year() >= firstYear && lag > tolerance {
+			return notYetf("the clock of %q is %v behind other founders', and the first revision comes from the time: correct whichever is wrong", s.Name, lag.Round(time.Second))
+		}
+	}
+	return nil
 }
 
 // raisedRevision is above any that the file's old cluster can have reached, and
