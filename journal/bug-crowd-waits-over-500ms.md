@@ -94,5 +94,21 @@ The same commands at 45f3ba3, with 3 to 31 s lost to the host in a run. No answe
 | Crowd: catch-up | 17.5, 19.0, 15.8 s | 14.1, 13.3, 15.5 s |
 | Crowd: the file | 3.6, 3.3, 3.6 GB | 2.5 GB each time |
 
-So the three runs of three at 610a612 were partly luck, and the limit is not kept reliably. The longer scans and the larger file were not traced.
-The scene asks for a defragmentation as the replica returns. That [now runs again](bug-defrag-leaves-a-purged-value.md) on the new file, while 32 scans pin it, which would explain the size.
+So the three runs of three at 610a612 were partly luck, and the limit is not kept reliably.
+
+### Why the file is larger and the scans longer
+
+The scene asks for a defragmentation as the replica returns. The second release ended that with the swap. It [now runs again](bug-defrag-leaves-a-purged-value.md) on the new file, while 32 scans pin it.
+161c7bc ran the same command in turn with and without it. No answer was wrong.
+
+| | With the defragmentation | `--defragment=false` |
+|---|---|---|
+| Seconds lost to the host | 32, 16, 56 | 16, 8, 122 |
+| The file | 3.0, 3.7, 3.5 GB | 2.5, 2.5, 2.6 GB |
+| Longest scan | 10.9, 8.5, 11.3 s | 2.7, 3.5, 12.2 s |
+| Longest read | 479, 476, **557** ms | **544**, 477, **653** ms |
+| Reads refused and retried | 7,452, 9,295, 28,897 | 9,912, 19,424, 129,562 |
+
+So the size is the defragmentation's, and the reads' miss is not. The scans are as long whenever the replica is short of processor time, for the defragmentation or to the host.
+By reading, a replica that then lags fetches a scan's 40 pieces from a peer one after another, each behind a lap of the sockets. That was not measured.
+The fix is kept: the other choice is to fail a defragmentation that an operator asked for.

@@ -482,3 +482,6 @@ The overload test had failed once, with an election and no compaction, and the l
 Of six more with busy loops beside them, one failed for want of a refused write. Pausing the test's own process for 0.6 s, and with it the proxies, did no harm. What gave both signs was one stall of the leader's flusher for 7 s, and that on
 the earlier build: the leader hands over, as it should, and has not applied the compaction. A stall gave the election on both builds. So a disk that was shared with other work is the likely cause. With a stall in
 the first trial the test now passes, and with one in both it fails. A stall of all three disks for most of the flood can still fail it.
+
+**The trials were taken out again,** since a second trial is a rerun. The overload test is what it was before them. The huge expiry's answers must pass at the first try, and the fixed token's test excuses no read.
+That one now runs alone, because other tests' clients share its process. Each then passed 12 runs of 12 on four cores, while other work kept the other 28 and the same disk busy.
