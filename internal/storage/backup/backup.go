@@ -7,8 +7,8 @@
 // Invariants:
 //
 //  1. The source file is only read.
-//  2. A restore that fails leaves nothing behind, and one that is interrupted
-//     leaves a directory on which no replica starts.
+//  2. A restore that fails or is interrupted leaves a directory on which no
+//     replica starts.
 //  3. One file and one set of options give one logical state, so the members of
 //     a cluster can each restore for themselves.
 package backup

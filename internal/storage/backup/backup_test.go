@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // The files in testdata hold the same history, whose survey is survey.txt. The
@@ -143,17 +145,28 @@ func TestFileWithoutChecksumNeedsTheFlag(t *testing.T) {
 
 func wantCleanFailure(ctx context.Context, t *testing.T, path string, opts Options, want string) {
 	t.Helper()
-	parent := t.TempDir()
-	_, err := Restore(ctx, path, filepath.Join(parent, "new", "data"), opts)
-	if err == nil || !strings.Contains(err.Error(), want) {
-		t.Errorf("got %v, want an error with %q", err, want)
+	dataDir := filepath.Join(t.TempDir(), "new", "data")
+	_, failure := Restore(ctx, path, dataDir, opts)
+	if failure == nil || !strings.Contains(failure.Error(), want) {
+		t.Errorf("got %v, want an error with %q", failure, want)
 	}
-	if left, _ := os.ReadDir(parent); len(left) > 0 {
-		t.Errorf("after %v, %v is left", err, left)
+	var left []string
+	_ = fs.WalkDir(os.DirFS(dataDir), ".", func(name string, _ fs.DirEntry, err error) error { // it may be missing
+		if name != "." {
+			left = append(left, name)
+		}
+		return err
+	})
+	mark := []string{lockName, datadir.RestoringName}
+	if ctx.Err() != nil { // it never began
+		mark = nil
+	}
+	if !slices.Equal(left, mark) {
+		t.Errorf("after %v, %v is left, and not %v", failure, left, mark)
 	}
 }
 
-func TestBadFilesLeaveNothingBehind(t *testing.T) {
+func TestBadFilesLeaveOnlyTheMarkOfARestore(t *testing.T) {
 	forEachSample(t, func(t *testing.T, data []byte) {
 		flipped := slices.Clone(data)
 		flipped[len(data)/2] ^= 1

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +42,8 @@ const (
 	lockName = "lock"
 )
 
+var errBlank = errors.New("it is the blank file of a replica that had no data yet: use another replica's, or a backup")
+
 // Restore makes a data directory from which a member will found a new cluster,
 // out of a backup or a snapshot of etcd. The directory must be empty or missing.
 // It returns the mark of the restored state.
@@ -55,7 +56,6 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 	if err := cmp.Or(context.Cause(ctx), requireEmpty(dataDir)); err != nil {
 		return mark, err
 	}
-	created := missingDirs(dataDir)
 	dir, err := datadir.Open(dataDir)
 	if err != nil {
 		return mark, err
@@ -64,18 +64,14 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 	if err := requireEmpty(dataDir); err != nil { // again, now that it is locked
 		return mark, err
 	}
-	cutShortBefore := dir.Restoring().Exists()
 	mark, err = restoreInto(ctx, path, dir, opts)
-	if err != nil && ctx.Err() == nil && !cutShortBefore { // otherwise what is left keeps a replica from starting empty
-		err = errors.Join(err, dir.Discard(dir.Restoring()), dir.Discard(dir.Live()), os.Remove(filepath.Join(dataDir, lockName)))
-		for _, path := range created {
-			_ = os.Remove(path) // unless something else has been put there
-		}
+	if err != nil {
+		err = errors.Join(err, abandon(dir))
 	}
 	return mark, err
 }
 
-// requireEmpty allows for what a killed restore leaves, and for the root of a
+// requireEmpty allows for what an unfinished restore leaves, and for the root of a
 // file system.
 func requireEmpty(dataDir string) error {
 	entries, err := os.ReadDir(dataDir)
@@ -90,12 +86,12 @@ func requireEmpty(dataDir string) error {
 	return err
 }
 
-// missingDirs lists path and those of its parents that do not exist, deepest first.
-func missingDirs(path string) (missing []string) {
-	for path = filepath.Clean(path); !datadir.Disk(path).Exists(); path = filepath.Dir(path) {
-		missing = append(missing, path)
+// abandon frees the room that a restore took, and leaves the directory marked, so that no replica starts on it empty.
+func abandon(dir *datadir.Dir) error {
+	if err := dir.BeginRestore(); err != nil {
+		return err
 	}
-	return missing
+	return dir.Discard(dir.Live())
 }
 
 func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
@@ -114,6 +110,9 @@ func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Option
 	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision)}
 	if seed.Contents, err = work.Contents(ctx); err != nil {
 		return mark, err
+	}
+	if seed.Contents.Index == 0 {
+		return mark, errBlank
 	}
 	if _, mark, err = work.Origin(); err != nil {
 		return mark, err
