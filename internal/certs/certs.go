@@ -46,6 +46,8 @@ type Store struct {
 	boundary *Boundary
 	open     openConns
 	reloads  atomic.Uint64 // of any files that decide whom this side admits
+	// revoked is current's. A configuration must not hold it, since each open connection keeps its configuration.
+	revoked atomic.Pointer[revocations]
 
 	mu      *sync.Mutex // shared across a Boundary
 	stamps  []stamp     // of the files that were last tried
@@ -66,9 +68,16 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 	s := &Store{files: files, logger: logger, mu: new(sync.Mutex)}
 	s.open.checked, s.open.unchecked = map[*tls.Conn]func(){}, map[*tls.Conn]func(){}
 	s.stamps = s.stat()
-	var err error
-	s.current, err = load(files, s.admit)
+	loaded, err := load(files, s.admit)
+	if err == nil {
+		s.adopt(loaded)
+	}
 	return s, err
+}
+
+func (s *Store) adopt(loaded *contents) {
+	s.current = loaded
+	s.revoked.Store(&loaded.revoked)
 }
 
 // Server returns a configuration for listening, which picks up new files by itself.
@@ -84,8 +93,8 @@ func (s *Store) Client() *tls.Config { return s.refreshed().client }
 
 // admit is the last check of a handshake, at either end.
 func (s *Store) admit(state tls.ConnectionState) error {
-	if s.files.Authorities == "" {
-		return nil
+	if err := s.revoked.Load().check(state); err != nil || s.files.Authorities == "" {
+		return err
 	}
 	return cmp.Or(s.files.allow(state.PeerCertificates[0]), s.boundary.check(s, state), s.checkIssuer(state))
 }
@@ -123,7 +132,7 @@ func (s *Store) latest() *contents {
 	if err := loaded.checkDates(s.files); err != nil {
 		s.logger.Warn(DatesWarning, "error", err)
 	}
-	s.current = loaded
+	s.adopt(loaded)
 	s.reloads.Add(1)
 	if b := s.boundary; b != nil && s == b.clients {
 		b.peers.reloads.Add(1)

@@ -17,6 +17,7 @@ type contents struct {
 	server, client *tls.Config
 	authorities    []*x509.Certificate
 	ownIssuers     []*x509.Certificate // as far as the certificates' own files have them
+	revoked        revocations
 }
 
 func load(files Files, admit func(tls.ConnectionState) error) (*contents, error) {
@@ -32,11 +33,10 @@ func load(files Files, admit func(tls.ConnectionState) error) (*contents, error)
 	if err != nil {
 		return nil, err
 	}
-	c := &contents{ownIssuers: append(issuersOf(listening[0]), issuersOf(dialling[0])...)}
+	c := &contents{revoked: revoked, ownIssuers: append(issuersOf(listening[0]), issuersOf(dialling[0])...)}
 	c.client = &tls.Config{
 		MinVersion: files.MinVersion, MaxVersion: files.MaxVersion, CipherSuites: files.CipherSuites,
-		NextProtos: files.Protocols, Certificates: dialling,
-		VerifyConnection: func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), admit(state)) },
+		NextProtos: files.Protocols, Certificates: dialling, VerifyConnection: admit,
 	}
 	c.server = c.client.Clone()
 	c.server.Certificates = listening
@@ -157,8 +157,9 @@ func loadRevocations(path string) (revocations, error) {
 		if len(bytes.TrimSpace(der[len(list.Raw):])) > 0 {
 			return nil, fmt.Errorf("%s holds more than one list in DER form: convert them to PEM", path)
 		}
+		issuer := list.Issuer.String()
 		for _, entry := range list.RevokedCertificateEntries {
-			revoked[revocation{list.Issuer.String(), entry.SerialNumber.String()}] = true
+			revoked[revocation{issuer, entry.SerialNumber.String()}] = true
 		}
 	}
 	return revoked, nil

@@ -1,0 +1,17 @@
+# Open connections kept every replaced revocation list in memory
+
+**Found by** a model-run test of clients and large revocation lists.
+
+**How it showed.** A list of 30,000 certificates was published 16 times, and one client connected after each. The replica's live heap grew by 59 MB,
+and stayed there while those connections were open. A fleet has connections of every age, so each new list, or renewed certificate, cost its memory again with no bound.
+
+**Cause.** A TLS connection keeps the configuration that it began with, and that configuration's last check held the list.
+
+**Fix.** The check asks the store for its newest list. The issuer's name is now formatted once for a list, and not for each entry.
+
+**Cost.** None. A handshake that spans a reload is judged by the newer list.
+
+**What is left.** Handshakes wait while a list is read. On four cores of a busy machine that took 0.2 s for 40,000 entries and 0.7 to 0.9 s for 200,000, against 0.3 s and 1.1 s before.
+A million took 7 s before and after, and the revocation took as long. Open connections were not held up.
+
+**Test.** `TestOpenConnectionsKeepNoReplacedRevocationList` failed without the fix.
