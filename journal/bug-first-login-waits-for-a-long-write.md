@@ -20,6 +20,11 @@ with one costs a check of its signature, and so does any call with a made-up tok
 **Still open.** A replica that starts during the write has no reserve, and one reserve serves 33 to 64 users. Drawing on a peer's would cover the first, and was not built: it needs a new call between replicas.
 `TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite` and `TestLoginPassesALongWriteAfterTheReserveIsUsedUp` (token) are expected to fail.
 
+The login still waits in those cases, but the cluster now [keeps the lease](bug-lease-expires-as-the-write-that-held-its-holder-ends.md) for it.
+
+**A failed attempt** at the used-up reserve signed its last session over to every further user. The login then passed the write. But one of those tokens, idle for 100 minutes
+of a TTL of 60, was still accepted because another was in use. That is a way in, so it was dropped.
+
 **Tests.** `TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite` (lab/scenarios) fails without the fix. It now waits for the reserve before the write begins, and also renews with the new token at every voter.
 `token/reserve_test.go` has the rules.
 

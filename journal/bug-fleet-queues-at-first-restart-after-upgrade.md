@@ -24,4 +24,8 @@ Without the fix, 243 of the 300 users and 372 of the 500 had proofs 30 s after t
 
 **Still open.** `TestTokenFromBeforeTheThirdVersionProvesItsPassword` (state) is expected to fail.
 
+**No build can pass that test safely.** Such a token is random bytes and a MAC of the stored hash, so the only thing in it or in the file that depends on the password is the bcrypt hash.
+A replica that has just started must run bcrypt, or accept a password unchecked. Keeping the leases on the server does not help either: these holders have begun their keep-alives,
+Go's client opens no stream until its login returns, and it gives up after a TTL. And the first restart of an upgrade sends its logins to replicas of the earlier release.
+
 **Test.** `TestHoldersWithTokensFromBeforeAnUpgradeOutliveAnotherEndpointsSilence` (lab/scenarios) failed with the fix, in 2 runs of 2.

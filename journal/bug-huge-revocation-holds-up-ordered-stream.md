@@ -17,6 +17,18 @@ And a TTL that was worked out before the stream sent a 0 for that lease is worke
 **Open.** An expiry cannot be treated so: no lease may expire within a TTL of a renewal that was acknowledged. An early 0 would be contradicted by reads, which still find the keys.
 It takes a keep-alive for a huge lease that has already run out. `TestExpiryOfAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` is expected to fail.
 
+**No answer can mend that** while one committed entry decides an expiry. Take a keep-alive that comes while the expiry is being applied, and another lease's behind it.
+
+| The first one gets | That breaks |
+|---|---|
+| Its TTL | No lease expires within a TTL of an acknowledged keep-alive |
+| A 0, while reads go on | Nothing finds an ended lease alive |
+| A 0, and reads wait for the deletion | Reads go on during a long command |
+| A later answer than the second, or none | Answers come in order |
+| The end of its stream | Nothing, but the client sends the same two again |
+
+So the second answer waits. Meanwhile the cluster now [keeps the lease](bug-lease-expires-as-the-write-that-held-its-holder-ends.md) that it is for, which it did not if the client sent nothing until it had its answer.
+
 **Tests.** `TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` failed without the fix. `TestHugeLeaseIsNotRenewedOnceAFollowerHasShownItsRevocation` and
 `TestKeepAliveComesBeforeARevocationThatNobodyHasSeen` hold its limits.
 

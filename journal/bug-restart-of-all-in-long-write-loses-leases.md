@@ -20,6 +20,11 @@ counts a wide command in its log as long until that is applied, so nothing but k
 **Still open.** No use can be reported behind a long write. If that has run for a token TTL, the restarted voters cannot tell a token in use from an idle one, and refuse both. The same goes for one voter just after such a write.
 Letting reports pass the write would have the forecast extend and end sessions, where a mistake accepts an ended token. `TestTokenInUseOutlastsARestartOfAllVotersInAWriteLongerThanItsTTL` is expected to fail.
 
+The cluster now [keeps the lease](bug-lease-expires-as-the-write-that-held-its-holder-ends.md) until after the write. That does not help Go's client, which has given up by then.
+
+**A failed attempt** had a restarted voter take any write in progress as the reason for all of the missing time. The open test then passed. But a token that had been idle through an outage
+of two TTLs was accepted, and `TestIdleTokenEndsWhileAMajorityIsStoppedInALongWrite` failed. The disks cannot tell the two cases apart: the keep-alives behind the write name their token, but no time.
+
 **Tests.** `TestVotersThatAllRestartInALongWriteRenewLeasesOfTokenHolders` (lab/scenarios) and `TestAfterARestartOnlyATokenThatMayHaveEndedWaitsForTheVote` (token) fail without the first fix.
 `TestOnlyKeepAlivesEnterTheLogBehindAWideCommandOfAnEarlierTerm` (serve/write) fails without the second, and so did the scenario in 4 runs of 4.
 

@@ -239,9 +239,7 @@ func (t *Timers) finishRebuild() error {
 
 // expireDue proposes one batch of expiries and reports whether more may be due.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
-	now := t.now()
-	applied, committed := t.opts.Progress()
-	t.applier.look(applied, committed)
+	now, applied, committed := t.look()
 	if len(t.due(now)) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
 		t.cutoff = nil
 		return false
@@ -259,12 +257,33 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	if len(due) == 0 {
 		return true
 	}
-	if err := t.opts.Expire(ctx, due); err != nil {
+	if err := t.expire(ctx, due); err != nil {
 		t.opts.Logger.Debug("lease expiry will be retried", "leases", len(due), "error", err)
 		return false
 	}
 	t.expired.Add(float64(len(due)))
 	return len(due) == expiryBatch
+}
+
+// look returns the time by which leases are judged, and the applier's progress after that time.
+func (t *Timers) look() (now time.Duration, applied, committed uint64) {
+	now = t.now()
+	applied, committed = t.opts.Progress()
+	return t.applier.look(applied, committed, now), applied, committed
+}
+
+// expire keeps watching the applier, since an expiry may be a long command, or wait behind one.
+func (t *Timers) expire(ctx context.Context, due []state.LeaseStamp) error {
+	ended := make(chan error)
+	go func() { ended <- t.opts.Expire(ctx, due) }()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(checkInterval):
+			t.look()
+		}
+	}
 }
 
 func (t *Timers) now() time.Duration {

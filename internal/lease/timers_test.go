@@ -28,7 +28,7 @@ type fixture struct {
 	timers               *Timers
 	leaderless, follower atomic.Bool
 	slowdown             atomic.Int64
-	unapplied            atomic.Uint64
+	applied, unapplied   atomic.Uint64
 	onPin, onExpire      func([]state.LeaseStamp) // set before the call that they interrupt
 }
 
@@ -43,7 +43,9 @@ func withTimers(t *testing.T, test func(*fixture)) {
 			HasLeader: func() bool { return !f.leaderless.Load() },
 			IsLeader:  func() bool { return !f.leaderless.Load() && !f.follower.Load() },
 			Slowdown:  func() int { return max(int(f.slowdown.Load()), 1) },
-			Progress:  func() (applied, committed uint64) { return 1, 1 + f.unapplied.Load() },
+			Progress: func() (applied, committed uint64) {
+				return 1 + f.applied.Load(), 1 + f.applied.Load() + f.unapplied.Load()
+			},
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
 				interrupt(&f.onExpire, stamps)
 				return f.Apply(state.Expire(stamps)).Err
@@ -176,6 +178,69 @@ func TestStuckApplierEndsNoLease(t *testing.T) {
 		}
 		if time.Sleep(time.Hour); f.leases() != 1 {
 			f.t.Fatal("the lease ended, though its renewal may be waiting")
+		}
+	})
+}
+
+// longWrite keeps the applier at one entry for that long. It begins and ends between two checks.
+func (f *fixture) longWrite(takes time.Duration) {
+	time.Sleep(time.Millisecond)
+	f.unapplied.Store(1)
+	time.Sleep(takes)
+	f.applied.Add(1)
+	f.unapplied.Store(0)
+}
+
+// Its holder may have had to wait for the write, to log in.
+func TestLeaseHasAfterALongWriteWhatItHadBefore(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 3)
+		f.longWrite(time.Minute)
+		time.Sleep(checkInterval)
+		f.longWrite(time.Second) // which must not take the place of the first
+		f.expectEndAfter(2500 * time.Millisecond)
+	})
+}
+
+func TestLongWriteIsExcusedOnlyForAReprieve(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 60)
+		f.longWrite(20 * time.Minute)
+		f.expectEndAfter(reprieve - checkInterval)
+	})
+}
+
+func TestAbandonedLeaseEndsInARunOfLongWrites(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 10)
+		for range 4 { // two use up the TTL at a tenth, one is excused, and the last sees the end
+			f.longWrite(time.Minute)
+			time.Sleep(checkInterval)
+		}
+		if f.leases() != 0 {
+			f.t.Error("the lease did not end")
+		}
+	})
+}
+
+func TestHugeExpiryAgesOtherLeasesAsAnyLongWrite(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		ended := make(chan struct{})
+		f.onExpire = func([]state.LeaseStamp) {
+			defer close(ended)
+			f.unapplied.Store(1)
+			defer f.unapplied.Store(0)
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				f.timers.Remaining(2) // the clock moves only if it is read, as by each keep-alive
+			}
+			f.applied.Add(1)
+		}
+		f.grant(1, 2)
+		f.grant(2, 5)
+		<-ended
+		if time.Sleep(time.Second); f.leases() != 1 {
+			f.t.Error("a lease ran out at full speed while another's keys were deleted")
 		}
 	})
 }
