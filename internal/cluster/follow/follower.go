@@ -268,7 +268,7 @@ func (f *Follower) orLastDonor(ctx context.Context, found *feed) *feed {
 
 func (f *Follower) newSearch() *search {
 	s := &search{network: f.Network, request: request{URL: f.URL, After: f.received.Load(), Unpacks: true, Newest: compat.Newest}, asked: []string{f.URL}}
-	s.request.Applied = lastApplied(f.Store)
+	s.request.Applied = f.lastReceived()
 	if f.latest != nil {
 		s.stagger = f.latest.stagger()
 	}

@@ -55,7 +55,7 @@ type request struct {
 	URL string
 	// After is the last index that the replica has.
 	After uint64
-	// Applied is the last entry in its file. Earlier versions send none.
+	// Applied is the last entry that it has received, and so will apply. Earlier versions send none.
 	Applied raftlog.Position `json:",omitzero"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool

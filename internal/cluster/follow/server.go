@@ -206,7 +206,9 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		reply.Forked = true
 		return nil, reply
 	case undecided:
-		reply.Beat.Current = false // so it neither feeds the replica nor passes on its requests
+		if !willApply(s.Store, req.Applied) {
+			reply.Beat.Current = false // so it neither feeds the replica nor passes on its requests
+		}
 	case shared:
 	}
 

@@ -226,6 +226,9 @@ func (s *session) relay(frame []byte, entries []*raftpb.Entry) {
 
 // take logs entries, for the replicas below, and applies them.
 func (s *session) take(ctx context.Context, entries []*raftpb.Entry) error {
+	if slices.ContainsFunc(entries, s.receivedAnother) {
+		return errForked // the next search has the voters judge it
+	}
 	// A feed that was opened while another still ran starts with entries seen before.
 	received := s.received.Load()
 	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= received })

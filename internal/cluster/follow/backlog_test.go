@@ -1,0 +1,45 @@
+package follow
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func entryAt(index, term uint64) []*raftpb.Entry {
+	return []*raftpb.Entry{{Index: &index, Term: &term}}
+}
+
+func TestASearchOffersTheLastEntryReceived(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	f := New(Options{Store: disk.Store, Metrics: prometheus.NewRegistry()})
+	disk.Log.Append(entryAt(2, 3), nil)
+	f.received.Store(2)
+	storetest.Equal(t, "the entry to compare", f.newSearch().request.Applied, raftlog.Position{Index: 2, Term: 3})
+}
+
+// The old feed goes on delivering while a search runs, so the new upstream has not seen all that it repeats.
+func TestAFeedThatRepeatsAnIndexInAnotherTermIsLeft(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	s := &session{Follower: New(Options{Store: disk.Store, Metrics: prometheus.NewRegistry()})}
+	storetest.Must(t, s.take(t.Context(), entryAt(2, 2)))
+	storetest.Must(t, s.take(t.Context(), entryAt(2, 2)))
+	if s.take(t.Context(), entryAt(2, 3)) == nil {
+		t.Error("another history's entry passed for one that was seen before")
+	}
+}
+
+// Or a voter that replays a long write would pass on no keep-alive for a read replica that has that write.
+func TestAVoterVouchesForCommittedEntriesThatItHasYetToApply(t *testing.T) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	disk.Log.Append(append(entryAt(2, 2), entryAt(3, 2)...), &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(2))})
+	storetest.Equal(t, "a committed entry", willApply(disk.Store, raftlog.Position{Index: 2, Term: 2}), true)
+	storetest.Equal(t, "one that may be replaced", willApply(disk.Store, raftlog.Position{Index: 3, Term: 2}), false)
+	storetest.Equal(t, "another term's", willApply(disk.Store, raftlog.Position{Index: 2, Term: 3}), false)
+}
