@@ -1,7 +1,7 @@
 package follow
 
 // Voters whose disks were rolled back go on with other entries at indexes that a read
-// replica has applied. The terms show that, unless a term has been used again.
+// replica has applied. The terms show that, since none is used again (see raftnode/terms.go).
 
 import (
 	"github.com/swapline/swapline/internal/storage/raftlog"

@@ -167,6 +167,9 @@ func (w *Witness) toldByAnother(h heard) bool {
 	return false
 }
 
+// Boot numbers this run.
+func (w *Witness) Boot() uint64 { return w.boot }
+
 // Testify returns what to tell a peer on opening a link to it.
 func (w *Witness) Testify(to uint64) Testimony {
 	w.mu.Lock()

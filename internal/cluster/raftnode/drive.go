@@ -45,6 +45,7 @@ func (n *Node) halt() {
 
 func (n *Node) settle() {
 	for n.raft.HasReady() {
+		n.chooseTerm()
 		n.storage.applying = true
 		ready := n.raft.Ready()
 		n.storage.applying = false
@@ -64,7 +65,9 @@ func (n *Node) handle(ready raft.Ready) {
 		case raftpb.MsgStorageApply:
 			n.apply(m)
 		case raftpb.MsgVote:
-			voteRequests = append(voteRequests, m)
+			if m.GetTerm() == n.chosenTerm {
+				voteRequests = append(voteRequests, m)
+			}
 		case raftpb.MsgSnap:
 			n.offerFile(m)
 		default:

@@ -94,6 +94,8 @@ type Node struct {
 	termStart uint64
 	// ledTerm is the last term in which a leader was seen.
 	ledTerm uint64
+	// chosenTerm is the last term in which this node has stood.
+	chosenTerm uint64
 	// refusedTerm is the last term in which this node was refused a vote.
 	refusedTerm uint64
 	// committedTerm is that of the last entry handed to the applier.

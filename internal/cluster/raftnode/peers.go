@@ -119,6 +119,16 @@ func (p *peers) restarted(from uint64, hello greeting) bool {
 	return met && last != hello.Boot
 }
 
+// sumOfBoots stands for the runs of these peers that have last greeted.
+func (p *peers) sumOfBoots(ids []uint64) (sum uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range ids {
+		sum += p.boots[id]
+	}
+	return sum
+}
+
 // forget drops a former member.
 func (p *peers) forget(id uint64) {
 	p.mu.Lock()

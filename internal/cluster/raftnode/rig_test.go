@@ -133,6 +133,11 @@ func (r *rig) expectSent(to uint64, kind raftpb.MessageType, want ...string) {
 
 // stand makes the node a candidate in term 2.
 func (r *rig) stand() {
+	r.drive(func() { r.chosenTerm = 2 })
+	r.winPreVote()
+}
+
+func (r *rig) winPreVote() {
 	r.drive(func() {
 		_ = r.raft.Campaign()
 		r.settle()

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
 	"github.com/swapline/swapline/internal/lab/testbed"
@@ -94,8 +96,13 @@ func (r *run) compare(before, after []tally) {
 		}
 		firstTerm, lastTerm = max(firstTerm, before[i].term), max(lastTerm, after[i].term)
 	}
-	r.result.Elections = int(max(lastTerm, firstTerm) - firstTerm)
+	r.result.Elections = electionsBetween(firstTerm, max(lastTerm, firstTerm))
 	if r.Keep {
 		r.result.KeptIn = r.bed.Dir
 	}
+}
+
+// electionsBetween counts by ones, as etcd and earlier releases do, unless the terms are in different ranges.
+func electionsBetween(firstTerm, lastTerm uint64) int {
+	return int(cmp.Or(lastTerm/raftnode.TermsPerElection-firstTerm/raftnode.TermsPerElection, lastTerm-firstTerm))
 }

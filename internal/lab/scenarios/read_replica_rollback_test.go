@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -103,7 +102,43 @@ func TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm(t *testing.T
 	r := rollBackUnderAReader(t, 0, 0)
 	r.overtake()
 	r.run(r.reader)
-	knownbug.FailsAtTimes(t, r.firstAnswer(""))
+	r.must(r.firstAnswer(""))
+	r.kept(r.reader, "*")
+}
+
+// The voters have had as many elections in each history.
+func TestReadReplicaGivesNoWrongAnswerAfterThreeVotersAreRolledBackByOneElection(t *testing.T) {
+	s := start(t, 3)
+	voters := slices.Clone(s.Nodes())
+	r := rolledBackVoter{s, voters[0], s.startReader()}
+	disks := s.stopAndSave(voters...)
+	s.run(voters...)
+	s.fill(r.voter, "lost/", lostWrites, 1)
+	s.awaitMetric(r.reader, currentRevision, float64(s.put(r.voter, "saved", "before the rollback")))
+	s.must(r.reader.Terminate(s.within(patience)))
+	s.KillAll()
+	for _, disk := range disks {
+		s.must(disk.RollBack())
+	}
+	s.run(voters...)
+	s.put(r.voter, "saved", "after the rollback")
+	r.overtake()
+	s.run(r.reader)
+	s.must(r.firstAnswer(""))
+	s.kept(r.reader, "*")
+}
+
+func (s *stage) stopAndSave(nodes ...*node) (disks []*torture.Disk) {
+	s.t.Helper()
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		disk, err := torture.SaveDisk(n.DataDir)
+		s.must(err)
+		disks = append(disks, disk)
+	}
+	return disks
 }
 
 // The readers keep running, and the voters are back before they have all noticed that those went.
@@ -114,18 +149,12 @@ func TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback(t *testing.
 	for range 5 {
 		readers = append(readers, s.startReader())
 	}
-	var disks []*torture.Disk
 	stop := func() {
 		for _, n := range voters {
 			n.Kill()
 		}
 	}
-	stop()
-	for _, n := range voters {
-		disk, err := torture.SaveDisk(n.DataDir)
-		s.must(err)
-		disks = append(disks, disk)
-	}
+	disks := s.stopAndSave(voters...)
 	for range 4 {
 		stop()
 		s.run(voters...)

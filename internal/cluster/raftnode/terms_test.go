@@ -1,0 +1,25 @@
+package raftnode
+
+import (
+	"fmt"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/join"
+)
+
+// Each rig is another run, so rivals that know the same runs agree, and a restart changes the term.
+func TestACandidatesTermDependsOnlyOnItsElectionAndTheVotersRuns(t *testing.T) {
+	for runs, term := range map[uint64]uint64{0: 1_000_001, 7: 1_000_008, TermsPerElection - 3: 1_999_998} {
+		t.Run(fmt.Sprint(runs), func(t *testing.T) {
+			r := newRig(t)
+			r.peers.restarted(2, greeting{Testimony: join.Testimony{Boot: runs - r.witness.Boot()}})
+			r.peers.restarted(9, greeting{Testimony: join.Testimony{Boot: 1}}) // which is no voter
+			r.winPreVote()
+			r.expectSent(2, raftpb.MsgVote)
+			r.sync()
+			r.expectSent(2, raftpb.MsgVote, fmt.Sprintf("term %d, index 1", term))
+		})
+	}
+}
