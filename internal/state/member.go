@@ -151,6 +151,9 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	return members, nil
 }
 
+// Lists reports whether one of the members has this ID.
+func Lists(members []Member, id uint64) bool { return roster(members).index(id) >= 0 }
+
 type roster []Member
 
 func (r roster) index(id uint64) int {

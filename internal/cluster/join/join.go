@@ -143,7 +143,7 @@ func (j *Joiner) step(ctx context.Context) error {
 	urls := j.othersURLs(j.founders(), j.former.Members, id.Members, inviters)
 	answers := j.survey(ctx, urls)
 	for _, a := range answers {
-		if a.Founding != nil && slices.ContainsFunc(a.Founding.Members, func(m state.Member) bool { return m.ID == id.Member }) {
+		if a.Founding != nil && state.Lists(a.Founding.Members, id.Member) {
 			j.chosen.Store(true)
 			return j.becomeFounder(a.Cluster, a.Founding)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // Newcomers asks whoever has taken a member's peer URLs for the members that have joined since the
@@ -13,11 +14,11 @@ func (j *Joiner) Newcomers(ctx context.Context, member uint64) (sightings []peer
 	id := j.store.Identity()
 	for _, a := range j.survey(ctx, j.othersURLs(nil, known.only(member))) {
 		theirs := Roster{a.Members, a.AsOf}
-		if a.Cluster != id.Cluster || theirs.Index <= known.Index || !theirs.has(id.Member) {
+		if a.Cluster != id.Cluster || theirs.Index <= known.Index || !state.Lists(theirs.Members, id.Member) {
 			continue
 		}
 		for _, m := range theirs.Members {
-			if !known.has(m.ID) {
+			if !state.Lists(known.Members, m.ID) {
 				sightings = append(sightings, peer.Sighting{Member: m.ID, PeerURLs: m.PeerURLs, Since: theirs.Index})
 			}
 		}

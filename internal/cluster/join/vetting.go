@@ -13,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -50,10 +51,6 @@ func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
 	voters := r.voters()
 	needed = len(voters) / 2
 	return needed, slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self })
-}
-
-func (r Roster) has(id uint64) bool {
-	return slices.ContainsFunc(r.Members, func(m state.Member) bool { return m.ID == id })
 }
 
 func (r Roster) hasVoter(id uint64) bool {
@@ -181,7 +178,7 @@ func (j *Joiner) askPassers(ctx context.Context, w *Witness) []answer {
 		})
 	}
 	asking.Wait()
-	return slices.DeleteFunc(answers, func(a answer) bool { return !Roster{Members: a.Members}.has(j.store.Identity().Member) })
+	return slices.DeleteFunc(answers, func(a answer) bool { return !state.Lists(a.Members, j.store.Identity().Member) })
 }
 
 func (j *Joiner) whyNoMajority(answers []answer, passes, needed int) notYet {
@@ -220,4 +217,23 @@ func (j *Joiner) unappliedChange() (lastChange uint64, _ error) {
 		}
 	}
 	return lastChange, nil
+}
+
+// NeverRemoved reports whether the log has every entry after an index, and none of them takes this member away.
+func (j *Joiner) NeverRemoved(member, since uint64) bool {
+	for entries, err := range between(j.store.Log, since, j.store.Applier.Applied()) {
+		if err != nil { // as when it has been trimmed
+			return false
+		}
+		for _, e := range entries {
+			if e.GetType() != raftpb.EntryConfChange {
+				continue
+			}
+			change, _ := apply.FromLog(e).Command.MemberChange() // a malformed one changed nothing
+			if change.ID == member && (change.Kind == state.MemberRemove || change.Kind == state.MemberReplace) {
+				return false
+			}
+		}
+	}
+	return since >= j.store.FirstIndex()-1
 }

@@ -3,7 +3,7 @@ package raftnode
 // A sole voter commits by itself, so one that was reverted starts a second history,
 // in which the members of the first look removed. No record tells the two apart, but
 // a read does: it covers every removal, so a removed member cannot find itself listed after one.
-// Removed members that were reverted together can, so a disk hears none that it has ever listed.
+// Removed members that were reverted together can, so a peer is heard only if the log shows that it was never removed here.
 
 import (
 	"context"
@@ -43,12 +43,15 @@ type chance struct {
 
 func newForks(n *Node) *forks { return &forks{node: n, unlisted: map[uint64]chance{}} }
 
-func (f *forks) hasChance(id, boot uint64) bool {
+func (f *forks) hasChance(id uint64, hello greeting) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c, known := f.unlisted[id]
-	if !known || c.boot != boot {
-		c = chance{boot: boot, until: time.Now().Add(f.patience())}
+	if !known || c.boot != hello.Boot {
+		c = chance{boot: hello.Boot}
+		if f.node.joiner.NeverRemoved(id, hello.Since) {
+			c.until = time.Now().Add(f.patience())
+		}
 		f.unlisted[id] = c
 	}
 	return time.Now().Before(c.until)
@@ -66,7 +69,7 @@ func outnumbers(members []state.Member, voter uint64) bool {
 // shows that it is a member, the node gives way. One with other voters does not: the peer's history could as well be the false one.
 func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool {
 	witness := hello.address(from)
-	if !hello.Outnumbers || !f.node.joiner.Alone() || f.node.Store.Identity().HasListed(from) || !f.hasChance(from, hello.Boot) {
+	if !hello.Outnumbers || !f.node.joiner.Alone() || !f.hasChance(from, hello) {
 		return false
 	}
 	own := f.listed()
@@ -74,7 +77,7 @@ func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool
 	if err != nil {
 		return true
 	}
-	if !lists(current, witness.Member) || !outnumbers(current, f.node.id) {
+	if !state.Lists(current, witness.Member) || !outnumbers(current, f.node.id) {
 		return false
 	}
 	f.node.yield(forked(witness.Member))
@@ -85,7 +88,7 @@ func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool
 // followUp runs once a witness has stopped this node. The members that only this disk's history has would go on without it.
 func (f *forks) followUp(ctx context.Context, witness peer.Address) {
 	own := f.listed()
-	if len(own) < 2 || lists(own, witness.Member) {
+	if len(own) < 2 || state.Lists(own, witness.Member) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.patience())
@@ -105,16 +108,11 @@ func (f *forks) listed() []state.Member {
 	return nil
 }
 
-func lists(members []state.Member, id uint64) bool {
-	_, listed := findMember(members, id)
-	return listed
-}
-
 // dismiss stops those that were members before the current ones were read, and are not among them.
 func (f *forks) dismiss(ctx context.Context, before, current []state.Member) {
 	var telling sync.WaitGroup
 	for _, m := range before {
-		if m.ID == f.node.id || lists(current, m.ID) {
+		if m.ID == f.node.id || state.Lists(current, m.ID) {
 			continue
 		}
 		for _, url := range m.PeerURLs {

@@ -2,21 +2,24 @@
 
 package scenarios
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
-)
-
-// An earlier release keeps no list of former members. So the last voter looks like one that was reverted to before they came.
+// An earlier release leaves no trace of a removal but its log, and none once that is trimmed.
 func TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut(t *testing.T) {
-	m := startSecondRelease(t, 1)
-	last := m.growFirstVoter(4)
-	reverted := m.shrinkAndRevert(last)
-	for _, n := range m.Nodes() {
-		m.builds.Store(n.Index, m.current)
+	t.Parallel()
+	for name, flags := range map[string][]string{"in the log": nil, "trimmed": {"--snapshot-count=8", "--snapshot-catchup-entries=2"}} {
+		t.Run(name, func(t *testing.T) {
+			m := startSecondRelease(t, 1, flags...)
+			last := m.growFirstVoter(4)
+			reverted := m.shrinkAndRevert(last)
+			m.fill(last, "later/", 50, 1)
+			for _, n := range m.Nodes() {
+				m.builds.Store(n.Index, m.current)
+			}
+			m.runWith(joinOnly, last)
+			m.expect("saved", "alone", last)
+			m.must(m.leaveOrDepose(last, reverted))
+			m.expect("saved", "alone", last)
+		})
 	}
-	m.runWith(joinOnly, last)
-	m.expect("saved", "alone", last)
-	knownbug.FailsAtTimes(t, m.leaveOrDepose(last, reverted)) // they must elect a leader in time
 }

@@ -60,7 +60,7 @@ func (y *Relay) helpersFor(from uint64, body []byte) []peer.Address {
 	}
 	// Members ask each other, so their calls would go in circles.
 	members, _, err := r.file.store.Members()
-	if err != nil || slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == from }) {
+	if err != nil || state.Lists(members, from) {
 		return nil
 	}
 	return r.helpers(r.turn.Add(1), 0)

@@ -29,8 +29,6 @@ type Identity struct {
 	// Members is the last membership seen: whom to call when the storage file
 	// is blank or cannot be trusted. On a disk with no cluster, it has met them.
 	Members []state.Member `json:",omitempty"`
-	// Former has the IDs that have last left Members, oldest first.
-	Former []uint64 `json:",omitempty"`
 	// Founding is kept by founders, for fellow founders that ask late.
 	Founding *Founding `json:",omitempty"`
 	// Restored is set on a member that joined a cluster which was founded with data.
@@ -68,30 +66,12 @@ func (id Identity) FoundedWithData() bool {
 	return id.Restored || id.Founding != nil && id.Founding.Contents.Index > 0
 }
 
-// keptFormer bounds Former.
-const keptFormer = 256
-
 // SetMembers notes a new membership.
 func (id *Identity) SetMembers(members []state.Member) {
 	if id.Version < compat.Third && !SameAddresses(id.Members, members) {
 		id.Relisted = time.Now()
 	}
-	former := slices.Clone(id.Former)
-	for _, m := range id.Members {
-		if !lists(members, m.ID) {
-			former = append(former, m.ID)
-		}
-	}
-	id.Members, id.Former = members, former[max(len(former)-keptFormer, 0):]
-}
-
-// HasListed reports whether a member is known to be of this disk's history. Earlier releases note no former members.
-func (id Identity) HasListed(member uint64) bool {
-	return lists(id.Members, member) || slices.Contains(id.Former, member) || id.Founding != nil && lists(id.Founding.Members, member)
-}
-
-func lists(members []state.Member, id uint64) bool {
-	return slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == id })
+	id.Members = members
 }
 
 // OtherThan reports whether the disk, and so its log, is known to be of another cluster than this.
