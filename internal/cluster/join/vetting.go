@@ -152,11 +152,19 @@ func (j *Joiner) newest(known Roster, answers []answer) Roster {
 		case a.Cluster != id.Cluster:
 		case a.AsOf >= id.Since && a.AsOf > known.Index:
 			known = theirs
-		case a.Newest == 0 && theirs.hasVoter(a.ID) && !known.hasVoter(a.ID):
-			known.Members = a.Members // the first release gives no index, but it has got its vote since
+		case a.Newest == 0 && theirs.hasVoter(a.ID) && (!known.hasVoter(a.ID) || j.isPast(a.ID, max(known.Index, id.Since))):
+			known.Members = a.Members // the first release gives no index, but it has got its vote since, or applied more
 		}
 	}
 	return known
+}
+
+// HearApplied takes the index in a peer's report.
+func (j *Joiner) HearApplied(from, index uint64) { j.applied.Store(from, index) }
+
+func (j *Joiner) isPast(member, index uint64) bool {
+	applied, heard := j.applied.Load(member)
+	return heard && applied.(uint64) > index
 }
 
 // askPassers returns the answers of the peers that have passed this disk, and list it. They

@@ -184,6 +184,7 @@ func (n *Node) announce() {
 
 func (n *Node) hearReport(from uint64, r report) {
 	n.peers.record(from, r)
+	n.joiner.HearApplied(from, r.Applied)
 	address, _ := n.links.address(from)
 	address.Member = from
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})
