@@ -108,7 +108,7 @@ func (j *Joiner) survives(a answer, known Roster) bool {
 
 // mayHaveMistaken reports whether an update from before the third version, which has no time, may have given these members
 // their addresses after the cluster there was founded. They must be a minority, which may not have the settings to found one.
-// And their namesakes must have other client URLs, which an update does not change, and a replica that lost its disk keeps.
+// And nothing that an update leaves alone may agree: their namesakes' client URLs, or their addresses in this replica's settings.
 func (j *Joiner) mayHaveMistaken(a answer, taken []state.Member, known Roster) bool {
 	id := j.store.Identity()
 	latest := id.Relisted
@@ -116,7 +116,8 @@ func (j *Joiner) mayHaveMistaken(a answer, taken []state.Member, known Roster) b
 		latest = time.Now()
 	}
 	foundedAgain := func(m state.Member) bool {
-		return slices.ContainsFunc(a.Founding.Members, func(f state.Member) bool { return f.Name == m.Name && peer.Overlap(f.ClientURLs, m.ClientURLs) })
+		return peer.Overlap(j.Founders[m.Name], m.PeerURLs) ||
+			slices.ContainsFunc(a.Founding.Members, func(f state.Member) bool { return f.Name == m.Name && peer.Overlap(f.ClientURLs, m.ClientURLs) })
 	}
 	return 2*len(taken) <= len(futureVoters(known.Members)) && a.predates(latest) && !slices.ContainsFunc(taken, foundedAgain)
 }

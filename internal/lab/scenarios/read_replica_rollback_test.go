@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,54 +13,9 @@ import (
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
-// rolledBackVoter is a sole voter that has lost writes which its read replica has, and has saved another since.
-type rolledBackVoter struct {
-	*stage
-	voter, reader *node
-}
-
-const lostWrites = 50
-
-// rollBackUnderAReader leaves the reader stopped. Each restart, before the rollback or after it, gives that history one more term.
 func rollBackUnderAReader(t *testing.T, restartsBefore, restartsAfter int, flags ...string) rolledBackVoter {
 	s := start(t, 1, flags...)
-	voter, reader := s.Node(0), s.startReader()
-	restart := func(times int) {
-		for range times {
-			voter.Kill()
-			s.run(voter)
-			s.put(voter, "restarted", "")
-		}
-	}
-	disk := s.picture(voter)
-	restart(restartsBefore)
-	s.fill(voter, "lost/", lostWrites, 1)
-	s.awaitMetric(reader, currentRevision, float64(s.put(voter, "saved", "before the rollback")))
-	s.must(reader.Terminate(s.within(patience)))
-	voter.Kill()
-	s.must(disk.RollBack())
-	s.run(voter)
-	s.put(voter, "saved", "after the rollback")
-	restart(restartsAfter)
-	return rolledBackVoter{s, voter, reader}
-}
-
-func (r rolledBackVoter) overtake() { r.fill(r.voter, "new/", 2*lostWrites, 1) }
-
-// firstAnswer reads at the reader until it answers, or has logged the excuse if there is one.
-func (r rolledBackVoter) firstAnswer(excuse string) (fault error) {
-	r.t.Helper()
-	r.eventually("an answer", func() error {
-		got, err := r.tryGet(r.reader, "saved", false)
-		switch {
-		case err == nil && got != "after the rollback":
-			fault = fmt.Errorf("a read gave %q after a later write was acknowledged", got)
-		case err != nil && (excuse == "" || !strings.Contains(r.reader.Log(), excuse)):
-			return err
-		}
-		return nil
-	})
-	return fault
+	return s.rollBackUnder(s.startReader(), restartsBefore, restartsAfter)
 }
 
 func TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem(t *testing.T) {

@@ -14,7 +14,8 @@ import (
 
 // foundAgainDuringAnUpgrade returns a first voter that has lost its disk and founded again with these flags, once an
 // upgraded survivor has met it. That one's last change of members is younger than the empty cluster, as a wrong address would be.
-func foundAgainDuringAnUpgrade(t *testing.T, flags ...string) (*mixed, *node) {
+// inSettings says whether its --initial-cluster names the first voter.
+func foundAgainDuringAnUpgrade(t *testing.T, inSettings bool, flags ...string) (*mixed, *node) {
 	m := startSecondRelease(t, 1)
 	first := m.growFirstVoter(2)
 	survivor, moved := m.Node(1), m.Node(2)
@@ -34,19 +35,30 @@ func foundAgainDuringAnUpgrade(t *testing.T, flags ...string) (*mixed, *node) {
 	m.must(survivor.Terminate(m.within(patience)))
 	m.must(os.Remove(survivor.LogPath))
 	m.builds.Store(survivor.Index, m.current)
-	m.startWith(survivor, joinOnly)
+	if inSettings {
+		m.startWith(survivor, joinOnly)
+	} else {
+		m.startWith(survivor, joinOnly, foundersFlag(survivor))
+	}
 	m.awaitLog(survivor, "the peer belongs to another cluster")
 	return m, first
 }
 
 func TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested(t *testing.T) {
-	m, first := foundAgainDuringAnUpgrade(t)
+	m, first := foundAgainDuringAnUpgrade(t, false)
+	m.awaitLog(first, "refusing clients")
+}
+
+const otherClientURL = "--advertise-client-urls=http://127.0.0.2:1"
+
+func TestFirstVoterThatFoundsAgainWithOtherClientURLsDuringAnUpgradeIsContested(t *testing.T) {
+	m, first := foundAgainDuringAnUpgrade(t, true, otherClientURL)
 	m.awaitLog(first, "refusing clients")
 }
 
 // The survivor has the same inputs as one that was given a wrong address.
-func TestFirstVoterThatFoundsAgainWithOtherClientURLsDuringAnUpgradeIsContested(t *testing.T) {
-	m, first := foundAgainDuringAnUpgrade(t, "--advertise-client-urls=http://127.0.0.2:1")
+func TestFirstVoterThatNoSurvivorsSettingsNameIsContestedDuringAnUpgrade(t *testing.T) {
+	m, first := foundAgainDuringAnUpgrade(t, false, otherClientURL)
 	var fault error
 	if cluster.Poll(m.within(longEnough), func() error { return logged(first, "refusing clients") }) != nil {
 		fault = errors.New("the empty cluster goes on")
