@@ -27,3 +27,10 @@ A voter that is exposed by an unlisted peer with no leader waits as long before 
 **Tests.** `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` (join), `TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay` and `TestVotersThatARevertedOneWasGivenStopWithIt` each failed without the fix.
 
 **A model-run test of the fix** found that step 2 let [removed voters depose a sound one](bug-removed-voters-depose-the-last-one.md). In 150 random histories of 60 runs each, merged runs cast no doubt on a sound disk. The scenarios pass under TLS too.
+
+**No fix can pass those two tests.** In the first, the two added voters hear nobody from the moment when the reverted one meets its old peers. Take a sound store that grew from one voter to three, and whose first is then cut off.
+Its other two have the same disks and get the same messages, and as a majority they are promised to serve. Nor could the growth be refused: a reverted disk that hears no peer is, byte for byte, one that never grew.
+What could be done is to tell them again once they are back in reach. That has not been built: the healed voter would have to keep their IDs after it has set its disk aside.
+
+In the second, the check is given a counter that the disk passed in a run which nobody noted, and a boot that it has never recorded. A sound disk gets just that from a peer which last heard it on the earlier release.
+To doubt both would set aside sound disks in a plain upgrade. Only step 2 tells them apart, and that now needs [a log that goes back far enough](bug-removed-voters-depose-the-last-one.md).

@@ -11,7 +11,10 @@ They came back, added a learner and were upgraded. The empty store went on denyi
 
 **Cost.** Two stores that advertise the same client URLs, such as the default, can again stop each other by one wrong address from before the upgrade. That refuses clients, where the other mistake answers wrongly.
 
-**Left.** A wiped first voter that also comes back with other client URLs is still spared in this case. Its survivors have the same inputs as those of a wrong address.
-`TestFirstVoterThatFoundsAgainWithOtherClientURLsDuringAnUpgradeIsContested` is expected to fail. The rule was kept, since no release contests that store either, and without the rule an upgrade could stop a sound one.
-
 **Test.** `TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested` (lab/scenarios) failed without the fix.
+
+**Second fix.** A wiped first voter that also came back with other client URLs was still spared. An update does not change a survivor's settings either, so a member is no longer spared if `--initial-cluster` gives it that address.
+`TestFirstVoterThatFoundsAgainWithOtherClientURLsDuringAnUpgradeIsContested` failed without it. The cost is that a wrong address from before the upgrade stops the other store if it was copied into the settings too.
+
+**Left.** With other client URLs, and no survivor whose settings name it, it is spared. `TestFirstVoterThatNoSurvivorsSettingsNameIsContestedDuringAnUpgrade` is expected to fail. No rule can mend every such case and spare a wrong address:
+the survivor's file, its settings, its identity's age and the other cluster's answer are the same in both, and its log is too once it has been trimmed. The rule was kept, since no release contests that store either, and without it an upgrade could stop a sound one.

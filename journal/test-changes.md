@@ -485,3 +485,11 @@ the first trial the test now passes, and with one in both it fails. A stall of a
 
 **The trials were taken out again,** since a second trial is a rerun. The overload test is what it was before them. The huge expiry's answers must pass at the first try, and the fixed token's test excuses no read.
 That one now runs alone, because other tests' clients share its process. Each then passed 12 runs of 12 on four cores, while other work kept the other 28 and the same disk busy.
+
+## Terms that count in millions, and reverted voters
+
+| Test | Change |
+|---|---|
+| The rig in `cluster/raftnode` | `stand` marks term 2 as chosen, so its tests keep their small terms. `terms_test.go` covers the choice |
+| `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` | It must pass, with a whole log and with a trimmed one. It writes 50 more keys, so that the log is trimmed |
+| `TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested` | The survivor's settings no longer name the first voter, so that the client URL alone still decides |

@@ -23,7 +23,6 @@ var crowdSize = flag.Int64("crowd", 500_000, "how many keys the tests of long co
 const (
 	crowdLease, bystanderLease = 1, 2
 	longestReadGap             = time.Second
-	currentRevision            = "etcd_debugging_mvcc_current_revision"
 )
 
 func crowdKey(i int64) []byte { return fmt.Appendf(nil, "crowd/%08d", i) }

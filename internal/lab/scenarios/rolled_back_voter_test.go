@@ -13,7 +13,10 @@ type rolledBackVoter struct {
 	voter, reader *node
 }
 
-const lostWrites = 50
+const (
+	lostWrites      = 50
+	currentRevision = "etcd_debugging_mvcc_current_revision"
+)
 
 // rollBackUnder leaves the reader stopped. Each restart, before the rollback or after it, gives that history one more term.
 func (s *stage) rollBackUnder(reader *node, restartsBefore, restartsAfter int) rolledBackVoter {
