@@ -490,6 +490,6 @@ That one now runs alone, because other tests' clients share its process. Each th
 
 | Test | Change |
 |---|---|
-| The rig in `cluster/raftnode` | `stand` marks term 2 as chosen, so its tests keep their small terms. `terms_test.go` covers the choice |
+| The rig in `cluster/raftnode` | `stand` and `inheritChange` mark the next term as chosen, so its tests keep their small terms. `terms_test.go` covers the choice |
 | `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` | It must pass, with a whole log and with a trimmed one. It writes 50 more keys, so that the log is trimmed |
 | `TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested` | The survivor's settings no longer name the first voter, so that the client URL alone still decides |

@@ -31,7 +31,10 @@ func (r *rig) hearChange(command state.Command, commit uint64) {
 func (r *rig) inheritChange(commit uint64) {
 	must(r.t, r.Store.NoteVersion(compat.Third))
 	r.hearChange(memberChange(state.MemberPublish, 1), commit)
-	r.drive(func() { _ = r.raft.Campaign() })
+	r.drive(func() {
+		r.chosenTerm = 3
+		_ = r.raft.Campaign()
+	})
 	r.hear(raftpb.MsgPreVoteResp, 3, 3, &raftpb.Message{})
 	r.sync()
 	r.hear(raftpb.MsgVoteResp, 3, 3, &raftpb.Message{})
