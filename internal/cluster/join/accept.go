@@ -99,7 +99,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	}
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
-	disowned := datadir.Identity{Members: old.Members, Outline: &outline, Version: old.Version}
+	disowned := datadir.Identity{Members: old.Members, Outline: &outline, Version: old.Version, Dispute: old.Dispute}
 	if err := applyLog(ctx, live, disowned, logger); err != nil {
 		return err
 	}
@@ -121,7 +121,10 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if err != nil {
 		return err
 	}
-	return live.SaveIdentity(datadir.Identity{Seed: &seed, Outline: &outline})
+	if old.Dispute != nil {
+		logger.Warn("this disk's state was in dispute, and may be the wrong one")
+	}
+	return live.SaveIdentity(datadir.Identity{Seed: &seed, Outline: &outline, Dispute: old.Dispute})
 }
 
 // applyLog gives the disk an identity, and applies what follows the storage file in the log.

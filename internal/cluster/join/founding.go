@@ -119,6 +119,9 @@ func choose(founders []Standing) (Standing, error) {
 			return best, notYetf("%q has the data of cluster %x at revision %d, and %q that of cluster %x at revision %d: "+
 				"move away each data directory of the cluster that you do not want, and accept an empty one in its place",
 				best.Name, best.Origin, best.Revision, s.Name, s.Origin, s.Revision)
+		case s.Disputed || best.Disputed: // the longer log may be on the wrong state
+			return best, notYetf("%q and %q have different data, and their cluster was in dispute, so either may be wrong: "+
+				"keep the most advanced disk of the right side, move the other data directories away, and accept empty ones in their place", best.Name, s.Name)
 		case !best.supersedes(s):
 			return best, notYetf("%q at revision %d and %q at revision %d may each have writes that the other lacks: "+
 				"move away the data directory that you do not want, and accept an empty one in its place", best.Name, best.Revision, s.Name, s.Revision)

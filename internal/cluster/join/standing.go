@@ -52,6 +52,8 @@ type Standing struct {
 	// Outline has the entries that an accepted disk's Contents came from.
 	Outline  *raftlog.Outline `json:",omitempty"`
 	Restored bool             `json:",omitempty"` // see datadir.Identity
+	// Disputed is set if an accepted disk's state was in dispute.
+	Disputed bool `json:",omitempty"`
 	// Listening is set while it waits to hear from a surviving member.
 	Listening bool `json:",omitempty"`
 	// Stranded is set by a replica that is about to stop with ErrStranded.
@@ -95,7 +97,7 @@ func (j *Joiner) standing() (Standing, error) {
 		return s, nil
 	}
 	s.Contents, s.Raise, s.Accepted, s.Revision = id.Seed.Contents, id.Seed.Raise, id.Seed.Accepted, j.store.Backend.Flushed().Revision
-	s.Outline = id.Outline
+	s.Outline, s.Disputed = id.Outline, id.Dispute != nil
 	var err error
 	s.Origin, err = j.store.FileCluster()
 	return s, err

@@ -123,7 +123,9 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.identity.Store(&id)
 	s.landmarks.known = id.Landmarks
-	s.dispute.Store(id.Dispute)
+	if id.Seed == nil { // an accepted disk only tells its fellow founders of a dispute
+		s.dispute.Store(id.Dispute)
+	}
 	if id.Outdated { // the file has been converted, which closes the disk to the first release
 		if err := s.UpdateIdentity(func(id *datadir.Identity) {
 			id.Outdated, id.Received = false, datadir.Received{Origin: UnknownOrigin, Index: s.Applier.Applied()}
