@@ -22,7 +22,7 @@ Such a replica has fit peers, and would have passed its clients' calls to them. 
 **Cost.** If two builds ever hashed one state differently, upgraded read replicas and the first upgraded voters would refuse clients until the upgrade was finished. The other voters would go on.
 With one voter down and the other two differing, the upgraded one stops even if it is right.
 
-**Left.** A replica of an earlier release goes on serving: no message stops the second release, short of removing the member, which would be outvoting it. Nor does this stop a majority of copies during an upgrade.
+**Left.** A replica of an earlier release goes on serving: no message stops the second release, short of removing the member, which would be outvoting it.
 A stream of keep-alives that is already open goes on, with the leader's answers.
 
 **Tests.** `TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer`, which failed without the fix, and the expected failure `TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer`.
@@ -36,9 +36,15 @@ A stream of keep-alives that is already open goes on, with the leader's answers.
 | Stores restored from backups or from etcd, also by founders of different builds | 42 |
 | Compactions under load, conversions after a kill, files from the other build, and deletions of over 60,000 keys | 2 |
 
-Two parts stay open, each with an expected failure.
+Two parts that it left were fixed later: [read replicas](bug-read-replica-hears-no-verdict-in-an-upgrade.md) and [copies](bug-copies-are-a-majority-in-an-upgrade.md).
 
-| Test | Why it stays |
+**No fix is possible for a replica of an earlier release** that keeps the other promises. Its code is fixed, and the second release stops answering serializable reads from its file only if it has been outvoted or has stopped (`sound` in its `replica.go`).
+Silence does not stop it, since a replica that is cut off goes on with those reads. What peers can send leaves three ways.
+
+| Way | What it breaks |
 |---|---|
-| `TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer` | A read replica compares only with a verdict. The second release passes none on while a voter differs, and the right voters may all run it |
-| `TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer` | Counting copies as one would also stop two right disks of the first release, which count as copies, and leave the cluster to a wrong third |
+| Give it ballots that claim its own build, so that it is outvoted | No build outvotes another. If the upgraded voters share a bug, it takes their file in place of the only right state |
+| Remove it from the cluster | The same, and nobody is replaced without a verdict |
+| Raise the cluster's version past it | The version waits for every member, and there is no way back to the build that may be right |
+
+The upgraded voters get the same ballots whether it is wrong or they both are. So whatever stops it in the first case takes the right replica out in the second.

@@ -25,6 +25,8 @@ const (
 	// While any member's state is in dispute, the pause between audits grows between these.
 	minRetrial = 5 * time.Second
 	maxRetrial = 10 * time.Minute
+	// verdictPatience is how long a read replica waits for the audit after a dispute, on top of twice the time that hashing took here.
+	verdictPatience = 2 * ballotPatience
 )
 
 // AuditOptions configures an Audit.
@@ -38,6 +40,8 @@ type AuditOptions struct {
 	Ballots func(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
 	// AnyDisputed reports whether some member waits for a verdict. It is false on a read replica.
 	AnyDisputed func() bool
+	// Attached reports whether a read replica has caught up with an upstream that is in no dispute. Only they call it.
+	Attached func() bool
 	// Withdraw ends what clients have open, once this replica's state is in dispute.
 	Withdraw func()
 	// Resign stops a replica that was outvoted, so that it rejoins with the others' state.
@@ -56,6 +60,11 @@ type Audit struct {
 	// owed is set from a dispute until an audit after it, for which read replicas wait.
 	owed     bool
 	disputes disputes
+	// idleSince is when a read replica in dispute last had more to do than wait for a verdict.
+	idleSince time.Time
+	// hashing is set while a view is hashed, and took is how long the last one did.
+	hashing atomic.Bool
+	took    atomic.Int64
 
 	// views has room for the one view that waits to be hashed, and skipped counts those that a newer one pushed out.
 	views   chan heldView
@@ -108,6 +117,10 @@ func NewAudit(r Replica, options AuditOptions) *Audit {
 
 // Tend has the leader start an audit if one is due. It is called about once a second, in a dispute too.
 func (a *Audit) Tend(ctx context.Context) error {
+	if a.replica.Store.Identity().ReadReplica {
+		a.awaitVerdict()
+		return nil
+	}
 	a.owed = a.owed || a.AnyDisputed()
 	if a.replica.Store.Disputed() && !a.opposed() {
 		if err := a.disputes.settleIfUnopposed(); err != nil {
@@ -122,6 +135,20 @@ func (a *Audit) Tend(ctx context.Context) error {
 	err := a.replica.Propose(ctx, state.Audit())
 	a.owed = a.owed && (disputed || err != nil)
 	return err
+}
+
+// awaitVerdict has a read replica give up its file, if the voters' dispute is over and no verdict comes to clear it.
+// One that has itself been seen to differ, from another build, keeps it.
+func (a *Audit) awaitVerdict() {
+	open := a.replica.Store.Dispute()
+	switch {
+	case open == nil || len(open.With) > 0 || !a.Attached() || a.hashing.Load():
+		a.idleSince = time.Time{}
+	case a.idleSince.IsZero():
+		a.idleSince = time.Now()
+	case time.Since(a.idleSince) > verdictPatience+2*time.Duration(a.took.Load()):
+		a.Resign(&store.Doubt{Reason: fmt.Sprintf("the voters differed at index %d, and no audit has told which side this file is a copy of", open.Index)})
+	}
 }
 
 // opposed reports whether a voter differs by its latest ballot, which may have come since the last comparison.
@@ -161,7 +188,7 @@ func (a *Audit) VotersDiffer(index uint64) { a.disputes.share(index) }
 // Replaced ends a read replica's dispute, since it has another file.
 func (a *Audit) Replaced() { a.disputes.drop() }
 
-// Agreed returns the last hash that the voters decided on.
+// Agreed returns the last hash that the voters decided on, or that mixed builds favoured.
 func (a *Audit) Agreed() raftnode.Ballot { return *a.agreed.Load() }
 
 // Close releases a view that was never hashed. Run and the applier must have stopped.
@@ -205,7 +232,10 @@ func (a *Audit) Run(ctx context.Context) {
 func (a *Audit) hash(ctx context.Context, view heldView) *round {
 	defer view.release()
 	index, began := view.Mark().Index, time.Now()
+	a.hashing.Store(true)
 	hash, err := state.Hash(ctx, view.View)
+	a.took.Store(int64(time.Since(began)))
+	a.hashing.Store(false)
 	if skipped := a.skipped.Swap(0); skipped > 0 {
 		a.drop(skipped, "an earlier one was still being hashed", "count", skipped)
 	}
@@ -244,6 +274,10 @@ func (a *Audit) compare(r *round) (complete bool) {
 	}
 	if !r.decided {
 		a.disputes.weigh(r, v)
+	}
+	if !r.decided && !v.decided && v.mixed && v.favoured {
+		// As the hash of no build, it puts a read replica that differs in dispute, and takes nobody's disk.
+		a.agreed.Store(&raftnode.Ballot{Audit: raftnode.Audit{Index: r.own.Index, Hash: v.hash}})
 	}
 	if v.decided && !r.decided {
 		r.decided = true

@@ -43,7 +43,7 @@ func (d *disputes) weigh(r *round, v verdict) {
 		return
 	}
 	// An earlier release serves whatever it finds. A majority that stopped would leave the cluster to it.
-	if len(v.opposed) == 0 || v.mixed && v.backed {
+	if len(v.opposed) == 0 || v.mixed && v.favoured && v.hash == r.own.Hash {
 		return
 	}
 	if d.since.IsZero() {
@@ -80,7 +80,7 @@ func (d *disputes) settleIfUnopposed() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	open := d.replica.Store.Dispute()
-	if open == nil || d.replica.Store.Identity().ReadReplica {
+	if open == nil {
 		return nil
 	}
 	members, index, err := d.replica.Store.Members()

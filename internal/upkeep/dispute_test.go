@@ -43,6 +43,8 @@ func TestWhatOpensAndSettlesADispute(t *testing.T) {
 	after("another build that differs", 12, ballots{2: ballot(12, 'b', 2, 2)}, true)
 	after("a verdict", 13, ballots{3: ballot(13, 'a', 3, 1)}, false)
 	after("a difference from most, among mixed builds", 14, ballots{2: ballot(14, 'b', 2, 1), 3: ballot(14, 'b', 3, 2)}, true)
+	after("a verdict", 15, ballots{3: ballot(15, 'a', 3, 1)}, false)
+	after("another build that differs from it and its copy", 16, ballots{2: ballot(16, 'b', 2, 2), 3: ballot(16, 'a', 1, 1)}, true)
 }
 
 func TestFileFromBeforeTheOtherSideJoinedSettlesNoDispute(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // A verdict is what the ballots for one audit add up to.
@@ -16,8 +17,8 @@ type verdict struct {
 	differing, opposed []uint64
 	// mixed is set if the ballots come from more than one build.
 	mixed bool
-	// backed is set if most of the voters have this replica's hash.
-	backed bool
+	// favoured is set if most of the voters have hash, and not as known copies of one file. Among mixed builds that is all that can be had.
+	favoured bool
 	// complete is set once no ballot is still to come.
 	complete bool
 	// awaited is set if a voter that is up has given no ballot.
@@ -28,6 +29,26 @@ type verdict struct {
 // right or wrong as its donor's, so those of one origin that agree are one witness.
 type witness struct{ origin, hash uint64 }
 
+// presumedWitness takes a disk of the first release for an original. That outvotes nobody. But
+// if they counted as one, a single wrong voter would stop every other that is upgraded.
+func presumedWitness(id uint64, b raftnode.Ballot) witness {
+	if b.Origin == store.UnknownOrigin {
+		return witness{id, b.Hash}
+	}
+	return witness{b.Origin, b.Hash}
+}
+
+// prevails reports whether hash has a majority of the witnesses, whatever the silent voters hold.
+func prevails(hash uint64, witnesses map[witness]bool, silent int) bool {
+	count := 0
+	for w := range witnesses {
+		if w.hash == hash {
+			count++
+		}
+	}
+	return 2*count > len(witnesses)+silent
+}
+
 // judge counts the ballots, among which an outdated one stands for a member
 // that has not given one. A hash wins with a majority of the witnesses. It also
 // needs a majority of the voters, or the losers would take the quorum with them.
@@ -36,7 +57,7 @@ type witness struct{ origin, hash uint64 }
 // disagreement among mixed builds is never decided.
 func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uint64) verdict {
 	v := verdict{complete: true}
-	voterCount, witnesses, silent := map[uint64]int{}, map[witness]bool{}, len(voters)
+	voterCount, witnesses, presumed, silent := map[uint64]int{}, map[witness]bool{}, map[witness]bool{}, len(voters)
 	for _, id := range slices.Sorted(maps.Keys(ballots)) {
 		b, votes := ballots[id], slices.Contains(voters, id)
 		if b.Index != own.Index {
@@ -53,19 +74,18 @@ func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uin
 		if votes {
 			voterCount[b.Hash]++
 			witnesses[witness{b.Origin, b.Hash}] = true
+			presumed[presumedWitness(id, b)] = true
 			silent--
 		}
 	}
-	witnessCount := map[uint64]int{}
-	for w := range witnesses {
-		witnessCount[w.hash]++
-	}
 	for hash, count := range voterCount {
-		if 2*count > len(voters) && 2*witnessCount[hash] > len(witnesses)+silent && (!v.mixed || len(v.differing) == 0) {
-			v.decided, v.hash = true, hash
+		if 2*count > len(voters) {
+			v.decided = prevails(hash, witnesses, silent) && (!v.mixed || len(v.differing) == 0)
+			if v.favoured = v.decided || prevails(hash, presumed, silent); v.favoured {
+				v.hash = hash
+			}
 		}
 	}
-	v.backed = 2*voterCount[own.Hash] > len(voters)
 	v.complete = v.complete && silent == 0 && len(voters) > 0
 	return v
 }

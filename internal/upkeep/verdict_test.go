@@ -1,11 +1,14 @@
 package upkeep
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/storage/store"
 )
 
 func TestJudge(t *testing.T) {
@@ -42,8 +45,19 @@ func TestJudge(t *testing.T) {
 			}
 		}
 		v := judge(ballots[1], ballots, voters)
-		if v.decided != (c.winner != 0) || v.hash != uint64(c.winner) || !slices.Equal(v.differing, c.differing) {
+		if v.decided != (c.winner != 0) || v.decided && v.hash != uint64(c.winner) || !slices.Equal(v.differing, c.differing) {
 			t.Errorf("%s: got %+v, want winner %q and %v differing", c.name, v, c.winner, c.differing)
 		}
 	}
+}
+
+// Two right disks of that release give the same ballots.
+func TestCopiesThatTheFirstReleaseMadeAreNotFavouredAmongMixedBuilds(t *testing.T) {
+	right := raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: 'a'}, Origin: store.UnknownOrigin}
+	wrong := raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: 'b'}, Origin: store.UnknownOrigin, Build: 1}
+	var fault error
+	if judge(wrong, map[uint64]raftnode.Ballot{1: right, 2: wrong, 3: wrong}, []uint64{1, 2, 3}).favoured {
+		fault = errors.New("a wrong disk and its copy go on serving")
+	}
+	knownbug.Fails(t, fault)
 }

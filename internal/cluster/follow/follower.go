@@ -16,7 +16,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
@@ -63,14 +62,6 @@ type Options struct {
 	Metrics prometheus.Registerer
 }
 
-// An Auditor decides whether a read replica's state, which is a copy of some voter's, is in dispute.
-type Auditor interface {
-	// VotersDiffer says that the voters are in dispute from index on.
-	VotersDiffer(index uint64)
-	// Replaced says that the state has given way to a file, which no replica in dispute sends.
-	Replaced()
-}
-
 // Follower keeps a read replica attached to the tree and fed.
 type Follower struct {
 	Options
@@ -81,6 +72,10 @@ type Follower struct {
 	leaderless atomic.Pointer[time.Time]
 	// received is the last index handed to the applier.
 	received atomic.Uint64
+	// attached is set while the upstream is fit, and its backlog has arrived.
+	attached atomic.Bool
+	// compared is the index of the last audit for which ballots were wanted.
+	compared atomic.Uint64
 	// applying has a token for each frame that the applier has yet to finish.
 	applying chan struct{}
 	// appended has a token while the log has entries to sync.
@@ -151,22 +146,13 @@ func (f *Follower) look(ctx context.Context, s *search) *feed {
 	return found
 }
 
-// Ballots returns the voters' verdict, as passed down the tree. It stands as the
-// one ballot of the voter at the top.
-func (f *Follower) Ballots(raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64) {
-	p := f.Position()
-	if len(p.Path) == 0 {
-		return nil, nil
-	}
-	return map[uint64]raftnode.Ballot{p.Path[0]: p.Audit}, p.Path[:1]
-}
-
 // Run follows one upstream after another until ctx ends or the disk fails.
 func (f *Follower) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return f.keepLog(ctx) })
 	tasks.Go(func() (err error) {
 		defer f.Routes.Set(route.Route{})
+		f.askForDisputes(ctx)
 		var next *feed
 		for err == nil && ctx.Err() == nil {
 			if next == nil {
@@ -184,6 +170,7 @@ func (f *Follower) Run(ctx context.Context) error {
 // search has shown that the log will not do.
 func (f *Follower) attach(ctx context.Context) (*feed, error) {
 	f.position.Store(new(Position))
+	f.attached.Store(false)
 	way, _ := f.Routes.Get()
 	f.Routes.Set(route.Route{Leader: way.Leader, Term: way.Term})
 

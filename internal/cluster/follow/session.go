@@ -183,6 +183,7 @@ func (s *session) hear(b beat) error {
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.attached.Store(b.Current && !s.fetching && s.received.Load() >= s.answer.Beat.Applied)
 	s.Health.Review(health.Situation{InTouch: b.Current && !s.Store.Disputed(), Fetching: s.fetching})
 	current := b.Current && !late
 	s.caughtUp = s.caughtUp || current && s.Health.Following()

@@ -1,8 +1,6 @@
 package scenarios
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
@@ -62,19 +60,5 @@ func TestReadReplicaThatMissedTheAuditAfterADisputeResumes(t *testing.T) {
 		reader.Kill()
 	})
 	s.run(reader)
-	applied := s.status(right).RaftAppliedIndex
-	s.eventually("the read replica catches up", func() error {
-		if s.status(reader).RaftAppliedIndex < applied {
-			return errors.New("it has not")
-		}
-		return nil
-	})
-	var fault error
-	s.throughout(longEnough, func() error {
-		if _, fault = s.tryGet(reader, "key", false); fault != nil {
-			fault = fmt.Errorf("the voter serves, and its read replica does not: %w", fault)
-		}
-		return nil
-	})
-	knownbug.FailsAtTimes(t, fault) // the voter may replay an audit as it starts
+	s.expect("key", "right", reader) // the next audit is an hour away
 }

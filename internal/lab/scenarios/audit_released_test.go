@@ -98,7 +98,26 @@ func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *t
 	m.disputed(upgraded)
 	m.run(reader)
 	m.awaitAnswerOrDispute(reader)
-	knownbug.FailsAtTimes(t, m.wrongAnswer(reader)) // its log may still bring it an audit with a verdict
+	m.must(m.wrongAnswer(reader))
+}
+
+// The read replicas follow the earlier release, which tells them nothing while a voter differs.
+func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *testing.T) {
+	m := startSecondRelease(t, 3)
+	upgraded := m.Node(0)
+	m.put(upgraded, "key", "right")
+	right, wrong := m.addReader(), m.addReader()
+	m.roll(m.current, right, wrong, upgraded)
+	m.converged(m.Nodes()...)
+	m.tamper(wrong, "key", "wrong")
+	m.tamper(upgraded, "key", "wrong")
+	m.run(wrong)
+	m.expect("key", "wrong", wrong)
+	m.restartAllWith(auditOften, m.Voters()...)
+	m.disputed(upgraded, wrong)
+	m.awaitMetric(right, audits, 1)
+	m.expect("key", "right", right)
+	m.keepTheirDisks(m.Nodes()...)
 }
 
 func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
@@ -108,8 +127,9 @@ func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
 	m.spreadAWrongFile()
 	m.restartAllWith(auditOften, m.Nodes()...)
 	m.awaitLog(wrong, "mixedBuilds=true")
-	m.awaitAnswerOrDispute(wrong)
-	knownbug.FailsAtTimes(t, m.wrongAnswer(wrong)) // an audit may come before the copy has started
+	m.disputed(wrong, m.Node(2))
+	m.must(m.wrongAnswer(wrong))
+	m.keepTheirDisks(m.Nodes()...)
 }
 
 // A difference stops an upgraded replica, so every kind of state must hash as it did.

@@ -1,0 +1,16 @@
+# A wrong read replica served during an upgrade if a voter differed too
+
+**Found by** a model-run test of the fix for [mixed builds](bug-mixed-builds-differ-and-serve.md). **Fixed.**
+
+**How it showed.** An upgraded voter and a read replica had the same wrong value. The voter refused clients, and the read replica gave the value.
+
+**Cause.** A read replica compares only with a verdict. Mixed builds reach none while a voter differs, and an upstream of an earlier release passes on nothing else.
+
+**Fix.** An upgraded voter offers the hash that most voters have, as that of no build, so a read replica that differs from it is in dispute and keeps its disk. Below the third cluster version, a read replica that has
+no verdict from its upstream asks a member at random each time that it compares (`follow/audit.go`). At its start it asks all of them for disputes, and [is checked](bug-read-replica-misses-a-dispute.md) if there is one.
+
+**Cost.** Until an upgrade is finished, a silent member adds up to 500 ms to a read replica's start. One that hashes faster than the voters makes up to four small calls a second until they have finished.
+
+**Left.** If no hash has most of the voters, a running read replica under a voter of an earlier release serves as that voter does.
+
+**Tests.** `TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer` (lab/scenarios) was an expected failure. `TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds` is new.
