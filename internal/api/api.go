@@ -23,7 +23,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -48,6 +50,10 @@ const (
 	// maxMessageBytes is etcd's limit on any one message from a client.
 	maxMessageBytes = maxWriteBytes + 512<<10
 )
+
+// errDoNotResend is for npm's etcd3, which sends a write again after Unavailable and six other codes.
+// Of the rest, only this one does not say that the request was refused.
+var errDoNotResend = status.Error(codes.DataLoss, "swapline: the write was applied, but there is no room for its reply")
 
 // Options describes the client side of one replica.
 type Options struct {
@@ -169,7 +175,14 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 	if proto.Size(request) > maxWriteBytes {
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
-	reply, err := s.replica.Write(batch.WithPace(ctx, paceOf(rpc.StreamOf(ctx))), s.credential(ctx), request)
+	call := rpc.StreamOf(ctx)
+	reply, err := s.replica.Write(batch.WithPace(ctx, paceOf(call)), s.credential(ctx), request)
+	if fromNode(call) {
+		if state.ReplyWasDropped(err) {
+			return none, errDoNotResend
+		}
+		call.IfReplyIsDropped(errDoNotResend)
+	}
 	return signed[R](s, reply, err)
 }
 

@@ -149,11 +149,14 @@ func fromGoClient(call *rpc.Stream) bool {
 	return call.Metadata(rpctypes.MetadataClientAPIVersionKey) != ""
 }
 
+func fromNode(call *rpc.Stream) bool {
+	return strings.Contains(call.Metadata("user-agent"), "grpc-node")
+}
+
 // HearsRefusals is false for Python and Node. python-etcd3 takes a refused watch
 // for an open one, and after a refusal npm's etcd3 never sends its next create.
 func (s watchSink) HearsRefusals() bool {
-	agent := s.call.Metadata("user-agent")
-	return !strings.Contains(agent, "grpc-python") && !strings.Contains(agent, "grpc-node")
+	return !strings.Contains(s.call.Metadata("user-agent"), "grpc-python") && !fromNode(s.call)
 }
 
 func (s watchSink) AccountIn(pool *memory.Pool) *memory.Account { return s.call.AccountIn(pool) }

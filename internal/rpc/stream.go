@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -45,6 +46,7 @@ type Stream struct {
 	window          int
 	header, trailer metadata.MD
 	outcome         *status.Status // nil is OK
+	ifDropped       error          // see IfReplyIsDropped
 
 	headerSize, requestSize, unsentSize int // for the budget
 	charge                              int
@@ -183,13 +185,20 @@ func (s *Stream) send(b *buffer) error {
 	return nil
 }
 
+// IfReplyIsDropped sets the error that ends a unary call, in place of Unavailable, if its reply finds no room.
+func (s *Stream) IfReplyIsDropped(err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.ifDropped = err
+}
+
 // payToQueue returns an error if the connection may not queue a message. It needs conn.mu. A stream's
 // next message is refused only for what the connection holds already.
 func (s *Stream) payToQueue(size int) (err error) {
 	c := s.conn
 	switch unary := s.method != nil && !s.streaming(); {
 	case unary && !s.claim.TryGrow(int64(size)) && !c.affords(size):
-		err = errReplyDropped
+		err = cmp.Or(s.ifDropped, errReplyDropped)
 	case !unary && c.queued() > memory.Allowance && !c.affords(0):
 		err = errOverloaded
 	default:

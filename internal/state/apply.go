@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"errors"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -34,8 +35,16 @@ type Effects struct {
 }
 
 // errReplyDropped has the code of an unknown outcome, since any other would say that the write had no effect.
-var errReplyDropped = status.Error(codes.Unavailable,
-	"swapline: the write was applied, but there is no room for so large a reply")
+var errReplyDropped = status.Error(codes.Unavailable, appliedBut+"there is no room for so large a reply")
+
+// appliedBut begins that error's message in every release.
+const appliedBut = "swapline: the write was applied, but "
+
+// ReplyWasDropped reports whether a write that ended in err was applied, and only its reply found
+// no room. It goes by the message, since a leader of an earlier release gives another code.
+func ReplyWasDropped(err error) bool {
+	return err != nil && strings.HasPrefix(status.Convert(err).Message(), appliedBut)
+}
 
 // leastReplyBytes is a reply's room when others have used up theirs.
 const leastReplyBytes = 64 << 10
@@ -44,6 +53,13 @@ const leastReplyBytes = 64 << 10
 // A reply is built before its client can take any of it, and the applier cannot
 // wait. Dropping one changes no state, so replicas need not agree on this.
 func replyRoom() int { return int(min(maxReplyBytes, memory.Limit()/4)) }
+
+// replyLimit is the room for one reply, after those that were committed with it. A quarter more is
+// kept in reserve, of which a reply may take as much as it leaves. So large replies leave room for smaller ones.
+func replyLimit(taken int) int {
+	room := replyRoom()
+	return max(room-taken, (room+room/4-taken)/2, leastReplyBytes)
+}
 
 // An update is the application of one command.
 type update struct {
@@ -60,7 +76,7 @@ type update struct {
 }
 
 func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) update {
-	q := query{keyspace: keyspaceOf(b), ctx: context.Background(), replyLimit: max(replyRoom()-fx.ReplyBytes, leastReplyBytes)}
+	q := query{keyspace: keyspaceOf(b), ctx: context.Background(), replyLimit: replyLimit(fx.ReplyBytes)}
 	return update{query: q, batch: b, effects: fx, index: index, base: q.revision, wantReply: wantReply}
 }
 

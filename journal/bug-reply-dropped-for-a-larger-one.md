@@ -1,0 +1,17 @@
+# A write's reply was dropped for a larger one
+
+**Found by** a model-made [comparison of the documents' promises](contradictions.md). It was shown in a unit test only.
+
+**How it showed.** One write's reply took all the room for replies that commit together. The next write was applied, and lost its reply of 128 KiB.
+
+**Cause.** The room went to whoever came first, and left each later reply 64 KiB.
+
+**Fix.** A quarter more is in reserve, under the pool's rule: a reply may take only as much as it leaves. Every reply that fitted before still fits.
+
+**Cost.** Replies to writes can hold a quarter more: 1.25 GiB, or 5/16 of the heap's limit.
+
+**Test.** `TestAWritesReplyIsNotDroppedForAnothersThatCommitsWithIt` failed without the fix. It now fills the room with replies of each size from 512 KiB up.
+
+**Left.** Enough replies of a like size, or of falling sizes, still use up the reserve. `TestAWritesReplyIsNotDroppedInAFloodOfItsLike` is expected to fail.
+Any bound has that case while the applier builds replies, since it cannot wait for a client without stopping all others.
+Building them later from a pinned view would lift it, and was not tried: a transaction's reads see states between its writes, which no view has.
