@@ -1,6 +1,6 @@
 # A quota by the manual's rule does not keep the whole retention
 
-**Found by** a model-run test of the operator's tools. **It is open.**
+**Found by** a model-run test of the operator's tools.
 
 **How it showed.** Three voters took 1 MB/s of overwrites under a retention of 60 s, with a rolling restart after 80 s. One run for each figure:
 
@@ -15,14 +15,23 @@ Where a few large writes came before the restart and many small ones after it, a
 **Cause.** A replica keeps its sightings of revisions in memory. After a restart it compacts nothing for one whole retention, and history grows past the rule's room.
 The quota then sheds an eighth of the revisions at a time, whatever their sizes, and the rule has only a tenth to spare.
 
-**Options,** set aside by reasoning and not built:
+**Fix.** A step of the quota frees no more than the file has over 70%. The leader walks the changes that the sweep has yet to pass, and adds up the versions that they replaced,
+whose lengths are in the extents' tables. So what is compacted but not yet swept counts too, which was the loss without a restart. An eighth of the revisions is still the most that a step takes.
+It needs no clock and no stored state. A file that is full is handled as before, and ends the walk.
 
-| Option | Why not |
-|---|---|
-| Store the sightings with the time of day | A clock that was set forward would compact early, with room to spare |
-| Store them with their ages, and count no downtime | History still passes the rule's room by the downtime, and one step of the quota then takes more than the rule spares |
-| Shed less at a time | The share and the steps together keep a fast writer from filling the file, and were measured as they are |
+The same run, with 1,000 overwrites a second and the rule's 1.1, once for each figure:
 
-The manual now says to allow for twice the history. The sample file's quota already does.
+| Values | Least history before | Now | The quota's compactions, before and now |
+|---|---|---|---|
+| 1,000 bytes | 51.8 s | 60.0 s | 6 and 40 |
+| 50 bytes | 48.2 s | 60.1 s | 9 and 63 |
 
-**Test.** `TestQuotaByTheManualsRuleKeepsTheRetentionThroughARestart` showed it in 4 of 4 runs, and in 0 of 2 without its restart. It is marked as a known bug.
+**Cost.** More and smaller compactions, and the leader reads those changes once before the sweep does. One voter with a quota of 256 MiB, 60% of it live, took a flood of overwrites:
+its peak was 82% in three runs before, and 82, 84 and 88% now. No write failed. Nothing was measured at 24 GiB, or on a cold disk.
+A quota so small that one flush takes the file from 70% to over full still loses a quarter of its revisions.
+
+**Failed tries.** The first version counted each change's own size. The keys of a first load then counted as history, and the flood's peak was 90 to 99%. Leaving those out gave 87 to 90%.
+
+**Not built.** Stored sightings need the time of day to count downtime, and a clock that was set forward would then compact early.
+
+**Tests.** `TestQuotaByTheManualsRuleKeepsTheRetentionThroughARestart` showed it in 4 of 4 runs without the fix. `TestUnsweptCountsWhatEachChangeMakesGarbage` has the sums.

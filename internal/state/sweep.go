@@ -91,6 +91,23 @@ func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 	return !cursor.done(), nil
 }
 
+// Unswept gives visit the revision of each change that the sweep has yet to pass, and about the
+// bytes of the file that passing it would free. It goes from the oldest on, until visit returns false.
+func Unswept(view *backend.View, visit func(revision, frees int64) bool) error {
+	k := keyspaceOf(view)
+	cursor, err := loadSweepCursor(k)
+	if err != nil {
+		return err
+	}
+	return k.records(cursor.next, func(v *version) (bool, error) {
+		frees, err := view.StoredBytes(v.previous().key())
+		if !v.live() {
+			frees += v.size() + len(v.links)
+		}
+		return err == nil && visit(v.at.revision, int64(frees)), err
+	})
+}
+
 // compacted reports whether no read can reach a record: it is below the floor,
 // and not the live version of its key there.
 func (k keyspace) compacted(v *version) (bool, error) {

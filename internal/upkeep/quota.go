@@ -22,6 +22,7 @@ import (
 // the room left, the oldest shedShare of the revisions is compacted. If history
 // was the cause, the file stops growing. If live data was, what stays is still
 // the writes that would fill a quarter of the room: journal/history-and-quota.md.
+// No step frees more than the file has over shedPercent, so a retention that fits below that stays whole.
 const (
 	shedPercent = 70
 	roomSteps   = 32
@@ -194,7 +195,7 @@ func (q *Quota) makeRoom(ctx context.Context) error {
 	case q.alarmed():
 		return q.shrinkTo(ctx, q.percent(clearPercent))
 	case inUse <= q.bytes:
-		return q.shed(ctx, q.shareToShed(inUse))
+		return q.shedExcess(ctx, q.floorAfter(q.shareToShed(inUse)))
 	}
 	// If writes got in meanwhile, what fills the file now may be their history.
 	q.hadRoom.Store(false)
@@ -219,7 +220,7 @@ func (q *Quota) shrinkTo(ctx context.Context, bytes int64) error {
 		if q.inUse() <= bytes || q.keepAll && share > 0 {
 			break
 		}
-		if err := q.shed(ctx, share); err != nil {
+		if err := q.shed(ctx, q.floorAfter(share)); err != nil {
 			return err
 		}
 		if err := file.AwaitSwept(ctx, q.replica.mark().Floor); err != nil {
@@ -257,12 +258,43 @@ func (q *Quota) shedNewestDeletions(ctx context.Context) error {
 	return file.Drain(ctx)
 }
 
-// shed compacts the oldest share of the revisions.
-func (q *Quota) shed(ctx context.Context, share float64) error {
-	mark, inUse := q.replica.mark(), q.inUse()
+// floorAfter returns the floor that compacts the oldest share of the revisions.
+func (q *Quota) floorAfter(share float64) int64 {
+	mark := q.replica.mark()
 	oldest := max(mark.Floor, 1)
-	floor := min(oldest+int64(share*float64(mark.Revision-oldest)), mark.Revision)
-	if floor <= oldest {
+	return min(oldest+int64(share*float64(mark.Revision-oldest)), mark.Revision)
+}
+
+// shedExcess compacts enough to free what the file has over shedPercent, but not past
+// limit. What is compacted already counts, if it is still in the file.
+func (q *Quota) shedExcess(ctx context.Context, limit int64) error {
+	view := q.replica.Store.Backend.Pin()
+	oldest, inUse := max(view.Mark().Floor, 1), q.inUse()
+	if limit <= oldest {
+		view.Release()
+		return nil
+	}
+	floor, excess := limit, inUse-q.percent(shedPercent)
+	err := state.Unswept(view, func(revision, frees int64) bool {
+		if excess -= frees; excess <= 0 {
+			floor = min(revision, limit)
+		}
+		return excess > 0 && revision < limit && q.inUse() <= q.bytes && ctx.Err() == nil // writes wait for a full file
+	})
+	if view.Release(); err != nil {
+		return err
+	}
+	if err := q.shed(ctx, floor); err != nil {
+		return err
+	}
+	q.low.Store(inUse) // even if enough was compacted already
+	return nil
+}
+
+// shed compacts at a floor, unless that would give up nothing.
+func (q *Quota) shed(ctx context.Context, floor int64) error {
+	mark, inUse := q.replica.mark(), q.inUse()
+	if floor <= max(mark.Floor, 1) {
 		return nil
 	}
 	if err := q.replica.compact(ctx, floor); err != nil {

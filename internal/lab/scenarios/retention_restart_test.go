@@ -9,8 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // No span of one retention has more growth than the quota was worked out for.
@@ -33,13 +31,11 @@ func TestQuotaByTheManualsRuleKeepsTheRetentionThroughARestart(t *testing.T) {
 
 	began := time.Now()
 	first := s.put(n, "key", "")
-	var fault error
-	for i := 0; i < growth*3/4/small && fault == nil; i++ {
+	for range growth * 3 / 4 / small {
 		s.put(n, "key", strings.Repeat("v", small))
 		_, err := pb.NewKVClient(n.Conn()).Range(s.within(requestTimeout), &pb.RangeRequest{Key: []byte("key"), Revision: first})
 		if age := time.Since(began); errors.Is(err, rpctypes.ErrGRPCCompacted) && age < retention {
-			fault = fmt.Errorf("a revision was compacted at an age of %v, under a retention of %v", age, retention)
+			t.Fatalf("a revision was compacted at an age of %v, under a retention of %v", age, retention)
 		}
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

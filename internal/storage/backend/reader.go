@@ -58,6 +58,23 @@ func (l *layers) Get(b Bucket, key []byte) ([]byte, error) { return l.get(b, key
 // Record implements Reader.
 func (l *layers) Record(key []byte, w *Window) ([]byte, error) { return l.get(Records, key, w) }
 
+// recordOverhead is about what a record takes for its checksum and its entry in a table.
+const recordOverhead = 7
+
+// StoredBytes returns about what a record takes in the file, without reading it. That is zero if it is not there yet, or any more.
+func (v *View) StoredBytes(key []byte) (int, error) {
+	if v.expired() {
+		return 0, ErrPinExpired
+	}
+	size, err := v.base.snapshot.RecordSize(recordID(key))
+	if err != nil {
+		return 0, v.base.file.report(err)
+	} else if size < 0 {
+		return 0, nil
+	}
+	return size + recordOverhead, nil
+}
+
 func (l *layers) get(b Bucket, key []byte, w *Window) ([]byte, error) {
 	value, err := l.find(l.base.snapshot, b, key, w)
 	if err != nil && !errors.Is(err, ErrPinExpired) {
