@@ -6,10 +6,10 @@ A model-made reading of the second release's documents found 24 places where two
 |---|---|---|
 | A one-key read takes at most 500 ms | A large value waits 3 s for memory | Code: it is refused in time |
 | The worst read took 1 s | It took 4.6 s | The known issue gives both |
-| A scan of any size completes | It loses its hold after 30 minutes | A known issue. Holding for ever would let one client fill the disk. The 2 GiB of one Range is gRPC's own limit, and RangeStream has none |
+| A scan of any size completes | It loses its hold after 30 minutes | A known issue. Holding for ever would let one client fill the disk. So would counting from the last piece, since only time bounds a hold on a retired file. The 2 GiB of one Range is gRPC's own limit, and RangeStream has none |
 | A scan fails after 30 minutes | Only if it has been compacted too | The second is what the code does |
 | No compaction cuts a scan short | One does once the hold has ended | The same known issue |
-| Large requests fail no other client's | Replies to writes share one limit | A known issue. The applier builds those replies and cannot wait for memory |
+| Large requests fail no other client's | Replies to writes share one limit | Code: [a reserve for smaller replies](bug-reply-dropped-for-a-larger-one.md). A flood is a known issue |
 | A refused write never applies | `ResourceExhausted` can mean applied | Code: [it is now `Unavailable`](bug-applied-write-passes-for-refused.md) |
 | Reads stop for under a second in a huge command | The limit is 500 ms | Both hold: a one-key read is refused in that time, not kept |
 | History does not stop writes | Over the quota they wait, and are refused after 3 s | Both hold: that refusal is overload, and ends by itself as history goes |
