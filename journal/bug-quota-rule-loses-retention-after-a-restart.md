@@ -28,7 +28,7 @@ The same run, with 1,000 overwrites a second and the rule's 1.1, once for each f
 
 **Cost.** More and smaller compactions, and the leader reads those changes once before the sweep does. One voter with a quota of 256 MiB, 60% of it live, took a flood of overwrites:
 its peak was 82% in three runs before, and 82, 84 and 88% now. No write failed. Nothing was measured at 24 GiB, or on a cold disk.
-A quota so small that one flush takes the file from 70% to over full still loses a quarter of its revisions.
+If a burst fills a small file before the sweep has freed that room, the steps for a full file still take a quarter of the revisions. No run showed that.
 
 **Failed tries.** The first version counted each change's own size. The keys of a first load then counted as history, and the flood's peak was 90 to 99%. Leaving those out gave 87 to 90%.
 
