@@ -1,16 +1,23 @@
 # A read replica that missed a dispute served, and one that missed the verdict did not
 
-**Found by** a model-run test of the fix for [read replicas in a dispute](bug-read-replica-serves-before-its-audit.md), which caused the second half. **The second half is fixed.**
+**Found by** a model-run test of the fix for [read replicas in a dispute](bug-read-replica-serves-before-its-audit.md), which caused the second half. **Fixed.**
 
 **How it showed.** A read replica with the wrong value was down for a whole dispute, and gave that value once it was back. A right one that was down for the audit after a dispute refused clients until the next, ten minutes later by default.
 
-**Cause.** Nothing lasts of a dispute once it is settled, and only a verdict in a voter's memory cleared a read replica.
+**Cause.** Nothing lasted of a dispute once it was settled, and only a verdict in a voter's memory cleared a read replica.
 
-**Fix.** A read replica in dispute that has a fit upstream, and gets no verdict in 10 s and twice its time for hashing, sets its disk aside and takes a file.
+**Fix.** Each disk's identity has the index of the last dispute that it has come through. Members tell each other theirs, and the highest goes down the tree in beats. A read replica that hears a higher one than its own is in dispute,
+before it has a route for any read. A file brings its donor's index with it. A read replica in dispute that has a fit upstream, and gets no verdict in 10 s and twice its time for hashing, sets its disk aside and takes a file.
 
-**Cost.** A read replica that gives up costs a transfer, and leaves a disk in `kept/`. All of them can, if the audit after a dispute is slow to commit, as while the third voter fetches a large file.
+**Also considered.**
 
-**Left.** For the first half, each disk would have to remember the last dispute that it came through, and members would have to pass that on. That is not built.
+| Way | What is against it |
+|---|---|
+| Mark the dispute in the log | It can be settled before any entry commits |
+| Every read replica takes a file after a dispute | Hashing is far cheaper, and most get the verdict |
 
-**Tests.** `TestReadReplicaThatMissedTheAuditAfterADisputeResumes` (lab/scenarios) was an expected failure. It allowed 3 s for resuming, and now waits for it, with the next audit an hour away.
-`TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer` is expected to fail.
+**Cost.** Eight bytes in each report between members, and a field in the identity. A read replica that gives up costs a transfer, and leaves a disk in `kept/`.
+All of them can, if the audit after a dispute is slow to commit, as while the third voter fetches a large file. One that takes a file from an earlier release is checked again when it meets this build.
+
+**Tests.** `TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer` and `TestReadReplicaThatMissedTheAuditAfterADisputeResumes` (lab/scenarios) were expected failures.
+The second allowed 3 s for resuming, and now waits for it, with the next audit an hour away. `TestVotersPassOnThatThereWasADispute` is new.

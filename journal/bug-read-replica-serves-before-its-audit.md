@@ -23,5 +23,5 @@ That lasts, through restarts, until a verdict agrees with its hash or it takes a
 **Test.** `TestReadReplicasAnswerNothingFromADisputeUntilTheyAreAudited` (lab/scenarios). It failed without the fix.
 
 A model-run test of the fix settled disputes in six ways, each with four read replicas. All resumed, except those that were down until every voter had restarted.
-That wait and the replica that was away have [their own entry](bug-read-replica-misses-a-dispute.md).
+That wait and the replica that was away were [fixed later](bug-read-replica-misses-a-dispute.md).
 An audit at every start would shorten both, but would add a pass over every file to each restart. Letting read replicas call audits would let a thousand of them keep the voters hashing. Neither was built.

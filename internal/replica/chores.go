@@ -31,6 +31,7 @@ func (r *Replica) wireUpkeep() {
 	r.audit = upkeep.NewAudit(self, upkeep.AuditOptions{
 		Interval: c.AuditInterval, Build: r.build, Resign: r.resign, Withdraw: func() { r.watches.MoveAll(ErrDisputed) },
 		AnyDisputed: func() bool { return r.node != nil && r.node.AnyDisputed() },
+		Cleared:     func() uint64 { return r.node.Cleared() },
 		Attached:    func() bool { return r.follower.Attached() },
 		Ballots:     func(own raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) { return r.source.Ballots(own) },
 	})

@@ -40,6 +40,8 @@ type AuditOptions struct {
 	Ballots func(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
 	// AnyDisputed reports whether some member waits for a verdict. It is false on a read replica.
 	AnyDisputed func() bool
+	// Cleared returns the index of the last dispute that any member is known to have come through. Only members call it.
+	Cleared func() uint64
 	// Attached reports whether a read replica has caught up with an upstream that is in no dispute. Only they call it.
 	Attached func() bool
 	// Withdraw ends what clients have open, once this replica's state is in dispute.
@@ -121,6 +123,7 @@ func (a *Audit) Tend(ctx context.Context) error {
 		a.awaitVerdict()
 		return nil
 	}
+	a.disputes.clear(a.Cleared())
 	a.owed = a.owed || a.AnyDisputed()
 	if a.replica.Store.Disputed() && !a.opposed() {
 		if err := a.disputes.settleIfUnopposed(); err != nil {
@@ -185,8 +188,8 @@ func (a *Audit) Offer(view *backend.View) {
 // VotersDiffer puts a read replica in dispute, until a verdict at index or later.
 func (a *Audit) VotersDiffer(index uint64) { a.disputes.share(index) }
 
-// Replaced ends a read replica's dispute, since it has another file.
-func (a *Audit) Replaced() { a.disputes.drop() }
+// Replaced ends a read replica's dispute, since it has a file that has come through those up to cleared.
+func (a *Audit) Replaced(cleared uint64) { a.disputes.drop(cleared) }
 
 // Agreed returns the last hash that the voters decided on, or that mixed builds favoured.
 func (a *Audit) Agreed() raftnode.Ballot { return *a.agreed.Load() }

@@ -3,7 +3,8 @@ package upkeep
 // Replicas that differ with no verdict are in dispute. Any of them may be the wrong one, so
 // none answers from its state. That outlasts a restart, and ends with a verdict, or once an
 // operator has chosen by replacing or removing the voters on the other side. A read replica
-// may be a copy of either side, so only a verdict or another file ends its dispute.
+// may be a copy of either side, so only a verdict or another file ends its dispute. Each disk
+// remembers the last dispute that it has come through, so one that was away for a later one finds out.
 
 import (
 	"sync"
@@ -57,10 +58,22 @@ func (d *disputes) weigh(r *round, v verdict) {
 
 // share opens a dispute on a read replica, which does not know whose copy it has.
 func (d *disputes) share(index uint64) {
+	disk := d.replica.Store
+	if index <= disk.Identity().Cleared { // as at nearly every beat, which must not wait for a disk
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.confirmed < index && !d.replica.Store.Disputed() {
+	if index <= d.confirmed {
+		d.clear(index)
+	} else if index > disk.Identity().Cleared && !disk.Disputed() {
 		d.open(index, nil)
+	}
+}
+
+func (d *disputes) clear(index uint64) {
+	if err := d.replica.Store.NoteCleared(index); err != nil {
+		d.replica.Logger.Warn("cannot note that a dispute does not concern this replica's state", "error", err)
 	}
 }
 
@@ -92,10 +105,11 @@ func (d *disputes) settleIfUnopposed() error {
 	return err
 }
 
-// drop ends a dispute over a state that this replica no longer has.
-func (d *disputes) drop() {
+// drop ends a dispute over a state that this replica no longer has. The new one has come through those up to cleared.
+func (d *disputes) drop(cleared uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.clear(cleared)
 	if d.replica.Store.Disputed() {
 		d.settle("it has taken another file")
 	}

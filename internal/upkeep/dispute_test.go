@@ -44,6 +44,7 @@ func TestWhatOpensAndSettlesADispute(t *testing.T) {
 	after("a verdict", 13, ballots{3: ballot(13, 'a', 3, 1)}, false)
 	after("a difference from most, among mixed builds", 14, ballots{2: ballot(14, 'b', 2, 1), 3: ballot(14, 'b', 3, 2)}, true)
 	after("a verdict", 15, ballots{3: ballot(15, 'a', 3, 1)}, false)
+	storetest.Equal(t, "the last dispute that it came through", disk.Identity().Cleared, uint64(14))
 	after("another build that differs from it and its copy", 16, ballots{2: ballot(16, 'b', 2, 2), 3: ballot(16, 'a', 1, 1)}, true)
 }
 
@@ -63,6 +64,7 @@ func TestBallotThatCameSinceTheLastComparisonKeepsADisputeOpen(t *testing.T) {
 		Replica{Store: disk.Store, Leading: func() bool { return false }, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()},
 		AuditOptions{
 			AnyDisputed: disk.Disputed,
+			Cleared:     func() uint64 { return 0 },
 			Ballots:     func(raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) { return ballots, []uint64{1, 2} },
 		})
 	storetest.Must(t, disk.NoteDispute(own.Index, []uint64{3}))

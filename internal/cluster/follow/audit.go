@@ -16,10 +16,11 @@ import (
 
 // An Auditor decides whether a read replica's state, which is a copy of some voter's, is in dispute.
 type Auditor interface {
-	// VotersDiffer says that voters are in dispute from index on.
+	// VotersDiffer says that voters are in dispute from index on, or were.
 	VotersDiffer(index uint64)
-	// Replaced says that the state has given way to a file, which no replica in dispute sends.
-	Replaced()
+	// Replaced says that the state has given way to a file, which no replica in dispute
+	// sends. Its donor had come through the disputes up to cleared.
+	Replaced(cleared uint64)
 }
 
 // Attached reports whether this replica has the backlog of an upstream that is fit.
@@ -44,7 +45,8 @@ func (f *Follower) askForDisputes(ctx context.Context) {
 	var asking sync.WaitGroup
 	for _, m := range f.membersToAsk() {
 		asking.Go(func() {
-			f.Auditor.VotersDiffer(f.beatOf(ctx, m).Dispute)
+			b := f.beatOf(ctx, m)
+			f.Auditor.VotersDiffer(max(b.Dispute, b.Cleared))
 		})
 	}
 	asking.Wait()

@@ -119,6 +119,8 @@ type Position struct {
 	Strained bool
 	// Audit is the latest hash on which a majority of the voters agreed.
 	Audit raftnode.Ballot
+	// Cleared is the index of the last dispute that the voters have settled.
+	Cleared uint64 `json:",omitempty"`
 }
 
 // ack tells an upstream that its downstream lives, and how far it is.

@@ -183,11 +183,14 @@ func (s *session) hear(b beat) error {
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.fetching { // or else the file is about to go
+		s.Auditor.VotersDiffer(b.Cleared)
+	}
 	s.attached.Store(b.Current && !s.fetching && s.received.Load() >= s.answer.Beat.Applied)
 	s.Health.Review(health.Situation{InTouch: b.Current && !s.Store.Disputed(), Fetching: s.fetching})
 	current := b.Current && !late
 	s.caughtUp = s.caughtUp || current && s.Health.Following()
-	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit})
+	s.position.Store(&Position{Path: append(slices.Clone(b.Path), self), Current: current, Strained: strained, Audit: b.Audit, Cleared: b.Cleared})
 	s.Routes.Set(b.routeThrough(s.address))
 	return nil
 }
@@ -340,7 +343,7 @@ func (s *session) swapInFile(ctx, attached context.Context) error {
 		return err
 	}
 	s.received.Store(file.Mark().Index)
-	s.Auditor.Replaced()
+	s.Auditor.Replaced(s.answer.Beat.Cleared)
 	s.mu.Lock()
 	s.fetching = false
 	s.mu.Unlock()

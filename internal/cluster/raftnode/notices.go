@@ -46,6 +46,15 @@ func (n *Node) AnyDisputed() bool {
 	return n.Store.Disputed()
 }
 
+// Cleared returns the index of the last dispute that this member has come through, or one heard from lately.
+func (n *Node) Cleared() uint64 {
+	index := n.Store.Identity().Cleared
+	for _, r := range n.peers.recent(health.ReportLifetime) {
+		index = max(index, r.Cleared)
+	}
+	return index
+}
+
 // originOf returns the origin of a peer's file. The first release gives none.
 func (p *peers) originOf(id uint64) uint64 {
 	p.mu.Lock()

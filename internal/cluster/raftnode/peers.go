@@ -48,6 +48,8 @@ type report struct {
 	Term      uint64
 	// Disputed is set while its state waits for an audit's verdict.
 	Disputed bool
+	// Cleared is the index of the last dispute that its state has come through.
+	Cleared uint64
 }
 
 func (r report) frame() []byte {
@@ -165,7 +167,7 @@ func (n *Node) report() report {
 		Counter: n.witness.Tellable(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
-		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(),
+		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 	}
 }
 

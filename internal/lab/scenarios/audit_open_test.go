@@ -1,9 +1,9 @@
 package scenarios
 
 import (
+	"errors"
+	"fmt"
 	"testing"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 const auditSeldom = "--corrupt-check-time=1h"
@@ -50,7 +50,8 @@ func TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer(t *testing.T) {
 	s.disputeAndForget(right, wrong, func() {})
 	s.run(reader)
 	s.awaitAnswerOrDispute(reader)
-	knownbug.FailsAtTimes(t, s.wrongAnswer(reader)) // the voter may replay an audit as it starts
+	s.must(s.wrongAnswer(reader))
+	s.expect("key", "right", reader)
 }
 
 func TestReadReplicaThatMissedTheAuditAfterADisputeResumes(t *testing.T) {
@@ -61,4 +62,31 @@ func TestReadReplicaThatMissedTheAuditAfterADisputeResumes(t *testing.T) {
 	})
 	s.run(reader)
 	s.expect("key", "right", reader) // the next audit is an hour away
+
+	// Its new file has come through the dispute, and so has that of a read replica below it.
+	later, err := s.AddReadReplica(reader)
+	s.must(err)
+	s.restartAllWith(auditSeldom, reader)
+	s.expect("key", "right", reader, later)
+	s.throughout(longEnough, func() error {
+		for _, n := range []*node{reader, later} {
+			if s.metric(n, inDispute) != 0 {
+				return fmt.Errorf("%s is in a dispute that is older than its file", n.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// A read replica may return to a voter that has joined since.
+func TestVotersPassOnThatThereWasADispute(t *testing.T) {
+	s, right := startDisputeWithACopy(t)
+	s.concede(right)
+	s.whole(s.Nodes()...)
+	s.eventually("the new voter has noted the dispute", func() error {
+		if id, err := liveDisk(right).Identity(); err != nil || id.Cleared == 0 {
+			return errors.Join(err, errors.New("it has not"))
+		}
+		return nil
+	})
 }

@@ -53,6 +53,8 @@ type Identity struct {
 	Received Received `json:",omitzero"`
 	// Dispute is set from an audit that found a difference and no verdict, until that is settled.
 	Dispute *Dispute `json:",omitempty"`
+	// Cleared is the index of the last dispute that the state is known to have come through.
+	Cleared uint64 `json:",omitempty"`
 	// Landmarks are where the terms of the trimmed log ended and began.
 	Landmarks []raftlog.Position `json:",omitempty"`
 	// Version is the highest that the cluster is known to have reached.

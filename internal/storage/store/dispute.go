@@ -44,6 +44,18 @@ func (s *Store) DropOpponent(voter uint64) {
 
 // SettleDispute ends the dispute, whether or not that can be saved. It must not be called during NoteDispute.
 func (s *Store) SettleDispute() error {
-	s.dispute.Store(nil)
-	return s.UpdateIdentity(func(id *datadir.Identity) { id.Dispute = nil })
+	var index uint64
+	if open := s.Dispute(); open != nil {
+		index = open.Index
+	}
+	defer s.dispute.Store(nil) // last, so that no read replica is fed before it can be told
+	return s.UpdateIdentity(func(id *datadir.Identity) { id.Dispute, id.Cleared = nil, max(id.Cleared, index) })
+}
+
+// NoteCleared records that the state is not one that lost the dispute at index.
+func (s *Store) NoteCleared(index uint64) error {
+	if index <= s.Identity().Cleared {
+		return nil
+	}
+	return s.UpdateIdentity(func(id *datadir.Identity) { id.Cleared = max(id.Cleared, index) })
 }
