@@ -493,3 +493,15 @@ That one now runs alone, because other tests' clients share its process. Each th
 | The rig in `cluster/raftnode` | `stand` and `inheritChange` mark the next term as chosen, so its tests keep their small terms. `terms_test.go` covers the choice |
 | `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` | It must pass, with a whole log and with a trimmed one. It writes 50 more keys, so that the log is trimmed |
 | `TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested` | The survivor's settings no longer name the first voter, so that the client URL alone still decides |
+
+## Disputes: concessions, and read replicas that were away
+
+These have had no second check.
+
+| Test | Change |
+|---|---|
+| `TestReadReplicaThatMissedTheAuditAfterADisputeResumes` | An expected failure that allowed 3 s. The fix first waits 10 s for a verdict, so it now waits for the answer, with the next audit an hour away |
+| `TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer` | It first waits until both are in dispute, since an audit can come before the copy has started. It also requires that all keep their disks |
+| The three tests that settle a dispute by emptying a disk | They create `concede` too, as an operator now must |
+| `TestCopyOfAWrongFileDoesNotOutvoteTheRightOne`, `TestTwoThatDifferSaySoWhileTheThirdIsDown` | They share their first steps with the tests of healing, and so also wait for the dispute first |
+| `TestJudge` | It compares the hash only if there is a verdict, since a hash can now be favoured without one |
