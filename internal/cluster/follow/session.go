@@ -183,7 +183,7 @@ func (s *session) hear(b beat) error {
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.fetching { // or else the file is about to go
+	if b.Cleared != 0 && !s.fetching { // a file that is about to go needs no doubt
 		s.Auditor.VotersDiffer(b.Cleared)
 	}
 	s.attached.Store(b.Current && !s.fetching && s.received.Load() >= s.answer.Beat.Applied)
