@@ -18,3 +18,5 @@ which it dials from the moment it starts.
 answer from an empty store beside the last copy of the data, which is worse. `TestVoterThatMissedARemovalAndReturnsAloneStopsNoStoreOnThatMachine` is expected to fail.
 
 **Tests.** `TestVoterThatMissedARemovalStopsNoStoreOnThatMachine`, `TestVoterThatIsKilledAfterARemovalStopsNoStoreOnThatMachine` and `TestReadReplicaThatMissedARemovalStopsNoStoreOnThatMachine` (lab/scenarios) fail without the fix.
+
+A model-run test of the fix wiped all founders beside a read replica with a silent `--follow` URL, which each of its rounds now waits for. They founded nothing in 24 of 24 runs.

@@ -11,3 +11,5 @@
 **Cost.** Up to a ping every 15 ms to each distant peer that has a list.
 
 **Test.** `TestADistantPeerThatIsSlowToListIsNotTakenForSilent` (serve/read) failed without the fix.
+
+A second, model-run check read the fix, and saw its test fail without it and pass 25 times with it. It ran no distant peer.

@@ -28,3 +28,5 @@ And a voter that had just joined the dispute could admit the disk before the wro
 
 A model-run test of the fix closed one more race, found by reading and not seen on real processes: a ballot waited for the next report, so a replacement could reach the wrong side ahead of it.
 A new ballot now goes out at once, on the link that the replacement takes later (`TestANewBallotGoesOutBeforeAnythingIsDoneAboutIt`, raftnode, which failed without that). Outvoted disks still healed after a verdict.
+
+A model-run test of the prompt ballot ran frequent audits through 26 faults and 13 swaps, with no mismatch and no replica left stuck.

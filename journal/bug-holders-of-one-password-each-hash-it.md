@@ -11,3 +11,5 @@
 **Cost.** None measured. A wrong password still costs the full time.
 
 **Test.** `TestHolderThatQueuedNeedsNoHashOnceItsPasswordIsKnown` (token) failed without the fix.
+
+A model-run test of the fix changed passwords 57 times under 60 clients, with kills, pauses and an upgrade. None of 752 old passwords, 745 of another user or 2,303 old tokens got in, beside 59,342 right logins.

@@ -16,3 +16,5 @@
 a returned voter accepted the idle token as the write ended. Below cluster version 3 a write now excuses no time, as in that release, and two more runs refused the token.
 The cost is that, during an upgrade, a voter that restarts in a write about as long as the token TTL refuses tokens until it ends.
 `TestALongWriteExcusesNoTimeBeforeTheThirdVersion` (token) failed without that.
+
+A second, model-run check read that change, and saw its test fail without it and pass 25 times with it.

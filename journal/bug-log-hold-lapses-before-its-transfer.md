@@ -17,3 +17,5 @@ receiver, and then keeps the file for 10 s and a tenth of the transfer's time. I
 
 A model-run review of the fix found that an absence counted as time spent on the transfer. A peer that came back after a day, still in need of a file, and then died, would have held the logs for 2.4 hours.
 The count now starts again once a hold has lapsed. `TestAnAbsenceDoesNotCountAsTimeSpentOnATransfer` failed without that. It was not tried on real processes.
+
+A second, model-run check read that change, and saw its test fail without it and pass 25 times with it.

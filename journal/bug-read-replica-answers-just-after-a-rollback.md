@@ -15,3 +15,6 @@ so 3fe81d9 seemed to have closed it. Sixty more runs at 45f3ba3 showed it 17 tim
 **Cost.** One comparison in each round. Serializable reads are as before.
 
 **Test.** `TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback` (lab/scenarios) showed it in 17 of 76 runs without the fix, and in 0 of 72 with it.
+
+A model-run test of the fix logged each such refusal, in five runs with six chained read replicas and long writes, three of them upgrades. There was none in 138 faults, 63 swaps and 442 attachments to an upstream.
+It also tried the moment that is left, with voters that pass the index at once (90 runs) and with paused readers (23), and got no wrong answer. By reading, the way to the voters is a stand-in that a search found before they all went, which is kept for 0.7 s.

@@ -15,3 +15,5 @@ A feed that it accepted in that moment was never compared again. In the second c
 
 **Tests.** `TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow` (cluster/follow), and the case "behind the trimmed log" of `TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem`.
 Both fail without the fix. With it, the first case gave no wrong answer in 54 runs.
+
+A model-run test of the fix found [a third way past it](bug-read-replica-still-applying-lost-writes.md). No sound read replica was taken for forked in 138 faults, with chains, swaps and upgrades from both releases.

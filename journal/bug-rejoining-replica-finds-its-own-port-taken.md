@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestServeReturnsOnlyOnceItsPortIsFree` (rpc) fails without the fix. With it, none of 900 exited.
+
+A second, model-run check read the fix, and saw its test fail without it and pass 25 times with it. The peer port's listener is waited for already.

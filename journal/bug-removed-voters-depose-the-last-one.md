@@ -22,3 +22,5 @@ The voter asks for the read only if its log goes back to that index and has no r
 By default that takes 64 MiB of log, nearly all of it written since the revert. A sound store that has shrunk will nearly always have trimmed as much, and the two disks then look alike.
 
 **Tests.** `TestRemovedVotersThatAreRevertedTogetherStayOut` (lab/scenarios) failed without the first fix. `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` failed with only that, in 2 of 2 runs with the whole log and 2 of 2 with a trimmed one.
+
+A second, model-run check read the first fix, and saw its test fail without it.

@@ -14,3 +14,5 @@ Calling the URLs at once would have left no margin, by reading: the two dials al
 **Cost.** A founder or a sole voter starts 2 s later for each further peer URL, or 0.5 s on loopback.
 
 **Test.** `TestDiskWithASilentPeerURLListensUntilASurvivorCanInviteIt` (join) failed without the fix. It checks the period on a simulated clock, since the runs above need a packet filter.
+
+A model-run test of the fix founded and restarted stores whose members had one to three peer URLs. Founding took 2.2 to 6.5 s, and a sole voter with three URLs restarted in 6.1 s. A lease of 3 s outlived each restart, and a wiped founder rejoined in under a second.

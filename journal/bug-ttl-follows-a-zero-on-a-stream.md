@@ -11,3 +11,6 @@ within six revocations in each of three runs. Both keep-alives had been sent bef
 for a lease that was set aside. Every 0 is now noted where it is sent. A replica of an earlier release keeps the fault until it is upgraded.
 
 **Test.** `TestStreamGivesNoTTLForALeaseThatItHasCalledGone` failed three runs of three without the guard. No run has shown the case of a lease that was set aside.
+
+A model-run test of the fix sent keep-alives without waiting, through the end of 21 large leases and 98 pauses or kills of the leader. None of 63,145 answers revived a lease.
+The test above passed its one run with only the last change undone, so no test holds the case of a lease that was set aside.

@@ -18,3 +18,5 @@ They came back, added a learner and were upgraded. The empty store went on denyi
 
 **Left.** With other client URLs, and no survivor whose settings name it, it is spared. `TestFirstVoterThatNoSurvivorsSettingsNameIsContestedDuringAnUpgrade` is expected to fail. No rule can mend every such case and spare a wrong address:
 the survivor's file, its settings, its identity's age and the other cluster's answer are the same in both, and its log is too once it has been trimmed. The rule was kept, since no release contests that store either, and without it an upgrade could stop a sound one.
+
+A second, model-run check read the fix, and saw its test fail without it and pass three times with it.

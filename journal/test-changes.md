@@ -505,3 +505,5 @@ These have had no second check.
 | The three tests that settle a dispute by emptying a disk | They create `concede` too, as an operator now must |
 | `TestCopyOfAWrongFileDoesNotOutvoteTheRightOne`, `TestTwoThatDifferSaySoWhileTheThirdIsDown` | They share their first steps with the tests of healing, and so also wait for the dispute first |
 | `TestJudge` | It compares the hash only if there is a verdict, since a hash can now be favoured without one |
+
+**The Python script of lost rights** writes each line in one call. A second, model-made check found the same words, steps and limits, and the test passed 10 runs of 10 on two cores.
