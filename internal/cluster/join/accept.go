@@ -97,6 +97,9 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 			return err
 		}
 	}
+	if !old.OtherThan(cluster) {
+		outline.Landmarks = append(outline.Landmarks, old.Landmarks...)
+	}
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
 	disowned := datadir.Identity{Members: old.Members, Outline: &outline, Version: old.Version, Dispute: old.Dispute}
@@ -111,7 +114,8 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 		return err
 	}
 	applied := seed.Contents.Index
-	end, err := logEnd(live, logger)
+	end, landmarks, err := readLog(live, logger)
+	outline.Landmarks = append(outline.Landmarks, landmarks...)
 	if store.Doubted(err) || err == nil && end > applied {
 		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied, "damage", err)
 		err = dir.Keep(live.Log())
@@ -159,12 +163,13 @@ func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *
 	return group.Wait()
 }
 
-// logEnd returns the index of the log's last entry, if the log is whole.
-func logEnd(d datadir.Disk, logger *slog.Logger) (uint64, error) {
+// readLog returns the index of the log's last entry and its landmarks, if the log is whole.
+func readLog(d datadir.Disk, logger *slog.Logger) (uint64, []raftlog.Position, error) {
 	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, Logger: logger, Metrics: prometheus.NewRegistry()})
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	last, _ := log.LastIndex()
-	return last, log.Close()
+	landmarks := store.LandmarksOf(log, last)
+	return last, landmarks, log.Close()
 }

@@ -21,7 +21,8 @@ func (s Standing) outline() raftlog.Outline {
 // supersedes reports whether the disk has every saved write that another of its
 // cluster, with other contents, may have.
 func (s Standing) supersedes(other Standing) bool {
-	return s.outline().Last() != other.outline().Last() && s.outline().Covers(other.outline())
+	ours, theirs := s.outline(), other.outline()
+	return ours.Last() != theirs.Last() && ours.Covers(theirs) && !ours.ForksFrom(theirs)
 }
 
 // requireFellows refuses to leave out a member whose disk was accepted too, as a

@@ -24,6 +24,8 @@ type Outline struct {
 	Committed Position
 	// Ends has the last entry of each term after that, in order.
 	Ends []Position `json:",omitempty"`
+	// Landmarks are committed entries that end or begin a term, as far as they are known.
+	Landmarks []Position `json:",omitempty"`
 }
 
 // Survey outlines what [Salvage] would yield after a committed entry.
@@ -51,6 +53,13 @@ func (o Outline) Last() Position {
 		return o.Committed
 	}
 	return o.Ends[len(o.Ends)-1]
+}
+
+// ForksFrom reports whether the two logs are known to have committed different entries, as after a rollback.
+func (o Outline) ForksFrom(other Outline) bool {
+	theirs := append(slices.Clone(other.Landmarks), other.Committed)
+	contradicted := func(p Position) bool { return slices.ContainsFunc(theirs, p.Contradicts) }
+	return contradicted(o.Committed) || slices.ContainsFunc(o.Landmarks, contradicted)
 }
 
 // Covers reports whether the log has every entry of the other that may have been
