@@ -261,9 +261,14 @@ type Status struct {
 // Status returns the node's state now.
 func (n *Node) Status() Status {
 	status := Status{Learner: true}
-	n.drive(func() {
+	running := n.drive(func() {
 		now := n.raft.BasicStatus()
 		status = Status{Committed: now.GetCommit(), Learner: n.isLearner() || n.changes.newlyPromoted(now)}
 	})
+	if !running && n.ctx.Err() == nil { // it waits for a majority after a start
+		members, index, _ := n.Store.Members() // an unreadable file stops the replica anyway
+		self, listed := findMember(members, n.Store.Identity().Member)
+		status.Learner = !listed || self.Learner || n.Store.PendingChange(index) != 0
+	}
 	return status
 }
