@@ -6,8 +6,11 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/swapline/swapline/internal/host"
+	"github.com/swapline/swapline/internal/server"
 )
 
 type hostCommand struct {
@@ -35,10 +38,14 @@ func (c hostCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The replicas outlast a reader of the log that has stalled or gone.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	log := server.NewLogWriter(os.Stderr)
+	defer log.Flush()
 	return host.Share{
 		Layout: layout, Index: *c.Index, Listen: c.Listen, Dir: c.DataDir,
 		Command: append([]string{self, "serve"}, c.ServeFlags...),
-		Logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Logger:  slog.New(slog.NewTextHandler(log, nil)),
 	}.Run(ctx)
 }
 

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -51,6 +52,10 @@ func (s Share) Run(ctx context.Context) error {
 	}
 	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
 		return err
+	}
+	if stray, _ := datadir.LiveIn(s.Dir).Identity(); stray.Seed != nil { // there is usually no such disk
+		return fmt.Errorf("%[1]s itself was restored or accepted, and no replica here would use it: "+
+			"move %[2]s away, and give that command each voter's own directory, %[1]s/NAME", s.Dir, datadir.LiveIn(s.Dir))
 	}
 	if err := s.holdPlaces(all); err != nil {
 		return err

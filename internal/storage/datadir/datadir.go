@@ -73,7 +73,10 @@ func (d *Dir) Close() error { return d.lock.Close() }
 func (d *Dir) Path() string { return d.path }
 
 // Live is the disk that the replica runs on.
-func (d *Dir) Live() Disk { return Disk(filepath.Join(d.path, "replica")) }
+func (d *Dir) Live() Disk { return LiveIn(d.path) }
+
+// LiveIn is Live, for a directory that is not open.
+func LiveIn(path string) Disk { return Disk(filepath.Join(path, "replica")) }
 
 // Doubted is the disk that was set aside, if it exists.
 func (d *Dir) Doubted() Disk { return Disk(filepath.Join(d.path, "doubted")) }
