@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 )
+
+// judgeLimit bounds the wait for one helper's word on a new watch.
+const judgeLimit = time.Second
 
 // provisional lists the errors that a newer state might not give.
 var provisional = []error{
@@ -71,11 +75,35 @@ func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byt
 	}
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
-	reply, err := r.may(ctx, c, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, consistency)
+	request := &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}
+	reply, err := r.may(ctx, c, request, consistency)
+	if err != nil && !Provisional(err) && !fresh {
+		if allowed := r.allowedByHelper(ctx, c, request); allowed != nil {
+			reply, err = allowed, nil
+		}
+	}
 	if txn, ok := reply.(*pb.TxnResponse); ok {
 		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
 	}
 	return err == nil || Provisional(err), err
+}
+
+// allowedByHelper returns a helper's reply, if it gives one from a state that covers the present. It takes no round, which a
+// replica may be unable to get while peers lend it events. So a denial does not count, since a newer state might not give it.
+func (r *Reader) allowedByHelper(ctx context.Context, c state.Credential, request *pb.TxnRequest) *pb.TxnResponse {
+	first, index, revision := r.present.first.Load(), r.Index(), r.Revision()
+	helper, ok := r.upstream.Helper(r.turn.Add(1), 0)
+	if !ok || first == 0 || !r.file.sound() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, judgeLimit)
+	defer cancel()
+	q := query{reader: r, credential: c, request: request, isSmall: true}
+	q.offer(ctx, helper, max(first, index))
+	if reply, ok := q.result.Reply.(*pb.TxnResponse); ok && reply.GetHeader().GetRevision() >= revision {
+		return reply
+	}
+	return nil
 }
 
 func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message, consistency Consistency) (proto.Message, error) {
