@@ -8,6 +8,6 @@
 
 **Fix.** It uses the replicas' log writer, which waits for no reader, and handles SIGPIPE.
 
-**What is left.** `swapline serve` does not handle SIGPIPE. That would be a crash of one replica, and has not been tried.
+`swapline serve` died of SIGPIPE too, and now handles it in the same way.
 
-**Test.** `TestHostRestartsReplicasWhileNothingReadsItsLog`.
+**Test.** `TestHostRestartsReplicasWhileNothingReadsItsLog` and `TestReplicaOutlastsTheReaderOfItsLog` failed without the fix.

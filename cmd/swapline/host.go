@@ -6,11 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/swapline/swapline/internal/host"
-	"github.com/swapline/swapline/internal/server"
 )
 
 type hostCommand struct {
@@ -38,9 +35,7 @@ func (c hostCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The replicas outlast a reader of the log that has stalled or gone.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	log := server.NewLogWriter(os.Stderr)
+	log := serviceLog()
 	defer log.Flush()
 	return host.Share{
 		Layout: layout, Index: *c.Index, Listen: c.Listen, Dir: c.DataDir,

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -18,8 +20,14 @@ type serveCommand struct {
 	Check bool `help:"Check the settings and certificates, print what would be used, and exit."`
 }
 
+// serviceLog is standard error, for a process that must outlast a reader that has stalled or gone.
+func serviceLog() *server.LogWriter {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	return server.NewLogWriter(os.Stderr)
+}
+
 func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
-	log := server.NewLogWriter(os.Stderr)
+	log := serviceLog()
 	defer log.Flush()
 	logger := c.Logger(log)
 	log.Dropped = func(lines int64) {

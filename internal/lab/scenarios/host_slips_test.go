@@ -74,3 +74,18 @@ func TestHostDoesNotStartBesideABackupThatWasRestoredIntoItsOwnDirectory(t *test
 		t.Errorf("the host ended with %v, and said: %s", err, output)
 	}
 }
+
+// The variable makes it log a line, and the check needs no port.
+func TestReplicaOutlastsTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	serve := exec.Command(clustertest.Binary(t), "serve", "--check")
+	serve.Env, serve.Stderr = append(os.Environ(), "SWAPLINE_NO_SUCH_SETTING=1"), w
+	if err := errors.Join(r.Close(), serve.Run()); err != nil {
+		t.Error(err)
+	}
+}
