@@ -1,13 +1,21 @@
 # `accept` goes on without writes that a read replica has
 
-**Open.** **Found by** a model-run test of the operator's tools.
+**Found by** a model-run test of the operator's tools. **Fixed for a read replica that is accepted and running.**
 
 **How it showed.** One of three voters was down during a write, and the other two then lost their disks. A read replica had the write. Every directory was accepted and started, as the manual said.
 The new cluster lacked the write, and the read replica moved its disk to `kept/` and followed.
 
 **Cause.** Only founders' disks are ranked. A read replica is no founder, and no founder knows its address.
 
-**What a fix would need.** The read replica would have to object before the founding, as it does to an empty store. That works only if it is running and is heard in the founders' first seconds.
-Or `accept` would have to turn its disk into a voter's. Neither has been tried. The manual now says to compare the revisions that `accept` prints, and to restore the read replica's file if that is ahead.
+**Fix.** `accept` notes the index at which it leaves a read replica. While that stands there, and finds no trace of its cluster, it tells each accepted disk of that cluster its last entry.
+The founders found nothing if the best of their disks lacks it. Their logs give both ways out: restore that file, or stop the read replica and restart them.
 
-**Test.** `TestAcceptKeepsAWriteThatOnlyAReadReplicaStillHas` is expected to fail. `TestFileOfAReadReplicaThatIsAheadRestoresItsWrites` holds the manual's way.
+**Not chosen.** Letting every read replica object. A few of thousands are likely to be a batch ahead, and the released steps, which accept no read replica, would then wait until all had been stopped.
+Making a voter's disk of it would need a name and an address that no founder's settings have.
+
+**Cost.** One field in the identity, and one in two messages. A read replica that is ahead only by entries that change no key holds up the founding too, since leases and users have no revision.
+
+**Left.** A read replica that is not heard while the founders listen. Nothing on their disks names it, so they cannot tell its silence from there being none. The manual starts read replicas first.
+`TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas` is expected to fail.
+
+**Tests.** `TestFoundersDoNotGoOnWithoutTheWritesOfAnAcceptedReadReplica` failed with the founders' check taken out. `TestAcceptedReadReplicaThatIsNotAheadHoldsUpNoFounding` and `TestFileOfAReadReplicaThatIsAheadRestoresItsWrites` hold the ways on.

@@ -78,7 +78,14 @@ func completeReadReplica(ctx context.Context, dir *datadir.Dir, id datadir.Ident
 		return Accepted{}, err
 	}
 	cluster, mark, err := dir.Live().Origin()
-	return Accepted{Mark: mark, Cluster: cluster, ReadReplica: true, Kept: dir.Kept()}, err
+	if err == nil {
+		id, err = dir.Live().Identity() // the log may have raised its version
+	}
+	if err != nil {
+		return Accepted{}, err
+	}
+	id.AcceptedAt = mark.Index
+	return Accepted{Mark: mark, Cluster: cluster, ReadReplica: true, Kept: dir.Kept()}, dir.Live().SaveIdentity(id)
 }
 
 func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *slog.Logger) error {

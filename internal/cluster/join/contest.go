@@ -32,6 +32,8 @@ type contest struct {
 	Cluster  uint64
 	Disk     uint64 `json:",omitempty"`
 	Survivor string
+	// Claim takes the place of Survivor, for a disk that was accepted.
+	Claim *Claim `json:",omitempty"`
 }
 
 // Contest looks at the other cluster that has a member's peer URLs. If that was
@@ -67,7 +69,7 @@ func (j *Joiner) latest(answers []answer) Roster {
 
 // contest tells those that answered, and the members of their clusters, that this replica has data.
 func (j *Joiner) contest(ctx context.Context, answers []answer) {
-	survivor, notices := fmt.Sprintf("%q at %s", j.Name, j.PeerURLs[0]), map[string]contest{}
+	survivor, notices := j.title(), map[string]contest{}
 	for _, a := range answers {
 		if !a.inCluster() {
 			notices[a.url] = contest{Disk: a.ID, Survivor: survivor}
@@ -81,12 +83,20 @@ func (j *Joiner) contest(ctx context.Context, answers []answer) {
 			notices[url] = contest{Cluster: a.Cluster, Survivor: survivor}
 		}
 	}
+	j.tell(ctx, notices)
+}
+
+// title names this replica in others' logs.
+func (j *Joiner) title() string { return fmt.Sprintf("%q at %s", j.Name, j.PeerURLs[0]) }
+
+// tell sends each notice to its URL.
+func (j *Joiner) tell(ctx context.Context, notices map[string]contest) {
 	var telling sync.WaitGroup
 	for url, notice := range notices {
 		telling.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
 			defer cancel()
-			body, _ := json.Marshal(notice)                         // a string and numbers cannot fail
+			body, _ := json.Marshal(notice)                         // strings and numbers cannot fail
 			_, _ = j.network.Tell(ctx, url, peer.CallContest, body) // it is repeated for as long as they answer
 		})
 	}
@@ -152,6 +162,12 @@ func (j *Joiner) HearContest(body []byte) error {
 	id := j.store.Identity()
 	if err := json.Unmarshal(body, &got); err != nil || got.Cluster != id.Cluster || got.Cluster == 0 && got.Disk != id.Member {
 		return err
+	}
+	if got.Claim != nil {
+		if j.claims.hear(got.Claim) {
+			j.logger.Info("an accepted read replica has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
+		}
+		return nil
 	}
 	if j.survivor.Swap(&got.Survivor) == nil && id.Cluster == 0 {
 		j.logger.Warn("a read replica has the data of a store in whose place this empty disk is", "replica", got.Survivor)

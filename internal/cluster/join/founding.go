@@ -127,7 +127,7 @@ func choose(founders []Standing) (Standing, error) {
 				"move away the data directory that you do not want, and accept an empty one in its place", best.Name, best.Revision, s.Name, s.Revision)
 		}
 	}
-	return best, nil
+	return best, requireClaimsMet(best, founders)
 }
 
 // firstYear is the earliest that a clock which has been set can show.

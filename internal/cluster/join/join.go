@@ -75,6 +75,7 @@ type Joiner struct {
 	chosen atomic.Bool
 	// survivor names the last replica to have contested this one's cluster, or its founding of an empty one.
 	survivor atomic.Pointer[string]
+	claims   claims
 	// contested is the last cluster that this replica has contested.
 	contested atomic.Uint64
 	// heard is the last membership that it has weighed a contest by.

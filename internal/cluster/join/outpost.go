@@ -88,6 +88,7 @@ func (o *Outpost) object(ctx context.Context) {
 	j := o.joiner
 	id := j.store.Identity()
 	answers := j.survey(ctx, j.othersURLs(nil, j.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
+	j.claim(ctx, answers)
 	voters := j.latest(answers).voters()
 	var (
 		usurpers []answer

@@ -60,6 +60,8 @@ type Standing struct {
 	Stranded bool `json:",omitempty"`
 	// Survivor names a read replica that has called it, and has the data of a store in whose place it is.
 	Survivor string `json:",omitempty"`
+	// Claim is the most advanced that an accepted read replica has made to it.
+	Claim *Claim `json:",omitempty"`
 	// Token is its --initial-cluster-token.
 	Token string `json:",omitempty"`
 	// WouldFoundWith names the founders that its settings allow it on an empty disk.
@@ -97,7 +99,7 @@ func (j *Joiner) standing() (Standing, error) {
 		return s, nil
 	}
 	s.Contents, s.Raise, s.Accepted, s.Revision = id.Seed.Contents, id.Seed.Raise, id.Seed.Accepted, j.store.Backend.Flushed().Revision
-	s.Outline, s.Disputed = id.Outline, id.Dispute != nil
+	s.Outline, s.Disputed, s.Claim = id.Outline, id.Dispute != nil, j.claims.foremost()
 	var err error
 	s.Origin, err = j.store.FileCluster()
 	return s, err

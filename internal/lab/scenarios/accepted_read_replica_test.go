@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
@@ -25,10 +26,54 @@ func (s *stage) loseMajorityBesideAReadReplica() (voters []*node, reader *node) 
 	return voters, reader
 }
 
-func TestAcceptKeepsAWriteThatOnlyAReadReplicaStillHas(t *testing.T) {
+// awaitClaim starts the voters beside the read replica. They cannot reach each other until it has called, so no race decides.
+func (s *stage) awaitClaim(voters []*node, reader *node) {
+	s.t.Helper()
+	s.SetLinks(voters, voters, cluster.Link{Cut: cluster.Reset})
+	s.run(reader)
+	s.run(voters...)
+	s.awaitLogNotService(voters[0], "an accepted read replica has called")
+	s.Heal()
+}
+
+func TestFoundersDoNotGoOnWithoutTheWritesOfAnAcceptedReadReplica(t *testing.T) {
+	s := start(t, 3)
+	voters, reader := s.loseMajorityBesideAReadReplica()
+	s.awaitClaim(voters, reader)
+	for _, n := range voters {
+		s.awaitLogNotService(n, "was accepted too")
+	}
+
+	t.Log("the operator gives those writes up")
+	s.must(reader.Terminate(s.within(patience)))
+	for _, n := range voters {
+		n.Kill()
+	}
+	s.run(voters...)
+	s.expect("saved", "yes", voters...)
+}
+
+func TestAcceptedReadReplicaThatIsNotAheadHoldsUpNoFounding(t *testing.T) {
+	s := start(t, 3)
+	voters, reader := s.Voters(), s.addOutpost()
+	s.must(reader.Terminate(s.within(patience)))
+	s.put(voters[0], "late", "yes")
+	s.wipe(voters[1:]...)
+	voters[0].Kill()
+	for _, n := range s.Nodes() {
+		s.operate(n, "accept")
+	}
+	s.awaitClaim(voters, reader)
+	s.put(voters[0], "founded", "yes")
+	s.expect("founded", "yes", reader)
+	s.expect("late", "yes", s.Nodes()...)
+}
+
+// No founder knows that there is a read replica.
+func TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas(t *testing.T) {
 	s := start(t, 3)
 	voters, _ := s.loseMajorityBesideAReadReplica()
-	s.run(s.Nodes()...)
+	s.run(voters...)
 	s.expect("saved", "yes", voters...)
 	var got string
 	s.eventually("an answer", func() (err error) {
@@ -45,8 +90,11 @@ func TestAcceptKeepsAWriteThatOnlyAReadReplicaStillHas(t *testing.T) {
 func TestFileOfAReadReplicaThatIsAheadRestoresItsWrites(t *testing.T) {
 	s := start(t, 3)
 	voters, reader := s.loseMajorityBesideAReadReplica()
+	s.awaitClaim(voters, reader)
+	s.must(reader.Terminate(s.within(patience)))
 	files, err := filepath.Glob(filepath.Join(reader.DataDir, "replica", "state", "state-*.db"))
 	s.must(err)
+	s.wipe(voters...)
 	for _, n := range voters {
 		s.restore(n, files[0], "--skip-hash-check")
 	}

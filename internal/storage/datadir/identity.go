@@ -47,6 +47,8 @@ type Identity struct {
 	Met Meeting `json:",omitzero"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
+	// AcceptedAt is the index at which an operator has last accepted a read replica's disk.
+	AcceptedAt uint64 `json:",omitempty"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.
 	Keep bool `json:",omitempty"`
 	// Received is set from a swap until an audit has confirmed the file.
