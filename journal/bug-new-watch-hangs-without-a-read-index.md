@@ -16,6 +16,6 @@ Moving the stream was the other way. It was not tried, as it would silence the o
 **Cost.** One more call to a peer for each try that fails.
 
 **What is left.** A denial still needs a linearizable read. So a forbidden watch waits there until the link is back, and so do later requests on its stream.
-The same goes for a watch that a client other than Go's starts past the present.
+The same goes for a watch that a client other than Go's starts past the present. `TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader` shows the first, and is expected to fail. No fix was tried.
 
 **Test.** `TestNewWatchAtAVoterThatHasLostItsLinkToTheLeader` failed without the fix. Its second case failed with a first fix, which asked only once the file had caught up.
