@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -43,29 +44,41 @@ func (c *clock) now() time.Duration {
 // wait behind that entry restart no timer, so the timers are out of date.
 //
 // Some holders cannot even ask meanwhile: their login waits, or an earlier answer on their
-// stream. So what leases aged is excused for a reprieve after the entry. Only one entry is
-// excused at a time, or a run of them would keep abandoned leases for ever.
+// stream. So what a lease aged is excused for a reprieve after the entry. Each is excused
+// only one entry at a time, or a run of them would keep abandoned leases for ever.
 type applierWatch struct {
 	stuck atomic.Bool
 	// The indexes as they were when the applier was last seen to move, or to have no work.
 	applied, committed uint64
 	seen               time.Time
-	// These are on the lease clock.
-	stuckSince, excused, excusedUntil time.Duration
+	stuckSince         time.Duration // on the lease clock
+	stalls             []stall       // within the reprieve; each is later and shorter than the one before
 }
 
-// look returns the time by which leases are judged, given the lease clock's.
-func (w *applierWatch) look(applied, committed uint64, now time.Duration) time.Duration {
+// A stall is the time that the applier was seen to spend on one entry, on the lease clock.
+type stall struct{ length, end time.Duration }
+
+func (w *applierWatch) look(applied, committed uint64, now time.Duration) {
 	if applied != w.applied || w.committed <= applied {
 		w.applied, w.committed, w.seen = applied, committed, time.Now()
 	}
-	if now >= w.excusedUntil {
-		w.excused = 0
-	}
-	if wasStuck := w.stuck.Swap(time.Since(w.seen) >= checkInterval); !wasStuck {
+	stuck := time.Since(w.seen) >= checkInterval
+	if wasStuck := w.stuck.Swap(stuck); !wasStuck {
 		w.stuckSince = now
-	} else if aged := now - w.stuckSince; aged >= w.excused {
-		w.excused, w.excusedUntil = aged, now+reprieve
 	}
-	return now - w.excused
+	if length := now - w.stuckSince; stuck && length > 0 {
+		w.stalls = slices.DeleteFunc(w.stalls, func(s stall) bool { return s.length <= length })
+		w.stalls = append(w.stalls, stall{length, now})
+	}
+	w.stalls = slices.DeleteFunc(w.stalls, func(s stall) bool { return now >= s.end+reprieve })
+}
+
+// excuse returns the length of the longest recent stall that a timer has run through, given its start.
+func (w *applierWatch) excuse(started time.Duration) time.Duration {
+	for _, s := range w.stalls {
+		if started < s.end {
+			return s.length
+		}
+	}
+	return 0
 }

@@ -79,7 +79,7 @@ type Timers struct {
 
 type timer struct {
 	state.LeaseStamp
-	deadline time.Duration // on the lease clock
+	started, deadline time.Duration // on the lease clock
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -203,7 +203,7 @@ func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
 		delete(t.byID, change.ID)
 		return
 	}
-	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: deadline(change.TTL, now)}
+	fresh := timer{LeaseStamp: change.LeaseStamp, started: now, deadline: deadline(change.TTL, now)}
 	t.byID[change.ID] = fresh
 	t.byDeadline.Set(fresh)
 }
@@ -240,12 +240,15 @@ func (t *Timers) finishRebuild() error {
 // expireDue proposes one batch of expiries and reports whether more may be due.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	now, applied, committed := t.look()
-	if len(t.due(now)) == 0 || t.applier.stuck.Load() || !t.opts.IsLeader() {
+	if len(t.due(now)) == 0 || !t.opts.IsLeader() {
 		t.cutoff = nil
 		return false
 	}
 	if t.cutoff == nil {
 		t.cutoff = &cutoff{now, committed}
+	}
+	if t.applier.stuck.Load() {
+		return false // the cutoff stands: in a run of long writes, the applier never reaches a fresh one in time
 	}
 	if applied < t.cutoff.committed {
 		return true
@@ -265,11 +268,12 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	return len(due) == expiryBatch
 }
 
-// look returns the time by which leases are judged, and the applier's progress after that time.
+// look returns the lease clock's time, and the applier's progress after that time.
 func (t *Timers) look() (now time.Duration, applied, committed uint64) {
 	now = t.now()
 	applied, committed = t.opts.Progress()
-	return t.applier.look(applied, committed, now), applied, committed
+	t.applier.look(applied, committed, now)
+	return now, applied, committed
 }
 
 // expire keeps watching the applier, since an expiry may be a long command, or wait behind one.
@@ -299,7 +303,9 @@ func (t *Timers) due(at time.Duration) (due []state.LeaseStamp) {
 		if running.deadline > at {
 			return false
 		}
-		due = append(due, running.LeaseStamp)
+		if running.deadline <= at-t.applier.excuse(running.started) {
+			due = append(due, running.LeaseStamp)
+		}
 		return len(due) < expiryBatch
 	})
 	return due

@@ -223,6 +223,49 @@ func TestAbandonedLeaseEndsInARunOfLongWrites(t *testing.T) {
 	})
 }
 
+// No check finds the applier idle.
+func TestAbandonedLeaseEndsInLongWritesWithNoGap(t *testing.T) {
+	for _, takes := range []time.Duration{210 * time.Millisecond, 450 * time.Millisecond, time.Second, 7 * time.Second} {
+		withTimers(t, func(f *fixture) {
+			const ttl = 2
+			f.grant(1, ttl)
+			time.Sleep(time.Millisecond)
+			f.unapplied.Store(1)
+			for end := time.Now().Add(MostSlowdown*(ttl*time.Second+slack) + 3*takes); time.Now().Before(end); f.applied.Add(1) {
+				time.Sleep(takes)
+			}
+			if f.leases() != 0 {
+				f.t.Errorf("the lease did not end in writes of %v", takes)
+			}
+		})
+	}
+}
+
+func TestLongWriteProlongsNoLeaseThatIsGrantedOrRenewedAfterIt(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 2)
+		f.longWrite(time.Minute)
+		time.Sleep(checkInterval) // until its end is noticed
+		f.renew(1)
+		f.expectEndAfter(2 * time.Second)
+
+		time.Sleep(time.Hour) // with no lease, the clock is not read
+		f.grant(2, 2)
+		f.expectEndAfter(2 * time.Second)
+	})
+}
+
+func TestLongWriteIsExcusedThoughALongerOneCameBeforeIt(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 3)
+		f.longWrite(time.Minute)
+		f.renew(1)
+		time.Sleep(checkInterval)
+		f.longWrite(40 * time.Second)
+		f.expectEndAfter(2700 * time.Millisecond)
+	})
+}
+
 func TestHugeExpiryAgesOtherLeasesAsAnyLongWrite(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		ended := make(chan struct{})
