@@ -486,6 +486,19 @@ the first trial the test now passes, and with one in both it fails. A stall of a
 **The trials were taken out again,** since a second trial is a rerun. The overload test is what it was before them. The huge expiry's answers must pass at the first try, and the fixed token's test excuses no read.
 That one now runs alone, because other tests' clients share its process. Each then passed 12 runs of 12 on four cores, while other work kept the other 28 and the same disk busy.
 
+A model that had written none of this checked it. Each test is at least as strict as it was before the trials, and with them. The runs were on three cores of a busy machine.
+
+| Test | Strictness | Runs |
+|---|---|---|
+| The huge expiry | It keeps the added check of order, with no second trial | 3 of 3 passed. In three more, the other lease's answer took 0.25 s at most, and the expiry 2.6 s at least |
+| The fixed token | Any slow read fails it. One read, and then two trials, had been excused | 8 of 8 passed, beside other tests |
+| The overload | Its file is byte for byte what it was before the trials | 12 of 12 passed alone, and 5 of 5 beside six busy loops. **2 of 5 failed** beside other scenarios on the same cores |
+
+In both failures the same leader was elected again, and no stall was logged. Pausing the test's process, which carries the peers' proxies, for 1.2 s gave just that, and 2.2 s gave an election twice in two runs.
+So the likely cause is that this process was starved for an election timeout. CI runs that test alone.
+
+The fix that excuses a long write changed no assertion. Its fixture's new counter of applied entries stays at 0 in the older tests.
+
 ## Terms that count in millions, and reverted voters
 
 | Test | Change |
