@@ -32,4 +32,4 @@ One that was renewing when all voters restarted is not. A login that queues behi
 
 A model-run test of the fix found that it [prolonged leases that came after the write](bug-long-write-prolongs-later-leases.md), and an older bug in [runs of long writes](bug-run-of-long-writes-puts-off-expiries.md).
 With both mended, the two cases above passed once each, and a leader that was elected just after a write of 54 s kept a lease of 2 s for 3.0 s more. In 100 s of long writes, with 15 restarts, pauses and moves of the leader,
-none of 98 abandoned leases ended early, came back or failed to end, and 295 turns at a lock never overlapped. That test put the login's row back among the README's lost data, since a lease can still be lost there.
+none of 98 abandoned leases ended early, came back or failed to end, and 295 turns at a lock never overlapped. Nor did any of 155 and 704, in 130 s with 23 faults, of which 6 were swaps. That test put the login's row back among the README's lost data, since a lease can still be lost there.
