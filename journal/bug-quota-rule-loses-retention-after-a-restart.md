@@ -17,7 +17,7 @@ The quota then sheds an eighth of the revisions at a time, whatever their sizes,
 
 **Fix.** A step of the quota frees no more than the file has over 70%. The leader walks the changes that the sweep has yet to pass, and adds up the versions that they replaced,
 whose lengths are in the extents' tables. So what is compacted but not yet swept counts too, which was the loss without a restart. An eighth of the revisions is still the most that a step takes.
-It needs no clock and no stored state. A file that is full is handled as before, and ends the walk.
+It needs no clock and no stored state. A file that is full is handled as before.
 
 The same run, with 1,000 overwrites a second and the rule's 1.1, once for each figure:
 
@@ -35,3 +35,6 @@ If a burst fills a small file before the sweep has freed that room, the steps fo
 **Not built.** Stored sightings need the time of day to count downtime, and a clock that was set forward would then compact early.
 
 **Tests.** `TestQuotaByTheManualsRuleKeepsTheRetentionThroughARestart` showed it in 4 of 4 runs without the fix. `TestUnsweptCountsWhatEachChangeMakesGarbage` has the sums.
+
+A model-run test of the fix found that [a cold file could fill during the walk](bug-quota-counts-while-a-cold-file-fills.md). Floods, churn, long keys, values of 1 MB, swaps and
+a mix with each release gave no failed write, no alarm and equal hashes. With a quota of 32 MiB and values of 1 MB, one voter took 169 MB/s where it had taken 214, in one run each.

@@ -15,3 +15,6 @@
 **Left.** Enough replies of a like size, or of falling sizes, still use up the reserve. `TestAWritesReplyIsNotDroppedInAFloodOfItsLike` is expected to fail.
 Any bound has that case while the applier builds replies, since it cannot wait for a client without stopping all others.
 Building them later from a pinned view would lift it, and was not tried: a transaction's reads see states between its writes, which no view has.
+
+A model-run test of the fix had 60 writers ask for up to 50 MB back, from voters with heaps of 128, 256 and 512 MiB, and under a leader of 1a11b0e too. The hashes were equal,
+and the revision rose by just the writes that were answered or said to be applied. Peak memory was within 8% of that without the reserve, in one run each.

@@ -520,3 +520,13 @@ These have had no second check.
 | `TestJudge` | It compares the hash only if there is a verdict, since a hash can now be favoured without one |
 
 **The Python script of lost rights** writes each line in one call. A second, model-made check found the same words, steps and limits, and the test passed 10 runs of 10 on two cores.
+
+## Dropped replies, and the quota's steps
+
+A second, model-made check found each at least as strict as before.
+
+| Test | Change |
+|---|---|
+| `TestQuotaByTheManualsRuleKeepsTheRetentionThroughARestart` | It must pass, with the same load and limits |
+| `TestNodesWriteAppliesOnceThoughItsReplyHasNoRoom` | It must pass. The old case is the first of three, and each checks the error too |
+| `TestAWritesReplyIsNotDroppedForAnothersThatCommitsWithIt` | It must pass. The old case is the first of its sizes |

@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -22,11 +23,15 @@ import (
 // the room left, the oldest shedShare of the revisions is compacted. If history
 // was the cause, the file stops growing. If live data was, what stays is still
 // the writes that would fill a quarter of the room: journal/history-and-quota.md.
-// No step frees more than the file has over shedPercent, so a retention that fits below that stays whole.
+// A step frees no more than the file has over shedPercent, so a retention that fits below that stays whole.
 const (
 	shedPercent = 70
 	roomSteps   = 32
 	shedShare   = 1.0 / 8
+	// Counting that excess reads the file. It may go on for leastCountTime, and
+	// then until the file has grown into one of countRoomParts of the room left.
+	leastCountTime = 200 * time.Millisecond
+	countRoomParts = 16
 
 	// clearPercent is where the alarm is lifted, after clearChecks calls of Tend in a row.
 	clearPercent = 90
@@ -53,6 +58,7 @@ type Quota struct {
 	replica Replica
 	bytes   int64
 	keepAll bool
+	unswept func(*backend.View, func(revision, frees int64) bool) error
 
 	// low is the least that has been in use since history was last shed.
 	low atomic.Int64
@@ -68,7 +74,7 @@ type Quota struct {
 func NewQuota(r Replica, bytes int64, keepAll bool) *Quota {
 	declare := metric.In(r.Metrics)
 	q := &Quota{
-		replica: r, bytes: bytes, keepAll: keepAll, wake: wait.NewSignal(), shedLog: rate.Sometimes{Interval: shedLogInterval},
+		replica: r, bytes: bytes, keepAll: keepAll, unswept: state.Unswept, wake: wait.NewSignal(), shedLog: rate.Sometimes{Interval: shedLogInterval},
 		shedCount: declare.Counter("swapline_quota_compactions_total", "Compactions that this replica started, as the leader, to stay within the quota."),
 	}
 	q.low.Store(q.inUse())
@@ -195,7 +201,7 @@ func (q *Quota) makeRoom(ctx context.Context) error {
 	case q.alarmed():
 		return q.shrinkTo(ctx, q.percent(clearPercent))
 	case inUse <= q.bytes:
-		return q.shedExcess(ctx, q.floorAfter(q.shareToShed(inUse)))
+		return q.shedExcess(ctx)
 	}
 	// If writes got in meanwhile, what fills the file now may be their history.
 	q.hadRoom.Store(false)
@@ -265,21 +271,26 @@ func (q *Quota) floorAfter(share float64) int64 {
 	return min(oldest+int64(share*float64(mark.Revision-oldest)), mark.Revision)
 }
 
-// shedExcess compacts enough to free what the file has over shedPercent, but not past
-// limit. What is compacted already counts, if it is still in the file.
-func (q *Quota) shedExcess(ctx context.Context, limit int64) error {
+// shedExcess takes the step that is due, but only as far as frees what the file has over
+// shedPercent. What is compacted already counts, if it is still in the file.
+// Nothing is freed while it counts, so if the file outgrows the count, all that is due by then goes.
+func (q *Quota) shedExcess(ctx context.Context) error {
 	view := q.replica.Store.Backend.Pin()
 	oldest, inUse := max(view.Mark().Floor, 1), q.inUse()
-	if limit <= oldest {
+	floor := q.floorAfter(q.shareToShed(inUse))
+	if floor <= oldest {
 		view.Release()
 		return nil
 	}
-	floor, excess := limit, inUse-q.percent(shedPercent)
-	err := state.Unswept(view, func(revision, frees int64) bool {
+	excess, began := inUse-q.percent(shedPercent), time.Now()
+	err := q.unswept(view, func(revision, frees int64) bool {
 		if excess -= frees; excess <= 0 {
-			floor = min(revision, limit)
+			floor = min(revision, floor)
+		} else if now := q.inUse(); now > inUse+(q.bytes-inUse)/countRoomParts && time.Since(began) > leastCountTime {
+			floor, inUse = q.floorAfter(q.shareToShed(min(now, q.bytes))), now
+			return false
 		}
-		return excess > 0 && revision < limit && q.inUse() <= q.bytes && ctx.Err() == nil // writes wait for a full file
+		return revision < floor && ctx.Err() == nil
 	})
 	if view.Release(); err != nil {
 		return err
