@@ -16,3 +16,6 @@ Stopping both would halt every upgraded voter in any upgrade from that release i
 
 **Tests.** `TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer` (lab/scenarios) was an expected failure. It now requires that both are in dispute and keep their disks.
 `TestCopiesThatTheFirstReleaseMadeAreNotFavouredAmongMixedBuilds` (upkeep) is expected to fail.
+
+A model-run test of the fix ran the costly case: the right pair stopped, and the wrong voter of the second release answered linearizable reads. Removing it through one of the pair brought both back.
+The fix stays, since with these ballots the pair is no more likely to be right than wrong, and one build stops there too.

@@ -16,3 +16,5 @@ During an upgrade that can last until the upgrade is finished.
 
 **Tests.** `TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide` (lab/scenarios) was an expected failure. It now also requires the refusal, and asks all three voters.
 The three tests that settle a dispute by emptying a disk now create the file too, and one requires that it goes.
+
+A model-run test of the fix found that [an unused concession stayed](bug-concession-outlives-its-dispute.md).

@@ -14,3 +14,6 @@ no verdict from its upstream asks a member at random each time that it compares 
 **Left.** If no hash has most of the voters, a running read replica under a voter of an earlier release serves as that voter does.
 
 **Tests.** `TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer` (lab/scenarios) was an expected failure. `TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds` is new.
+
+A model-run test of the fix upgraded sound clusters from both releases under load, with a chain of four read replicas, a paused voter, swaps and an audit each second. Nobody was in dispute or gave up a file, and a 5 s lease lasted.
+A read replica that started beside the paused voter took about 0.54 s to serve, against 0.04 s, and refused keep-alives meanwhile.

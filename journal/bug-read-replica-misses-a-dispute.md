@@ -21,3 +21,6 @@ All of them can, if the audit after a dispute is slow to commit, as while the th
 
 **Tests.** `TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer` and `TestReadReplicaThatMissedTheAuditAfterADisputeResumes` (lab/scenarios) were expected failures.
 The second allowed 3 s for resuming, and now waits for it, with the next audit an hour away. `TestVotersPassOnThatThereWasADispute` is new.
+
+A model-run test of the fix found [a gap during a transfer](bug-read-replica-serves-while-it-fetches-after-a-dispute.md). After a settled dispute, no read replica refused clients again through restarts, swaps, the replacement of every voter or a restore.
+Three kept their files while the audit waited 33 s for the third voter's file, since an upstream is not fit meanwhile.

@@ -40,3 +40,5 @@ The cost is that one slow clock holds up a restore until it is corrected. `TestM
 
 Most clocks behind, with one right, looks exactly like one clock ahead. Waiting there would close that case too, but a restore with one clock ahead is promised to work, and it was left so.
 For equal clocks and for a bump, the proof holds.
+
+A model-run test of that wait ran its scenario six times, and saw it fail without the wait. By reading, it holds up no founding that keeps the revision or has no data.

@@ -509,7 +509,8 @@ The fix that excuses a long write changed no assertion. Its fixture's new counte
 
 ## Disputes: concessions, and read replicas that were away
 
-These have had no second check.
+A second, model-made check found these as strict as before. In the first, the longer wait is the fix's cost, and nothing else can end it: it fails without the fix. The scenarios passed six runs on two cores.
+That check also changed one step of `TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds`. Its set-up now waits for the wrong value, since a peer can give a read replica's first answer.
 
 | Test | Change |
 |---|---|

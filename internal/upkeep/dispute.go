@@ -120,4 +120,7 @@ func (d *disputes) settle(reason string) {
 	if err := d.replica.Store.SettleDispute(); err != nil {
 		d.replica.Logger.Warn("cannot note that the dispute is settled", "error", err)
 	}
+	if err := d.replica.Store.Dir.EndConcession(); err != nil {
+		d.replica.Logger.Warn("cannot delete the file that concedes a dispute", "error", err)
+	}
 }

@@ -143,6 +143,9 @@ func (f *Follower) look(ctx context.Context, s *search) *feed {
 	if found == nil && s.foundDispute() {
 		f.Auditor.VotersDiffer(slices.Max(s.disputes))
 	}
+	if s.cleared != 0 && f.received.Load() != 0 { // its file can answer until another has come
+		f.Auditor.VotersDiffer(s.cleared)
+	}
 	return found
 }
 

@@ -61,6 +61,8 @@ type search struct {
 	// voters counts those that declined, and disputes has the index of each that is in dispute.
 	voters   int
 	disputes []uint64
+	// cleared is the index of the last settled dispute that any answer named.
+	cleared uint64
 }
 
 // level is the replicas at one depth that have yet to be asked, and how many have declined.
@@ -159,6 +161,7 @@ func (s *search) settles(o outcome) bool {
 		return false
 	}
 	a := o.feed.answer
+	s.cleared = max(s.cleared, a.Beat.Cleared)
 	if a.Accepted && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
 		return true
 	}

@@ -183,7 +183,7 @@ func (s *session) hear(b beat) error {
 	s.Health.HearUpstream(b.Applied, b.Voters)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b.Cleared != 0 && !s.fetching { // a file that is about to go needs no doubt
+	if b.Cleared != 0 && !s.fetching { // or else the search has judged the old file
 		s.Auditor.VotersDiffer(b.Cleared)
 	}
 	s.attached.Store(b.Current && !s.fetching && s.received.Load() >= s.answer.Beat.Applied)

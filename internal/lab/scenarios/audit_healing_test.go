@@ -127,12 +127,26 @@ func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
 	// An operator can still choose the others.
 	s.concede(right)
 	s.expect("key", "wrong", s.Nodes()...)
+	s.awaitNoConcession(right)
+}
+
+func (s *stage) awaitNoConcession(n *node) {
+	s.t.Helper()
 	s.eventually("the concession is used up", func() error {
-		if _, err := os.Stat(filepath.Join(right.DataDir, datadir.ConcedeName)); !errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(n.DataDir, datadir.ConcedeName)); !errors.Is(err, os.ErrNotExist) {
 			return errors.Join(err, errors.New("it is not"))
 		}
 		return nil
 	})
+}
+
+// Damage to that disk would otherwise choose a side in the next dispute.
+func TestConcessionThatWasNotNeededEndsWithItsDispute(t *testing.T) {
+	s, right, _, down, _ := startDisputeWithOneDown(t)
+	s.must(os.WriteFile(filepath.Join(right.DataDir, datadir.ConcedeName), nil, 0o600))
+	s.run(down)
+	s.expect("key", "right", right)
+	s.awaitNoConcession(right)
 }
 
 func TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide(t *testing.T) {

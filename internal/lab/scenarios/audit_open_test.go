@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
 const auditSeldom = "--corrupt-check-time=1h"
@@ -89,4 +91,29 @@ func TestVotersPassOnThatThereWasADispute(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// It would otherwise answer from its old file whenever a peer is too slow to answer for it.
+func TestReadReplicaThatWasCutOffForADisputeAnswersNothingWhileItFetchesAFile(t *testing.T) {
+	s := start(t, 2, shortLog...)
+	right, wrong := s.Node(0), s.Node(1)
+	s.put(right, "key", "right")
+	reader, err := s.AddReadReplica(right)
+	s.must(err)
+	s.awaitLog(reader, "caught up and serving")
+	s.tamper(reader, "key", "wrong")
+	s.run(reader)
+	s.must(reader.WaitHealthy(s.within(patience)))
+	s.Partition(cluster.Reset, reader)
+	s.disputeAndForget(right, wrong, func() {})
+	s.fill(right, "bulk/", 64, 1<<16)
+	s.lag(reader)
+
+	fetching{s, right, reader}.trickle()
+	s.must(s.wrongAnswer(reader))
+	if s.metric(reader, inDispute) == 0 {
+		t.Error("it has not heard of the dispute")
+	}
+	s.Heal()
+	s.expect("key", "right", reader)
 }

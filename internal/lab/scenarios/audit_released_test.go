@@ -112,7 +112,12 @@ func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *tes
 	m.tamper(wrong, "key", "wrong")
 	m.tamper(upgraded, "key", "wrong")
 	m.run(wrong)
-	m.expect("key", "wrong", wrong)
+	m.eventually("it answers from its own file", func() error { // at first a peer may answer for it
+		if got, err := m.tryGet(wrong, "key", false); got != "wrong" {
+			return errors.Join(err, fmt.Errorf("it says %q", got))
+		}
+		return nil
+	})
 	m.restartAllWith(auditOften, m.Voters()...)
 	m.disputed(upgraded, wrong)
 	m.awaitMetric(right, audits, 1)
