@@ -17,3 +17,5 @@ no verdict from its upstream asks a member at random each time that it compares 
 
 A model-run test of the fix upgraded sound clusters from both releases under load, with a chain of four read replicas, a paused voter, swaps and an audit each second. Nobody was in dispute or gave up a file, and a 5 s lease lasted.
 A read replica that started beside the paused voter took about 0.54 s to serve, against 0.04 s, and refused keep-alives meanwhile.
+In eight more such starts it took 0.54 or 1.04 s, refused each read within 230 ms, and kept a 2 s lease that only it renewed. While one upgraded voter was in dispute, a right read replica
+that started on this build refused clients for 12 s, and then took a file. Both costs stay: without the question, a wrong read replica serves.
