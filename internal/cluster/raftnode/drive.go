@@ -64,6 +64,9 @@ func (n *Node) handle(ready raft.Ready) {
 			n.append(m)
 		case raftpb.MsgStorageApply:
 			n.apply(m)
+		case raftpb.MsgPreVote:
+			m.Term = new(n.termInPlaceOf(m.GetTerm()))
+			n.send(m)
 		case raftpb.MsgVote:
 			if m.GetTerm() == n.chosenTerm {
 				voteRequests = append(voteRequests, m)

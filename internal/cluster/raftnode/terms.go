@@ -16,6 +16,12 @@ const TermsPerElection = 1_000_000
 // electionOf returns the number of a term's election. Earlier releases count within one.
 func electionOf(term uint64) uint64 { return term / TermsPerElection }
 
+// termInPlaceOf returns the term that this node takes where raft would take this one.
+func (n *Node) termInPlaceOf(term uint64) uint64 {
+	runs := n.witness.Boot() + n.peers.sumOfBoots(n.voters)
+	return (electionOf(term)+1)*TermsPerElection + runs%(TermsPerElection-2) + 1
+}
+
 // chooseTerm has a new candidate stand in the next election's term, in place of raft's choice,
 // which must not yet have been saved or sent. It has won its pre-vote, so it needs no other.
 func (n *Node) chooseTerm() {
@@ -23,8 +29,7 @@ func (n *Node) chooseTerm() {
 	if status.RaftState != raft.StateCandidate || status.GetTerm() == n.chosenTerm {
 		return
 	}
-	runs := n.witness.Boot() + n.peers.sumOfBoots(n.voters)
-	before := (electionOf(status.GetTerm())+1)*TermsPerElection + runs%(TermsPerElection-2)
-	n.chosenTerm = before + 1
+	n.chosenTerm = n.termInPlaceOf(status.GetTerm())
+	before := n.chosenTerm - 1
 	n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &n.id, Term: &before})
 }

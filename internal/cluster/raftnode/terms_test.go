@@ -23,3 +23,13 @@ func TestACandidatesTermDependsOnlyOnItsElectionAndTheVotersRuns(t *testing.T) {
 		})
 	}
 }
+
+// Those who have heard of a rival's term, and have given no vote in it, would refuse a lower one.
+func TestAPreVoteAsksAboutTheTermInWhichItsSenderWouldStand(t *testing.T) {
+	r := newRig(t)
+	r.peers.restarted(2, greeting{Testimony: join.Testimony{Boot: 7 - r.witness.Boot()}})
+	r.winPreVote()
+	r.expectSent(2, raftpb.MsgPreVote, "term 1000008, index 1")
+	r.sync()
+	r.expectSent(2, raftpb.MsgVote, "term 1000008, index 1")
+}
