@@ -8,12 +8,13 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
-// No counter exposes it, and it takes its peers for removed.
-func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
-	m := startSecondRelease(t, 1)
+// outgrowPeers returns a reverted first voter that is still cut off from its old peers. No counter exposes it, and it takes them for removed.
+func outgrowPeers(t *testing.T, flags ...string) (*mixed, *node) {
+	m := startSecondRelease(t, 1, flags...)
 	first := m.Node(0)
 	m.put(first, "saved", "alone")
 	first.Kill()
@@ -41,9 +42,28 @@ func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
 	m.awaitMetric(first, clusterVersion, float64(compat.Newest))
 	m.expect("saved", "alone", first)
 	m.expect("saved", "together", peers...)
+	return m, first
+}
 
+func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
+	m, first := outgrowPeers(t)
 	m.Heal()
 	m.awaitGivingWay(first)
 	m.whole(m.Nodes()...)
 	m.kept(first, "*/state/state-*.db")
+}
+
+// Its disk is like that of a sound voter which removed them long ago.
+func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogGivesWay(t *testing.T) {
+	m, first := outgrowPeers(t, "--snapshot-count=8", "--snapshot-catchup-entries=2")
+	m.fill(first, "later/", 50, 1) // a start forgets what was trimmed
+	m.awaitMetric(first, "swapline_log_first_index", 100)
+	m.Heal()
+	knownbug.FailsAtTimes(t, cluster.Poll(m.within(longEnough), func() error {
+		got, err := m.tryGet(first, "saved", false)
+		if err == nil && got != "together" {
+			return fmt.Errorf("with its peers in reach, it still answers %q", got)
+		}
+		return err
+	}))
 }

@@ -12,12 +12,16 @@ func TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut(t *testing.T) {
 			m := startSecondRelease(t, 1, flags...)
 			last := m.growFirstVoter(4)
 			reverted := m.shrinkAndRevert(last)
-			m.fill(last, "later/", 50, 1)
 			for _, n := range m.Nodes() {
 				m.builds.Store(n.Index, m.current)
 			}
 			m.runWith(joinOnly, last)
 			m.expect("saved", "alone", last)
+			if flags != nil { // only now, since a start forgets what was trimmed
+				end := m.status(last).RaftIndex
+				m.fill(last, "later/", 50, 1)
+				m.awaitMetric(last, "swapline_log_first_index", float64(end+1))
+			}
 			m.must(m.leaveOrDepose(last, reverted))
 			m.expect("saved", "alone", last)
 		})
