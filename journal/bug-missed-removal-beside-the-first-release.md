@@ -11,3 +11,5 @@
 **Cost.** That release answers from its identity file, which it saves just after it applies a change. So the list can be one change old for a moment, until the next inquiry. It only sets how many peers must vet the disk: raft counts its own majority.
 
 **Test.** `TestVoterThatMissedARemovalResumesWithAPeerOfTheFirstRelease` (lab/scenarios) had no leader for 60 s without the fix.
+
+A model-run test of the fix repeated its scenario and walked through random changes of members, and found nothing. By reading, a peer that catches up between its answer and its report is believed for an older list, until the next inquiry.

@@ -35,3 +35,6 @@ After 25 kills of the leader on a busy machine, writes resumed in a median of 0.
 
 **Left.** One such rollback in a million repeats the term. A leader of an earlier release can, and this build cannot change what that does: `TestReadReplicaGivesNoWrongAnswerAfterARollbackOfAVoterOfAnEarlierRelease` is expected to fail.
 By reading, so can machines that are reverted with their memory, since they go on with no election. No test shows that.
+
+A model-run test of the second fix killed leaders among rivals with different boots, beside the second release and on slow disks, and restarted five voters at once. No term had two leaders.
+It found that [a slow candidate held up elections](bug-slow-candidate-holds-up-the-election.md).

@@ -24,3 +24,6 @@ By default that takes 64 MiB of log, nearly all of it written since the revert. 
 **Tests.** `TestRemovedVotersThatAreRevertedTogetherStayOut` (lab/scenarios) failed without the first fix. `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` failed with only that, in 2 of 2 runs with the whole log and 2 of 2 with a trimmed one.
 
 A second, model-run check read the first fix, and saw its test fail without it.
+
+A model-run test of the fix found that the log of that last case was whole again after the upgrade's restart. It is now trimmed afterwards, and passes. `TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogGivesWay` shows the cost, and is expected to fail.
+The trade stands: the old bug took saved writes from a sound voter, and the one that is back needs a revert under an earlier release, which has it too.

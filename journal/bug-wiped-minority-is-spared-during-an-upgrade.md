@@ -20,3 +20,5 @@ They came back, added a learner and were upgraded. The empty store went on denyi
 the survivor's file, its settings, its identity's age and the other cluster's answer are the same in both, and its log is too once it has been trimmed. The rule was kept, since no release contests that store either, and without it an upgrade could stop a sound one.
 
 A second, model-run check read the fix, and saw its test fail without it and pass three times with it.
+
+A model-run test of the second fix repeated its scenarios and those of wrong addresses, and found nothing. The trade stands, since its cost is a refusal and the bug was a wrong answer.

@@ -507,6 +507,9 @@ The fix that excuses a long write changed no assertion. Its fixture's new counte
 | `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` | It must pass, with a whole log and with a trimmed one. It writes 50 more keys, so that the log is trimmed |
 | `TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested` | The survivor's settings no longer name the first voter, so that the client URL alone still decides |
 
+A model-made check found the rig and the last test as strict as before. The second test's trimmed case ran with a whole log, so it now writes its keys after the upgrade and waits for the trim.
+`TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay` shares its set-up with a new test, and is otherwise unchanged.
+
 ## Disputes: concessions, and read replicas that were away
 
 A second, model-made check found these as strict as before. In the first, the longer wait is the fix's cost, and nothing else can end it: it fails without the fix. The scenarios passed six runs on two cores.
