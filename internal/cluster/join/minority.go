@@ -59,7 +59,10 @@ func (j *Joiner) vetSettings(ctx context.Context) error {
 	if len(id.Members) > len(members) { // the file was last flushed before they joined
 		members = slices.Clone(id.Members)
 	}
-	switch {
+	switch restoredWith := names(j.founders()); {
+	case id.Seed != nil && isMinority(restoredWith, asMembers(j.Founders)) && !j.Unlisted:
+		return fmt.Errorf("this disk was restored to found a cluster of %s, and the other voters of --initial-cluster could found a second beside it: "+
+			"restore again with all of %s, or start with the restore's --initial-cluster", strings.Join(restoredWith, " and "), strings.Join(founders, ", "))
 	case err != nil || j.Existing:
 		return err
 	case id.Seed != nil:
