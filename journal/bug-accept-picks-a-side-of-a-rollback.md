@@ -11,7 +11,7 @@ In three runs of four the cluster was founded from the third voter's abandoned h
 
 **Cost.** The operator must choose.
 
-**What is left.** Histories that share a term, as earlier releases can make, look like one. A damaged log gives no terms, and one disk may not have saved that its new entries were committed.
-Several disks in one directory are ranked as before.
+**What is left.** Histories that share a term, as earlier releases can make, look like one. A damaged log gives only the terms after the damage, and one disk may not have saved that its new entries were committed.
+Several disks in one directory were [a bug of their own](bug-accept-picks-a-side-of-a-rollback-in-one-directory.md).
 
 **Test.** `TestAcceptedDisksFromBothSidesOfARollbackFoundNothing` failed without the fix.

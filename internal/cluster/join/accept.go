@@ -104,9 +104,6 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 			return err
 		}
 	}
-	if !old.OtherThan(cluster) {
-		outline.Landmarks = append(outline.Landmarks, old.Landmarks...)
-	}
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
 	disowned := datadir.Identity{Members: old.Members, Outline: &outline, Version: old.Version, Dispute: old.Dispute}
@@ -121,8 +118,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 		return err
 	}
 	applied := seed.Contents.Index
-	end, landmarks, err := readLog(live, logger)
-	outline.Landmarks = append(outline.Landmarks, landmarks...)
+	end, err := logEnd(live, logger)
 	if store.Doubted(err) || err == nil && end > applied {
 		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied, "damage", err)
 		err = dir.Keep(live.Log())
@@ -170,13 +166,12 @@ func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *
 	return group.Wait()
 }
 
-// readLog returns the index of the log's last entry and its landmarks, if the log is whole.
-func readLog(d datadir.Disk, logger *slog.Logger) (uint64, []raftlog.Position, error) {
+// logEnd returns the index of the log's last entry, if the log is whole.
+func logEnd(d datadir.Disk, logger *slog.Logger) (uint64, error) {
 	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, Logger: logger, Metrics: prometheus.NewRegistry()})
 	if err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	last, _ := log.LastIndex()
-	landmarks := store.LandmarksOf(log, last)
-	return last, landmarks, log.Close()
+	return last, log.Close()
 }

@@ -40,7 +40,7 @@ func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (dat
 		}
 	}
 	for _, other := range all[1:] {
-		if other.cluster != all[0].cluster || !all[0].Covers(other.Outline) {
+		if other.cluster != all[0].cluster || !all[0].Covers(other.Outline) || all[0].ForksFrom(other.Outline) {
 			return "", fmt.Errorf("%v and %v may each have writes that the other lacks: "+
 				"move the one that you do not want out of %s, and accept again", all[0], other, dir.Path())
 		}

@@ -36,7 +36,11 @@ func (d Disk) Outline() (cluster uint64, outline raftlog.Outline, err error) {
 	id, _ := d.Identity() // it may be missing or damaged
 	outline.Committed = raftlog.Position{Index: mark.Index, Term: mark.Term}
 	if !id.OtherThan(cluster) {
-		outline, err = raftlog.Survey(d.Log(), outline.Committed)
+		if outline, err = raftlog.Survey(d.Log(), outline.Committed); err != nil {
+			return cluster, outline, err
+		}
+		outline.Landmarks, err = raftlog.Landmarks(d.Log())
+		outline.Landmarks = append(outline.Landmarks, id.Landmarks...)
 	}
 	if id.Outline != nil && id.Outline.Last() == outline.Last() {
 		outline = *id.Outline

@@ -32,7 +32,7 @@ type Outline struct {
 func Survey(dir string, after Position) (Outline, error) {
 	c := newChain(after.Index, after.Term)
 	defer c.close()
-	err := c.scanAll(dir)
+	err := c.scanAll(dir, c.add)
 	committed := max(min(c.commit, c.last), after.Index)
 	o := Outline{Committed: Position{committed, c.terms.at(committed)}}
 	for i, first := range c.terms {
@@ -45,6 +45,25 @@ func Survey(dir string, after Position) (Outline, error) {
 		}
 	}
 	return o, err
+}
+
+// Landmarks returns the committed entries that end or begin a term, in the last unbroken
+// run of a closed log. It changes nothing.
+func Landmarks(dir string) (found []Position, err error) {
+	c := newChain(0, 0)
+	defer c.close()
+	err = c.scanAll(dir, func(s *segment, f *frame) {
+		if !c.holds(f.prev) {
+			c.start, c.last, c.terms, c.spans = f.prev, f.prev.index, terms{f.prev}, nil
+		}
+		c.add(s, f)
+	})
+	for i, first := range c.terms[1:] {
+		if first.index <= c.commit {
+			found = append(found, Position{first.index - 1, c.terms[i].term}, Position{first.index, first.term})
+		}
+	}
+	return found, err
 }
 
 // Last returns the log's last entry.

@@ -21,7 +21,7 @@ func Salvage(dir string, index, term uint64) iter.Seq2[[]*raftpb.Entry, error] {
 	return func(yield func([]*raftpb.Entry, error) bool) {
 		c := newChain(index, term)
 		defer c.close()
-		err := c.scanAll(dir)
+		err := c.scanAll(dir, c.add)
 		for next := index + 1; err == nil && next <= c.last; {
 			out := page{room: math.MaxUint64}
 			if err = c.spans.holding(next).read(next, c.last+1, &out); err == nil && !yield(out.entries, nil) {
@@ -56,7 +56,8 @@ func (c *chain) close() {
 	}
 }
 
-func (c *chain) scanAll(dir string) error {
+// scanAll passes on every intact frame, oldest first.
+func (c *chain) scanAll(dir string, take func(*segment, *frame)) error {
 	paths, err := segmentPaths(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -69,28 +70,32 @@ func (c *chain) scanAll(dir string) error {
 			return err
 		}
 		c.segments = append(c.segments, s)
-		if err := c.scan(s); err != nil {
+		if err := c.scan(s, take); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// scan adds every intact frame. After a bad one, it tries each byte as the start of the next.
-func (c *chain) scan(s *segment) error {
+// scan passes on a segment's intact frames. After a bad one, it tries each byte as the start of the next.
+func (c *chain) scan(s *segment, take func(*segment, *frame)) error {
 	for at := int64(firstFrame); at+frameHeaderSize <= s.size; {
 		data, err := c.reader.frameAt(s, at)
 		if err != nil {
 			return err
 		}
 		if f, ok := s.decodeFrame(data, at); ok {
-			c.add(s, &f)
+			take(s, &f)
 			at = f.end
 		} else {
 			at++
 		}
 	}
 	return nil
+}
+
+func (c *chain) holds(p position) bool {
+	return p.index >= c.start.index && p.index <= c.last && c.terms.at(p.index) == p.term
 }
 
 func (c *chain) add(s *segment, f *frame) {
@@ -101,7 +106,7 @@ func (c *chain) add(s *segment, f *frame) {
 		if end <= c.start.index || f.term != c.start.term {
 			return
 		}
-	case f.prev.index > c.last || c.terms.at(f.prev.index) != f.prev.term:
+	case !c.holds(f.prev):
 		return
 	}
 	c.terms.cut(max(f.prev.index, c.start.index))

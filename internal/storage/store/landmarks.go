@@ -54,18 +54,13 @@ func (s *Store) KeepLandmarks(more []raftlog.Position) {
 }
 
 // loggedLandmarks returns the log's, up to an index.
-func (s *Store) loggedLandmarks(last uint64) []raftlog.Position { return LandmarksOf(s.Log, last) }
-
-// LandmarksOf returns a log's, up to an index.
-func LandmarksOf(log *raftlog.Log, last uint64) (found []raftlog.Position) {
+func (s *Store) loggedLandmarks(last uint64) (found []raftlog.Position) {
 	at := func(index uint64) raftlog.Position {
-		term, _ := log.Term(index) // the caller is the one who trims
+		term, _ := s.Log.Term(index) // the caller is the one who trims
 		return raftlog.Position{Index: index, Term: term}
 	}
-	first, _ := log.FirstIndex() // the errors are only there for raft's interface
-	end, _ := log.LastIndex()
-	last = min(last, log.HardState().GetCommit(), end)
-	for from := at(first - 1); from.Index < last && from.Term < at(last).Term; {
+	last = min(last, s.Log.HardState().GetCommit(), s.LastIndex())
+	for from := at(s.FirstIndex() - 1); from.Index < last && from.Term < at(last).Term; {
 		end := from.Index + uint64(sort.Search(int(last-from.Index), func(i int) bool { return at(from.Index+uint64(i)+1).Term > from.Term }))
 		from = at(end + 1)
 		found = append(found, at(end), from)
