@@ -534,3 +534,8 @@ A second, model-made check found each at least as strict as before.
 | `TestQuotaByTheManualsRuleKeepsTheRetentionThroughARestart` | It must pass, with the same load and limits |
 | `TestNodesWriteAppliesOnceThoughItsReplyHasNoRoom` | It must pass. The old case is the first of three, and each checks the error too |
 | `TestAWritesReplyIsNotDroppedForAnothersThatCommitsWithIt` | It must pass. The old case is the first of its sizes |
+
+## A restore that fails
+
+**`TestBadFilesLeaveOnlyTheMarkOfARestore`** was `TestBadFilesLeaveNothingBehind`, which required the behaviour that let a replica start empty. A second, model-made check found the same files and errors, and an exact listing of the data directory in place of an empty one.
+It no longer looks at that directory's parents, which a restore that has begun must now leave.

@@ -24,7 +24,7 @@ var (
 	errNoPlace = status.Error(codes.NotFound,
 		"no member has this replica's peer URL: add it with `etcdctl member add`")
 	errPlaceTaken = status.Error(codes.FailedPrecondition,
-		"the member with this replica's peer URL is still running")
+		"the member with this replica's peer URL is still running: if it runs at another address, move its disk back here or run `etcdctl member update`")
 	errWouldChoose = status.Error(codes.FailedPrecondition,
 		"voters are in dispute, and replacing this replica's disk could leave the wrong side unopposed: "+
 			"to choose the other side, create a file named `"+datadir.ConcedeName+"` in this data directory")

@@ -119,13 +119,19 @@ func (ls *links) introduce(s peer.Sighting) {
 	ls.update(s.Member, func(l *link) { l.advertised, l.since = s.PeerURLs, s.Since })
 }
 
-// meet opens links to members that are only heard of. What one has said of itself counts for more.
+// meet notes where members are that are only heard of. What one has said of itself counts for more.
 func (ls *links) meet(newcomers []peer.Sighting) {
 	for _, s := range newcomers {
-		if ls.get(s.Member) == nil {
+		if !ls.introduced(s.Member) {
 			ls.introduce(s)
 		}
 	}
+}
+
+func (ls *links) introduced(id uint64) bool {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	return ls.byID[id] != nil && len(ls.byID[id].advertised) > 0
 }
 
 // update changes what is known of a peer, and opens a link to it if there is none.

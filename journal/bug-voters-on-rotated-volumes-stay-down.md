@@ -1,0 +1,12 @@
+# Voters on rotated volumes stayed down
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** Each of three voters started on the next one's volume. They had no leader after a minute, though each could dial the others at addresses from the membership.
+
+**Cause.** A member says where it is once a link to it is open, and every dial met another member than the one that it named.
+
+**Fix.** A replica already asked whoever answered in a member's place for news of the membership. If that is a known member which has not said where it is, the address now becomes a hint for it.
+A dial checks who answers, so a wrong hint only costs time.
+
+**Test.** `TestVotersResumeWithAllTheirVolumesRotated` failed without the fix.
