@@ -15,3 +15,5 @@ In three runs of four the cluster was founded from the third voter's abandoned h
 Several disks in one directory were [a bug of their own](bug-accept-picks-a-side-of-a-rollback-in-one-directory.md).
 
 **Test.** `TestAcceptedDisksFromBothSidesOfARollbackFoundNothing` failed without the fix.
+
+A model-run test of the fix lost the majority twice in each of 36 clusters, after kills, pauses, wipes and upgrades under load. No founding was refused.

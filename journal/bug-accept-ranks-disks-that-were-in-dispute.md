@@ -14,3 +14,5 @@ All three replicas then served the wrong value, in three runs of three. No audit
 **What is left.** A difference that no audit has seen is not known to anybody, so the longest log wins.
 
 **Test.** `TestDisksThatWereInDisputeAreNotRanked`.
+
+A model-run test of the fix read it, and repeated its tests on two cores and with the race detector.

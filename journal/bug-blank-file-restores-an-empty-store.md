@@ -12,3 +12,5 @@
 **Cost.** None.
 
 **Test.** `TestBlankFileIsNotRestored` fails without the fix.
+
+A model-run test of the fix read it, and repeated its tests on two cores and with the race detector.

@@ -9,3 +9,5 @@
 **Fix.** The host does not start while its own directory has a restored or accepted disk, and says where that belongs.
 
 **Test.** `TestHostDoesNotStartBesideABackupThatWasRestoredIntoItsOwnDirectory`.
+
+A model-run test of the fix read it, and repeated its tests on two cores and with the race detector.

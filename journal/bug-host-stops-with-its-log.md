@@ -11,3 +11,5 @@
 `swapline serve` died of SIGPIPE too, and now handles it in the same way.
 
 **Test.** `TestHostRestartsReplicasWhileNothingReadsItsLog` and `TestReplicaOutlastsTheReaderOfItsLog` failed without the fix.
+
+A model-run test of the fix read it, and repeated its tests on two cores and with the race detector.

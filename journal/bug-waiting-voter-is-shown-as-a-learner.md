@@ -9,3 +9,6 @@
 **Fix.** Until then the role comes from the storage file's membership.
 
 **Test.** `TestVoterThatStartsWithoutAMajorityIsNoLearner` failed without the fix.
+
+A model-run test of the fix restarted a voter, a learner and an empty disk without a majority. Only the voter passed the check for non-learners, and it was not ready and refused reads and writes.
+`TestPowerCutWhileTheRevisionIsRaised` had relied on the old role to know that voters ran, so it now compares them again once one has served.

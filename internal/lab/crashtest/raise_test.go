@@ -41,6 +41,7 @@ func TestPowerCutWhileTheRevisionIsRaised(t *testing.T) {
 				r.must(r.StartAll())
 				r.await("equal replicas", r.compareReplicas)
 				r.await("the keys", r.checkRaisedKeys)
+				r.await("equal replicas, now that one has served", r.compareReplicas) // voters that wait for a majority are equal too
 			})
 		}
 	}
