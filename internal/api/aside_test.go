@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// soleVoter runs a cluster of one inside the test.
+func soleVoter(t *testing.T) *server {
+	t.Helper()
+	urls, logger := []string{"http://127.0.0.1:1"}, slog.New(slog.DiscardHandler) // nothing listens there or dials it
+	r, err := replica.Open(replica.Config{
+		Name: "a", DataDir: t.TempDir(), PeerURLs: urls, ClientURLs: urls, InitialCluster: map[string][]string{"a": urls},
+		HeartbeatInterval: 100 * time.Millisecond, ElectionTimeout: time.Second, Quota: 64 << 20,
+		AuditInterval: time.Hour, WatchProgressInterval: time.Hour, Logger: logger, Metrics: prometheus.NewRegistry(),
+	})
+	storetest.Must(t, err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		if err := r.Run(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	return newServer(Options{Replica: r, TokenTTL: DefaultTokenTTL, Logger: logger})
+}
+
+// overtaken answers two keep-alives for a lease that has been revoked. The first was set aside. The second
+// entered the log before the revocation, and waits behind another lease's until the first has its 0.
+type overtaken struct {
+	pb.UnimplementedLeaseServer
+	server *server
+}
+
+func (o overtaken) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	const revoked = 7
+	k := &keepAliveStream{server: o.server, stream: stream, call: rpc.StreamOf(stream.Context())}
+	k.aside.owed = map[int64]int{revoked: 1}
+	second := &keepAlive{id: revoked, came: time.Now(), ttl: 600}
+	if err := k.answerAside([]int64{revoked}); err != nil {
+		return err
+	}
+	return k.answer([]*keepAlive{second})
+}
+
+func TestNoTTLFollowsTheZeroOfALeaseThatWasSetAside(t *testing.T) {
+	voter := soleVoter(t)
+	front, err := rpc.NewServer(rpc.Options{Logger: voter.log, Metrics: prometheus.NewRegistry()})
+	storetest.Must(t, err)
+	defer front.Shutdown(context.Background())
+	pb.RegisterLeaseServer(front, overtaken{server: voter})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	storetest.Must(t, err)
+	go func() { _ = front.Serve(rpc.Listener{Listener: listener}) }()
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	storetest.Must(t, err)
+	defer conn.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var ttls []int64
+	for len(ttls) < 2 { // a stream ends early if the voter cannot renew yet
+		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx, grpc.WaitForReady(true))
+		storetest.Must(t, err)
+		ttls = nil
+		for reply, err := stream.Recv(); err == nil; reply, err = stream.Recv() {
+			ttls = append(ttls, reply.TTL)
+		}
+	}
+	if want := []int64{0, 0}; !slices.Equal(ttls, want) {
+		t.Errorf("the stream gave TTLs of %v, want %v", ttls, want)
+	}
+}
