@@ -40,10 +40,15 @@ func (c *claims) foremost() *Claim {
 	return c.best
 }
 
+// standsAsAccepted reports whether this read replica was accepted, and has applied nothing since.
+func (j *Joiner) standsAsAccepted() bool {
+	return j.store.Identity().AcceptedAt == j.store.Applier.Applied()
+}
+
 // claim tells the accepted disks of this read replica's cluster what it has, unless it has gone on since it was accepted.
 func (j *Joiner) claim(ctx context.Context, answers []answer) {
 	id, mark := j.store.Identity(), j.store.Backend.Flushed()
-	if id.AcceptedAt != j.store.Applier.Applied() {
+	if !j.standsAsAccepted() {
 		return
 	}
 	own := &Claim{Last: raftlog.Position{Index: mark.Index, Term: mark.Term}, Revision: mark.Revision, Replica: j.title()}
@@ -60,7 +65,15 @@ func (j *Joiner) claim(ctx context.Context, answers []answer) {
 func requireClaimsMet(best Standing, founders []Standing) error {
 	var unmet []*Claim
 	for _, s := range founders {
-		if s.Claim != nil && !best.outline().Covers(raftlog.Outline{Committed: s.Claim.Last}) {
+		if s.Claim == nil {
+			continue
+		}
+		switch claimed := (raftlog.Outline{Committed: s.Claim.Last}); {
+		case best.outline().ForksFrom(claimed):
+			return notYetf("the read replica %s was accepted too, at revision %d, and a rollback has parted its history from that of %q at revision %d: "+
+				"to keep only the read replica's, restore its storage file on every founder; to keep only the founder's, stop each accepted read replica and restart the founders",
+				s.Claim.Replica, s.Claim.Revision, best.Name, best.Revision)
+		case !best.outline().Covers(claimed):
 			unmet = append(unmet, s.Claim)
 		}
 	}

@@ -49,7 +49,7 @@ func (o *Outpost) Run(ctx context.Context) {
 		pause = outpostRest
 		switch version := o.joiner.store.Version(); {
 		case o.joiner.store.Applier.Applied() == 0:
-		case o.Orphaned():
+		case o.Orphaned(), o.joiner.standsAsAccepted() && !o.Current(): // accepted disks look like voters without a leader
 			o.object(ctx)
 			pause = listeningPeriod(o.joiner.othersURLs(nil, o.voters())) / callsPerListening
 		case metAt < version && time.Since(tried) > meetingPause && o.Current():

@@ -101,3 +101,25 @@ func TestFileOfAReadReplicaThatIsAheadRestoresItsWrites(t *testing.T) {
 	s.run(s.Nodes()...)
 	s.expect("late", "yes", s.Nodes()...)
 }
+
+// Accepted disks with data still list their members, so to a search they look like voters in an election.
+func TestAcceptedReadReplicaCallsFoundersWhoAllHaveData(t *testing.T) {
+	s := start(t, 3)
+	voters, reader := s.Voters(), s.addOutpost()
+	s.converged(s.Nodes()...)
+	s.must(reader.Terminate(s.within(patience)))
+	s.KillAll()
+	for _, n := range s.Nodes() {
+		s.operate(n, "accept")
+	}
+	s.SetLinks(voters, voters, cluster.Link{Cut: cluster.Reset})
+	s.run(voters...)
+	for _, n := range voters {
+		s.awaitLogNotService(n, "not in a cluster yet")
+	}
+	s.run(reader)
+	s.awaitLogNotService(voters[0], "an accepted read replica has called")
+	s.Heal()
+	s.put(voters[0], "founded", "yes")
+	s.expect("founded", "yes", reader)
+}
