@@ -216,11 +216,10 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		failures++
 		unhurried = !s.answered && failures > 1 || failures%unhurriedEvery == 0
 		takesFile = takesFile || s.tooOld
-		if s.standIn != nil && !slices.Contains(s.standIn.answer.Beat.Path, f.Store.Identity().Member) {
-			f.Routes.Set(s.standIn.answer.Beat.routeThrough(s.standIn.address))
-		} else if time.Since(began) > upstreamSilence {
-			f.Routes.Set(route.Route{Term: way.Term})
+		if time.Since(began) > upstreamSilence {
+			way.Leader = 0
 		}
+		f.useStandIn(s, way)
 		if s.request.Desperate {
 			complaints.Do(func() { f.complain(s) })
 		}
@@ -230,6 +229,16 @@ func (f *Follower) attach(ctx context.Context) (*feed, error) {
 		}
 	}
 	return nil, nil
+}
+
+// useStandIn passes requests through a replica that a failed search has found, or else through none.
+// An earlier search's may since have returned with another history. Of the last route, the news of the leader stays.
+func (f *Follower) useStandIn(s *search, last route.Route) {
+	if s.standIn != nil && !slices.Contains(s.standIn.answer.Beat.Path, f.Store.Identity().Member) {
+		f.Routes.Set(s.standIn.answer.Beat.routeThrough(s.standIn.address))
+	} else {
+		f.Routes.Set(route.Route{Leader: last.Leader, Term: last.Term})
+	}
 }
 
 // blankOf is the identity of a new disk that follows a cluster, to which the seeds may lead no longer.
