@@ -133,16 +133,23 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [unreleased-work](unreleased-work.md) | The work that was taken out, and which of its fixes came back |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release |
 | [contradictions](contradictions.md) | How each of 24 contradictions in the documents was settled |
+| [lease-stream-promises](lease-stream-promises.md) | Whether the early move and the detour of keep-alive streams keep their promises |
 | [bug-absent-replica-contests-a-reused-machine](bug-absent-replica-contests-a-reused-machine.md) | A replica that missed a removal stopped the store that had reused the machine |
 | [bug-absent-undialled-voter](bug-absent-undialled-voter.md) | A voter that missed healings, and cannot be dialled, does not link to the new disks |
 | [bug-absent-voter-ignores-new-voters](bug-absent-voter-ignores-new-voters.md) | A voter that missed changes of members could not use the new voters |
 | [bug-accept-fails-on-a-mounted-log](bug-accept-fails-on-a-mounted-log.md) | `accept` failed if the log's folder was a mount point |
+| [bug-accept-ignores-a-read-replica-that-is-ahead](bug-accept-ignores-a-read-replica-that-is-ahead.md) | `accept` goes on without writes that a read replica has |
+| [bug-accept-picks-a-side-of-a-rollback-in-one-directory](bug-accept-picks-a-side-of-a-rollback-in-one-directory.md) | `accept` picked a side of a rollback within one directory |
+| [bug-accept-picks-a-side-of-a-rollback](bug-accept-picks-a-side-of-a-rollback.md) | `accept` picked a side of a rollback |
 | [bug-accept-prefers-an-uncommitted-term](bug-accept-prefers-an-uncommitted-term.md) | `accept` preferred a later term to a committed write |
+| [bug-accept-ranks-disks-that-were-in-dispute](bug-accept-ranks-disks-that-were-in-dispute.md) | `accept` let the wrong side of a dispute win |
 | [bug-accept-takes-the-older-copy](bug-accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory |
 | [bug-accepted-empty-disks-found-an-empty-cluster](bug-accepted-empty-disks-found-an-empty-cluster.md) | Accepted disks that were all empty founded an empty cluster |
 | [bug-accepted-founder-ignores-newer-disks](bug-accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks |
+| [bug-accepted-read-replica-does-not-call](bug-accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes |
 | [bug-applied-write-passes-for-refused](bug-applied-write-passes-for-refused.md) | An applied write could get the code of a refused one |
 | [bug-backup-expires-a-transfer](bug-backup-expires-a-transfer.md) | A slow backup ended a transfer |
+| [bug-blank-file-restores-an-empty-store](bug-blank-file-restores-an-empty-store.md) | Restoring a blank storage file founded an empty store |
 | [bug-busy-read-replica-keeps-a-cut-off-upstream](bug-busy-read-replica-keeps-a-cut-off-upstream.md) | A busy read replica kept an upstream that was cut off |
 | [bug-busy-read-replica-keeps-a-dead-upstream](bug-busy-read-replica-keeps-a-dead-upstream.md) | A busy read replica kept a dead upstream |
 | [bug-busy-read-replica-keeps-a-silent-upstream](bug-busy-read-replica-keeps-a-silent-upstream.md) | A busy read replica kept a silent upstream |
@@ -154,7 +161,10 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-clone-with-memory-keeps-its-id](bug-clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original |
 | [bug-cloned-blank-disks-share-an-id](bug-cloned-blank-disks-share-an-id.md) | Blank disks from one image shared an ID |
 | [bug-compaction-revision-below-the-floor](bug-compaction-revision-below-the-floor.md) | A watcher was told a compaction revision below the floor |
+| [bug-concession-outlives-its-dispute](bug-concession-outlives-its-dispute.md) | A concession outlived its dispute |
+| [bug-connections-keep-old-revocation-lists](bug-connections-keep-old-revocation-lists.md) | Open connections kept every replaced revocation list in memory |
 | [bug-copied-file-lacks-the-log](bug-copied-file-lacks-the-log.md) | The manual's copy of a leaderless replica lacked its last writes |
+| [bug-copies-are-a-majority-in-an-upgrade](bug-copies-are-a-majority-in-an-upgrade.md) | A wrong voter and its copy served during an upgrade |
 | [bug-counts-in-a-write-stop-reads](bug-counts-in-a-write-stop-reads.md) | Counts at a past revision inside a write stopped all reads |
 | [bug-crowd-cuts-short-a-downstreams-reads](bug-crowd-cuts-short-a-downstreams-reads.md) | A crowd at a voter had its read replicas refuse reads early |
 | [bug-crowd-reads-its-own-tails](bug-crowd-reads-its-own-tails.md) | Watchers that got a large revision together stopped sharing it |
@@ -170,6 +180,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
 | [bug-failed-replica-waits-for-its-log](bug-failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log |
+| [bug-failed-restore-then-empty-store](bug-failed-restore-then-empty-store.md) | A start after a failed restore founded an empty store |
 | [bug-few-descriptors-raise-no-alert](bug-few-descriptors-raise-no-alert.md) | Under a low open-file limit, clients were refused with no alert |
 | [bug-file-does-not-shrink-behind-large-value](bug-file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking |
 | [bug-finished-scan-keeps-its-pin](bug-finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer |
@@ -186,6 +197,8 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-halting-followers-refuse-every-sorted-list](bug-halting-followers-refuse-every-sorted-list.md) | Followers that kept halting had every sorted list refused |
 | [bug-healing-disk-chooses-a-side](bug-healing-disk-chooses-a-side.md) | A disk that healed in a dispute chose the other side |
 | [bug-holders-of-one-password-each-hash-it](bug-holders-of-one-password-each-hash-it.md) | Holders of one password each had it hashed, and lost leases in an upgrade |
+| [bug-host-ignores-a-restore-into-its-directory](bug-host-ignores-a-restore-into-its-directory.md) | Hosts founded an empty store beside a restored backup |
+| [bug-host-stops-with-its-log](bug-host-stops-with-its-log.md) | `swapline host` stopped with the reader of its log |
 | [bug-host-url-moves-to-another-cluster](bug-host-url-moves-to-another-cluster.md) | A change of layout put another cluster behind a URL |
 | [bug-huge-revision-memory](bug-huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy |
 | [bug-huge-revocation-holds-up-ordered-stream](bug-huge-revocation-holds-up-ordered-stream.md) | A huge revocation held up the other leases on a stream that keeps its order |
@@ -208,6 +221,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-leader-removes-itself-then-crash](bug-leader-removes-itself-then-crash.md) | A leader's own removal was reported before the others would count it |
 | [bug-leaked-watchers-escape-the-budget](bug-leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit |
 | [bug-learner-passes-for-a-voter](bug-learner-passes-for-a-voter.md) | A learner's pass counted as a voter's |
+| [bug-lease-expires-as-the-write-that-held-its-holder-ends](bug-lease-expires-as-the-write-that-held-its-holder-ends.md) | A lease expired as the write that had held its holder up ended |
 | [bug-leases-end-while-logins-queue](bug-leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in |
 | [bug-leases-lost-on-handover-with-backlog](bug-leases-lost-on-handover-with-backlog.md) | A new leader with a backlog lost renewed leases |
 | [bug-listing-again-doubles-memory](bug-listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again |
@@ -218,14 +232,21 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-log-without-marks-forgets-writes](bug-log-without-marks-forgets-writes.md) | A log without its `marks` passed for whole |
 | [bug-login-waits-for-a-long-write](bug-login-waits-for-a-long-write.md) | A login during a long write lost the lease |
 | [bug-long-keys-overrun-the-quota](bug-long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm |
+| [bug-long-write-prolongs-later-leases](bug-long-write-prolongs-later-leases.md) | A long write prolonged leases that were granted after it |
 | [bug-long-write-with-an-old-leader-or-no-token](bug-long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token (open) |
 | [bug-longer-path-passes-for-a-cut](bug-longer-path-passes-for-a-cut.md) | A path that had just grown longer passed for a cut |
+| [bug-lost-directory-chooses-a-side](bug-lost-directory-chooses-a-side.md) | A lost data directory chose the other side of a dispute |
+| [bug-manual-copies-a-link-to-the-data-directory](bug-manual-copies-a-link-to-the-data-directory.md) | The manual's copy of a data directory could be the directory itself |
 | [bug-many-leases-on-one-stream-lost-in-long-write](bug-many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write |
 | [bug-marker-lost-in-failed-hand-over](bug-marker-lost-in-failed-hand-over.md) | A voter that was promoted during a failed hand-over stayed unhealthy |
+| [bug-missed-removal-beside-the-first-release](bug-missed-removal-beside-the-first-release.md) | A voter that missed a removal did not resume beside the first release |
 | [bug-mixed-builds-differ-and-serve](bug-mixed-builds-differ-and-serve.md) | Replicas of different builds differed, and both served |
 | [bug-moved-watch-hears-the-past](bug-moved-watch-hears-the-past.md) | A moved watch heard an event from before its start |
 | [bug-new-store-founder-joins-another-cluster](bug-new-store-founder-joins-another-cluster.md) | The founder of a new store became a voter of another |
+| [bug-new-watch-hangs-without-a-read-index](bug-new-watch-hangs-without-a-read-index.md) | A new watch hung at a replica that borrowed events but got no read index |
+| [bug-no-healing-after-an-exchange-of-volumes](bug-no-healing-after-an-exchange-of-volumes.md) | A machine does not heal after an exchange of volumes |
 | [bug-node-refusal-livelock](bug-node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever |
+| [bug-node-repeats-a-write-whose-reply-is-dropped](bug-node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped |
 | [bug-node-watch-set-back-by-lagging-replica](bug-node-watch-set-back-by-lagging-replica.md) | A lagging replica set a resumed watch back |
 | [bug-numbers-in-settings](bug-numbers-in-settings.md) | `01000` was read as 512, and a token TTL of zero as an hour |
 | [bug-overwriting-keys-raises-space-alarm](bug-overwriting-keys-raises-space-alarm.md) | Overwrites of the same size raised the space alarm |
@@ -234,16 +255,21 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-python-test-mixes-its-lines](bug-python-test-mixes-its-lines.md) | The Python test of lost rights failed now and then |
 | [bug-quiet-watch-cancelled-by-a-move](bug-quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted |
 | [bug-quiet-watch-cancelled-by-first-compaction](bug-quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted |
+| [bug-quota-counts-while-a-cold-file-fills](bug-quota-counts-while-a-cold-file-fills.md) | The quota counted history while a cold file filled |
 | [bug-quota-rule-loses-retention-after-a-restart](bug-quota-rule-loses-retention-after-a-restart.md) | A quota by the manual's rule does not keep the whole retention |
 | [bug-read-replica-answers-just-after-a-rollback](bug-read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback |
 | [bug-read-replica-deletes-the-last-copy](bug-read-replica-deletes-the-last-copy.md) | A read replica deleted the last copy of the data |
 | [bug-read-replica-follows-another-store](bug-read-replica-follows-another-store.md) | A read replica answered from an unrelated store |
+| [bug-read-replica-hears-no-verdict-in-an-upgrade](bug-read-replica-hears-no-verdict-in-an-upgrade.md) | A wrong read replica served during an upgrade if a voter differed too |
+| [bug-read-replica-misses-a-dispute](bug-read-replica-misses-a-dispute.md) | A read replica that missed a dispute served, and one that missed the verdict did not |
 | [bug-read-replica-outlasts-a-dispute](bug-read-replica-outlasts-a-dispute.md) | A read replica with the wrong side's state served again after a dispute |
 | [bug-read-replica-outlives-a-rollback](bug-read-replica-outlives-a-rollback.md) | A read replica went on with writes that the voters had lost |
 | [bug-read-replica-refuses-behind-a-long-command](bug-read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command |
 | [bug-read-replica-serves-before-its-audit](bug-read-replica-serves-before-its-audit.md) | A read replica of the wrong side answered until it was audited |
+| [bug-read-replica-serves-while-it-fetches-after-a-dispute](bug-read-replica-serves-while-it-fetches-after-a-dispute.md) | A read replica that missed a dispute served while it fetched a file |
 | [bug-read-replica-slips-past-the-comparison-of-terms](bug-read-replica-slips-past-the-comparison-of-terms.md) | A read replica with lost writes got past the comparison of terms |
 | [bug-read-replica-stays-after-a-rollback](bug-read-replica-stays-after-a-rollback.md) | A read replica did not follow a restore to the first release |
+| [bug-read-replica-still-applying-lost-writes](bug-read-replica-still-applying-lost-writes.md) | A read replica that was still applying lost writes passed the comparison of terms |
 | [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
 | [bug-read-replica-waiting-for-a-file-serves-nothing](bug-read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing |
 | [bug-read-replica-with-retired-seeds-misses-a-restore](bug-read-replica-with-retired-seeds-misses-a-restore.md) | A read replica with retired seeds never found a restored cluster |
@@ -260,6 +286,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-renewed-lease-lost-in-long-write](bug-renewed-lease-lost-in-long-write.md) | A lease was lost in a long write if its role gained a right |
 | [bug-replaced-first-voter-serves-for-good](bug-replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced |
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
+| [bug-reply-dropped-for-a-larger-one](bug-reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one |
 | [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refused tokens until the write ended |
 | [bug-restart-in-long-write-unseats-leader](bug-restart-in-long-write-unseats-leader.md) | A peer's restart in a long write made the leader hand over |
 | [bug-restart-of-all-in-long-write-loses-leases](bug-restart-of-all-in-long-write-loses-leases.md) | Token holders lost their leases when all voters restarted in a long write |
@@ -273,6 +300,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-revisions-repeat-after-a-start-in-the-future](bug-revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future |
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
 | [bug-revoking-one-lease-loses-others](bug-revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others |
+| [bug-run-of-long-writes-puts-off-expiries](bug-run-of-long-writes-puts-off-expiries.md) | A run of long writes put every expiry off |
 | [bug-scrub-never-reads-the-disk](bug-scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file |
 | [bug-second-process-without-the-lock-file](bug-second-process-without-the-lock-file.md) | A second process got onto a data directory whose lock file was gone |
 | [bug-sending-away-delays-others-behind-a-proxy](bug-sending-away-delays-others-behind-a-proxy.md) | Sending a client away delayed others behind a proxy |
@@ -282,6 +310,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-sigterm-cuts-streamed-scans](bug-sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms |
 | [bug-silent-peer-delays-a-list](bug-silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list |
 | [bug-silent-peer-url](bug-silent-peer-url.md) | A wiped founder with a silent peer URL founded a second cluster |
+| [bug-slow-candidate-holds-up-the-election](bug-slow-candidate-holds-up-the-election.md) | A candidate with a slow disk held up the election |
 | [bug-slow-lists-hold-every-turn](bug-slow-lists-hold-every-turn.md) | Slow lists held every turn of a lagging replica |
 | [bug-slow-reader-cut-by-others-large-reads](bug-slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third |
 | [bug-slow-sorted-list-refuses-all-others](bug-slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused |
@@ -305,7 +334,10 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-upgraded-copies-outvote-the-right-one](bug-upgraded-copies-outvote-the-right-one.md) | After an upgrade, a wrong file and its copy could outvote the right one |
 | [bug-version-1-revocation-list-refused](bug-version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded |
 | [bug-voter-that-loses-only-its-leader-keeps-clients](bug-voter-that-loses-only-its-leader-keeps-clients.md) | A voter that had lost only its leader kept its lease holders |
+| [bug-voters-on-rotated-volumes-stay-down](bug-voters-on-rotated-volumes-stay-down.md) | Voters on rotated volumes stayed down |
+| [bug-voters-restored-alone-found-a-cluster-each](bug-voters-restored-alone-found-a-cluster-each.md) | Voters that were each restored alone founded a cluster each |
 | [bug-waiting-replica-takes-itself-for-cut-off](bug-waiting-replica-takes-itself-for-cut-off.md) | A replica that was only waiting took itself for cut off |
+| [bug-waiting-voter-is-shown-as-a-learner](bug-waiting-voter-is-shown-as-a-learner.md) | A voter that waited for a majority was shown as a learner |
 | [bug-watch-hangs-in-a-dispute](bug-watch-hangs-in-a-dispute.md) | A new watch hung in a dispute, and an open one was told of a stop |
 | [bug-watch-moved-before-its-start](bug-watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event |
 | [bug-wiped-deciding-founder-founds-twice](bug-wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice |
