@@ -8,14 +8,16 @@ got no error, and was not moved, though Go's client had another endpoint.
 **Cause.** Borrowed events put the present ahead of the file, so a new watch was judged by a linearizable read, which failed at every try.
 The events also counted as service, so no stream was moved.
 
-**Fix.** If that read fails, a peer is asked without a round. Its word counts if it allows the watch from a state that covers the present,
-and the replica's first read index, which stands for what it showed before its start.
+**Fix.** If that read fails at a voter, it asks a peer for a read index, as a read replica would, and has the same peer judge the watch at that index.
+The verdict is linearizable, so a denial counts too. Both releases answer these calls.
 
-Moving the stream was the other way. It was not tried, as it would silence the open watches of a client that has only that endpoint.
+The first fix asked a peer with no read index, and took only its consent. A forbidden watch then still waited, with all later requests on its stream,
+and so did one that a client other than Go's starts past the present. Moving the stream was not tried, as it would silence the open watches of a client that has only that endpoint.
 
-**Cost.** One more call to a peer for each try that fails.
+**Cost.** Two more calls to a peer for each try that fails.
 
-**What is left.** A denial still needs a linearizable read. So a forbidden watch waits there until the link is back, and so do later requests on its stream.
-The same goes for a watch that a client other than Go's starts past the present. `TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader` shows the first, and is expected to fail. No fix was tried.
+**Tests.** `TestNewWatchAtAVoterThatHasLostItsLinkToTheLeader` failed with no fix. `TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader` and
+`TestVoterThatHasLostItsLinkToTheLeaderJudgesWatchesByTheNewestRights` failed with the first.
 
-**Test.** `TestNewWatchAtAVoterThatHasLostItsLinkToTheLeader` failed without the fix. Its second case failed with a first fix, which asked only once the file had caught up.
+A model-run test of the fix, which also wrote the second, cut links 54 times among five voters, with read replicas or with peers of either release, and ended 464 users' rights in four ways.
+Of 6,160 new watches none heard a later event, opened at a replica that had shown one, or was refused too soon.

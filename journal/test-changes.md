@@ -539,3 +539,4 @@ A second, model-made check found each at least as strict as before.
 
 **`TestBadFilesLeaveOnlyTheMarkOfARestore`** was `TestBadFilesLeaveNothingBehind`, which required the behaviour that let a replica start empty. A second, model-made check found the same files and errors, and an exact listing of the data directory in place of an empty one.
 It no longer looks at that directory's parents, which a restore that has begun must now leave.
+**`TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader`** is no longer an expected failure. It requires the same refusal, and waits for it as long as other tests wait for what must happen.

@@ -44,7 +44,7 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 					return err
 				}
 			}
-			index, err = u.askIndex(ctx, to, pace)
+			index, err = u.askIndex(ctx, to, u.callHeader(pace))
 			return err
 		},
 	})
@@ -54,8 +54,15 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 	return index, err
 }
 
-func (u upstream) askIndex(ctx context.Context, to peer.Address, pace batch.Pace) (index uint64, err error) {
-	reply, err := u.network.Call(ctx, to, peer.CallReadIndex, u.callHeader(pace))
+// ReadIndexThrough asks as a read replica does, so that the helper asks the leader. The helper's own round goes straight there.
+func (u upstream) ReadIndexThrough(ctx context.Context, helper peer.Address) (uint64, error) {
+	header := u.callHeader(batch.Prompt)
+	header[0] &^= fromVoter
+	return u.askIndex(ctx, helper, header)
+}
+
+func (u upstream) askIndex(ctx context.Context, to peer.Address, header []byte) (index uint64, err error) {
+	reply, err := u.network.Call(ctx, to, peer.CallReadIndex, header)
 	if err == nil {
 		_, err = binary.Decode(reply, binary.BigEndian, &index)
 	}

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The voter borrows events from another follower, so its file is older than its present, and it gets no read index.
@@ -38,12 +40,58 @@ func TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader(t *testing.T) {
 	client.SetEndpoints(leader.ClientURL)
 	s.cutFromLeader(leader, followers[0])
 
-	var fault error
-	response := <-client.Watch(s.within(3*longEnough), "forbidden")
+	response := <-client.Watch(s.within(patience), "forbidden")
 	if err := response.Err(); err == nil || !strings.Contains(err.Error(), "permission denied") {
-		fault = errors.New("a forbidden watch was neither refused nor moved")
+		t.Errorf("a forbidden watch was neither refused nor moved: %v", err)
 	}
-	knownbug.FailsAtTimes(t, fault) // a loan that fails for long enough moves the stream
+}
+
+// The voter's file has none of these changes. The client is not Go's, so its streams are never moved.
+func TestVoterThatHasLostItsLinkToTheLeaderJudgesWatchesByTheNewestRights(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	fetching{stage: s, leader: leader}.requireLogins()
+	root, voter, tokens := s.as("root", leader), followers[0], map[string]string{}
+	admit := func(user string) {
+		s.admit(root, user)
+		s.eventually("a login", func() error {
+			reply, err := root.Authenticate(s.within(patience), user, user)
+			if err == nil {
+				tokens[user] = reply.Token
+			}
+			return err
+		})
+	}
+	expect := func(user string, start int64, refusal string) {
+		t.Helper()
+		ctx := metadata.AppendToOutgoingContext(s.within(patience), rpctypes.TokenFieldNameGRPC, tokens[user])
+		stream, err := pb.NewWatchClient(voter.Conn()).Watch(ctx)
+		s.must(err)
+		create := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start}
+		s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+		if reply, err := stream.Recv(); err != nil || reply.Canceled != (refusal != "") || !strings.Contains(reply.CancelReason, refusal) {
+			t.Fatalf("the watch of %q got %v and %v, want the refusal %q", user, reply, err, refusal)
+		}
+	}
+	for _, user := range []string{"steady", "revoked", "changed", "deleted"} {
+		admit(user)
+	}
+	s.keepPutting(root)
+	expect("steady", 0, "")
+	s.cutFromLeader(leader, voter)
+
+	admit("new")
+	_, revoked := root.UserRevokeRole(s.within(patience), "revoked", "revoked")
+	_, changed := root.UserChangePassword(s.within(patience), "changed", "other")
+	_, deleted := root.UserDelete(s.within(patience), "deleted")
+	s.must(errors.Join(revoked, changed, deleted))
+	const future = 1 << 40 // which takes a linearizable read, whatever the voter has shown
+	expect("revoked", future, "permission denied")
+	expect("changed", 0, "invalid auth token")
+	expect("deleted", 0, "invalid auth token")
+	expect("nobody", 0, "user name is empty")
+	expect("new", 0, "")
+	expect("steady", future, "")
 }
 
 // watchWithoutLinkTo opens its first stream at the voter, and all later ones at next.

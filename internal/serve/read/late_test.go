@@ -29,6 +29,9 @@ type farAhead struct{}
 func (farAhead) ReadIndex(context.Context, int, batch.Pace) (uint64, error) {
 	return math.MaxUint32, nil
 }
+
+func (farAhead) ReadIndexThrough(context.Context, peer.Address) (uint64, error) { return 0, ErrBehind }
+
 func (farAhead) Helper(uint64, int) (peer.Address, bool) { return peer.Address{}, false }
 func (farAhead) Following() bool                         { return false }
 func (farAhead) Distance() time.Duration                 { return 0 }

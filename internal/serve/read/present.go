@@ -19,8 +19,6 @@ type present struct {
 	// found is set by the first read index that the file reaches in time. That
 	// index covers whatever the replica had shown before its start.
 	found atomic.Bool
-	// first is the first read index, whether or not the file has reached it. It covers the same.
-	first atomic.Uint64
 	// index covers what moves no revision, such as a change of rights.
 	index atomic.Uint64
 	// revision covers what comes without an index, such as an event.

@@ -48,6 +48,8 @@ type Upstream interface {
 	// ReadIndex returns an index that covers every write acknowledged before the
 	// call. A round of so many reads waits for it, until ctx ends.
 	ReadIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error)
+	// ReadIndexThrough is ReadIndex by way of a helper, for a voter whose own link to the leader may be broken.
+	ReadIndexThrough(ctx context.Context, helper peer.Address) (uint64, error)
 	// Helper picks a replica that can answer in this one's place. Successive turns
 	// spread the load, and hop counts those that have failed, below MaxHops.
 	Helper(turn uint64, hop int) (peer.Address, bool)

@@ -13,8 +13,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// judgeLimit bounds the wait for one helper's word on a new watch.
-const judgeLimit = time.Second
+// judgeLimit bounds the wait for one helper's word on a new watch, which takes three round trips.
+const judgeLimit = 2 * time.Second
 
 // provisional lists the errors that a newer state might not give.
 var provisional = []error{
@@ -75,35 +75,28 @@ func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byt
 	}
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
-	request := &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}
-	reply, err := r.may(ctx, c, request, consistency)
-	if err != nil && !Provisional(err) && !fresh {
-		if allowed := r.allowedByHelper(ctx, c, request); allowed != nil {
-			reply, err = allowed, nil
-		}
+	q := &query{reader: r, credential: c, request: &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, isSmall: true}
+	if _, err := r.run(ctx, q, consistency); err != nil && !Provisional(err) {
+		r.judgeThroughHelper(ctx, q)
 	}
-	if txn, ok := reply.(*pb.TxnResponse); ok {
+	if txn, ok := q.result.Reply.(*pb.TxnResponse); ok {
 		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
 	}
-	return err == nil || Provisional(err), err
+	return q.result.Err == nil || Provisional(q.result.Err), q.result.Err
 }
 
-// allowedByHelper returns a helper's reply, if it gives one from a state that covers the present. It takes no round, which a
-// replica may be unable to get while peers lend it events. So a denial does not count, since a newer state might not give it.
-func (r *Reader) allowedByHelper(ctx context.Context, c state.Credential, request *pb.TxnRequest) *pb.TxnResponse {
-	first, index, revision := r.present.first.Load(), r.Index(), r.Revision()
+// judgeThroughHelper answers q by a linearizable read, if a helper gives both the index and the answer.
+// A voter that has lost only its link to the leader gets no round, but keeps its streams, since peers lend it events.
+func (r *Reader) judgeThroughHelper(ctx context.Context, q *query) {
 	helper, ok := r.upstream.Helper(r.turn.Add(1), 0)
-	if !ok || first == 0 || !r.file.sound() {
-		return nil
+	if !ok || r.readReplica || !r.file.sound() {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeLimit)
 	defer cancel()
-	q := query{reader: r, credential: c, request: request, isSmall: true}
-	q.offer(ctx, helper, max(first, index))
-	if reply, ok := q.result.Reply.(*pb.TxnResponse); ok && reply.GetHeader().GetRevision() >= revision {
-		return reply
+	if index, err := r.upstream.ReadIndexThrough(ctx, helper); err == nil {
+		q.offer(ctx, helper, max(index, r.Index()))
 	}
-	return nil
 }
 
 func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message, consistency Consistency) (proto.Message, error) {

@@ -119,9 +119,7 @@ func (r *Reader) findIndex(reads int, info batch.Info, waited time.Duration) Rou
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
 	round.Index, round.Err = r.readIndex(ctx, reads, info.Pace)
-	if r.roundCount.Inc(); round.Err == nil {
-		r.present.first.CompareAndSwap(0, round.Index)
-	}
+	r.roundCount.Inc()
 	took := time.Since(round.opened)
 	if round.Err != nil {
 		took -= distance // or a network that has become slower for good would count as congested for good

@@ -88,6 +88,10 @@ func (c *pipedCluster) Helper(turn uint64, hop int) (peer.Address, bool) {
 	return c.helpers[hop].address, true
 }
 
+func (*pipedCluster) ReadIndexThrough(context.Context, peer.Address) (uint64, error) {
+	return 0, ErrBehind
+}
+
 func (*pipedCluster) Following() bool           { return false }
 func (c *pipedCluster) Distance() time.Duration { return c.trip }
 
