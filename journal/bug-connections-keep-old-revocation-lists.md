@@ -11,7 +11,6 @@ and stayed there while those connections were open. A fleet has connections of e
 
 **Cost.** None. A handshake that spans a reload is judged by the newer list.
 
-**What is left.** Handshakes wait while a list is read. On four cores of a busy machine that took 0.2 s for 40,000 entries and 0.7 to 0.9 s for 200,000, against 0.3 s and 1.1 s before.
-A million took 7 s before and after, and the revocation took as long. Open connections were not held up.
-
 **Test.** `TestOpenConnectionsKeepNoReplacedRevocationList` failed without the fix.
+
+A model-run test of the fix found no fault in it, and took up [the time that a large list takes](bug-large-revocation-list-is-late.md).

@@ -3,18 +3,26 @@ package scenarios
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
+	"encoding/binary"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"math/big"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A fleet's connections are of all ages, and its revocation list is published again and again.
@@ -61,4 +69,51 @@ func TestOpenConnectionsKeepNoReplacedRevocationList(t *testing.T) {
 	} else {
 		t.Logf("the heap has grown by %d KB", grown>>10)
 	}
+}
+
+func TestRevocationInAHugeListClosesItsConnectionInTime(t *testing.T) {
+	const entries, promised = 1_500_000, 2500 * time.Millisecond
+	authority := certstest.Authority(t, "clients")
+	machine, list := authority.Issue(t, "machine"), authority.Revoke(t)
+	s := newStage(t, cluster.Options{Size: 1, TLS: true, Flags: []string{"--trusted-ca-file=" + authority.CertFile, "--client-crl-file=" + list}})
+	s.must(s.StartAll())
+	s.must(os.WriteFile(list+".new", s.padded(authority.Revoke(t, machine), entries), 0o600))
+	secure := &tls.Config{RootCAs: s.ClientTLS().RootCAs, Certificates: []tls.Certificate{machine.Certificate}}
+	client := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints(), TLS: secure})
+	s.eventually("a read", func() error {
+		_, err := client.Get(s.within(patience), "k")
+		return err
+	})
+
+	s.must(os.Rename(list+".new", list))
+	var fault error
+	if !client.ActiveConnection().WaitForStateChange(s.within(promised), connectivity.Ready) {
+		fault = fmt.Errorf("the connection was still open after %v", promised)
+	}
+	knownbug.FailsAtTimes(t, fault) // it depends on the machine's speed
+}
+
+// padded returns the list at path in DER form, with so many more entries.
+func (s *stage) padded(path string, entries int64) []byte {
+	text, err := os.ReadFile(path)
+	s.must(err)
+	block, _ := pem.Decode(text)
+	var list struct {
+		Body struct {
+			Version                              int
+			Algorithm, Issuer, From, To, Revoked asn1.RawValue
+		}
+		Algorithm, Signature asn1.RawValue
+	}
+	_, err = asn1.Unmarshal(block.Bytes, &list)
+	s.must(err)
+	revoked := slices.Clone(list.Body.Revoked.Bytes)
+	for i := range entries {
+		revoked = binary.BigEndian.AppendUint32(append(revoked, "\x30\x15\x02\x04"...), uint32(1<<24+i))
+		revoked = append(revoked, "\x17\x0d260101000000Z"...)
+	}
+	list.Body.Revoked.Bytes, list.Body.Revoked.FullBytes = revoked, nil
+	der, err := asn1.Marshal(list)
+	s.must(err)
+	return der
 }
