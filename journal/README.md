@@ -177,6 +177,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-dispute-refuses-removals](bug-dispute-refuses-removals.md) | A member could not be removed during a dispute |
 | [bug-distant-peer-taken-for-silent](bug-distant-peer-taken-for-silent.md) | A distant peer that was slow to list was taken for silent |
 | [bug-empty-host-joins-another-store](bug-empty-host-joins-another-store.md) | Under `swapline host`, an empty disk joined another store |
+| [bug-ended-token-opens-a-watch-at-a-cut-off-replica](bug-ended-token-opens-a-watch-at-a-cut-off-replica.md) | A token that had ended opened a lasting watch at a replica that was cut off |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
 | [bug-failed-replica-waits-for-its-log](bug-failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log |
@@ -215,6 +216,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-kept-read-replica-disk-cannot-be-saved](bug-kept-read-replica-disk-cannot-be-saved.md) | The manual's way to a kept disk's data failed for a read replica |
 | [bug-killed-restore-then-empty-store](bug-killed-restore-then-empty-store.md) | A start after an interrupted restore founded an empty store |
 | [bug-lagging-replica-lists-a-voter-too-soon](bug-lagging-replica-lists-a-voter-too-soon.md) | A lagging replica listed a voter before a restarted majority would count it |
+| [bug-large-revocation-list-is-late](bug-large-revocation-list-is-late.md) | A revocation in a large list took over 2 s |
 | [bug-large-transaction-taken-for-small](bug-large-transaction-taken-for-small.md) | A large transaction of single keys is forwarded as a small read |
 | [bug-large-value-waits-over-500ms](bug-large-value-waits-over-500ms.md) | A read of one large value waited 3 s |
 | [bug-leader-removes-itself-in-a-network-blip](bug-leader-removes-itself-in-a-network-blip.md) | Removing the leader of two during a short cut stopped the store for good |

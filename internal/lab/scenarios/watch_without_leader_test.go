@@ -54,22 +54,11 @@ func TestVoterThatHasLostItsLinkToTheLeaderJudgesWatchesByTheNewestRights(t *tes
 	root, voter, tokens := s.as("root", leader), followers[0], map[string]string{}
 	admit := func(user string) {
 		s.admit(root, user)
-		s.eventually("a login", func() error {
-			reply, err := root.Authenticate(s.within(patience), user, user)
-			if err == nil {
-				tokens[user] = reply.Token
-			}
-			return err
-		})
+		tokens[user] = s.tokenOf(user, root)
 	}
 	expect := func(user string, start int64, refusal string) {
 		t.Helper()
-		ctx := metadata.AppendToOutgoingContext(s.within(patience), rpctypes.TokenFieldNameGRPC, tokens[user])
-		stream, err := pb.NewWatchClient(voter.Conn()).Watch(ctx)
-		s.must(err)
-		create := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start}
-		s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
-		if reply, err := stream.Recv(); err != nil || reply.Canceled != (refusal != "") || !strings.Contains(reply.CancelReason, refusal) {
+		if reply, err := s.askToWatch(voter, tokens[user], start).Recv(); err != nil || reply.Canceled != (refusal != "") || !strings.Contains(reply.CancelReason, refusal) {
 			t.Fatalf("the watch of %q got %v and %v, want the refusal %q", user, reply, err, refusal)
 		}
 	}
@@ -92,6 +81,55 @@ func TestVoterThatHasLostItsLinkToTheLeaderJudgesWatchesByTheNewestRights(t *tes
 	expect("nobody", 0, "user name is empty")
 	expect("new", 0, "")
 	expect("steady", future, "")
+}
+
+// An open watch outlives its token, so one that a stale file allowed would last.
+func TestEndedTokenOpensNoWatchAtAReplicaThatIsCutOff(t *testing.T) {
+	s := start(t, 3, "--auth-token-ttl=3")
+	leader, followers := s.roles()
+	fetching{stage: s, leader: leader}.requireLogins()
+	root, cut := s.as("root", leader), followers[0]
+	s.admit(root, "user")
+	idle := s.tokenOf("user", root)
+	_, err := s.askToWatch(cut, idle, 0).Recv() // so it knows the token
+	s.must(err)
+	s.Partition(cluster.BlackHole, cut)
+	// Asking about a token is a use of it, so it is left alone for longer each time.
+	for rest, ended := 6*time.Second, false; !ended; rest *= 2 {
+		time.Sleep(rest)
+		reply, err := s.askToWatch(leader, idle, 0).Recv()
+		if ended = err == nil && reply.Canceled; !ended && rest > patience {
+			t.Fatalf("the token does not end: %v, %v", reply, err)
+		}
+	}
+
+	stream := s.askToWatch(cut, idle, 0)
+	defer time.AfterFunc(time.Second, s.Heal).Stop()
+	if reply, err := stream.Recv(); err == nil && !reply.Canceled {
+		t.Errorf("a token that had ended opened a watch: %v", reply)
+	}
+}
+
+func (s *stage) tokenOf(user string, through *clientv3.Client) (token string) {
+	s.t.Helper()
+	s.eventually("a login", func() error {
+		reply, err := through.Authenticate(s.within(patience), user, user)
+		if err == nil {
+			token = reply.Token
+		}
+		return err
+	})
+	return token
+}
+
+// askToWatch opens a stream as a client other than Go's.
+func (s *stage) askToWatch(n *node, token string, start int64) pb.Watch_WatchClient {
+	s.t.Helper()
+	stream, err := pb.NewWatchClient(n.Conn()).Watch(metadata.AppendToOutgoingContext(s.within(patience), rpctypes.TokenFieldNameGRPC, token))
+	s.must(err)
+	create := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start}
+	s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	return stream
 }
 
 // watchWithoutLinkTo opens its first stream at the voter, and all later ones at next.

@@ -67,7 +67,8 @@ func rootDenial(err error) error {
 // If fresh is set, the present then covers every write that has been acknowledged.
 func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) (decided bool, denial error) {
 	consistency := Serializable
-	if fresh {
+	// A file that is cut off does not hear of a token's end, which would not end the watch afterwards.
+	if fresh = fresh || c.Token != "" && !r.upstream.Following(); fresh {
 		consistency = Linearizable
 	}
 	if r.file.lagging() && (fresh || !r.holdsPresent()) {

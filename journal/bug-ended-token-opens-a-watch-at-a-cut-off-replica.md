@@ -1,0 +1,13 @@
+# A token that had ended opened a lasting watch at a replica that was cut off
+
+**Found by** a model-run test of the fix for [new watches without a read index](bug-new-watch-hangs-without-a-read-index.md).
+
+**How it showed.** A voter was cut off for 8 s, with a token TTL of 3 s. The leader refused the token, and the voter opened a watch with it. Once the link was back, that watch got 639 events from after the token's end.
+
+**Cause.** A new watch was judged by the replica's own file, which had not heard of the end. A lost right ends a watch when the news arrives, but a token's end does not.
+
+**Fix.** A replica that is not following its cluster judges a new watch with a token by a linearizable read.
+
+**Cost.** Such a watch waits while its replica is cut off or has no leader, where it was opened and heard nothing. At a replica that lags it takes a read index.
+
+**Test.** `TestEndedTokenOpensNoWatchAtAReplicaThatIsCutOff` failed twice of twice without the fix.
