@@ -11,3 +11,6 @@
 **Cost.** Such a watch waits while its replica is cut off or has no leader, where it was opened and heard nothing. At a replica that lags it takes a read index.
 
 **Test.** `TestEndedTokenOpensNoWatchAtAReplicaThatIsCutOff` failed twice of twice without the fix.
+
+A model-run test of the fix opened watches with a token in long writes, elections and swaps, at a read replica, and beside voters of either release. None was refused or hung.
+At an idle voter that had lost only its link to the leader, one waited up to 1.6 s, against 19 ms before. Of 16,000 that an ended token asked for as 40 cuts healed, none opened.
