@@ -14,3 +14,5 @@
 
 A model-run test of the fix opened watches with a token in long writes, elections and swaps, at a read replica, and beside voters of either release. None was refused or hung.
 At an idle voter that had lost only its link to the leader, one waited up to 1.6 s, against 19 ms before. Of 16,000 that an ended token asked for as 40 cuts healed, none opened.
+By reading, it found that a returning voter can count as following if a heartbeat comes before any report. So a watch with a token that has had to wait is now judged by a linearizable read in any case.
+`TestWatchWithATokenThatHasWaitedIsJudgedAfresh` (watch) fails without that.

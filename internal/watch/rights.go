@@ -58,6 +58,8 @@ func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte, fr
 		if !wait.Sleep(ctx, judgePause) {
 			return verdict{credential: c, denial: ctx.Err()}
 		}
+		// A replica whose link returns can seem up to date for a moment, before it hears of a token's end.
+		fresh = fresh || c.Token != ""
 	}
 }
 
