@@ -10,3 +10,6 @@
 A dial checks who answers, so a wrong hint only costs time.
 
 **Test.** `TestVotersResumeWithAllTheirVolumesRotated` failed without the fix.
+
+**A model-run test of the fix** found that two voters on each other's volumes still stayed down, if no third one ran: each dialled only itself.
+A replica that meets the wrong member now also asks at its own listed address, if it runs elsewhere. `TestTwoVotersResumeOnEachOthersVolumes` failed without that.

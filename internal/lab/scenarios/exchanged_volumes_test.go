@@ -36,6 +36,24 @@ func TestVotersResumeWithAllTheirVolumesRotated(t *testing.T) {
 	s.allServe(s.Nodes()...)
 }
 
+// Each finds itself at the other's address, and no third voter tells it more.
+func TestTwoVotersResumeOnEachOthersVolumes(t *testing.T) {
+	for _, voters := range []int{2, 3} {
+		t.Run(fmt.Sprint("of ", voters), func(t *testing.T) {
+			s := start(t, voters)
+			pair := []*node{s.Node(0), s.Node(1)}
+			s.put(pair[0], "saved", "yes")
+			s.converged(s.Nodes()...)
+			for _, n := range s.Nodes()[2:] {
+				s.must(n.Terminate(s.within(patience)))
+			}
+			s.rotateVolumes(pair...)
+			s.expect("saved", "yes", pair...)
+			s.put(pair[1], "later", "yes")
+		})
+	}
+}
+
 // The member that is listed at the empty machine's address runs on the other machine.
 func TestMachineHealsAfterItHasExchangedVolumesWithAnother(t *testing.T) {
 	s := start(t, 3)
