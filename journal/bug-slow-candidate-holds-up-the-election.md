@@ -12,3 +12,5 @@ But that named raft's own next term, which is far lower, so it refused, and spre
 **Test.** `TestAPreVoteAsksAboutTheTermInWhichItsSenderWouldStand` (raftnode) failed without the fix.
 
 **Left.** Voters of an earlier release ask about a low term, so they wait for such a candidate of this build: 10 of 10 failovers before the fix, against 2 of 10. That lasts until they are upgraded.
+
+**A model-run test of the fix** read it against raft's handling of pre-votes and found no flaw. Three recorded runs with 231 faults, one of them an upgrade from the last release, checked 366,799 requests with no violation. They did not slow any disk.

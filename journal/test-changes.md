@@ -540,3 +540,12 @@ A second, model-made check found each at least as strict as before.
 **`TestBadFilesLeaveOnlyTheMarkOfARestore`** was `TestBadFilesLeaveNothingBehind`, which required the behaviour that let a replica start empty. A second, model-made check found the same files and errors, and an exact listing of the data directory in place of an empty one.
 It no longer looks at that directory's parents, which a restore that has begun must now leave.
 **`TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader`** is no longer an expected failure. It requires the same refusal, and waits for it as long as other tests wait for what must happen.
+
+## Two waits that were added
+
+A second, model-made check read both changes.
+
+| Test | Change |
+|---|---|
+| `TestPowerCutWhileTheRevisionIsRaised` | It compares the replicas once more, after one has served. Its faults, limits and other checks are the same, so it is stricter |
+| `TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds` | Its set-up waits for the tampered value, where it required it of the first answer. No promise asks for a wrong answer. The value must still be seen before the audits begin, and every check after that is the same |
