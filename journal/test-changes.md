@@ -549,3 +549,8 @@ A second, model-made check read both changes.
 |---|---|
 | `TestPowerCutWhileTheRevisionIsRaised` | It compares the replicas once more, after one has served. Its faults, limits and other checks are the same, so it is stricter |
 | `TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds` | Its set-up waits for the tampered value, where it required it of the first answer. No promise asks for a wrong answer. The value must still be seen before the audits begin, and every check after that is the same |
+
+## Read replicas that answered before they had a file
+
+`TestLogDamageThatOnlyAFeedMeetsIsReported` failed once in a full run. Its read replica had answered through its upstream, and was stopped before its first file came. So it returned for a file, and nothing read the damaged entry.
+Its set-up now waits for the install, as do two others with the same gap, in `replaced_founders_long_test.go` and `audit_undecided_test.go`. No check or limit has changed. This has had no second check.

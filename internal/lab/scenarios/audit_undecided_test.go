@@ -97,6 +97,7 @@ func TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk(t *testing.T) {
 	})
 	reader, err := s.AddReadReplica()
 	s.must(err)
+	s.awaitMetric(reader, installs, 1)
 	s.expect("key", "right", reader)
 	const lease, ttl = 1, 5
 	s.grant(right, lease, ttl)

@@ -13,10 +13,7 @@ import (
 func TestLogDamageThatOnlyAFeedMeetsIsReported(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)
-	reader, err := s.AddReadReplica()
-	s.must(err)
-	s.put(voter, "saved", "before")
-	s.expect("saved", "before", reader)
+	reader := s.addOutpost() // with a file of its own, or it would return for one and read no entry
 	s.must(reader.Terminate(s.within(patience)))
 
 	const value = "missed by the reader"

@@ -10,10 +10,7 @@ import (
 func TestReadReplicaFollowsARestoreWhoseFoundersWereAllReplaced(t *testing.T) {
 	s := start(t, 3)
 	voters := s.Nodes()[:3]
-	reader, err := s.AddReadReplica()
-	s.must(err)
-	s.put(voters[0], "saved", "yes")
-	s.expect("saved", "yes", reader)
+	reader := s.addOutpost()
 	backup := s.saveBackup(voters[0])
 	s.must(reader.Terminate(s.within(patience)))
 	for _, n := range voters {
