@@ -172,6 +172,7 @@ func (h *Handle) commitAs(f *file, number uint64, rename, sync vfs.Step) (unsure
 	} else {
 		err = vfs.SyncDir(sync, h.opts.Dir)
 	}
+	f.device.Renamed(path)
 	if f.path, f.number = path, number; err != nil {
 		return true, fmt.Errorf("commit %s: %w", path, err)
 	}

@@ -191,6 +191,7 @@ func createSegment(ctx context.Context, dir string, number uint64, size int64) (
 		err = vfs.Rename(stepSegmentRename, tmp, s.path)
 	}
 	if err == nil {
+		file.Renamed(s.path)
 		err = vfs.SyncDir(stepSegmentSyncDir, dir)
 	}
 	if err != nil {

@@ -1,7 +1,9 @@
 package vfs
 
 import (
+	"errors"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,11 +12,17 @@ import (
 type File struct {
 	f  *os.File
 	fd uintptr
+	// path follows a rename, which the name in f does not.
+	path atomic.Pointer[string]
 	// diskless is set if the file system keeps its files in memory.
 	diskless bool
 }
 
-func newFile(f *os.File) *File { return &File{f, f.Fd(), diskless(f.Fd())} }
+func newFile(f *os.File) *File {
+	file := &File{f: f, fd: f.Fd(), diskless: diskless(f.Fd())}
+	file.Renamed(f.Name())
+	return file
+}
 
 // Create makes an empty file for reading and writing. The path must not exist.
 func Create(step Step, path string) (*File, error) {
@@ -44,19 +52,22 @@ func open(path string, flag int) (*File, error) {
 }
 
 // ReadAt implements [io.ReaderAt].
-func (f *File) ReadAt(p []byte, off int64) (int, error) { return f.f.ReadAt(p, off) }
+func (f *File) ReadAt(p []byte, off int64) (int, error) {
+	n, err := f.f.ReadAt(p, off)
+	return n, f.named(err)
+}
 
 // WriteAt writes all of p at off. After an error, any part may have been written.
 func (f *File) WriteAt(step Step, p []byte, off int64) error {
 	return write(step, f.f, off, len(p), func() error {
 		_, err := f.f.WriteAt(p, off)
-		return err
+		return f.named(err)
 	})
 }
 
 // Truncate sets the file's size.
 func (f *File) Truncate(step Step, size int64) error {
-	return truncate(step, f.f, size, func() error { return f.f.Truncate(size) })
+	return truncate(step, f.f, size, func() error { return f.named(f.f.Truncate(size)) })
 }
 
 // Sync makes the file's data and size durable. A failure is final: the kernel
@@ -74,7 +85,7 @@ func (f *File) Sync(step Step) error {
 func (f *File) Size() (int64, error) {
 	info, err := f.f.Stat()
 	if err != nil {
-		return 0, err
+		return 0, f.named(err)
 	}
 	return info.Size(), nil
 }
@@ -91,11 +102,22 @@ func (f *File) Unallocated() int64 {
 // Fd returns the descriptor, which is valid until Close.
 func (f *File) Fd() uintptr { return f.fd }
 
-// Name returns the path by which the file was opened.
-func (f *File) Name() string { return f.f.Name() }
+// Name returns the path by which the file was opened, or the last that Renamed was given.
+func (f *File) Name() string { return *f.path.Load() }
+
+// Renamed notes the file's new path, which its errors then name.
+func (f *File) Renamed(path string) { f.path.Store(&path) }
+
+// named puts the file's present path into an error of package os.
+func (f *File) named(err error) error {
+	if failure, ok := errors.AsType[*os.PathError](err); ok {
+		failure.Path = f.Name()
+	}
+	return err
+}
 
 // Close closes the file without syncing it.
-func (f *File) Close() error { return f.f.Close() }
+func (f *File) Close() error { return f.named(f.f.Close()) }
 
 // ReadAhead asks the kernel to start reading the whole file. It is only a hint.
 func (f *File) ReadAhead() {
