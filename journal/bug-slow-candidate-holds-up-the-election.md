@@ -12,5 +12,9 @@ But that named raft's own next term, which is far lower, so it refused, and spre
 **Test.** `TestAPreVoteAsksAboutTheTermInWhichItsSenderWouldStand` (raftnode) failed without the fix.
 
 **Left.** Voters of an earlier release ask about a low term, so they wait for such a candidate of this build: 10 of 10 failovers before the fix, against 2 of 10. That lasts until they are upgraded.
+`TestVotersOfAnEarlierReleaseElectALeaderWhileACandidateSyncs` (raftnode) shows it with two voters of plain raft, and is expected to fail. They elect a leader if the candidate takes raft's own term.
+
+**Not chosen,** both by reading. If the candidate kept back its refusals until its sync, the others would elect a leader in a low term. The candidate's term would then depose that leader, and its log would be too short to win.
+Counting by ones during an upgrade would end the wait, but lets an upgraded leader repeat a term after a rollback. That risks a wrong answer to save under a second.
 
 **A model-run test of the fix** read it against raft's handling of pre-votes and found no flaw. Three recorded runs with 231 faults, one of them an upgrade from the last release, checked 366,799 requests with no violation. They did not slow any disk.
