@@ -178,6 +178,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-distant-peer-taken-for-silent](bug-distant-peer-taken-for-silent.md) | A distant peer that was slow to list was taken for silent |
 | [bug-empty-host-joins-another-store](bug-empty-host-joins-another-store.md) | Under `swapline host`, an empty disk joined another store |
 | [bug-ended-token-opens-a-watch-at-a-cut-off-replica](bug-ended-token-opens-a-watch-at-a-cut-off-replica.md) | A token that had ended opened a lasting watch at a replica that was cut off |
+| [bug-errors-name-a-temporary-file](bug-errors-name-a-temporary-file.md) | Disk errors named a temporary file that was gone |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |
 | [bug-failed-replica-waits-for-its-log](bug-failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log |
@@ -252,6 +253,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-node-watch-set-back-by-lagging-replica](bug-node-watch-set-back-by-lagging-replica.md) | A lagging replica set a resumed watch back |
 | [bug-numbers-in-settings](bug-numbers-in-settings.md) | `01000` was read as 512, and a token TTL of zero as an hour |
 | [bug-overwriting-keys-raises-space-alarm](bug-overwriting-keys-raises-space-alarm.md) | Overwrites of the same size raised the space alarm |
+| [bug-paused-read-replica-answers-after-a-rollback](bug-paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes |
 | [bug-paused-replicas-age-tokens](bug-paused-replicas-age-tokens.md) | Each replica that was paused in an outage aged tokens by a quarter of their TTL |
 | [bug-probes-at-the-connection-limit](bug-probes-at-the-connection-limit.md) | A full client port silenced the metrics port |
 | [bug-python-test-mixes-its-lines](bug-python-test-mixes-its-lines.md) | The Python test of lost rights failed now and then |

@@ -20,5 +20,5 @@ A model-run test of the fix logged each such refusal, in five runs with six chai
 It also tried the moment that is left, with voters that pass the index at once (90 runs) and with paused readers (23), and got no wrong answer. By reading, the way to the voters is a stand-in that a search found before they all went, which is kept for 0.7 s.
 
 **That stand-in is now dropped** by the first search that finds none. It was the way: with the check of the index taken out, the test above showed wrong answers in 17 of 66 runs, and in 0 of 66 once the stand-in was dropped.
-`TestAStandInLastsOnlyUntilTheNextSearch` (cluster/follow) holds the rule. Requests then wait for the next search that finds one. By reading, a stand-in still goes uncompared from one search to the next.
-A wrong answer then needs the voters to be reverted, elect a leader and stand at exactly the replica's index within that pause, since past it the replica does not answer from its file. No run has shown that.
+`TestAStandInLastsOnlyUntilTheNextSearch` (cluster/follow) holds the rule. Requests then wait for the next search that finds one.
+A stand-in still went uncompared from one search to the next, which [is fixed too](bug-paused-read-replica-answers-after-a-rollback.md).

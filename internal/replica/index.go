@@ -44,7 +44,11 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 					return err
 				}
 			}
-			index, err = u.askIndex(ctx, to, u.callHeader(pace))
+			way, _ := u.routes.Get()
+			if way.Upstream != to {
+				return raftnode.ErrNotLeader
+			}
+			index, err = u.askIndex(ctx, to, way.UpstreamRun, u.callHeader(pace))
 			return err
 		},
 	})
@@ -58,11 +62,12 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 func (u upstream) ReadIndexThrough(ctx context.Context, helper peer.Address) (uint64, error) {
 	header := u.callHeader(batch.Prompt)
 	header[0] &^= fromVoter
-	return u.askIndex(ctx, helper, header)
+	return u.askIndex(ctx, helper, 0, header)
 }
 
-func (u upstream) askIndex(ctx context.Context, to peer.Address, header []byte) (index uint64, err error) {
-	reply, err := u.network.Call(ctx, to, peer.CallReadIndex, header)
+// askIndex is refused by any other run of that replica, unless run is zero.
+func (u upstream) askIndex(ctx context.Context, to peer.Address, run uint64, header []byte) (index uint64, err error) {
+	reply, err := u.network.Call(ctx, to, peer.CallReadIndex, binary.BigEndian.AppendUint64(header, run))
 	if err == nil {
 		_, err = binary.Decode(reply, binary.BigEndian, &index)
 	}

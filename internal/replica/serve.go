@@ -73,7 +73,13 @@ func (r *Replica) forLeader(handler callHandler) callHandler {
 	}
 }
 
-func (r *Replica) serveReadIndex(ctx context.Context, _ []byte) ([]byte, error) {
+// serveReadIndex refuses a read replica that compared its history with an earlier run's, since
+// a rollback may have given the index another meaning. Earlier releases name no run.
+func (r *Replica) serveReadIndex(ctx context.Context, body []byte) ([]byte, error) {
+	var run uint64
+	if _, err := binary.Decode(body, binary.BigEndian, &run); err == nil && run != 0 && run != r.feeds.Run {
+		return nil, raftnode.ErrNotLeader
+	}
 	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
 	return binary.BigEndian.AppendUint64(nil, index), err
 }

@@ -57,7 +57,7 @@ func (u upstream) tryShortcut(ctx context.Context, reads int, pace batch.Pace) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	index, err := u.askIndex(ctx, way.Voter, u.callHeader(pace))
+	index, err := u.askIndex(ctx, way.Voter, way.VoterRun, u.callHeader(pace))
 	if err != nil {
 		u.shortcut.rest(time.Now())
 		return 0, false

@@ -8,7 +8,8 @@
 //     change its upstream at any index. Only a rollback of the voters' disks
 //     breaks that: see fork.go.
 //  2. The tree's shape only affects speed. A read is linearizable because of
-//     its read index, which comes from the leader by whatever path.
+//     its read index, which comes from the leader by whatever path, but only
+//     through a run that has compared the replica's history with its own.
 //  3. A replica feeds no more others than its fan-out, and sends one of them a
 //     file at a time.
 package follow
@@ -102,6 +103,8 @@ type beat struct {
 	Spared bool
 	// Voter is set by a read replica that follows one directly.
 	Voter peer.Address `json:",omitzero"`
+	// Run is the sender's, and VoterRun that voter's: see Server.Run. Earlier versions send neither.
+	Run, VoterRun uint64 `json:",omitempty"`
 	// Dispute, unless it is zero, is the index from which the sender's state is in dispute.
 	Dispute uint64 `json:",omitempty"`
 

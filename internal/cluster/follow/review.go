@@ -35,7 +35,7 @@ func (b beat) worthLeaving() bool { return len(b.Path) > shallow || b.Spared }
 
 // routeThrough is the way to the leader through the replica that sent the beat.
 func (b beat) routeThrough(sender peer.Address) route.Route {
-	return route.Route{Leader: b.Leader, Term: b.Term, Upstream: sender, Voter: b.Voter}
+	return route.Route{Leader: b.Leader, Term: b.Term, Upstream: sender, Voter: b.Voter, UpstreamRun: b.Run, VoterRun: b.VoterRun}
 }
 
 // review looks out for a better upstream, and ends the session if it finds one.

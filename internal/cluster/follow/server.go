@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type ServerOptions struct {
 // Server feeds the read replicas directly below this replica.
 type Server struct {
 	ServerOptions
+	// Run is drawn at each start, after which the disk may hold another history. It is never zero.
+	Run uint64
 	// started times the beats, so that one wake-up serves every downstream.
 	started time.Time
 
@@ -71,7 +74,7 @@ func (d *downstream) idle() bool { return d.fetching && time.Since(d.moved) > fe
 
 // NewServer registers the feed service with the network.
 func NewServer(o ServerOptions) *Server {
-	s := &Server{ServerOptions: o, started: time.Now(), framer: framer{store: o.Store}}
+	s := &Server{ServerOptions: o, Run: rand.Uint64() | 1, started: time.Now(), framer: framer{store: o.Store}}
 	o.Network.Handle(peer.Feed, s.serve)
 	o.Network.HandleCall(peer.CallBeat, s.serveBeat)
 	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
@@ -105,14 +108,14 @@ func (s *Server) noteStrain() {
 
 func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
-	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started)}
+	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started), Run: s.Run}
 	b.Voters = s.Health.Summary()
 	b.Distance = s.Routes.Distance()
 	if open := s.Store.Dispute(); open != nil {
 		b.Dispute = open.Index
 	}
 	if len(b.Path) == 2 && b.Path[0] == way.Upstream.Member {
-		b.Voter = way.Upstream
+		b.Voter, b.VoterRun = way.Upstream, way.UpstreamRun
 	}
 	if way.Leading {
 		members, _, _ := s.Store.Members() // only a hint

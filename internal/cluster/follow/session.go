@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	errCycle  = errors.New("the upstream is below this replica")
-	errSilent = errors.New("the upstream answers no ping")
+	errCycle     = errors.New("the upstream is below this replica")
+	errSilent    = errors.New("the upstream answers no ping")
+	errRestarted = errors.New("the upstream has started again")
 )
 
 // session is the following of one upstream.
@@ -313,6 +314,10 @@ func (s *session) askForBeats(ctx context.Context) {
 		frame, _ := s.Network.Call(ctx, s.address, peer.CallBeat, nil) // no frame is no beat
 		b, _, err := decodeFrame(frame)
 		answered := err == nil && b != nil
+		if answered && b.Run != s.answer.Beat.Run {
+			s.end(errRestarted) // it gives no read index until a search has compared the histories
+			return
+		}
 		if s.overtaken.Store(answered); answered {
 			s.passToReview(*b)
 		}
