@@ -36,7 +36,7 @@ var troubleHooks = []struct{ file, text, hooked string }{
 	{"internal/api/auth.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/api/metadata.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/storage/vfs/optional.go", "int(n) == len(p)", `int(n) == len(p) && !troubles.Has("reads")`},
-	{"internal/storage/vfs/file.go", "return f.f.ReadAt(p, off)", `if troubles.Has("reads") { return 0, unix.EIO }; return f.f.ReadAt(p, off)`},
+	{"internal/storage/vfs/file.go", "n, err := f.f.ReadAt(p, off)", `if troubles.Has("reads") { return 0, unix.EIO }; n, err := f.f.ReadAt(p, off)`},
 }
 
 // troubleOverlay writes the edited files. Their place is fixed for a checkout, so that its runs share one binary.
