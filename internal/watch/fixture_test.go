@@ -90,14 +90,14 @@ func (f *fixture) index() uint64 {
 }
 
 // mayRead judges by the whole store, as a peer would.
-func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte, _ bool) (bool, error) {
+func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte, _ bool) error {
 	view := f.Pin()
 	defer view.Release()
 	rights, err := auth.RightsOf(view, c)
 	if err != nil {
-		return true, err
+		return err
 	}
-	return true, rights.MayRead(key, end)
+	return rights.MayRead(key, end)
 }
 
 // lag hides further writes from the hub, until swap.

@@ -55,8 +55,8 @@ type Options struct {
 	Index func() uint64
 	// MayRead judges a new watcher by the replica's present, which the file may lack.
 	// If fresh is set, it first brings the present up to date.
-	// If decided is false it is asked again, since clients take a refusal as final.
-	MayRead func(ctx context.Context, c state.Credential, key, end []byte, fresh bool) (decided bool, denial error)
+	// It waits until it can decide, or ctx ends.
+	MayRead func(ctx context.Context, c state.Credential, key, end []byte, fresh bool) error
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
 	Memory           *memory.Pool

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,7 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // dependents finds the streams whose rights come from a user or a role, so that
@@ -39,9 +37,6 @@ func (d dependents) set(s *Stream, rights auth.Rights) {
 	}
 }
 
-// judgePause spaces the attempts to establish a new watcher's rights.
-const judgePause = 100 * time.Millisecond
-
 // A verdict says whether a credential may have a new watcher.
 type verdict struct {
 	credential state.Credential
@@ -51,16 +46,8 @@ type verdict struct {
 
 // judge decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
 func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte, fresh bool) verdict {
-	for {
-		if decided, denial := h.opts.MayRead(ctx, c, key, end, fresh); decided {
-			return verdict{c, denial, h.opts.Index()}
-		}
-		if !wait.Sleep(ctx, judgePause) {
-			return verdict{credential: c, denial: ctx.Err()}
-		}
-		// A replica whose link returns can seem up to date for a moment, before it hears of a token's end.
-		fresh = fresh || c.Token != ""
-	}
+	denial := h.opts.MayRead(ctx, c, key, end, fresh)
+	return verdict{c, denial, h.opts.Index()}
 }
 
 // authorize ties a new watcher to the rights in the file, so that it ends with them.

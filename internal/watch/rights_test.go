@@ -1,10 +1,8 @@
 package watch
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 
@@ -124,22 +122,6 @@ func BenchmarkEnrol(b *testing.B) {
 		for _, change := range enrol(fmt.Sprint("m", i)) {
 			f.Do(change)
 			f.settle()
-		}
-	}
-}
-
-func TestWatchWithATokenThatHasWaitedIsJudgedAfresh(t *testing.T) {
-	for token, want := range map[string][]bool{"": {false, false}, "a token": {false, true}} {
-		var asked []bool
-		h := Hub{opts: Options{
-			Index: func() uint64 { return 0 },
-			MayRead: func(_ context.Context, _ state.Credential, _, _ []byte, fresh bool) (decided bool, _ error) {
-				asked = append(asked, fresh)
-				return len(asked) > 1, nil
-			},
-		}}
-		if h.judge(t.Context(), state.Credential{Token: token}, []byte("k"), nil, false); !slices.Equal(asked, want) {
-			t.Errorf("with the token %q, the tries were fresh: %v, want %v", token, asked, want)
 		}
 	}
 }

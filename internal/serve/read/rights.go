@@ -11,10 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // judgeLimit bounds the wait for one helper's word on a new watch, which takes three round trips.
 const judgeLimit = 2 * time.Second
+
+// judgePause spaces the attempts to establish a new watcher's rights.
+const judgePause = 100 * time.Millisecond
 
 // provisional lists the errors that a newer state might not give.
 var provisional = []error{
@@ -63,12 +67,26 @@ func rootDenial(err error) error {
 	return err
 }
 
-// MayRead authorises watching a range, in etcd's notation, unless nobody can decide just now.
-// If fresh is set, the present then covers every write that has been acknowledged.
-func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) (decided bool, denial error) {
+// MayRead authorises watching a range, in etcd's notation. It waits until somebody can decide, since clients
+// take a refusal as final. If fresh is set, the present then covers every write that has been acknowledged.
+func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) error {
+	for waited := false; ; waited = true {
+		// A file that is cut off does not hear of a token's end, which would not end the watch afterwards.
+		// When its link returns, it can seem up to date for a moment before it hears.
+		mayHaveEnded := c.Token != "" && (waited || !r.upstream.Following())
+		if decided, denial := r.judge(ctx, c, key, end, fresh || mayHaveEnded); decided {
+			return denial
+		}
+		if !wait.Sleep(ctx, judgePause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// judge is one attempt of MayRead.
+func (r *Reader) judge(ctx context.Context, c state.Credential, key, end []byte, fresh bool) (decided bool, denial error) {
 	consistency := Serializable
-	// A file that is cut off does not hear of a token's end, which would not end the watch afterwards.
-	if fresh = fresh || c.Token != "" && !r.upstream.Following(); fresh {
+	if fresh {
 		consistency = Linearizable
 	}
 	if r.file.lagging() && (fresh || !r.holdsPresent()) {

@@ -1,0 +1,53 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// The voter hears nothing for a while, and then old heartbeats, so it seems up to date before it hears of the token's end.
+func TestEndedTokenOpensNoWaitingWatchAsALinkReturns(t *testing.T) {
+	const delay, fit = 2400 * time.Millisecond, "swapline_fit"
+	s := start(t, 3)
+	leader, followers := s.roles()
+	fetching{stage: s, leader: leader}.requireLogins()
+	root, voter := s.as("root", leader), followers[0]
+	s.admit(root, "user")
+	token := s.tokenOf("user", root)
+	_, err := s.askToWatch(voter, token, 0).Recv() // so it knows the token
+	s.must(err)
+	s.awaitMetric(voter, fit, 1)
+	time.Sleep(700 * time.Millisecond) // its peers' reports age, so it does not wait long on them as helpers
+
+	slowed := time.Now()
+	s.SetLinks(s.Others(voter), []*node{voter}, cluster.Link{Delay: delay})
+	s.SetLinks([]*node{voter}, s.Others(voter), cluster.Link{Cut: cluster.BlackHole})
+	time.Sleep(delay / 3) // the heartbeats of this time come before the news
+	_, err = root.UserChangePassword(s.within(patience), "user", "other")
+	s.must(err)
+
+	// Only a watch that came while the voter was out of touch must wait. On a slow machine there may be none.
+	var waiting []pb.Watch_WatchClient
+	for time.Since(slowed) < delay-time.Second {
+		before := s.metric(voter, fit)
+		stream := s.askToWatch(voter, token, 0)
+		time.Sleep(50 * time.Millisecond)
+		if before == 0 && s.metric(voter, fit) == 0 && time.Since(slowed) < delay-time.Second {
+			waiting = append(waiting, stream)
+		}
+	}
+	t.Logf("%d watches wait", len(waiting))
+
+	defer time.AfterFunc(delay, s.Heal).Stop()
+	for _, stream := range waiting {
+		if reply, err := stream.Recv(); err != nil || !reply.Canceled {
+			t.Fatalf("a watch with a token that had ended got %v and %v, want a refusal", reply, err)
+		}
+	}
+}
