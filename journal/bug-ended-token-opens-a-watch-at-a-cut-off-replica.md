@@ -15,4 +15,9 @@
 A model-run test of the fix opened watches with a token in long writes, elections and swaps, at a read replica, and beside voters of either release. None was refused or hung.
 At an idle voter that had lost only its link to the leader, one waited up to 1.6 s, against 19 ms before. Of 16,000 that an ended token asked for as 40 cuts healed, none opened.
 By reading, it found that a returning voter can count as following if a heartbeat comes before any report. So a watch with a token that has had to wait is now judged by a linearizable read in any case.
-`TestWatchWithATokenThatHasWaitedIsJudgedAfresh` (watch) fails without that.
+`TestWatchWithATokenThatHasWaitedIsJudgedAfresh` (serve/read) fails without that.
+
+A later model-run test showed it on real processes, at a voter whose peers' messages began to come 2.4 s late. `TestEndedTokenOpensNoWaitingWatchAsALinkReturns` failed five times of five without the rule.
+The reader and the hub each had half of the rule, and `Reader.MayRead` now has both.
+A watch that arrives while a voter counts as following is still judged at that voter's present, as the manual says of a replica that is behind. With such delays, watches opened for up to 2.7 s after a change of password.
+Each ended when the news arrived, and none got the write that came after the change.

@@ -20,3 +20,5 @@ the floor rose, and the sweep then read it again. The count is also deferrable w
 **Cost.** Such a step can take history that would have fitted. At 24 GiB and 9 MB/s the count has over 50 s first.
 
 **Test.** `TestQuotaStopsCountingOnceTheFileOutgrowsTheCount` failed without the fix.
+
+A model-run test of the fix crashed three voters three times, and flooded their quota of 64 MiB after each start. All 30,560 writes of 16 KB succeeded, with no alarm. The files stayed in the page cache, so no cold disk was tried.

@@ -22,3 +22,5 @@ It also tried the moment that is left, with voters that pass the index at once (
 **That stand-in is now dropped** by the first search that finds none. It was the way: with the check of the index taken out, the test above showed wrong answers in 17 of 66 runs, and in 0 of 66 once the stand-in was dropped.
 `TestAStandInLastsOnlyUntilTheNextSearch` (cluster/follow) holds the rule. Requests then wait for the next search that finds one.
 A stand-in still went uncompared from one search to the next, which [is fixed too](bug-paused-read-replica-answers-after-a-rollback.md).
+
+A model-run test of that change saw its unit test fail without it, and ran four scenarios of read replicas after a rollback. It found no fault.

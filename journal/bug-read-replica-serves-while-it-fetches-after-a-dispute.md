@@ -11,3 +11,5 @@
 **Cost.** Such a replica refuses clients until its file has come, where peers could answer for it. That needs a dispute that it has not come through.
 
 **Test.** `TestReadReplicaThatWasCutOffForADisputeAnswersNothingWhileItFetchesAFile` (lab/scenarios) failed without the fix.
+
+A model-run test of the fix read it and took it out, and the scenario then failed. It found no fault.

@@ -13,3 +13,5 @@ A dial checks who answers, so a wrong hint only costs time.
 
 **A model-run test of the fix** found that two voters on each other's volumes still stayed down, if no third one ran: each dialled only itself.
 A replica that meets the wrong member now also asks at its own listed address, if it runs elsewhere. `TestTwoVotersResumeOnEachOthersVolumes` failed without that.
+
+A second model-run test exchanged two volumes three times in a bare majority of 2, 3, 4 and 5 voters, with a crash of all before each exchange. Each cluster resumed with its last write, and the absent voters rejoined.

@@ -553,4 +553,19 @@ A second, model-made check read both changes.
 ## Read replicas that answered before they had a file
 
 `TestLogDamageThatOnlyAFeedMeetsIsReported` failed once in a full run. Its read replica had answered through its upstream, and was stopped before its first file came. So it returned for a file, and nothing read the damaged entry.
-Its set-up now waits for the install, as do two others with the same gap, in `replaced_founders_long_test.go` and `audit_undecided_test.go`. No check or limit has changed. This has had no second check.
+Its set-up now waits for the install, as do two others with the same gap, in `replaced_founders_long_test.go` and `audit_undecided_test.go`. No check or limit has changed.
+A second, model-made check found all three as strict: each keeps its write, its read and all later steps, and only waits for more before its fault.
+
+## Two tests that wait longer since their bugs were fixed
+
+A second, model-made check took each fix out. Both tests now allow a minute, so neither would notice a slower answer within that. No promise sets a time for either.
+
+| Test | Limit before | Without the fix |
+|---|---|---|
+| `TestReadReplicaThatMissedTheAuditAfterADisputeResumes` | 3 s, which is less than the fix's own wait. It now checks the value too | It failed in the one run |
+| `TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader` | 9 s, for the same refusal | It failed in six runs of six, so the longer wait did not let a moved stream pass it |
+
+## A waiting watch with a token
+
+`TestWatchWithATokenThatHasWaitedIsJudgedAfresh` moved from `watch` to `serve/read` with its rule. It checks the verdict, where it checked an argument, and fails without the rule.
+Its case without a token no longer waits first.
