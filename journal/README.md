@@ -149,6 +149,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-accepted-read-replica-does-not-call](bug-accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes |
 | [bug-applied-write-passes-for-refused](bug-applied-write-passes-for-refused.md) | An applied write could get the code of a refused one |
 | [bug-backup-expires-a-transfer](bug-backup-expires-a-transfer.md) | A slow backup ended a transfer |
+| [bug-binary-list-after-pem-skipped](bug-binary-list-after-pem-skipped.md) | A revocation list in DER form after one in PEM was skipped |
 | [bug-blank-file-restores-an-empty-store](bug-blank-file-restores-an-empty-store.md) | Restoring a blank storage file founded an empty store |
 | [bug-busy-read-replica-keeps-a-cut-off-upstream](bug-busy-read-replica-keeps-a-cut-off-upstream.md) | A busy read replica kept an upstream that was cut off |
 | [bug-busy-read-replica-keeps-a-dead-upstream](bug-busy-read-replica-keeps-a-dead-upstream.md) | A busy read replica kept a dead upstream |
@@ -210,6 +211,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-idle-token-outlives-an-outage-in-a-long-write](bug-idle-token-outlives-an-outage-in-a-long-write.md) | An idle token outlived an outage that fell in a long write |
 | [bug-idle-watch-with-long-metadata-is-cut](bug-idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled |
 | [bug-ignore-value-unbounded-in-an-upgrade](bug-ignore-value-unbounded-in-an-upgrade.md) | During an upgrade from the first release, one transaction could copy without limit |
+| [bug-indirect-revocation-list-ignored](bug-indirect-revocation-list-ignored.md) | An indirect revocation list revoked nothing |
 | [bug-issuer-under-both-roots-opens-peer-port](bug-issuer-under-both-roots-opens-peer-port.md) | An issuer that both roots had signed made its clients peers |
 | [bug-keepalive-header-goes-back](bug-keepalive-header-goes-back.md) | A keep-alive's header was below what its replica had shown |
 | [bug-keepalives-lost-behind-revoked-lease](bug-keepalives-lost-behind-revoked-lease.md) | A lease that another client revoked took its holder's others with it |

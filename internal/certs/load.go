@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -146,6 +148,8 @@ func loadRevocations(path string) (revocations, error) {
 	}
 	if lists == nil {
 		lists = [][]byte{text} // etcd takes DER
+	} else if bytes.IndexByte(text, 0) >= 0 { // every list in DER or UTF-16 has one
+		return nil, fmt.Errorf("%s holds binary data beside its PEM blocks: convert each list to PEM, as plain text", path)
 	}
 	revoked := revocations{}
 	for _, der := range lists {
@@ -157,12 +161,50 @@ func loadRevocations(path string) (revocations, error) {
 		if len(bytes.TrimSpace(der[len(list.Raw):])) > 0 {
 			return nil, fmt.Errorf("%s holds more than one list in DER form: convert them to PEM", path)
 		}
-		issuer := list.Issuer.String()
-		for _, entry := range list.RevokedCertificateEntries {
-			revoked[revocation{issuer, entry.SerialNumber.String()}] = true
+		if err := revoked.add(list); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return revoked, nil
+}
+
+// certificateIssuer is the extension by which an entry of an indirect list names
+// the issuer of its certificate, and of those after it (RFC 5280, section 5.3.3).
+var certificateIssuer = asn1.ObjectIdentifier{2, 5, 29, 29}
+
+func (r revocations) add(list *x509.RevocationList) (err error) {
+	issuer := list.Issuer.String()
+	for _, entry := range list.RevokedCertificateEntries {
+		for _, extension := range entry.Extensions {
+			if !extension.Id.Equal(certificateIssuer) {
+				continue
+			}
+			if issuer, err = directoryName(extension.Value); err != nil {
+				return fmt.Errorf("the issuer of serial number %X: %w", entry.SerialNumber, err)
+			}
+		}
+		r[revocation{issuer, entry.SerialNumber.String()}] = true
+	}
+	return nil
+}
+
+// directoryName returns the distinguished name among some GeneralNames, spelled as a certificate's issuer is.
+func directoryName(der []byte) (string, error) {
+	const directoryTag = 4
+	var names []asn1.RawValue
+	if _, err := asn1.Unmarshal(der, &names); err != nil {
+		return "", err
+	}
+	for _, general := range names {
+		if general.Class == asn1.ClassContextSpecific && general.Tag == directoryTag {
+			var parts pkix.RDNSequence
+			var name pkix.Name
+			_, err := asn1.Unmarshal(general.Bytes, &parts)
+			name.FillFromRDNSequence(&parts)
+			return name.String(), err
+		}
+	}
+	return "", errors.New("it has no distinguished name")
 }
 
 // asSecondVersion adds the version field to a list that has none, which is what openssl makes

@@ -1,0 +1,13 @@
+# An indirect revocation list revoked nothing
+
+**Found by** a model-run test of clients and certificates.
+
+**How it showed.** One signer's list revoked a certificate of another issuer. That certificate could still write, in both releases too, and nothing was logged. etcd refused it.
+
+**Cause.** Every entry was filed under the list's own issuer. The `certificateIssuer` extension was not read.
+
+**Fix.** That extension names the issuer of its entry and of those after it. A list is refused if the extension has no distinguished name.
+
+**Cost.** None.
+
+**Tests.** `TestIndirectListRevokesForTheIssuerThatItNames` failed without the fix.
