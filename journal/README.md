@@ -306,6 +306,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-revisions-repeat-after-a-start-in-the-future](bug-revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future |
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
 | [bug-revoking-one-lease-loses-others](bug-revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others |
+| [bug-reprieve-ends-abandoned-leases-late](bug-reprieve-ends-abandoned-leases-late.md) | The reprieve after a long write ends abandoned leases late (open) |
 | [bug-run-of-long-writes-puts-off-expiries](bug-run-of-long-writes-puts-off-expiries.md) | A run of long writes put every expiry off |
 | [bug-scrub-never-reads-the-disk](bug-scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file |
 | [bug-second-process-without-the-lock-file](bug-second-process-without-the-lock-file.md) | A second process got onto a data directory whose lock file was gone |

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -207,6 +209,18 @@ func TestLongWriteIsExcusedOnlyForAReprieve(t *testing.T) {
 		f.grant(1, 60)
 		f.longWrite(20 * time.Minute)
 		f.expectEndAfter(reprieve - checkInterval)
+	})
+}
+
+func TestAbandonedLeaseThatRanOutInALongWriteEndsWithIt(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 3)
+		f.longWrite(time.Minute) // at a tenth, twice the TTL
+		var fault error
+		if time.Sleep(lateness); f.leases() != 0 {
+			fault = errors.New("the lease outlived the write in which its TTL ran out")
+		}
+		knownbug.Fails(f.t, fault)
 	})
 }
 
