@@ -235,6 +235,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-log-hold-lapses-before-its-transfer](bug-log-hold-lapses-before-its-transfer.md) | The log's hold lapses while its transfer can still go on |
 | [bug-log-reader-stalls](bug-log-reader-stalls.md) | A replica froze when nothing read its log |
 | [bug-log-without-marks-forgets-writes](bug-log-without-marks-forgets-writes.md) | A log without its `marks` passed for whole |
+| [bug-login-at-a-replica-with-no-reserve](bug-login-at-a-replica-with-no-reserve.md) | A login waited for a long write at a replica with no reserve |
 | [bug-login-waits-for-a-long-write](bug-login-waits-for-a-long-write.md) | A login during a long write lost the lease |
 | [bug-long-keys-overrun-the-quota](bug-long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm |
 | [bug-long-write-prolongs-later-leases](bug-long-write-prolongs-later-leases.md) | A long write prolonged leases that were granted after it |

@@ -17,8 +17,8 @@ all of them alive. Signed tokens with no session would need a second way to exte
 **Cost.** With authentication on, a replica writes 64 small entries at each start, and one report in each twentieth of the TTL. Such a token is 129 bytes longer. Each write or keep-alive
 with one costs a check of its signature, and so does any call with a made-up token of that form. The login counts as a use, so a crash before that is reported takes off what the write added to the token's age.
 
-**Still open.** A replica that starts during the write has no reserve, and one reserve serves 33 to 64 users. Drawing on a peer's would cover the first, and was not built: it needs a new call between replicas.
-`TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite` and `TestLoginPassesALongWriteAfterTheReserveIsUsedUp` (token) are expected to fail.
+**Still open.** A replica that starts during the write has no reserve, and one reserve serves 33 to 64 users. Such a replica now [draws on a peer's](bug-login-at-a-replica-with-no-reserve.md), but they can all be empty.
+`TestLoginPassesALongWriteAfterTheReserveIsUsedUp` (token) is expected to fail.
 
 The login still waits in those cases, but the cluster now [keeps the lease](bug-lease-expires-as-the-write-that-held-its-holder-ends.md) for it.
 

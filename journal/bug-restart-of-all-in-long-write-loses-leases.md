@@ -25,6 +25,10 @@ The cluster now [keeps the lease](bug-lease-expires-as-the-write-that-held-its-h
 **A failed attempt** had a restarted voter take any write in progress as the reason for all of the missing time. The open test then passed. But a token that had been idle through an outage
 of two TTLs was accepted, and `TestIdleTokenEndsWhileAMajorityIsStoppedInALongWrite` failed. The disks cannot tell the two cases apart: the keep-alives behind the write name their token, but no time.
 
+**Considered, and not built.** [A peer's reserve](bug-login-at-a-replica-with-no-reserve.md) is no help when all restart, since its keys were in memory. Taking a keep-alive behind the write
+as a fresh use would accept its token after an outage of any length. Each voter could instead note on disk, outside the log, how long the write has run with a majority.
+That might tell the cases apart, but it is a new stored record, and a wrong one would keep ended tokens alive.
+
 **Tests.** `TestVotersThatAllRestartInALongWriteRenewLeasesOfTokenHolders` (lab/scenarios) and `TestAfterARestartOnlyATokenThatMayHaveEndedWaitsForTheVote` (token) fail without the first fix.
 `TestOnlyKeepAlivesEnterTheLogBehindAWideCommandOfAnEarlierTerm` (serve/write) fails without the second, and so did the scenario in 4 runs of 4.
 

@@ -28,6 +28,7 @@ func (r *Replica) servePeers() {
 		peer.CallEndScan:       r.reads.ServeEndScan,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
+		peer.CallDraw:          r.serveDraw,
 		peer.CallEvents:        r.serveExcerpt,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
 		peer.CallKeepAlives:    renewals{r}.servingDetours(r.forLeader(renewals{r}.serveKeepAlives)),

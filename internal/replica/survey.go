@@ -49,21 +49,30 @@ type answer struct {
 // askOthers makes the same call to all the other members that this replica knows of.
 func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []*answer) {
 	var calls sync.WaitGroup
-	for _, m := range r.knownMembers() {
-		if m.ID == r.store.Identity().Member || len(m.PeerURLs) == 0 {
-			continue
-		}
+	for _, m := range r.otherMembers() {
 		a := &answer{from: m}
 		answers = append(answers, a)
-		calls.Go(func() {
-			to := peer.Address{URL: m.PeerURLs[0], Member: m.ID}
-			ctx, cancel := context.WithTimeout(ctx, surveyLimit+surveyTrips*r.network.RoundTrip(to))
-			defer cancel()
-			a.reply, a.err = r.network.Call(ctx, to, method, nil)
-		})
+		calls.Go(func() { a.reply, a.err = r.askMember(ctx, m, method, nil) })
 	}
 	calls.Wait()
 	return answers
+}
+
+// otherMembers returns those that have an address.
+func (r *Replica) otherMembers() (others []state.Member) {
+	for _, m := range r.knownMembers() {
+		if m.ID != r.store.Identity().Member && len(m.PeerURLs) > 0 {
+			others = append(others, m)
+		}
+	}
+	return others
+}
+
+func (r *Replica) askMember(ctx context.Context, m state.Member, method peer.Method, body []byte) ([]byte, error) {
+	to := peer.Address{URL: m.PeerURLs[0], Member: m.ID}
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit+surveyTrips*r.network.RoundTrip(to))
+	defer cancel()
+	return r.network.Call(ctx, to, method, body)
 }
 
 func (r *Replica) serveReport(context.Context, []byte) ([]byte, error) {

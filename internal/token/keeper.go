@@ -60,6 +60,8 @@ type Options struct {
 	// Applying returns how long the cluster has been applying the entry that the file lacks next.
 	Applying func() time.Duration
 	Commit   func(context.Context, state.Command) state.Result
+	// Borrow returns what [Keeper.Lend] gives at some other member.
+	Borrow func(ctx context.Context, claim, password string) (token string, found bool)
 	// Upgraded is told that the cluster has sessions, which a replica with a blank file may not know.
 	Upgraded func() error
 	// Wall is the wall clock.
@@ -104,7 +106,7 @@ func NewKeeper(opts Options) *Keeper {
 // Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
 func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, error) {
 	if auth.NeedsSession(answer) {
-		return k.openPromptly(ctx, answer, k.prove(answer, password))
+		return k.openPromptly(ctx, answer, password)
 	}
 	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
 		claim := auth.ClaimIn(answer)

@@ -69,6 +69,7 @@ func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) 
 		Upgraded: func() error { return nil }, Current: func() bool { return !c.closed.Load() },
 		Applying: func() time.Duration { return time.Duration(c.applying.Load()) },
 		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
+		Borrow:   func(context.Context, string, string) (string, bool) { return "", false },
 		Commit: func(ctx context.Context, command state.Command) state.Result {
 			for c.held.Load() {
 				if !wait.Sleep(ctx, time.Millisecond) {

@@ -71,17 +71,19 @@ func (k *Keeper) Reserved() int {
 	return len(k.reserve.free)
 }
 
-// openPromptly is open, but takes a session from the reserve if the log is slow to open one.
-func (k *Keeper) openPromptly(ctx context.Context, claim, proof string) (string, error) {
-	if proof == "" { // the cluster is not at version 3, or the file is far behind
-		return k.open(ctx, claim, proof)
-	}
+// openPromptly is open, but takes a session from the reserve, or else from a peer's, if the log is slow to open one.
+func (k *Keeper) openPromptly(ctx context.Context, claim, password string) (string, error) {
+	proof := k.prove(claim, password)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reserved := make(chan string, 1)
 	go func() {
 		for wait.Sleep(ctx, openWait) {
-			if token, found := k.draw(claim, proof); found {
+			token, found := k.draw(claim, proof)
+			if !found {
+				token, found = k.opts.Borrow(ctx, claim, password)
+			}
+			if found {
 				reserved <- token
 				cancel()
 				return
@@ -95,8 +97,15 @@ func (k *Keeper) openPromptly(ctx context.Context, claim, proof string) (string,
 	return token, err
 }
 
+// Lend returns a token from this replica's reserve, for a login whose password a peer has checked.
+// The proof is made here, since a peer that has just started may lack the user.
+func (k *Keeper) Lend(claim, password string) (token string, found bool) {
+	return k.draw(claim, k.prove(claim, password))
+}
+
+// draw gives nothing without a proof: the cluster is not at version 3, the file is far behind, or the claim has ended.
 func (k *Keeper) draw(claim, proof string) (token string, found bool) {
-	if !k.opts.Current() {
+	if proof == "" || !k.opts.Current() {
 		return "", false
 	}
 	view := k.opts.Pin()

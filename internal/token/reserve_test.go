@@ -82,6 +82,18 @@ func TestTokenFromTheReserveTakesNoOtherClaim(t *testing.T) {
 	}
 }
 
+func TestReserveLendsNothingForAPasswordThatHasChanged(t *testing.T) {
+	c := newTrio(t, time.Hour)
+	k, _ := c.runWithReserve()
+	token, _ := k.Lend(c.claim, "secret")
+	c.expectValid("a lent token", state.Credential{Token: token}, true)
+	c.Do(&pb.AuthUserChangePasswordRequest{Name: "root", Password: "other"})
+	c.expectValid("a lent token of an old password", state.Credential{Token: token}, false)
+	if _, found := k.Lend(c.claim, "secret"); found {
+		t.Error("a session was lent for an old password")
+	}
+}
+
 func TestOneUserLeavesHalfOfTheReserveToOthers(t *testing.T) {
 	c := newTrio(t, time.Hour)
 	k, stop := c.runWithReserve()

@@ -27,6 +27,7 @@ const (
 	CallBeat          Method = 60 // the beat that you would send a downstream now
 	CallScan          Method = 70 // one piece of a range in key order
 	CallEndScan       Method = 71 // no more pieces will be asked for
+	CallDraw          Method = 80 // a token from your reserve, for a login that I have checked; from cluster version 3
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

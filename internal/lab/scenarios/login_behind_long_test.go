@@ -13,7 +13,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/token"
 )
 
@@ -62,10 +61,16 @@ func TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite(t *testing
 	long := s.longWrite(leader, 6*holderTTL) // the test does not wait for its end
 	s.admitHolders(leader)
 	admin := s.holderAt(leader, "root")
+	granted, err := admin.Grant(s.within(patience), 600)
+	s.must(err)
+	s.awaitMetric(leader, reservedSessions, token.ReserveSize)
 	go func() { _, _ = clientv3.RetryKVClient(admin.Client).Txn(s.within(3*patience), long) }()
 	s.awaitLongCommand(leader)
 	s.must(followers[0].Restart())
 	s.awaitKnownLeader(followers[0])
-	_, fault := s.logInHolder(followers[0])
-	knownbug.FailsAtTimes(t, fault)
+	holder, err := s.logInHolder(followers[0])
+	s.must(err)
+	for _, n := range s.Nodes() {
+		s.must(tryFor(holder, holderTTL, func(ctx context.Context) error { return renewOnce(ctx, n, int64(granted.ID)) }))
+	}
 }
