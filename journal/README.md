@@ -327,6 +327,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-starting-replica-refuses-watch-with-token](bug-starting-replica-refuses-watch-with-token.md) | A replica that had just started refused a watch that had a token |
 | [bug-stop-cuts-off-nodes-progress](bug-stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's |
 | [bug-strangers-change-reaches-the-leader](bug-strangers-change-reaches-the-leader.md) | A stranger's change of members reached the leader's vetting |
+| [bug-strays-of-a-reverted-voter-go-on](bug-strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on if they missed its giving way |
 | [bug-stuck-transfer-raises-no-alert](bug-stuck-transfer-raises-no-alert.md) | A replica with no room for its snapshot raised no alert |
 | [bug-swapped-file-lists-a-change-too-soon](bug-swapped-file-lists-a-change-too-soon.md) | A replica that swapped in a file listed a change of voters too soon |
 | [bug-tests-that-failed-by-chance](bug-tests-that-failed-by-chance.md) | Three tests that failed now and then |

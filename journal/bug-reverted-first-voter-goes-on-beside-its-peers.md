@@ -21,7 +21,7 @@ Letting a healed voter stop any group that invites it: a reverted voter that was
 **Cost.** Two calls in the protocol, and a field in the greeting and in the note. A member that an earlier release removed while it was down can wait ten election timeouts to hear of it, if a single voter is left.
 A voter that is exposed by an unlisted peer with no leader waits as long before it heals.
 
-**Left.** Steps 2 and 3 need the old peers to have a leader, and step 3 is tried once. Step 2 does not help a voter that has new voters. A disk that has been alone and grown again six times since the revert still forgets the run.
+**Left.** Step 2 needs the old peers to have a leader. Step 2 does not help a voter that has new voters. A disk that has been alone and grown again six times since the revert still forgets the run.
 `TestVotersThatMissARevertedOnesGivingWayDoNotGoOn` and `TestACounterThatADiskPassedBeforeItsUpgradeIsNotBelieved` are expected to fail. No rule about counters can pass the second: a sound disk whose peer last heard it before the upgrade has the same inputs.
 
 **Tests.** `TestACounterFromBeforeManyRunsWithOtherPeersIsNotBelieved` (join), `TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay` and `TestVotersThatARevertedOneWasGivenStopWithIt` each failed without the fix.
@@ -30,7 +30,7 @@ A voter that is exposed by an unlisted peer with no leader waits as long before 
 
 **No fix can pass those two tests.** In the first, the two added voters hear nobody from the moment when the reverted one meets its old peers. Take a sound store that grew from one voter to three, and whose first is then cut off.
 Its other two have the same disks and get the same messages, and as a majority they are promised to serve. Nor could the growth be refused: a reverted disk that hears no peer is, byte for byte, one that never grew.
-What could be done is to tell them again once they are back in reach. That has not been built: the healed voter would have to keep their IDs after it has set its disk aside.
+They are [told once they are back in reach](bug-strays-of-a-reverted-voter-go-on.md).
 
 In the second, the check is given a counter that the disk passed in a run which nobody noted, and a boot that it has never recorded. A sound disk gets just that from a peer which last heard it on the earlier release.
 To doubt both would set aside sound disks in a plain upgrade. Only step 2 tells them apart, and that now needs [a log that goes back far enough](bug-removed-voters-depose-the-last-one.md).

@@ -49,6 +49,7 @@ func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) e
 	if err != nil {
 		return err
 	}
+	own = j.withoutStrays(own)
 	cluster := own[0].Cluster
 	if err := j.remember(own[0].Members); err != nil {
 		return err
@@ -63,7 +64,22 @@ func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) e
 	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
 	return j.store.UpdateIdentity(func(id *datadir.Identity) {
 		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Restored: consent.Restored}
+		if j.former.Cluster == consent.Cluster {
+			id.Strays = j.former.Strays
+		}
 	})
+}
+
+// withoutStrays prefers the answers that list somebody whom the last disk did not. Such a member
+// exposed that disk, so the others may come from the history that only it and its strays have.
+func (j *Joiner) withoutStrays(answers []answer) []answer {
+	others := slices.DeleteFunc(slices.Clone(answers), func(a answer) bool {
+		return !slices.ContainsFunc(a.Members, func(m state.Member) bool { return !state.Lists(j.former.Members, m.ID) })
+	})
+	if len(j.former.Strays) == 0 || len(others) == 0 {
+		return answers
+	}
+	return others
 }
 
 // addressesOf returns the URLs at which a cluster answers. The others that it lists may lead to another store.

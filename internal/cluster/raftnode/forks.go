@@ -16,7 +16,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -33,6 +32,8 @@ type forks struct {
 
 	mu       sync.Mutex
 	unlisted map[uint64]chance
+	// warned has the IDs of the strays that the log has named.
+	warned sync.Map
 }
 
 // chance is the time that one run of an unlisted peer has.
@@ -72,7 +73,6 @@ func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool
 	if !hello.Outnumbers || !f.node.joiner.Alone() || !f.hasChance(from, hello) {
 		return false
 	}
-	own := f.listed()
 	current, err := f.currentMembers(ctx, witness)
 	if err != nil {
 		return true
@@ -80,25 +80,10 @@ func (f *forks) holdsBack(ctx context.Context, from uint64, hello greeting) bool
 	if !state.Lists(current, witness.Member) || !outnumbers(current, f.node.id) {
 		return false
 	}
+	f.noteStrays(witness.Member)
 	f.node.yield(forked(witness.Member))
-	f.dismiss(context.WithoutCancel(ctx), own, current)
+	f.dismissStrays(context.WithoutCancel(ctx), current)
 	return true
-}
-
-// followUp runs once a witness has stopped this node. The members that only this disk's history has would go on without it.
-func (f *forks) followUp(ctx context.Context, witness peer.Address) {
-	own := f.listed()
-	if len(own) < 2 || state.Lists(own, witness.Member) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.patience())
-	defer cancel()
-	for again := true; again; again = wait.Sleep(ctx, redialPause) {
-		if current, err := f.currentMembers(ctx, witness); err == nil {
-			f.dismiss(context.WithoutCancel(ctx), own, current)
-			return
-		}
-	}
 }
 
 func (f *forks) listed() []state.Member {
@@ -106,27 +91,6 @@ func (f *forks) listed() []state.Member {
 		return known.members
 	}
 	return nil
-}
-
-// dismiss stops those that were members before the current ones were read, and are not among them.
-func (f *forks) dismiss(ctx context.Context, before, current []state.Member) {
-	var telling sync.WaitGroup
-	for _, m := range before {
-		if m.ID == f.node.id || state.Lists(current, m.ID) {
-			continue
-		}
-		for _, url := range m.PeerURLs {
-			telling.Go(func() {
-				to := peer.Address{URL: url, Member: m.ID}
-				ctx, cancel := context.WithTimeout(ctx, f.node.Network.Stretch(to, f.patience(), proofTrips))
-				defer cancel()
-				if _, err := f.node.Network.Call(ctx, to, peer.CallForked, nil); err != nil {
-					f.node.Logger.Warn("a member that the cluster does not list may go on with another history: stop it", "name", m.Name, "url", url, "error", err)
-				}
-			})
-		}
-	}
-	telling.Wait()
 }
 
 func forked(witness uint64) error {
@@ -156,10 +120,19 @@ func (f *forks) currentMembers(ctx context.Context, of peer.Address) (members []
 }
 
 func (f *forks) serveMembers(ctx context.Context, from peer.Identity, _ []byte) ([]byte, error) {
-	n := f.node
-	if from.Cluster == 0 || from.Cluster != n.Store.Identity().Cluster {
+	if from.Cluster == 0 || from.Cluster != f.node.Store.Identity().Cluster {
 		return nil, peer.ErrNoService
 	}
+	members, err := f.readMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(members)
+}
+
+// readMembers is a linearizable read of the membership.
+func (f *forks) readMembers(ctx context.Context) ([]state.Member, error) {
+	n := f.node
 	index, err := n.ReadIndex(ctx)
 	if err == nil {
 		err = n.Store.Applier.Await(ctx, index)
@@ -168,8 +141,5 @@ func (f *forks) serveMembers(ctx context.Context, from peer.Identity, _ []byte) 
 		return nil, err
 	}
 	members, _, err := n.Store.Members()
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(members)
+	return members, err
 }

@@ -198,6 +198,7 @@ func (n *Node) run() error {
 	if err := n.startRaft(); err != nil {
 		return err
 	}
+	n.tasks.Go(func() { n.forks.pursueStrays(n.ctx) })
 	n.keepTime()
 	return nil
 }

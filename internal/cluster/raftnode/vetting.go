@@ -157,6 +157,7 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	}
 	from := conn.Remote.Member
 	if err := n.witness.Check(from, hello.Testimony); err != nil {
+		n.forks.noteStrays(from)
 		n.yield(err)
 		n.forks.followUp(ctx, hello.address(from))
 		return greeting{}, false

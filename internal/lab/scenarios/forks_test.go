@@ -47,12 +47,45 @@ func TestVotersThatARevertedOneWasGivenStopWithIt(t *testing.T) {
 	s.allServe(first, s.Node(1), s.Node(2))
 }
 
-// Only the reverted voter knows both groups, and it forgets the second with its disk.
-func TestVotersThatMissARevertedOnesGivingWayDoNotGoOn(t *testing.T) {
-	s, first, added := regrownStore(t)
+// givenWayUnheard returns a regrown store whose first voter has given way out of the added ones' reach.
+func givenWayUnheard(t *testing.T) (s *stage, first *node, added []*node) {
+	s, first, added = regrownStore(t)
 	s.Partition(cluster.Reset, added...)
 	s.SetLinks([]*node{first, s.Node(1), s.Node(2)}, []*node{first, s.Node(1), s.Node(2)}, cluster.Link{})
 	s.awaitGivingWay(first)
+	return s, first, added
+}
+
+func TestVotersThatMissedARevertedOnesGivingWayStopOnceInReach(t *testing.T) {
+	s, first, added := givenWayUnheard(t)
+	first.Kill()
+	s.startWith(first, joinOnly, s.everyVoter())
+	s.Heal()
+	for _, n := range added {
+		s.awaitLog(n, "a voter was rolled back")
+	}
+	s.serveNothing(added...)
+	s.allServe(first, s.Node(1), s.Node(2))
+}
+
+// One old peer alone can expose the reverted voter, but cannot say who the members are.
+func TestVotersThatARevertedOneWasGivenStopOnceItsPeersHaveALeader(t *testing.T) {
+	s, first, added := regrownStore(t)
+	s.Node(2).Kill()
+	s.SetLinks([]*node{first, s.Node(1)}, []*node{first, s.Node(1)}, cluster.Link{})
+	s.awaitLog(first, "setting it aside")
+	s.serveNothing(first)
+	s.Heal()
+	s.run(s.Node(2))
+	s.awaitGivingWay(first)
+	for _, n := range added {
+		s.awaitLog(n, "a voter was rolled back")
+	}
+}
+
+// Only the reverted voter knows both groups. While they hear nobody, they are like a sound majority.
+func TestVotersThatMissARevertedOnesGivingWayDoNotGoOn(t *testing.T) {
+	s, _, added := givenWayUnheard(t)
 	var fault error
 	if cluster.Poll(s.within(patience), func() error { _, err := s.tryGet(added[0], "saved", false); return err }) == nil {
 		fault = fmt.Errorf("%s goes on with another history", added[0].Name)

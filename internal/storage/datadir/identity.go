@@ -51,6 +51,8 @@ type Identity struct {
 	AcceptedAt uint64 `json:",omitempty"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.
 	Keep bool `json:",omitempty"`
+	// Strays were members by a disk of this replica that proved reverted, and may go on with its history.
+	Strays []state.Member `json:",omitempty"`
 	// Received is set from a swap until an audit has confirmed the file.
 	Received Received `json:",omitzero"`
 	// Dispute is set from an audit that found a difference and no verdict, until that is settled.
