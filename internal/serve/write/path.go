@@ -31,6 +31,8 @@ const (
 	longLimit = time.Minute
 	// overhead is about what a waiting write holds besides its bytes.
 	overhead = 2 << 10
+	// smallWeight is the most that a small write weighs. It has about 7 KiB.
+	smallWeight = 16 << 10
 )
 
 // Limit returns how long a command may take before its outcome counts as unknown.
@@ -76,9 +78,10 @@ type Options struct {
 type Path struct {
 	opts    Options
 	batches *batch.Batcher[write]
-	// waiting holds the weight of the writes that are not yet answered.
-	waiting *memory.Account
-	window  *window
+	// These hold the weight of the writes that are not yet answered.
+	// They are two, so that large writes cannot spend the share of small ones.
+	small, large *memory.Account
+	window       *window
 }
 
 // write is one command on its way to the log.
@@ -113,7 +116,7 @@ type request struct {
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
 	applier := &heir{LongCommands: opts.Applier, routes: opts.Courier.Routes, lastWide: opts.Upstream.LastWide}
-	p := &Path{opts: opts, waiting: opts.Memory.NewAccount(), window: newWindow(applier)}
+	p := &Path{opts: opts, small: opts.Memory.NewAccount(), large: opts.Memory.NewAccount(), window: newWindow(applier)}
 	p.batches = batch.New(opts.Spacing, p.run)
 	return p
 }
@@ -176,8 +179,8 @@ func (p *Path) submit(r *request, commands []state.Command, results []state.Resu
 		switch {
 		case err != nil:
 		case w.keepsLeases():
-			p.waiting.Add(w.weight())
-		case !p.waiting.Try(w.weight()):
+			p.account(w).Add(w.weight())
+		case !p.account(w).Try(w.weight()):
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		if err != nil {
@@ -191,8 +194,15 @@ func (p *Path) submit(r *request, commands []state.Command, results []state.Resu
 	}
 }
 
+func (p *Path) account(w write) *memory.Account {
+	if w.weight() <= smallWeight {
+		return p.small
+	}
+	return p.large
+}
+
 func (p *Path) finish(w write, result state.Result) {
-	p.waiting.Add(-w.weight())
+	p.account(w).Add(-w.weight())
 	w.answer(result)
 }
 

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -8,11 +9,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -106,4 +109,44 @@ func TestWaitingWritesTakeOnlyTheirShareOfMemoryAndLeasesPass(t *testing.T) {
 		clients.Wait()
 		storetest.Equal(t, "bytes held afterwards", p.opts.Memory.Used(), 0)
 	})
+}
+
+// writeBehind stalls a flood of one command until it has spent its share of memory, and returns the errors of some small writes that follow.
+func writeBehind(t *testing.T, flood state.Command) (refusals error) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			stalled = make(chan struct{})
+			clients sync.WaitGroup
+		)
+		p := (&hop{propose: func(state.Command) state.Result {
+			<-stalled
+			return state.Result{}
+		}}).path(t)
+		p.opts.Show = func(uint64) {}
+		for range poolBytes / overhead {
+			clients.Go(func() { p.Commit(t.Context(), flood) })
+			synctest.Wait()
+		}
+		storetest.Equal(t, "one more of the flood", p.Commit(t.Context(), flood).Err, rpctypes.ErrGRPCRequestTooManyRequests)
+		errs := make([]error, 32)
+		for i := range errs {
+			clients.Go(func() { errs[i] = p.Commit(t.Context(), storetest.Put(1)).Err })
+			synctest.Wait()
+		}
+		close(stalled)
+		clients.Wait()
+		storetest.Equal(t, "bytes held afterwards", p.opts.Memory.Used(), 0)
+		refusals = cmp.Or(errs...)
+	})
+	return refusals
+}
+
+func TestLargeWaitingWritesGetNoSmallOneRefused(t *testing.T) {
+	large, err := state.Request(state.Credential{}, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 16<<10)})
+	storetest.Must(t, err)
+	storetest.Must(t, writeBehind(t, large))
+}
+
+func TestAFloodOfSmallWritesGetsNoOtherClientsRefused(t *testing.T) {
+	knownbug.Fails(t, writeBehind(t, storetest.Put(1)))
 }

@@ -1,0 +1,18 @@
+# A flood of large writes got small ones refused
+
+**Found by** a model-run test of disks and memory.
+
+**How it showed.** With a heap of 128 MiB, one connection kept 1,500 puts of 30 KB in progress, or 3,000 of 10 KB. Up to 1% of another connection's puts of one byte
+got `too many requests`, in five runs of six, with one voter or three. With 60 writers none did.
+
+**Cause.** All unanswered writes were charged to one account. Once it held as much as it left free, the next write was refused, whatever its size.
+
+**Fix.** Writes of up to about 7 KiB have an account of their own. Three such runs then had no small put refused.
+
+**Cost.** If both classes flood, unanswered writes can hold three quarters of the pool, where they held half. The pool's size is the same.
+
+**Test.** `TestLargeWaitingWritesGetNoSmallOneRefused` failed without the fix.
+
+**Left.** Clients still share each account. One with 14,000 small transactions in progress, each with a reply of 60 KB, got another's puts refused in five runs of twelve, with the fix or without.
+`TestAFloodOfSmallWritesGetsNoOtherClientsRefused` is expected to fail. An account for each client was not tried: a forwarded batch does not say whose its writes are.
+The process reached up to 259 MB in those runs, which were not made under a cgroup limit.
