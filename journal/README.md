@@ -190,6 +190,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-first-login-waits-for-a-long-write](bug-first-login-waits-for-a-long-write.md) | A holder with no live token could not log in during a long write |
 | [bug-first-voter-reverted-to-before-its-upgrade](bug-first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history |
 | [bug-fleet-queues-at-first-restart-after-upgrade](bug-fleet-queues-at-first-restart-after-upgrade.md) | A fleet with passwords queued for bcrypt at the first restart after an upgrade |
+| [bug-forecast-header-after-a-restart](bug-forecast-header-after-a-restart.md) | After a restart in a long write, a keep-alive's header is below what its replica had shown |
 | [bug-forwarded-lists-escape-the-budget](bug-forwarded-lists-escape-the-budget.md) | A lagging replica took in sorted lists that it had no room for |
 | [bug-forwarded-scan-ignores-own-file](bug-forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file |
 | [bug-forwarded-scan-lost-in-a-short-cut](bug-forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted |

@@ -6,7 +6,7 @@
 
 **Cause.** After a start a replica does not know what it has shown, and used its old file's revision. For an ended lease it used the log's, or a forecast's, which is that of the leader's file.
 
-**Fix.** The header is never below the replica's own revision. Until it has caught up, it is not below the log's either. By reading, one gap is left: a replica that has shown a long command, restarts, and is given a forecast by a leader that is still applying that command. Closing it would make renewals after a start depend on reads.
+**Fix.** The header is never below the replica's own revision. Until it has caught up, it is not below the log's either. [One gap is left](bug-forecast-header-after-a-restart.md).
 
 **Cost.** None.
 

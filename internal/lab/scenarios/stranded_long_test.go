@@ -113,6 +113,20 @@ func leavesUpstreamInsideALongCommand(t *testing.T, fail func(s *stage, upstream
 	return fault
 }
 
+// firstRenewal sends keep-alives until one is answered.
+func (s *stage) firstRenewal(n *node, lease int64) (reply *pb.LeaseKeepAliveResponse) {
+	s.t.Helper()
+	s.eventually("a keep-alive is answered", func() error {
+		renewals, err := pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(s.within(requestTimeout))
+		if err == nil {
+			_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease}) // Recv reports the error
+			reply, err = renewals.Recv()
+		}
+		return err
+	})
+	return reply
+}
+
 func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T) {
 	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()
@@ -123,15 +137,7 @@ func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T)
 	s.beginTransfer(behind)
 	shown := s.put(behind, "k", "")
 	s.must(behind.Restart())
-	var reply *pb.LeaseKeepAliveResponse
-	s.eventually("a keep-alive is answered", func() error {
-		renewals, err := pb.NewLeaseClient(behind.Conn()).LeaseKeepAlive(s.within(requestTimeout))
-		if err == nil {
-			_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}) // Recv reports the error
-			reply, err = renewals.Recv()
-		}
-		return err
-	})
+	reply := s.firstRenewal(behind, lease.ID)
 	if reply.Header.Revision < shown {
 		t.Errorf("%s renewed a lease at revision %d, after it had acknowledged a write at %d", behind.Name, reply.Header.Revision, shown)
 	}
