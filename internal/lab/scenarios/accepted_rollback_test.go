@@ -2,8 +2,6 @@ package scenarios
 
 import (
 	"testing"
-
-	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // Two voters are reverted together, and go on while the third is down. Each history has a write that the other lacks.
@@ -13,12 +11,7 @@ func TestAcceptedDisksFromBothSidesOfARollbackFoundNothing(t *testing.T) {
 	s.put(witness, "saved", "yes")
 	s.converged(s.Nodes()...)
 	s.KillAll()
-	var pictures []*torture.Disk
-	for _, n := range reverted {
-		picture, err := torture.SaveDisk(n.DataDir)
-		s.must(err)
-		pictures = append(pictures, picture)
-	}
+	pictures := s.stopAndSave(reverted...)
 	s.run(s.Nodes()...)
 	for range 10 {
 		s.put(witness, "before", "the revert")

@@ -9,12 +9,23 @@ import (
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
+func (s *stage) stopAndSave(nodes ...*node) (disks []*torture.Disk) {
+	s.t.Helper()
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		disk, err := torture.SaveDisk(n.DataDir)
+		s.must(err)
+		disks = append(disks, disk)
+	}
+	return disks
+}
+
 // picture stops a node, pictures its disk and brings it back.
 func (s *stage) picture(n *node) *torture.Disk {
 	s.t.Helper()
-	n.Kill()
-	disk, err := torture.SaveDisk(n.DataDir)
-	s.must(err)
+	disk := s.stopAndSave(n)[0]
 	s.run(n)
 	s.whole(n)
 	return disk

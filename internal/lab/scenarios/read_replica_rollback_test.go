@@ -9,8 +9,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 func rollBackUnderAReader(t *testing.T, restartsBefore, restartsAfter int, flags ...string) rolledBackVoter {
@@ -80,19 +78,6 @@ func TestReadReplicaGivesNoWrongAnswerAfterThreeVotersAreRolledBackByOneElection
 	s.run(r.reader)
 	s.must(r.firstAnswer(""))
 	s.kept(r.reader, "*")
-}
-
-func (s *stage) stopAndSave(nodes ...*node) (disks []*torture.Disk) {
-	s.t.Helper()
-	for _, n := range nodes {
-		n.Kill()
-	}
-	for _, n := range nodes {
-		disk, err := torture.SaveDisk(n.DataDir)
-		s.must(err)
-		disks = append(disks, disk)
-	}
-	return disks
 }
 
 // The readers keep running, and the voters are back before they have all noticed that those went.

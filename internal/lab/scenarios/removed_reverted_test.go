@@ -3,8 +3,6 @@ package scenarios
 import (
 	"errors"
 	"testing"
-
-	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // shrinkAndRevert leaves one voter with a write of its own. It returns most of
@@ -16,12 +14,7 @@ func (s *stage) shrinkAndRevert(last *node) (reverted []*node) {
 	s.put(last, "saved", "together")
 	s.converged(voters...)
 	s.KillAll()
-	var disks []*torture.Disk
-	for _, n := range reverted {
-		disk, err := torture.SaveDisk(n.DataDir)
-		s.must(err)
-		disks = append(disks, disk)
-	}
+	disks := s.stopAndSave(reverted...)
 	for _, n := range voters {
 		s.startWith(n, joinOnly)
 	}
