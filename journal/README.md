@@ -295,6 +295,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-renewed-lease-lost-in-long-write](bug-renewed-lease-lost-in-long-write.md) | A lease was lost in a long write if its role gained a right |
 | [bug-replaced-first-voter-serves-for-good](bug-replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced |
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
+| [bug-replica-ahead-of-its-upstream-mixes-histories](bug-replica-ahead-of-its-upstream-mixes-histories.md) | A read replica that was ahead of its upstream could be fed another history |
 | [bug-reply-dropped-for-a-larger-one](bug-reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one |
 | [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refused tokens until the write ended |
 | [bug-restart-in-long-write-unseats-leader](bug-restart-in-long-write-unseats-leader.md) | A peer's restart in a long write made the leader hand over |

@@ -20,5 +20,4 @@ If a stand-in restarts between two searches, reads through it are refused until 
 
 **Tests.** `TestReadReplicaWithNoFeedGivesNoWrongAnswerWhenARollbackReachesItsIndex` and `TestReadReplicaGivesNoWrongAnswerFromAFeedThatItReadsAfterARollback` (lab/scenarios) failed without the fix.
 
-**Left,** by reading only. An upstream that keeps running can go on into the new history, if it had none of the lost writes. A replica that attached to it from ahead, with some of them, is not compared again.
-That needs the voters to go back to a moment within that upstream's lag, and the upstream to get no further before they do.
+An upstream that keeps running can go on into the new history too, if it had none of the lost writes. That [has a fix of its own](bug-replica-ahead-of-its-upstream-mixes-histories.md).

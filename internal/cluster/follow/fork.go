@@ -38,6 +38,21 @@ func compare(disk *store.Store, term uint64, theirs raftlog.Position) kinship {
 	return shared
 }
 
+// recompare fails once this replica has gone another way than a downstream that was ahead of it.
+func (s *Server) recompare(d *downstream) error {
+	if d.ahead.Index == 0 {
+		return nil
+	}
+	reached := s.Store.Applier.Applied() >= d.ahead.Index
+	if compare(s.Store, d.ahead.Term, d.ahead) == forked {
+		return errForked
+	}
+	if reached {
+		d.ahead = raftlog.Position{}
+	}
+	return nil
+}
+
 // pastContradicts reports whether the entries before a disk's last rule out theirs.
 func pastContradicts(disk *store.Store, own, theirs raftlog.Position) bool {
 	// During a swap the log may still have entries that were never committed.

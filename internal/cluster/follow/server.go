@@ -16,6 +16,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/storage/store"
 )
@@ -58,6 +59,8 @@ type downstream struct {
 	url     string
 	unpacks bool
 	newest  compat.Version
+	// ahead is its last entry, if this replica had yet to apply that when it accepted it. Only its feed's sender uses it.
+	ahead raftlog.Position
 	// room is how many downstreams there could be when it was accepted.
 	room int
 	// hold is the index after which it still needs the log.
@@ -240,6 +243,9 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile = oldest
 	}
+	if req.Applied.Index > reply.Beat.Applied {
+		d.ahead = req.Applied
+	}
 	s.below = append(s.below, d)
 	s.others.announce()
 	return d, reply
@@ -300,6 +306,9 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 		if others := s.introductions(); !slices.Equal(others, introduced) {
 			b.Others, introduced = others, others
 		}
+		if err := s.recompare(d); err != nil {
+			return err
+		}
 		frame, err := b.frame()
 		if err == nil {
 			err = conn.WriteFrames(frame)
@@ -332,6 +341,9 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 
 // sendEntries sends some of the entries after sent, and returns the last index among them.
 func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint64, error) {
+	if err := s.recompare(d); err != nil {
+		return 0, err
+	}
 	frames, through, err := s.framer.after(sent, d.unpacks)
 	if err != nil {
 		return 0, err
