@@ -11,3 +11,5 @@
 **Cost.** A replica with such a file no longer starts. At a reload it warns and keeps the previous lists.
 
 **Tests.** `TestBinaryListAfterOneInPEMIsRefused` failed without the fix.
+
+**A model-run test of the fix** gave a running replica such a file. It warned and kept the previous list, as for any file that it cannot load, so the newly revoked client stayed in.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestIndirectListRevokesForTheIssuerThatItNames` failed without the fix.
+
+**A model-run test of the fix** started on an empty list with a byte order mark, a Latin-1 comment and CRLF, and replaced it with an indirect one. The revoked client was out 3 s later, and the other stayed in.

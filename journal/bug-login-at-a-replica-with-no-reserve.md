@@ -20,3 +20,6 @@ A silent member delays a login by about 750 ms.
 
 **Tests.** `TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite` (lab/scenarios) fails without the fix. It now waits for the leader's reserve before the write,
 and renews with the token at every voter. `TestReserveLendsNothingForAPasswordThatHasChanged` (token) holds the lender's rule.
+
+**A model-run test of the fix** logged in at a read replica that had just started, and at a voter with one of its four peers silent, twice each. That took 0.4 to 0.5 s, inside the write.
+Wrong passwords were refused, and a change of password ended the token everywhere. The unit test failed with the lender's check taken out. Mixed builds were not tried, since the call is not made among them.

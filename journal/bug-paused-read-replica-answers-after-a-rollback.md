@@ -21,3 +21,5 @@ If a stand-in restarts between two searches, reads through it are refused until 
 **Tests.** `TestReadReplicaWithNoFeedGivesNoWrongAnswerWhenARollbackReachesItsIndex` and `TestReadReplicaGivesNoWrongAnswerFromAFeedThatItReadsAfterARollback` (lab/scenarios) failed without the fix.
 
 An upstream that keeps running can go on into the new history too, if it had none of the lost writes. That [has a fix of its own](bug-replica-ahead-of-its-upstream-mixes-histories.md).
+
+**A model-run test of the fix** checked a record of 312,000 requests to five voters and three read replicas, through kills, pauses, cuts and swaps, and found no fault. It had no rollback of all voters.

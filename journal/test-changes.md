@@ -568,4 +568,13 @@ A second, model-made check took each fix out. Both tests now allow a minute, so 
 ## A waiting watch with a token
 
 `TestWatchWithATokenThatHasWaitedIsJudgedAfresh` moved from `watch` to `serve/read` with its rule. It checks the verdict, where it checked an argument, and fails without the rule.
-Its case without a token no longer waits first.
+Its case without a token no longer waits first. A second model read the change: the case with a token is as strict, and the other would not notice a watch that is judged more strictly than it needs.
+
+## A login at a replica that has just started
+
+`TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite` lost its known-bug mark. A second model read the change.
+Its limit of 2 s is the same, the new wait for the leader's reserve comes before the write, and it now also renews at every voter.
+
+## The hook for failed reads
+
+`troubleHooks` has a new anchor in `ReadAt`. A second model read the change, and it injects the same fault.
