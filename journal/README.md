@@ -179,6 +179,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-distant-peer-taken-for-silent](bug-distant-peer-taken-for-silent.md) | A distant peer that was slow to list was taken for silent |
 | [bug-empty-host-joins-another-store](bug-empty-host-joins-another-store.md) | Under `swapline host`, an empty disk joined another store |
 | [bug-ended-token-opens-a-watch-at-a-cut-off-replica](bug-ended-token-opens-a-watch-at-a-cut-off-replica.md) | A token that had ended opened a lasting watch at a replica that was cut off |
+| [bug-ended-token-opens-a-watch-at-a-late-replica](bug-ended-token-opens-a-watch-at-a-late-replica.md) | A token that had ended opened a lasting watch at a voter that heard late |
 | [bug-errors-name-a-temporary-file](bug-errors-name-a-temporary-file.md) | Disk errors named a temporary file that was gone |
 | [bug-expired-server-certificate](bug-expired-server-certificate.md) | `serve --check` passed an expired certificate |
 | [bug-expired-token-ends-nodes-open-watches](bug-expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches |

@@ -21,3 +21,5 @@ A later model-run test showed it on real processes, at a voter whose peers' mess
 The reader and the hub each had half of the rule, and `Reader.MayRead` now has both.
 A watch that arrives while a voter counts as following is still judged at that voter's present, as the manual says of a replica that is behind. With such delays, watches opened for up to 2.7 s after a change of password.
 Each ended when the news arrived, and none got the write that came after the change.
+
+A token that had only expired opened a lasting watch in that way, so [every token now takes the read](bug-ended-token-opens-a-watch-at-a-late-replica.md).

@@ -51,3 +51,33 @@ func TestEndedTokenOpensNoWaitingWatchAsALinkReturns(t *testing.T) {
 		}
 	}
 }
+
+// The voter hears its leader steadily, but late. Tokens end one after another, so some end within that delay.
+func TestEndedTokenOpensNoWatchAtAVoterThatHearsLate(t *testing.T) {
+	const ttl, delay = 4 * time.Second, 1500 * time.Millisecond
+	s := start(t, 3, "--auth-token-ttl=4")
+	leader, followers := s.roles()
+	fetching{stage: s, leader: leader}.requireLogins()
+	root, voter := s.as("root", leader), followers[0]
+	s.admit(root, "user")
+	var tokens []string
+	for began := time.Now(); time.Since(began) < ttl; time.Sleep(ttl / 20) {
+		tokens = append(tokens, s.tokenOf("user", root))
+	}
+	s.SetLinks(s.Others(voter), []*node{voter}, cluster.Link{Delay: delay})
+	time.Sleep(2 * delay)
+
+	var streams []pb.Watch_WatchClient
+	for _, token := range tokens {
+		if reply, err := s.askToWatch(leader, token, 0).Recv(); err == nil && reply.Canceled {
+			streams = append(streams, s.askToWatch(voter, token, 0))
+		}
+	}
+	t.Logf("%d of %d tokens have ended", len(streams), len(tokens))
+	defer time.AfterFunc(time.Second, s.Heal).Stop()
+	for _, stream := range streams {
+		if reply, err := stream.Recv(); err == nil && !reply.Canceled {
+			t.Fatalf("a token that had ended opened a watch: %v", reply)
+		}
+	}
+}

@@ -70,11 +70,10 @@ func rootDenial(err error) error {
 // MayRead authorises watching a range, in etcd's notation. It waits until somebody can decide, since clients
 // take a refusal as final. If fresh is set, the present then covers every write that has been acknowledged.
 func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) error {
-	for waited := false; ; waited = true {
-		// A file that is cut off does not hear of a token's end, which would not end the watch afterwards.
-		// When its link returns, it can seem up to date for a moment before it hears.
-		mayHaveEnded := c.Token != "" && (waited || !r.upstream.Following())
-		if decided, denial := r.judge(ctx, c, key, end, fresh || mayHaveEnded); decided {
+	// A file may not have heard of a token's end yet, and that would not end the watch afterwards.
+	fresh = fresh || c.Token != ""
+	for {
+		if decided, denial := r.judge(ctx, c, key, end, fresh); decided {
 			return denial
 		}
 		if !wait.Sleep(ctx, judgePause) {
