@@ -225,6 +225,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-large-transaction-taken-for-small](bug-large-transaction-taken-for-small.md) | A large transaction of single keys is forwarded as a small read |
 | [bug-large-value-waits-over-500ms](bug-large-value-waits-over-500ms.md) | A read of one large value waited 3 s |
 | [bug-large-writes-get-small-ones-refused](bug-large-writes-get-small-ones-refused.md) | One client's flood of large writes got other clients' small ones refused |
+| [bug-leader-cut-off-as-it-is-elected](bug-leader-cut-off-as-it-is-elected.md) | A voter that was cut off just after an election kept its lease holders for 2 s |
 | [bug-leader-removes-itself-in-a-network-blip](bug-leader-removes-itself-in-a-network-blip.md) | Removing the leader of two during a short cut stopped the store for good |
 | [bug-leader-removes-itself-then-crash](bug-leader-removes-itself-then-crash.md) | A leader's own removal was reported before the others would count it |
 | [bug-leaked-watchers-escape-the-budget](bug-leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit |

@@ -204,7 +204,8 @@ func (n *Node) publishRoute() {
 		clear(n.offers)
 	}
 	if now.Leader != raft.None && now.Term != n.ledTerm {
-		n.ledTerm, n.silence.ledSince = now.Term, time.Now()
+		n.ledTerm = now.Term
+		n.silence.ledSince.beat(time.Now())
 		n.metrics.leaderChanges.Inc()
 		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)
 	}

@@ -31,14 +31,14 @@ type silence struct {
 	node *Node
 	// watching is set while a goroutine runs watch.
 	watching bool
-	// ledSince is when this term's leader was first seen.
-	ledSince time.Time
+	// ledSince is when this term's leader was first seen. It is also read outside drive.
+	ledSince pulse
 	// worst is the latest that a living leader has been, and worstAt when that was.
 	worst   time.Duration
 	worstAt time.Time
 }
 
-// A pulse is when bytes last came on a link.
+// A pulse is when something last happened, such as bytes coming on a link.
 type pulse struct{ at atomic.Int64 }
 
 var pulseEpoch = time.Now()
@@ -114,7 +114,7 @@ func (s *silence) lately() time.Duration {
 // there is less to gain by starting it early, and more to lose by a mistake.
 func (s *silence) patience() time.Duration {
 	n := s.node
-	if time.Since(s.ledSince) < n.ElectionTimeout { // its rhythm is not yet known
+	if time.Since(s.ledSince.last()) < n.ElectionTimeout { // its rhythm is not yet known
 		return n.ElectionTimeout
 	}
 	return max(leastSilence, latenessFactor*s.lately()) + 4*n.Routes.Distance() + 2*n.Health.SyncTime()

@@ -17,7 +17,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 		s := &r.silence
 		r.Routes.SetDistance(0)
 		storetest.Equal(t, "with a new leader", s.patience(), r.ElectionTimeout)
-		s.ledSince = s.ledSince.Add(-r.ElectionTimeout)
+		s.ledSince.beat(s.ledSince.last().Add(-r.ElectionTimeout))
 		s.note(50 * time.Millisecond)
 		storetest.Equal(t, "with a punctual one", s.patience(), 200*time.Millisecond)
 		s.note(150 * time.Millisecond)
@@ -34,7 +34,7 @@ func TestALeaderIsGivenUpOnlyIfNothingOfItLiesUnread(t *testing.T) {
 	close(r.joined)
 	defer r.link(2, greeting{})()
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
-	r.drive(func() { r.silence.ledSince = time.Time{} })
+	r.silence.ledSince.beat(time.Now().Add(-r.ElectionTimeout))
 	// The rig's heartbeat interval is a minute.
 	in := &inlet{conn: r.inlet(2).conn}
 	in.pulse.beat(time.Now().Add(-r.HeartbeatInterval))
