@@ -23,12 +23,14 @@ const (
 	First Version = 1
 	// Second is the second release's.
 	Second Version = 2
-	// Third is that of the release after it.
+	// Third is the third release's.
 	Third Version = 3
+	// Fourth is that of the release after it.
+	Fourth Version = 4
 	// Newest is the highest version that this build knows. A release raises it if
 	// it has a command, a file format or a message that the last would not understand.
 	// What a version brought is tied to that version's own name, never to this one.
-	Newest = Third
+	Newest = Fourth
 )
 
 // OrFirst returns v, or First if v was never set.

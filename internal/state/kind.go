@@ -34,13 +34,17 @@ const (
 	kindOpenSession    kind = 48
 	kindExtendSessions kind = 49
 
-	// Any higher kind needs cluster version 3.
+	// This kind needs cluster version 3.
 	kindSpendRevision kind = 56
+
+	// Any higher kind needs cluster version 4.
 )
 
 // since returns the cluster version that brought the kind.
 func (k kind) since() compat.Version {
 	switch {
+	case k > kindSpendRevision:
+		return compat.Fourth
 	case k > kindExtendSessions:
 		return compat.Third
 	case k >= kindRaiseVersion:

@@ -8,10 +8,11 @@ import (
 	"testing"
 )
 
-// The commits of the builds that a cluster can be upgraded from.
+// The commits of the releases.
 const (
 	firstRelease  = "16c61bb"
 	secondRelease = "1a11b0e"
+	thirdRelease  = "9055fe2"
 )
 
 // Released returns the path of the first release's binary, built from the
@@ -25,6 +26,12 @@ func Released(t testing.TB) string {
 func SecondRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, secondRelease)
+}
+
+// ThirdRelease is Released for the third release.
+func ThirdRelease(t testing.TB) string {
+	t.Helper()
+	return release(t, thirdRelease)
 }
 
 func release(t testing.TB, commit string) string {
