@@ -69,6 +69,17 @@ func (g *gate) muteFor(d time.Duration) {
 	g.setAlarm(max(d, 1))
 }
 
+// collectOrListen collects the ready sockets. If there are none, the next input causes a wake-up.
+func (g *gate) collectOrListen(events []unix.EpollEvent) int {
+	if n := collect(g.sockets, events); n > 0 || !g.muted {
+		return n
+	}
+	g.unmute()
+	return collect(g.sockets, events)
+}
+
+// unmute lets later input cause wake-ups. The caller must collect before it waits: Linux
+// gives no wake-up for earlier input if the sockets' set is still on the outer one's ready list.
 func (g *gate) unmute() {
 	if g.muted {
 		g.muted = false
