@@ -18,7 +18,7 @@ func TestACounterIsBelievedOnlyFromTheRunThatPassedIt(t *testing.T) {
 	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 	var told []Testimony
 	for run := range 2 * keptRuns {
-		w, err := NewWitness(disk.Log, compat.Third, false)
+		w, err := NewWitness(disk.Log, compat.Third, false, 0)
 		storetest.Must(t, err)
 		for step := 0; ; step++ {
 			told = append(told, Testimony{Heard: disk.Log.Counter(), HeardBoot: w.boot})
@@ -29,7 +29,7 @@ func TestACounterIsBelievedOnlyFromTheRunThatPassedIt(t *testing.T) {
 			storetest.Must(t, disk.Log.Sync())
 		}
 	}
-	w, err := NewWitness(disk.Log, compat.Third, false)
+	w, err := NewWitness(disk.Log, compat.Third, false, 0)
 	storetest.Must(t, err)
 	for _, heard := range told {
 		storetest.Must(t, w.Check(2, heard))
@@ -51,7 +51,7 @@ func newDiskRuns(t *testing.T) *diskRuns {
 }
 
 func (d *diskRuns) start(alone bool) *Witness {
-	w, err := NewWitness(d.Log, compat.Third, alone)
+	w, err := NewWitness(d.Log, compat.Third, alone, 0)
 	storetest.Must(d.t, err)
 	return w
 }

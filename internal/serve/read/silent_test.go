@@ -95,6 +95,17 @@ func (*pipedCluster) ReadIndexThrough(context.Context, peer.Address) (uint64, er
 func (*pipedCluster) Following() bool           { return false }
 func (c *pipedCluster) Distance() time.Duration { return c.trip }
 
+// pipedSockets connect to helpers by their addresses.
+type pipedSockets struct {
+	peer.TCP
+	helpers map[string]*pipedHelper
+	trip    time.Duration
+}
+
+func (s pipedSockets) Dial(_ context.Context, address string, _ time.Duration) (net.Conn, error) {
+	return s.helpers[address].connect(s.trip), nil
+}
+
 // leftBehind returns a replica that is connected to each of its helpers. They take so long over a list.
 func leftBehind(t *testing.T, trip, work time.Duration) (*Reader, *pipedCluster) {
 	source := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
@@ -117,10 +128,8 @@ func leftBehind(t *testing.T, trip, work time.Duration) (*Reader, *pipedCluster)
 	r.upstream, r.file.sound = c, func() bool { return false }
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity { return peer.Identity{Cluster: storetest.Cluster} },
-		Connect: func(_ context.Context, _, address string) (net.Conn, error) {
-			return byAddress[address].connect(trip), nil
-		},
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Sockets:  pipedSockets{helpers: byAddress, trip: trip},
+		Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	t.Cleanup(r.network.Close)
 	for _, h := range byAddress {

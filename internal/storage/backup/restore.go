@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,7 +73,7 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 // requireEmpty allows for what an unfinished restore leaves, and for the root of a
 // file system.
 func requireEmpty(dataDir string) error {
-	entries, err := os.ReadDir(dataDir)
+	entries, err := vfs.ReadDir(dataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
