@@ -130,21 +130,18 @@ func (k *keepAliveStream) begin(one *keepAlive) {
 		k.standing.Store(k.firstImpression(one.id))
 	}
 	one.ttl, one.err = state.Unsettled, nil
-	warrant := state.Presented
 	var credential state.Credential
-	switch standing, upgraded := k.standing.Load(), k.logAuthorises(); {
-	case standing == vouched && upgraded:
+	switch k.standing.Load() {
+	case vouched:
 		credential = k.credentialOf(k.call)
-	case standing != anonymous:
+	case doubted:
 		return
-	case !upgraded:
-		warrant = state.AuthOff
 	}
 	one.done.Add(1)
-	k.replica.Renewer().Renew(paceOf(k.call), warrant, []state.KeepAlive{{ID: one.id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
+	k.replica.Renewer().Renew(paceOf(k.call), []state.KeepAlive{{ID: one.id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
 		if err == nil {
 			one.ttl, one.revision = ttls[0], revision
-		} else if !errors.Is(err, state.ErrAuthIsOn) {
+		} else {
 			one.err = err
 		}
 		one.done.Done()
@@ -163,9 +160,6 @@ func (k *keepAliveStream) persist(asked []*keepAlive) {
 		}
 	}
 }
-
-// logAuthorises reports whether keep-alives can carry their credentials.
-func (k *keepAliveStream) logAuthorises() bool { return k.replica.Version() >= state.KeepAlivesSince }
 
 // firstImpression goes by this replica's file, however old that is. It needs no peer and no applier.
 func (k *keepAliveStream) firstImpression(id int64) standing {
@@ -249,24 +243,16 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 		return err
 	}
 	asked = unsettledOf(asked)
-	warrant, checked := state.Presented, asked[:1]
-	if !k.logAuthorises() {
-		asked = asked[:min(len(asked), checkedTogether)]
-		warrant, checked = state.Authorised, asked
-	}
 	credential := k.credentialOf(k.call)
-	switch k.check(credential, checked); {
+	switch k.check(credential, asked[:1]); {
 	case asked[0].err == nil:
 		k.standing.Store(vouched)
-	case errors.Is(asked[0].err, lease.ErrCannotRenew) && warrant == state.Presented && k.standing.Load() != doubted:
+	case errors.Is(asked[0].err, lease.ErrCannotRenew) && k.standing.Load() != doubted:
 		asked[0].err = nil // the read may have waited behind a long command, and the log has the last word
 	default:
 		return asked[0].err
 	}
-	if refused := slices.IndexFunc(asked, func(one *keepAlive) bool { return one.err != nil }); refused >= 0 {
-		asked = asked[:refused]
-	}
-	return k.renew(warrant, credential, asked)
+	return k.renew(credential, asked)
 }
 
 // retryInPlace renews the unsettled keep-alives after a pause. A read that is refused meanwhile does not end the stream.
@@ -275,7 +261,7 @@ func (k *keepAliveStream) retryInPlace(asked []*keepAlive) error {
 		return k.stream.Context().Err()
 	}
 	credential := k.credentialOf(k.call)
-	if err := k.renew(state.Presented, credential, unsettledOf(asked)); err != nil || asked[0].ttl != state.Unsettled {
+	if err := k.renew(credential, unsettledOf(asked)); err != nil || asked[0].ttl != state.Unsettled {
 		return err
 	}
 	if err := k.firstDenial(credential, []*keepAlive{{id: asked[0].id}}); err != nil {
@@ -296,12 +282,12 @@ func unsettledOf(asked []*keepAlive) []*keepAlive {
 	})
 }
 
-func (k *keepAliveStream) renew(warrant state.Warrant, credential state.Credential, asked []*keepAlive) error {
+func (k *keepAliveStream) renew(credential state.Credential, asked []*keepAlive) error {
 	all := make([]state.KeepAlive, len(asked))
 	for i, one := range asked {
 		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
 	}
-	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), warrant, all)
+	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), all)
 	if err != nil {
 		return lease.ErrCannotRenew
 	}

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica can
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
 	// Commit puts one renewal of these leases through the log.
-	Commit func(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error)
+	Commit func(ctx context.Context, all []state.KeepAlive) (state.Result, error)
 	// SlowElsewhere reports whether a client would fare no better at another replica.
 	SlowElsewhere func() bool
 	// CutOff reports whether this replica hears too few others for any commit, so that no election would help.
@@ -58,7 +57,7 @@ type RenewerOptions struct {
 // into few log entries.
 type Renewer struct {
 	opts       RenewerOptions
-	batches    [state.Presented + 1]*batch.Batcher[renewal] // by warrant
+	batches    *batch.Batcher[renewal]
 	running    context.Context
 	stop       context.CancelFunc
 	unanswered atomic.Int64 // the weight of the keep-alives
@@ -88,29 +87,26 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 		failed:  declare.Counter("swapline_lease_renewals_failed_total", "Keep-alives that this replica could not put through the log."),
 	}
 	r.running, r.stop = context.WithCancel(context.Background())
-	for w := range r.batches {
-		r.batches[w] = batch.New(opts.Spacing,
-			func(renewals []renewal, info batch.Info) { r.commit(state.Warrant(w), renewals, info) })
-	}
+	r.batches = batch.New(opts.Spacing, r.commit)
 	return r
 }
 
 // Renew adds keep-alives to the next batch. It calls done exactly once, with each
 // lease's TTL in seconds (0 if the lease is gone, or state.Unsettled) or with
-// ErrCannotRenew or state.ErrAuthIsOn. done must not block.
-func (r *Renewer) Renew(pace batch.Pace, w state.Warrant, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
+// ErrCannotRenew. done must not block.
+func (r *Renewer) Renew(pace batch.Pace, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
 	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
 		r.fail(ErrCannotRenew, renewal{all, done})
 		return
 	}
 	r.unanswered.Add(weight(all))
-	r.batches[w].Add(pace, renewal{all, done})
+	r.batches.Add(pace, renewal{all, done})
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
-func (r *Renewer) Await(pace batch.Pace, w state.Warrant, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
+func (r *Renewer) Await(pace batch.Pace, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
 	finished := make(chan struct{})
-	r.Renew(pace, w, all, func(gotTTLs []int64, gotRevision int64, gotErr error) {
+	r.Renew(pace, all, func(gotTTLs []int64, gotRevision int64, gotErr error) {
 		ttls, revision, err = gotTTLs, gotRevision, gotErr
 		close(finished)
 	})
@@ -125,22 +121,16 @@ func (r *Renewer) Stranded() bool { return r.opts.CutOff() && !r.opts.SlowElsewh
 func (r *Renewer) Run(ctx context.Context) {
 	<-ctx.Done()
 	r.stop()
-	for _, batches := range r.batches {
-		batches.Wait()
-	}
+	r.batches.Wait()
 }
 
-func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
+func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 	var all []state.KeepAlive
 	for _, one := range renewals {
 		all = append(all, one.all...)
 	}
 	defer r.unanswered.Add(-weight(all))
-	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), w, all)
-	if errors.Is(err, state.ErrAuthIsOn) {
-		r.fail(state.ErrAuthIsOn, renewals...)
-		return
-	}
+	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), all)
 	if err != nil {
 		if !r.failing.Swap(true) && r.running.Err() == nil {
 			r.opts.Logger.Warn("cannot renew leases; their clients will try another replica", "error", err)
@@ -157,7 +147,7 @@ func (r *Renewer) commit(w state.Warrant, renewals []renewal, info batch.Info) {
 }
 
 // commitWithRetries may commit twice, which only lengthens the leases.
-func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error) {
+func (r *Renewer) commitWithRetries(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
 	defer cancel()
 	began := time.Now()
@@ -174,12 +164,12 @@ func (r *Renewer) commitWithRetries(ctx context.Context, w state.Warrant, all []
 		cancel()
 	}).Stop()
 	for ; ; time.Sleep(retryPause) {
-		result, err := r.opts.Commit(ctx, w, all)
+		result, err := r.opts.Commit(ctx, all)
 		if err == nil {
 			err = result.Err
 		}
 		worthRetrying := r.opts.SlowElsewhere() || !r.failing.Load() && time.Since(began) < retryWindow
-		if err == nil || errors.Is(err, state.ErrAuthIsOn) || ctx.Err() != nil || !worthRetrying {
+		if err == nil || ctx.Err() != nil || !worthRetrying {
 			return result, err
 		}
 	}

@@ -24,7 +24,7 @@ const batchSpacing = 10 * time.Millisecond
 func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRenewer(RenewerOptions{
-			Commit: func(ctx context.Context, _ state.Warrant, all []state.KeepAlive) (state.Result, error) {
+			Commit: func(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
 				return state.Result{TTLs: state.LeaseIDs(all), Revision: 7}, gate(ctx)
 			},
 			Spacing:       batch.Spacing{Prompt: batchSpacing},
@@ -48,7 +48,7 @@ func TestRenewalsShareEntriesAndGetTheirOwnAnswers(t *testing.T) {
 		for id := range int64(1000) {
 			clients.Go(func() {
 				ids := []int64{id, -id}
-				if ttls, revision, err := r.Await(batch.Prompt, state.Authorised, []state.KeepAlive{{ID: id}, {ID: -id}}); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
+				if ttls, revision, err := r.Await(batch.Prompt, []state.KeepAlive{{ID: id}, {ID: -id}}); err != nil || revision != 7 || !slices.Equal(ttls, ids) {
 					t.Errorf("renew %v = %v, %d, %v", ids, ttls, revision, err)
 				}
 			})
@@ -72,7 +72,7 @@ func TestRenewalRidesOutAnElectionButNotAnOutage(t *testing.T) {
 	withRenewer(t, gate, func(t *testing.T, r *Renewer) {
 		expect := func(when string, want error, wait time.Duration) {
 			began := time.Now()
-			if _, _, err := r.Await(batch.Prompt, state.Authorised, []state.KeepAlive{{ID: 1}}); !errors.Is(err, want) || time.Since(began) > wait {
+			if _, _, err := r.Await(batch.Prompt, []state.KeepAlive{{ID: 1}}); !errors.Is(err, want) || time.Since(began) > wait {
 				t.Errorf("%s: got %v after %v, want %v within %v", when, err, time.Since(began), want, wait)
 			}
 		}
@@ -91,8 +91,8 @@ func TestStuckCommitsAreBoundedInTimeAndNumber(t *testing.T) {
 	stuck := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
 	withRenewer(t, stuck, func(t *testing.T, r *Renewer) {
 		began, answered := time.Now(), make(chan error)
-		r.Renew(batch.Prompt, state.Authorised, make([]state.KeepAlive, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
-		if _, _, err := r.Await(batch.Prompt, state.Authorised, []state.KeepAlive{{ID: 1}}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
+		r.Renew(batch.Prompt, make([]state.KeepAlive, maxUnanswered), func(_ []int64, _ int64, err error) { answered <- err })
+		if _, _, err := r.Await(batch.Prompt, []state.KeepAlive{{ID: 1}}); !errors.Is(err, ErrCannotRenew) || time.Since(began) > 0 {
 			t.Errorf("one renewal too many got %v after %v", err, time.Since(began))
 		}
 		if err := <-answered; !errors.Is(err, ErrCannotRenew) || time.Since(began) != commitTimeout {
@@ -125,7 +125,7 @@ func TestClientsAreNotSentAwayWhileRenewalsAreAsSlowElsewhere(t *testing.T) {
 				healsAt = began.Add(slowHere)
 				slowElsewhere.Store(true)
 				defer time.AfterFunc(slowThere, func() { slowElsewhere.Store(false) }).Stop()
-				_, _, err := r.Await(batch.Prompt, state.Authorised, []state.KeepAlive{{ID: 1}})
+				_, _, err := r.Await(batch.Prompt, []state.KeepAlive{{ID: 1}})
 				if took := time.Since(began); !errors.Is(err, want) || took < after || took > after+retryWindow {
 					t.Errorf("%s: got %v after %v, want %v after %v", name, err, took, want, after)
 				}
@@ -144,7 +144,7 @@ func TestRenewalWaitsAsLongAsAnyCommitTakes(t *testing.T) {
 		r.opts.CommitTime = func() time.Duration { return usual }
 		for limit, want := range map[time.Duration]error{usual: nil, usual + commitTimeout + 2*retryWindow: ErrCannotRenew} {
 			took = limit
-			if _, _, err := r.Await(batch.Prompt, state.Presented, []state.KeepAlive{{ID: 1}}); !errors.Is(err, want) {
+			if _, _, err := r.Await(batch.Prompt, []state.KeepAlive{{ID: 1}}); !errors.Is(err, want) {
 				t.Errorf("a commit of %v got %v, want %v", took, err, want)
 			}
 		}
@@ -158,7 +158,7 @@ func TestReplicaThatIsCutOffGivesUpAtOnceUnlessNoOtherIsBetter(t *testing.T) {
 			began := time.Now()
 			r.opts.CutOff = func() bool { return time.Since(began) >= noticed }
 			r.opts.SlowElsewhere = func() bool { return slowElsewhere }
-			_, _, err := r.Await(batch.Prompt, state.Presented, []state.KeepAlive{{ID: 1}})
+			_, _, err := r.Await(batch.Prompt, []state.KeepAlive{{ID: 1}})
 			if took := time.Since(began); !errors.Is(err, ErrCannotRenew) || took < want || took > want+cutOffPoll {
 				t.Errorf("got %v after %v, want a refusal after %v", err, took, want)
 			}

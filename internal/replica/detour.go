@@ -33,7 +33,7 @@ type detour struct {
 func (r *Replica) HasDetour() bool { return r.mayDetour() && r.health.PeerInTouch() }
 
 func (r *Replica) mayDetour() bool {
-	return r.node != nil && !r.leading() && !r.store.Disputed() && r.Version() >= state.KeepAlivesSince
+	return r.node != nil && !r.leading() && !r.store.Disputed()
 }
 
 // carry returns the first answer that any way gives, or the failure of the straight one.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -19,17 +18,14 @@ const (
 	lineIdle = 2 * time.Second
 	// lineStuck ends a line whose borrower takes no excerpt, or asks for nothing, in that time.
 	lineStuck = 30 * time.Second
-	// lineRetry is how long a peer of the first release is not dialled for a line again.
-	lineRetry = 30 * time.Second
 )
 
 // eventLines are the connections over which this replica borrows events.
 type eventLines struct {
 	network *peer.Network
 
-	mu      sync.Mutex
-	idle    map[peer.Address]idleLine
-	refused map[peer.Address]time.Time
+	mu   sync.Mutex
+	idle map[peer.Address]idleLine
 }
 
 type idleLine struct {
@@ -38,7 +34,7 @@ type idleLine struct {
 }
 
 func newEventLines(network *peer.Network) *eventLines {
-	return &eventLines{network: network, idle: map[peer.Address]idleLine{}, refused: map[peer.Address]time.Time{}}
+	return &eventLines{network: network, idle: map[peer.Address]idleLine{}}
 }
 
 // use lends out a line to a peer, and keeps it for the next time unless exchange fails.
@@ -61,24 +57,14 @@ func (l *eventLines) use(ctx context.Context, to peer.Address, exchange func(wat
 func (l *eventLines) take(ctx context.Context, to peer.Address) (*peer.Conn, error) {
 	l.mu.Lock()
 	kept, found := l.idle[to]
-	refused := time.Since(l.refused[to]) < lineRetry
 	delete(l.idle, to)
 	l.mu.Unlock()
 	if found && kept.closer.Stop() {
 		return kept.conn, nil
 	}
-	if refused {
-		return nil, watch.ErrNoLine
-	}
 	ctx, cancel := context.WithTimeout(ctx, l.network.Stretch(to, lineSilence, 3))
 	defer cancel()
-	conn, err := l.network.Dial(ctx, to, peer.Events)
-	if errors.Is(err, peer.ErrNoService) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.refused[to], err = time.Now(), watch.ErrNoLine
-	}
-	return conn, err
+	return l.network.Dial(ctx, to, peer.Events)
 }
 
 // A borrowerLine skips the lender's pulses, and fails when even they stop.

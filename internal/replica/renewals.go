@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,8 +37,8 @@ type renewals struct{ *Replica }
 func (r renewals) wireRenewer() {
 	way := &detour{renewals: r}
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: func(ctx context.Context, w state.Warrant, all []state.KeepAlive) (state.Result, error) {
-			return r.carry(ctx, way, w, all)
+		Commit: func(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
+			return r.carry(ctx, way, all)
 		},
 		Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, CutOff: r.cutOff,
 		Logger: r.config.Logger, Metrics: r.config.Metrics,
@@ -73,12 +71,9 @@ func (r renewals) wireMember() {
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
 // it to the next hop's renewer, so batches merge on the way up.
-func (r renewals) carry(ctx context.Context, way *detour, w state.Warrant, all []state.KeepAlive) (result state.Result, err error) {
+func (r renewals) carry(ctx context.Context, way *detour, all []state.KeepAlive) (result state.Result, err error) {
 	if r.node != nil {
 		defer r.watchLateness()()
-	}
-	if w != state.Presented {
-		return r.carryIDs(ctx, w, state.LeaseIDs(all))
 	}
 	return way.carry(ctx, state.KeepAlives(all))
 }
@@ -99,58 +94,22 @@ func (r renewals) carryStraight(ctx context.Context, command state.Command) (res
 	return result, err
 }
 
-// carryIDs is carry at cluster version 1, where keep-alives enter the log without credentials.
-func (r renewals) carryIDs(ctx context.Context, w state.Warrant, ids []int64) (result state.Result, err error) {
-	body, err := binary.Append(r.callHeader(batch.PaceOf(ctx)), binary.BigEndian, ids)
-	if err != nil {
-		return result, err
-	}
-	if w == state.AuthOff {
-		body = append(body, byte(w)) // see serveIDs
-	}
-	err = r.courier.Run(ctx, route.Errand{
-		Repeatable: true,
-		Here: func(ctx context.Context) error {
-			command := state.Renew(w, ids)
-			result = r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
-			return result.Err
-		},
-		There: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = r.call(ctx, to, peer.CallRenew, body)
-			return err
-		},
-	})
-	return result, err
-}
-
 func (r renewals) serveKeepAlives(ctx context.Context, body []byte) ([]byte, error) {
 	all, err := state.Command(body).KeepAlives()
 	if err != nil {
 		return nil, err
 	}
-	return r.relay(ctx, state.Presented, all)
+	return r.relay(ctx, all)
 }
 
-// serveIDs takes lease IDs of 8 bytes each, and one byte more if nobody has authorised them.
-func (r renewals) serveIDs(ctx context.Context, body []byte) ([]byte, error) {
-	all := make([]state.KeepAlive, len(body)/8)
-	for i := range all {
-		all[i].ID = int64(binary.BigEndian.Uint64(body[8*i:]))
-	}
-	if len(body)%8 != 0 {
-		return r.relay(ctx, state.AuthOff, all)
-	}
-	return r.relay(ctx, state.Authorised, all)
-}
-
-func (r renewals) relay(ctx context.Context, w state.Warrant, all []state.KeepAlive) ([]byte, error) {
+func (r renewals) relay(ctx context.Context, all []state.KeepAlive) ([]byte, error) {
 	outcome := make(chan state.Result, 1)
-	r.renewer.Renew(batch.PaceOf(ctx), w, all, func(ttls []int64, revision int64, err error) {
+	r.renewer.Renew(batch.PaceOf(ctx), all, func(ttls []int64, revision int64, err error) {
 		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
 	})
 	select {
 	case result := <-outcome:
-		if result.Err != nil && !errors.Is(result.Err, state.ErrAuthIsOn) {
+		if result.Err != nil {
 			return nil, result.Err
 		}
 		return result.AppendBinary(nil)

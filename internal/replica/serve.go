@@ -29,7 +29,6 @@ func (r *Replica) servePeers() {
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallDraw:          r.serveDraw,
-		peer.CallEvents:        r.serveExcerpt,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
 		peer.CallKeepAlives:    renewals{r}.servingDetours(r.forLeader(renewals{r}.serveKeepAlives)),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -36,9 +35,6 @@ type checkedLogin struct {
 
 // borrowToken asks one member at a time, since each that answers gives up a session.
 func (r *Replica) borrowToken(ctx context.Context, claim, password string) (string, bool) {
-	if r.store.Version() < compat.Third {
-		return "", false
-	}
 	body, _ := json.Marshal(checkedLogin{claim, []byte(password)}) // it always encodes
 	for _, m := range r.otherMembers() {
 		if reply, err := r.askMember(ctx, m, peer.CallDraw, body); err == nil && len(reply) > 0 {

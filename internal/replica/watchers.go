@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -47,32 +46,4 @@ func (c watchCluster) UseLine(ctx context.Context, to watch.Peer, exchange func(
 		return read.ErrBehind
 	}
 	return c.lines.use(ctx, helper, exchange)
-}
-
-func (c watchCluster) Fetch(ctx context.Context, from watch.Peer, want watch.Want) ([]byte, error) {
-	helper, ok := c.lender(from)
-	body, err := binary.Append(nil, binary.BigEndian, want)
-	if err != nil || !ok {
-		return nil, read.ErrBehind
-	}
-	ctx, cancel := context.WithTimeout(ctx, excerptLimit)
-	defer cancel()
-	return c.network.Call(ctx, helper, peer.CallEvents, body)
-}
-
-func (r *Replica) serveExcerpt(_ context.Context, body []byte) ([]byte, error) {
-	var want watch.Want
-	if _, err := binary.Decode(body, binary.BigEndian, &want); err != nil {
-		return nil, err
-	}
-	view := r.PinLocal()
-	defer view.Release()
-	excerpt, err := watch.Excerpt(view, want)
-	if err != nil {
-		return nil, AsStatus(err)
-	}
-	if !r.reads.CaughtUp() {
-		return nil, read.ErrBehind
-	}
-	return excerpt, nil
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -11,12 +10,7 @@ import (
 // the log. Once it is there, every replica has to apply it, at every start until
 // it has. Each replica on the way to the leader judges by its own file.
 func weigh(command state.Command, s *store.Store) (size int, err error) {
-	if err = command.Check(s.Version()); err == nil && s.Version() == compat.First {
-		view := s.Backend.Pin()
-		err = command.CheckCopies(view)
-		view.Release()
-	}
-	if err != nil || !command.Expands() {
+	if err = command.Check(s.Version()); err != nil || !command.Expands() {
 		return len(command), err
 	}
 	view := s.Backend.Pin()

@@ -107,43 +107,6 @@ func (c Command) Bound(cluster compat.Version) {
 	}
 }
 
-// CheckCopies stands in for [Command.Bound] at the first version, whose transactions
-// apply without a limit. It goes by r, and by the branch that would copy more. c must have passed Check.
-func (c Command) CheckCopies(r backend.Reader) error {
-	if kind(c[1]) != kindTxn { // the first release flags none as expanding
-		return nil
-	}
-	credential, req, err := c.Decode()
-	txn, ok := req.(*pb.TxnRequest)
-	if err != nil || !ok || !expands(txn) || validateShape(req) != nil || mayQuery(r, credential, req) != nil {
-		return nil //nolint:nilerr // one that the log will refuse tells its sender nothing of the values
-	}
-	if keyspaceOf(r).roomAfter(txn, maxCopiedBytes) < 0 {
-		return errCopiesTooMuch
-	}
-	return nil
-}
-
-// roomAfter returns the least that a transaction may leave of room. It stops counting below zero.
-func (k keyspace) roomAfter(txn *pb.TxnRequest, room int) int {
-	after := func(ops []*pb.RequestOp) int {
-		left := room
-		for _, op := range ops {
-			switch put := op.GetRequestPut(); {
-			case left < 0:
-				return left
-			case put.GetIgnoreValue():
-				size, _ := k.valueSize(put.Key) // an unreadable file stops the replica anyway
-				left -= size
-			case op.GetRequestTxn() != nil:
-				left = k.roomAfter(op.GetRequestTxn(), left)
-			}
-		}
-		return left
-	}
-	return min(after(txn.Success), after(txn.Failure))
-}
-
 func (k keyspace) valueSize(key []byte) (int, error) {
 	v, err := k.newest(key)
 	if err == nil && v.live() {

@@ -6,9 +6,6 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// KeepAlivesSince is the cluster version from which [KeepAlives] may be proposed.
-var KeepAlivesSince = kindKeepAlives.since()
-
 // A KeepAlive is one client's request to renew one lease.
 type KeepAlive struct {
 	ID         int64

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -177,18 +176,7 @@ func (k *Keeper) Unsure(token string) bool {
 	if !caughtUp { // the file may not even know of the token clock
 		return !t.Compared || !k.outlastsOutage(c.Token, t, 0)
 	}
-	return !k.settleBehindWrite(t) && k.doubts(t) && !k.outlastsOutage(c.Token, t, k.heldByWrite())
-}
-
-// heldByWrite returns how long a write has held the token clock back. That counts only from cluster
-// version 3, since a peer of the second release includes the time in which it had no majority.
-func (k *Keeper) heldByWrite() time.Duration {
-	view := k.opts.Pin()
-	defer view.Release()
-	if version, _ := state.ClusterVersion(view); version < compat.Third { // see read
-		return 0
-	}
-	return k.opts.Applying()
+	return !k.settleBehindWrite(t) && k.doubts(t) && !k.outlastsOutage(c.Token, t, k.opts.Applying())
 }
 
 // outlastsOutage reports whether a token lives however the vote goes, which a long write may hold up.
@@ -202,7 +190,7 @@ func (k *Keeper) outlastsOutage(token string, t auth.TokenTime, held time.Durati
 // settleBehindWrite settles if a long write has held the token clock back, and no outage. This voter's
 // vote waits for that write, and its clients' leases cannot. t is from a file that has caught up.
 func (k *Keeper) settleBehindWrite(t auth.TokenTime) bool {
-	held := k.heldByWrite()
+	held := k.opts.Applying()
 	if t.ByWall -= held; held == 0 || k.doubts(t) {
 		return false
 	}

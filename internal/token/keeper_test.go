@@ -166,22 +166,6 @@ func TestALongWriteExcusesOnlyItsOwnTimeAfterARestart(t *testing.T) {
 	}
 }
 
-// A survivor of the second release counts an outage as time at the write.
-func TestALongWriteExcusesNoTimeBeforeTheThirdVersion(t *testing.T) {
-	const ttl = time.Hour
-	c := newTrioAt(t, ttl, compat.Second)
-	var ahead atomic.Int64
-	k, stop := c.run(1, &ahead)
-	token := c.login(k).Token
-	stop()
-	c.closed.Store(true)
-	ahead.Store(int64(2 * ttl))
-	c.applying.Store(int64(2 * ttl))
-	if k, _ = c.run(1, &ahead); !k.Unsure(token) {
-		t.Error("a token that was idle for two TTLs need not wait for the vote")
-	}
-}
-
 func TestAFloodOfLoginsOpensFewSessions(t *testing.T) {
 	c := newTrio(t, time.Hour)
 	k, _ := c.run(1, new(atomic.Int64))

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -134,12 +133,8 @@ func (k *Keeper) fillReserve(ctx context.Context) {
 		return
 	}
 	view := k.opts.Pin()
-	version, _ := state.ClusterVersion(view) // see read
 	free := k.reserve.prune(view)
 	view.Release()
-	if version < compat.Third {
-		return
-	}
 	for _, session := range free {
 		k.uses.note(session.Name())
 	}

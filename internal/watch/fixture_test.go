@@ -120,18 +120,20 @@ func (f *fixture) swap() {
 	}
 }
 
-// borrow gives the hub what a peer of the first release with the whole store would.
+// borrow gives the hub what a peer with the whole store would.
 func (f *fixture) borrow() error {
-	_, err := f.hub.borrow(polled(f.excerpt), noReprieve, noReprieve)
+	_, err := f.hub.borrow(f.peer(func() {}), noReprieve, noReprieve)
 	return err
 }
 
 func noReprieve(int64) bool { return false }
 
-func (f *fixture) excerpt(want Want) ([]byte, error) {
-	view := f.Pin()
-	defer view.Release()
-	return Excerpt(view, want)
+// peer is a source with the whole store. It calls asked on each request, before it answers.
+func (f *fixture) peer(asked func()) source {
+	return func(r request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+		asked()
+		return overLine(newLender(f.Pin), func() error { return nil }, func(line Line) error { return streamed(line, r, rule, take) })
+	}
 }
 
 // settle returns once the hub has done what it was given before the call.

@@ -331,9 +331,8 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "2"))
 	c := f.connect(nobody)
-	_, err := f.hub.borrow(polled(func(want Want) ([]byte, error) {
+	_, err := f.hub.borrow(f.peer(func() {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
-		return f.excerpt(want)
 	}), noReprieve, noReprieve)
 	if err := errors.Join(err, f.borrow()); err != nil {
 		t.Fatal(err)
@@ -348,10 +347,7 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "1"), put("a", "2"))
 	create := sync.OnceFunc(func() { c.watch(key("a")) })
-	_, err := f.hub.borrow(polled(func(want Want) ([]byte, error) {
-		create()
-		return f.excerpt(want)
-	}), noReprieve, noReprieve)
+	_, err := f.hub.borrow(f.peer(create), noReprieve, noReprieve)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -370,19 +366,6 @@ func TestParkedWatcherReadsASwappedFileThatNoWriteFollows(t *testing.T) {
 	f.settle()
 	f.swap()
 	c.expect("2 PUT a=1")
-}
-
-func TestBorrowingStopsAtAChangeOfPermissions(t *testing.T) {
-	f := newFixture(t, 0)
-	f.connect(withReader(f)).watch(key("a"))
-	f.lag()
-	if err := f.borrow(); err != nil {
-		t.Fatal(err)
-	}
-	f.Do(&pb.AuthUserRevokeRoleRequest{Name: "machine", Role: "reader"}, put("a", "secret"))
-	if err := f.borrow(); !errors.Is(err, ErrOtherPermissions) {
-		t.Errorf("got %v, want a refusal", err)
-	}
 }
 
 func TestEnablingAuthEndsAnonymousStreams(t *testing.T) {

@@ -20,7 +20,7 @@ const (
 	reportTries = 20
 )
 
-// A Want says which excerpt a hub needs. Its binary form is a call of the first release.
+// A Want says which excerpt a hub needs.
 type Want struct {
 	From   int64
 	PrevKV bool
@@ -29,24 +29,13 @@ type Want struct {
 }
 
 var (
-	// ErrOtherPermissions refuses a lone excerpt, in which a revoked watcher would hear on.
-	ErrOtherPermissions = errors.New("permissions have changed since the watchers were checked")
-
 	errHugeRevision = errors.New("a revision is too large to lend")
 	errNotLending   = errors.New("this replica is behind too")
 )
 
-// Excerpt answers a Want with whole revisions, as an encoded WatchResponse. Its header
+// appendExcerpt answers a Want with whole revisions, as an encoded WatchResponse. Its header
 // says through which, Fragment that there are more, and CompactRevision that From is gone.
-func Excerpt(r backend.Reader, want Want) ([]byte, error) {
-	if now := authRevision(r); now != want.AuthRevision || now == unknownAuth {
-		return nil, ErrOtherPermissions
-	}
-	excerpt, _, err := appendExcerpt(nil, r, want)
-	return excerpt, err
-}
-
-// appendExcerpt also returns where the next one starts, or zero if this is the last.
+// It also returns where the next one starts, or zero if this is the last.
 func appendExcerpt(b []byte, r backend.Reader, want Want) (_ []byte, next int64, err error) {
 	mark := r.Mark()
 	excerpt := newResponse(noWatchID, mark.Revision)

@@ -96,7 +96,7 @@ func TestBacklogComesInOneRequestThatNoCompactionOvertakes(t *testing.T) {
 	c.watch(key("a"))
 	f.lagBehindLender()
 	var want []string
-	for i := range 3 * polledExcerpts {
+	for i := range 24 {
 		f.Do(put("b", strings.Repeat("v", excerptBytes)), put("a", "v"))
 		want = append(want, fmt.Sprintf("%d PUT a=v", 2*i+3))
 	}

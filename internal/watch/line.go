@@ -10,18 +10,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// polledExcerpts is how many are fetched in a row from a peer that has no lines.
-const polledExcerpts = 8
-
 // A Line is a connection between a borrower and a lender, for one request at a time.
 // Writes block while the other end is not reading, which is all the flow control there is.
 type Line interface {
 	ReadFrame() ([]byte, error)
 	WriteFrames(frames ...[]byte) error
 }
-
-// ErrNoLine says that a peer is of the first release, and must be asked for each excerpt.
-var ErrNoLine = errors.New("the peer does not stream events")
 
 var (
 	errStopped   = errors.New("the borrower wanted no more")
@@ -37,20 +31,6 @@ type request struct {
 // A source answers a request. It passes on the ruling, if its peer gives one,
 // and then consecutive excerpts until it has no more or take returns false.
 type source func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error
-
-// polled costs a round trip for each excerpt.
-func polled(fetch func(Want) ([]byte, error)) source {
-	return func(asked request, _ func(ruling), take func(*pb.WatchResponse) bool) error {
-		for range polledExcerpts {
-			excerpt, err := parseExcerpt(fetch(asked.Want))
-			if err != nil || !take(excerpt) || !excerpt.Fragment {
-				return err
-			}
-			asked.Want.From = excerpt.Header.GetRevision() + 1
-		}
-		return nil
-	}
-}
 
 // streamed is the other end of [Hub.Lend]. After an error the line is out of step.
 func streamed(line Line, asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,10 +44,8 @@ type Cluster interface {
 	Applied(ctx context.Context, index uint64, limit time.Duration) bool
 	// Transferring reports whether another file is on its way.
 	Transferring() bool
-	// UseLine calls exchange with a line to a peer's [Hub.Lend], which is reused unless that fails. It may give ErrNoLine.
+	// UseLine calls exchange with a line to a peer's [Hub.Lend], which is reused unless that fails.
 	UseLine(ctx context.Context, to Peer, exchange func(Line) error) error
-	// Fetch has such a peer answer want with [Excerpt].
-	Fetch(ctx context.Context, from Peer, want Want) ([]byte, error)
 }
 
 // A Peer says whom to ask for an excerpt.
@@ -192,11 +189,7 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 
 func (t *tender) source(ctx context.Context, peer Peer) source {
 	return func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
-		err := t.cluster.UseLine(ctx, peer, func(line Line) error { return streamed(line, asked, rule, take) })
-		if !errors.Is(err, ErrNoLine) {
-			return err
-		}
-		return polled(func(want Want) ([]byte, error) { return t.cluster.Fetch(ctx, peer, want) })(asked, rule, take)
+		return t.cluster.UseLine(ctx, peer, func(line Line) error { return streamed(line, asked, rule, take) })
 	}
 }
 

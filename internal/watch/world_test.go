@@ -121,31 +121,14 @@ func (w *world) peer(p Peer) *member {
 	return w.helpers[p.Turn%uint64(len(w.helpers))]
 }
 
-// UseLine takes the second follower to be of the first release.
 func (w *world) UseLine(_ context.Context, to Peer, exchange func(Line) error) error {
 	peer := w.peer(to)
-	if peer == w.helpers[1] {
-		return ErrNoLine
-	}
 	return overLine(newLender(peer.Pin), func() error {
 		if time.Sleep(time.Duration(peer.delay.Load())); peer.down.Load() {
 			return errUnreachable
 		}
 		return nil
 	}, exchange)
-}
-
-func (w *world) Fetch(_ context.Context, from Peer, want Want) ([]byte, error) {
-	peer := w.peer(from)
-	time.Sleep(time.Duration(peer.delay.Load()))
-	view := peer.Pin()
-	excerpt, err := Excerpt(view, want)
-	view.Release()
-	time.Sleep(time.Duration(peer.delay.Load()))
-	if peer.down.Load() {
-		return nil, errUnreachable
-	}
-	return excerpt, err
 }
 
 func (c *client) hasEnded() bool {

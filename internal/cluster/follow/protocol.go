@@ -56,7 +56,7 @@ type request struct {
 	URL string
 	// After is the last index that the replica has.
 	After uint64
-	// Applied is the last entry that it has received, and so will apply. Earlier versions send none.
+	// Applied is the last entry that it has received, and so will apply.
 	Applied raftlog.Position `json:",omitzero"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
@@ -93,9 +93,9 @@ type beat struct {
 	Leader, Term, Applied uint64
 	// Sent is the time on the sender's own clock, which starts at zero.
 	Sent time.Duration
-	// Voters is the health of the voters. Earlier versions send none.
+	// Voters is the health of the voters.
 	Voters health.Summary `json:",omitzero"`
-	// Distance is the sender's own: see route.Table. Earlier versions send none.
+	// Distance is the sender's own: see route.Table.
 	Distance time.Duration `json:",omitempty"`
 	// Others are the read replicas that the sender and its ancestors feed, if they have changed since the last beat.
 	Others []string `json:",omitempty"`
@@ -103,7 +103,7 @@ type beat struct {
 	Spared bool
 	// Voter is set by a read replica that follows one directly.
 	Voter peer.Address `json:",omitzero"`
-	// Run is the sender's, and VoterRun that voter's: see Server.Run. Earlier versions send neither.
+	// Run is the sender's, and VoterRun that voter's: see Server.Run.
 	Run, VoterRun uint64 `json:",omitempty"`
 	// Dispute, unless it is zero, is the index from which the sender's state is in dispute.
 	Dispute uint64 `json:",omitempty"`

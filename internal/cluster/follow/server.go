@@ -156,7 +156,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	if err != nil {
 		return
 	}
-	if req.Newest.OrFirst() < s.Store.Version() {
+	if req.Newest < s.Store.Version() {
 		turnAwayOutdated(conn)
 		return
 	}
@@ -239,7 +239,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		}
 		return nil, reply
 	}
-	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest.OrFirst(), hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
+	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest, hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile = oldest
 	}

@@ -15,7 +15,7 @@ import (
 // usualToken is the token of a replica that was given none.
 const usualToken = "etcd-cluster"
 
-// given reports whether a token says anything. An added member needs none, and earlier releases do not tell theirs.
+// given reports whether a token says anything. An added member needs none.
 func given(token string) bool { return token != "" && token != usualToken }
 
 // tokensDiffer reports whether two replicas were told that they are of different stores.

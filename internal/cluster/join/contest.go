@@ -113,23 +113,7 @@ func (j *Joiner) survives(a answer, known Roster) bool {
 	own := slices.Concat(j.PeerURLs, j.othersURLs(nil, known.only(id.Member)))
 	atOwnAddress := func(m state.Member) bool { return peer.Overlap(m.PeerURLs, own) }
 	taken := a.placesOf(a.Founding.Members, known.Members)
-	return len(taken) > 0 && !j.mayHaveMistaken(a, taken, known) && !slices.ContainsFunc(slices.Concat(a.Founding.Members, a.Members), atOwnAddress)
-}
-
-// mayHaveMistaken reports whether an update from before the third version, which has no time, may have given these members
-// their addresses after the cluster there was founded. They must be a minority, which may not have the settings to found one.
-// And nothing that an update leaves alone may agree: their namesakes' client URLs, or their addresses in this replica's settings.
-func (j *Joiner) mayHaveMistaken(a answer, taken []state.Member, known Roster) bool {
-	id := j.store.Identity()
-	latest := id.Relisted
-	if j.store.Version() < compat.Third && !datadir.SameAddresses(id.Members, known.Members) { // it is about to be noted
-		latest = time.Now()
-	}
-	foundedAgain := func(m state.Member) bool {
-		return peer.Overlap(j.Founders[m.Name], m.PeerURLs) ||
-			slices.ContainsFunc(a.Founding.Members, func(f state.Member) bool { return f.Name == m.Name && peer.Overlap(f.ClientURLs, m.ClientURLs) })
-	}
-	return 2*len(taken) <= len(futureVoters(known.Members)) && a.predates(latest) && !slices.ContainsFunc(taken, foundedAgain)
+	return len(taken) > 0 && !slices.ContainsFunc(slices.Concat(a.Founding.Members, a.Members), atOwnAddress)
 }
 
 // foundedEmptyBeside reports whether a founder of another cluster answered, which began with no data.

@@ -27,7 +27,7 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 		return err
 	}
 	for _, s := range founders {
-		if knows, needed := s.Newest.OrFirst(), j.store.Version(); knows < needed { // it would never hear of the founding
+		if knows, needed := s.Newest, j.store.Version(); knows < needed { // it would never hear of the founding
 			return notYetf("the build of %q knows cluster versions up to %d, and this disk is from version %d: upgrade it", s.Name, knows, needed)
 		}
 	}
@@ -48,7 +48,7 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 	founding := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest, At: middleClock(founders)}
 	for i, s := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = s.ID, s.ID, s.ClientURLs
-		founding.Version = min(founding.Version, s.Newest.OrFirst())
+		founding.Version = min(founding.Version, s.Newest)
 	}
 	if self.Raise && self.hasData() {
 		if err := requireNoClockBehind(founders, founding.At); err != nil {

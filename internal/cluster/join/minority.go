@@ -100,7 +100,7 @@ func (j *Joiner) settingsOf(ctx context.Context, members []state.Member) (map[st
 	told := map[string][]string{}
 	answers := j.survey(ctx, j.othersURLs(nil, members))
 	for _, a := range append(answers, answer{Standing: self}) {
-		if a.Newest != 0 && (!a.inCluster() || a.Cluster == self.Cluster) { // the first release does not say
+		if !a.inCluster() || a.Cluster == self.Cluster {
 			told[a.Name] = a.WouldFoundWith
 		}
 	}

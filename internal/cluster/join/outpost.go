@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -41,21 +40,18 @@ func NewOutpost(name string, peerURLs, seeds []string, disk *store.Store, networ
 // Run watches the voters' places until ctx ends.
 func (o *Outpost) Run(ctx context.Context) {
 	var (
-		// metAt is the cluster's version at the last meeting. An earlier release does not tell its token.
-		metAt compat.Version
+		met   bool
 		tried time.Time
 	)
 	for pause := outpostRest; wait.Sleep(ctx, pause); {
 		pause = outpostRest
-		switch version := o.joiner.store.Version(); {
+		switch {
 		case o.joiner.store.Applier.Applied() == 0:
 		case o.Orphaned(), o.joiner.standsAsAccepted() && !o.Current(): // accepted disks look like voters without a leader
 			o.object(ctx)
 			pause = listeningPeriod(o.joiner.othersURLs(nil, o.voters())) / callsPerListening
-		case metAt < version && time.Since(tried) > meetingPause && o.Current():
-			if tried = time.Now(); o.meet(ctx) {
-				metAt = version
-			}
+		case !met && time.Since(tried) > meetingPause && o.Current():
+			tried, met = time.Now(), o.meet(ctx)
 		}
 	}
 }

@@ -19,8 +19,7 @@ import (
 
 const standingTimeout = 500 * time.Millisecond
 
-// Standing is a replica's account of its disk and its settings. The first
-// release leaves out the fields from Newest on.
+// Standing is a replica's account of its disk and its settings.
 type Standing struct {
 	Name       string
 	ID         uint64

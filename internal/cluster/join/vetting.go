@@ -53,10 +53,6 @@ func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
 	return needed, slices.DeleteFunc(voters, func(m state.Member) bool { return m.ID == self })
 }
 
-func (r Roster) hasVoter(id uint64) bool {
-	return slices.ContainsFunc(r.Members, func(m state.Member) bool { return m.ID == id && !m.Learner })
-}
-
 // Alone reports whether this disk takes itself for the only voter.
 func (j *Joiner) Alone() bool {
 	known, err := j.roster() // the store is told of a failed read
@@ -148,23 +144,11 @@ func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link fun
 func (j *Joiner) newest(known Roster, answers []answer) Roster {
 	id := j.store.Identity()
 	for _, a := range answers {
-		switch theirs := (Roster{a.Members, a.AsOf}); {
-		case a.Cluster != id.Cluster:
-		case a.AsOf >= id.Since && a.AsOf > known.Index:
-			known = theirs
-		case a.Newest == 0 && theirs.hasVoter(a.ID) && (!known.hasVoter(a.ID) || j.isPast(a.ID, max(known.Index, id.Since))):
-			known.Members = a.Members // the first release gives no index, but it has got its vote since, or applied more
+		if a.Cluster == id.Cluster && a.AsOf >= id.Since && a.AsOf > known.Index {
+			known = Roster{a.Members, a.AsOf}
 		}
 	}
 	return known
-}
-
-// HearApplied takes the index in a peer's report.
-func (j *Joiner) HearApplied(from, index uint64) { j.applied.Store(from, index) }
-
-func (j *Joiner) isPast(member, index uint64) bool {
-	applied, heard := j.applied.Load(member)
-	return heard && applied.(uint64) > index
 }
 
 // askPassers returns the answers of the peers that have passed this disk, and list it. They

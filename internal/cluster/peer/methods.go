@@ -10,10 +10,9 @@ const (
 	CallReadIndex     Method = 3
 	CallRead          Method = 4 // answer this read, at this index or later
 	CallWrite         Method = 5
-	CallRenew         Method = 6
+	CallRenew         Method = 6 // keep-alives from a replica of the third release that has no file
 	CallTimeToLive    Method = 7
 	CallChangeMembers Method = 8
-	CallEvents        Method = 15 // history, for the watchers of a replica that is behind
 	CallReport        Method = 20 // your row of the status table
 	CallExposure      Method = 21 // could a stranger use your peer port?
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
@@ -21,7 +20,7 @@ const (
 	CallContest       Method = 33 // you were founded empty, and I have the data
 	CallMembers       Method = 34 // the members, by a linearizable read
 	CallForked        Method = 35 // you joined a history that the cluster has not taken
-	CallKeepAlives    Method = 40 // CallRenew from cluster version 2
+	CallKeepAlives    Method = 40
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
 	CallMarkBarrier   Method = 51 // I have finished this long command; from cluster version 3
 	CallBeat          Method = 60 // the beat that you would send a downstream now

@@ -20,7 +20,7 @@ const (
 	Calls    Service = 2 // requests and replies; served by this package, see Network.Call
 	Snapshot Service = 3 // one snapshot transfer
 	Feed     Service = 4 // the committed log, for a read replica
-	Events   Service = 6 // history for the watchers of a replica that is behind; the first release has only CallEvents
+	Events   Service = 6 // history for the watchers of a replica that is behind
 
 	callingBack Service = 5 // served by this package, see callback.go
 )

@@ -229,7 +229,7 @@ func isChange(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChan
 
 // newlyPromoted reports whether this node's promotion still lacks its marker.
 func (c *changes) newlyPromoted(status raft.BasicStatus) bool {
-	if c.promotedAt != 0 && c.node.Store.PendingChange(max(status.Applied, c.promotedAt)) != c.promotedAt {
+	if c.promotedAt != 0 && c.node.Store.UnmarkedChange(max(status.Applied, c.promotedAt)) != c.promotedAt {
 		c.promotedAt = 0
 	}
 	return c.promotedAt != 0

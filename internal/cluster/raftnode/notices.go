@@ -16,7 +16,7 @@ type Audit struct{ Index, Hash uint64 }
 type Ballot struct {
 	Audit
 	// Origin is the member whose applying made the state, and Build stands for the
-	// code that holds it. Build is zero for the first release.
+	// code that holds it.
 	Origin, Build uint64
 }
 
@@ -28,7 +28,7 @@ func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) 
 	}
 	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
 	for id, r := range n.peers.recent(health.ReportLifetime) {
-		ballots[id] = cmp.Or(r.Ballot, Ballot{Audit: r.Audit, Origin: store.UnknownOrigin})
+		ballots[id] = r.Ballot
 	}
 	if known := n.peers.membership.Load(); known != nil {
 		voters = confState(known.members).GetVoters()
@@ -55,7 +55,7 @@ func (n *Node) Cleared() uint64 {
 	return index
 }
 
-// originOf returns the origin of a peer's file. The first release gives none.
+// originOf returns the origin of a peer's file, which is unknown until it has reported.
 func (p *peers) originOf(id uint64) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()

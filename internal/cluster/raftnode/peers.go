@@ -32,15 +32,10 @@ type report struct {
 	// NeedsLogAfter, if not zero, asks peers not to trim past it.
 	NeedsLogAfter uint64
 	Fit           bool
-	// The first release says here that it is defragmenting.
-	_ bool
-	// Audit is sent only by the first release. It would let any majority outvote
-	// it, whatever their builds, so it is told no hashes.
-	Audit Audit
-	// What follows is not sent by every version, and is then zero.
-	Late   health.Delays
-	Vitals health.Vitals
-	Ballot Ballot
+	_             [17]byte // unused
+	Late          health.Delays
+	Vitals        health.Vitals
+	Ballot        Ballot
 	// Origin is that of the file as it is now, which may not be the one that was hashed.
 	Origin uint64
 	// Committed is the last entry that it knows to be committed, in Term.
@@ -186,7 +181,6 @@ func (n *Node) announce() {
 
 func (n *Node) hearReport(from uint64, r report) {
 	n.peers.record(from, r)
-	n.joiner.HearApplied(from, r.Applied)
 	address, _ := n.links.address(from)
 	address.Member = from
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})

@@ -80,7 +80,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 		return
 	}
 	n.tasks.Go(func() {
-		err := n.Store.UpdateIdentity(func(id *datadir.Identity) { id.SetMembers(n.peers.membership.Load().members) })
+		err := n.Store.UpdateIdentity(func(id *datadir.Identity) { id.Members = n.peers.membership.Load().members })
 		if err != nil {
 			n.Logger.Warn("cannot note the new membership; the storage file still has it", "error", err)
 		}

@@ -215,11 +215,6 @@ func (k *keyReads) call(ctx context.Context, helper peer.Address, index uint64) 
 	}
 	network, header := k.reader.network, binary.BigEndian.AppendUint64(nil, index)
 	reply, err := network.Call(ctx, helper, peer.CallReadKeys, peer.AppendList(header, commands))
-	if errors.Is(err, peer.ErrNotSent) {
-		// A helper of an earlier version takes only one read at a time.
-		reply, err = network.Call(ctx, helper, peer.CallRead, append(header, commands[0]...))
-		reply = peer.AppendList(nil, [][]byte{reply})
-	}
 	if err != nil {
 		return 0
 	}

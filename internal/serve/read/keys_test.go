@@ -101,31 +101,21 @@ func startHelper(t *testing.T, keys int, method peer.Method) (peer.Address, *ato
 
 func TestForwardedKeysEachGetTheirOwnAnswer(t *testing.T) {
 	const keys = 7
-	for name, c := range map[string]struct {
-		method peer.Method
-		calls  int64
-	}{
-		"together, as many as fit":   {peer.CallReadKeys, 3},
-		"singly, to an older helper": {peer.CallRead, keys + 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			helper, calls := startHelper(t, keys, c.method)
-			absent := &testRead{request: &pb.RangeRequest{Key: []byte("absent")}}
-			failing := &testRead{request: &pb.RangeRequest{Key: []byte("0"), Revision: 1000}}
-			reads := []KeyRead{failing}
-			for i := range keys {
-				reads = append(reads, &testRead{request: &pb.RangeRequest{Key: fmt.Append(nil, i)}})
-			}
-			storetest.Equal(t, "reads left", offerKeys(t, helper, 1, append(reads, absent)...), 0)
-			storetest.Equal(t, "calls", calls.Load(), c.calls)
-			storetest.Equal(t, "error", rpctypes.Error(failing.err), rpctypes.ErrFutureRev)
-			storetest.Equal(t, "absent key", absent.answers == 1 && absent.err == nil && len(absent.reply.Kvs) == 0, true)
-			for i, read := range reads[1:] {
-				got := read.(*testRead)
-				storetest.Must(t, got.err)
-				storetest.Equal(t, fmt.Sprint("one right answer for key ", i), got.answers == 1 && bytes.Equal(got.reply.Kvs[0].Value, largeValue(i)), true)
-			}
-		})
+	helper, calls := startHelper(t, keys, peer.CallReadKeys)
+	absent := &testRead{request: &pb.RangeRequest{Key: []byte("absent")}}
+	failing := &testRead{request: &pb.RangeRequest{Key: []byte("0"), Revision: 1000}}
+	reads := []KeyRead{failing}
+	for i := range keys {
+		reads = append(reads, &testRead{request: &pb.RangeRequest{Key: fmt.Append(nil, i)}})
+	}
+	storetest.Equal(t, "reads left", offerKeys(t, helper, 1, append(reads, absent)...), 0)
+	storetest.Equal(t, "calls", calls.Load(), 3)
+	storetest.Equal(t, "error", rpctypes.Error(failing.err), rpctypes.ErrFutureRev)
+	storetest.Equal(t, "absent key", absent.answers == 1 && absent.err == nil && len(absent.reply.Kvs) == 0, true)
+	for i, read := range reads[1:] {
+		got := read.(*testRead)
+		storetest.Must(t, got.err)
+		storetest.Equal(t, fmt.Sprint("one right answer for key ", i), got.answers == 1 && bytes.Equal(got.reply.Kvs[0].Value, largeValue(i)), true)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -133,12 +132,4 @@ func (r *Reader) whileHeard(ctx context.Context, helper peer.Address, next ...pe
 	}
 	l := limitsAt(r.upstream.Distance())
 	return r.network.WhileHeard(ctx, helper, peer.Patience{Short: l.hop, Long: l.answer})
-}
-
-// whileHolderHeard is whileHeard for a helper that may have a scan's pin. The second release drops that when a call is cancelled.
-func (r *Reader) whileHolderHeard(ctx context.Context, helper peer.Address, next ...peer.Address) (context.Context, context.CancelFunc) {
-	if r.file.store.Version() < compat.Third {
-		return context.WithCancel(ctx)
-	}
-	return r.whileHeard(ctx, helper, next...)
 }

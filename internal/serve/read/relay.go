@@ -79,12 +79,8 @@ func (y *Relay) ask(ctx context.Context, helpers []peer.Address, method peer.Met
 	claim, settle := r.claimForPeer(ctx)
 	defer settle()
 	admit := func(size int) bool { return method == peer.CallReadKeys || hasRoomFor(claim, size) }
-	whileHeard := r.whileHeard
-	if method == peer.CallScan {
-		whileHeard = r.whileHolderHeard
-	}
 	for i, helper := range helpers {
-		heard, cancel := whileHeard(ctx, helper, helpers[i+1:]...)
+		heard, cancel := r.whileHeard(ctx, helper, helpers[i+1:]...)
 		reply, err := r.network.CallWithin(heard, helper, method, body, admit)
 		if cancel(); err == nil || errors.Is(err, peer.ErrUnwanted) {
 			return reply, helper, err == nil

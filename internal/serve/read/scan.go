@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -154,7 +153,7 @@ func (s *scan) readPiece(ctx context.Context) {
 	case s.here:
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
-		heard, cancel := s.reader.whileHolderHeard(ctx, s.helper)
+		heard, cancel := s.reader.whileHeard(ctx, s.helper)
 		s.offer(heard, s.helper, s.index)
 		cancel()
 	case s.Diverted != nil, s.Consistency == Serializable && s.reader.holdsPresent():
@@ -281,9 +280,6 @@ func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
 		s.borrowed = peer.Borrow(s.size)
 	}
 	reply, err := s.reader.network.CallInto(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}), s.borrowed)
-	if errors.Is(err, peer.ErrNotSent) && s.piece.Revision == 0 {
-		s.offerWhole(ctx, helper, index)
-	}
 	parts, malformed := peer.SplitList[[]byte](reply)
 	if err != nil || malformed != nil || len(parts) != 3 {
 		return
@@ -292,17 +288,5 @@ func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
 	if cursor, err := state.DecodeCursor(parts[1]); ok && err == nil {
 		s.helper, s.index = helper, max(index, result.Index)
 		s.answer(state.Piece{Keys: parts[2], Cursor: cursor}, result.Err)
-	}
-}
-
-// offerWhole is for a helper of the first release, which answers a range only in one piece.
-func (s *scan) offerWhole(ctx context.Context, helper peer.Address, index uint64) {
-	q := query{reader: s.reader, credential: s.Credential, request: s.Request}
-	q.offer(memory.WithClaim(ctx, s.Claim), helper, index)
-	if whole, ok := q.result.Reply.(*pb.RangeResponse); ok {
-		keys, err := proto.Marshal(&pb.RangeResponse{Kvs: whole.Kvs})
-		s.answer(state.Piece{Keys: keys, Cursor: state.Cursor{Head: whole.GetHeader().GetRevision(), Count: whole.Count, More: whole.More, Done: true}}, err)
-	} else if q.result.Err != nil {
-		s.refuse(q.result.Err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -43,19 +42,9 @@ func (s *Store) unmarkedInFile(index uint64) uint64 {
 	return span.Change
 }
 
-// PendingChange is UnmarkedChange, if any leader of the cluster would append the marker.
-// The first release has none, and the second takes a leader's first entry for one.
-func (s *Store) PendingChange(index uint64) uint64 {
-	change, version := s.UnmarkedChange(index), s.Version()
-	if version >= compat.Third || version == compat.Second && change == index {
-		return change
-	}
-	return 0
-}
-
 // AwaitMarker returns once the membership as of an applied index may be reported.
 func (s *Store) AwaitMarker(ctx context.Context, index uint64) error {
-	for ; s.PendingChange(index) != 0; index++ {
+	for ; s.UnmarkedChange(index) != 0; index++ {
 		if err := s.Applier.Await(ctx, index+1); err != nil {
 			return err
 		}
