@@ -1,0 +1,119 @@
+package epoch
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Relation says what another history is to one's own.
+type Relation int
+
+const (
+	// Unknown means that one history's commits end before the oldest epoch that the other remembers.
+	Unknown Relation = iota
+	// Equal means that both have the same entries.
+	Equal
+	// Behind means that one's own history has every entry of the other that may have been committed.
+	Behind
+	// Ahead is the reverse of Behind.
+	Ahead
+	// Contending means that the logs end differently, as after any failed leader, and either end may have been committed.
+	Contending
+	// Forked means that no run of raft gives both: some voter's disk was rolled back or copied.
+	Forked
+)
+
+func (r Relation) String() string {
+	return [...]string{"unknown", "equal", "behind", "ahead", "contending", "forked"}[r]
+}
+
+// Compare says what the other history is to one's own.
+func Compare(own, other History) Relation {
+	if own.Last == 0 || other.Last == 0 {
+		return byLength(own, other)
+	}
+	if len(own.Epochs) == 0 || len(other.Epochs) == 0 {
+		return Unknown
+	}
+	settled := min(own.Committed, other.Committed)
+	from := min(max(own.Epochs[0].First, other.Epochs[0].First), settled)
+	own, other = own.Since(from), other.Since(from)
+	switch at, end := firstDifference(own, other), min(own.Last, other.Last); {
+	case reuseTerm(own, other), at != 0 && at <= settled:
+		return Forked
+	case at == 0 && own.nearest(end).Is(other.nearest(end)):
+		return byLength(own, other)
+	case at == 0, !own.nearest(settled).Is(other.nearest(settled)):
+		return Unknown
+	case own.overrules(other, at):
+		return Behind
+	case other.overrules(own, at):
+		return Ahead
+	}
+	return Contending
+}
+
+func byLength(own, other History) Relation {
+	return [...]Relation{Behind, Equal, Ahead}[1+cmp.Compare(other.Last, own.Last)]
+}
+
+// nearest returns the epoch at index, or the oldest if that one has been forgotten.
+func (h History) nearest(index uint64) Epoch { return h.Epochs[max(h.begunBy(index)-1, 0)] }
+
+// overrules reports whether a later leader has committed other entries in place of the loser's from index on.
+func (h History) overrules(loser History, index uint64) bool {
+	return index <= h.Committed && h.At(h.Committed).Term > loser.Newest().Term
+}
+
+// firstDifference returns the first index at which the two are known to have different entries, or zero.
+func firstDifference(a, b History) (index uint64) {
+	for _, pair := range [...][2]History{{a, b}, {b, a}} {
+		for _, e := range pair[0].Through(pair[1].Last).Epochs {
+			// Terms never fall along a log, so the oldest epoch bounds those that are forgotten.
+			if theirs := pair[1].nearest(e.First); e.Term > theirs.Term || theirs.First <= e.First && !e.Is(theirs) {
+				index = min(cmp.Or(index, e.First), e.First)
+				break
+			}
+		}
+	}
+	return index
+}
+
+// reuseTerm reports whether the two have different leaders in one term. The founding of
+// a restored cluster shares a term with the epoch before it, so one epoch in common is enough.
+func reuseTerm(a, b History) bool {
+	return slices.ContainsFunc(a.Epochs, func(e Epoch) bool {
+		theirs := b.inTerm(e.Term)
+		return len(theirs) > 0 && !slices.ContainsFunc(a.inTerm(e.Term), func(own Epoch) bool { return slices.ContainsFunc(theirs, own.Is) })
+	})
+}
+
+func (h History) inTerm(term uint64) []Epoch {
+	byTerm := func(e Epoch, term uint64) int { return cmp.Compare(e.Term, term) }
+	from, _ := slices.BinarySearchFunc(h.Epochs, term, byTerm)
+	to, _ := slices.BinarySearchFunc(h.Epochs[from:], term+1, byTerm)
+	return h.Epochs[from : from+to]
+}
+
+// Branches returns the epochs in which two forked histories part. Both are zero if that has been forgotten.
+func Branches(own, other History) (ours, theirs Epoch) {
+	if len(own.Epochs) == 0 || len(other.Epochs) == 0 {
+		return Epoch{}, Epoch{}
+	}
+	at := firstDifference(own, other)
+	if at <= max(own.Epochs[0].First, other.Epochs[0].First) {
+		return Epoch{}, Epoch{}
+	}
+	return own.At(at), other.At(at)
+}
+
+// Elder reports whether a is known to have been there before b forked from it, so that b
+// began on a disk that was rolled back. It never holds both ways, whatever the clocks said.
+func Elder(a, b History) bool {
+	ours, theirs := Branches(a, b)
+	if ours.First != theirs.First { // one of them cut short an epoch in which the other went on
+		return ours.First < theirs.First
+	}
+	// A clock that had gone back since the last common epoch shows nothing.
+	return ours.Opened != 0 && a.At(ours.First-1).Opened <= ours.Opened && ours.Opened < theirs.Opened
+}
