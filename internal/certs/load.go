@@ -5,10 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/asn1"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -127,106 +124,4 @@ func pemBlocks(text []byte, kind string) (blocks [][]byte, err error) {
 		return nil, fmt.Errorf("only %d of its %d %s blocks can be read: each must be whole, with its BEGIN and END alone on their lines", len(blocks), begun, kind)
 	}
 	return blocks, nil
-}
-
-// revocations is a set of certificates. A serial number means nothing without its issuer.
-type revocations map[revocation]bool
-
-type revocation struct{ issuer, serial string }
-
-func loadRevocations(path string) (revocations, error) {
-	if path == "" {
-		return nil, nil
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	lists, err := pemBlocks(text, "X509 CRL")
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if lists == nil {
-		lists = [][]byte{text} // etcd takes DER
-	} else if bytes.IndexByte(text, 0) >= 0 { // every list in DER or UTF-16 has one
-		return nil, fmt.Errorf("%s holds binary data beside its PEM blocks: convert each list to PEM, as plain text", path)
-	}
-	revoked := revocations{}
-	for _, der := range lists {
-		der = asSecondVersion(der)
-		list, err := x509.ParseRevocationList(der)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		if len(bytes.TrimSpace(der[len(list.Raw):])) > 0 {
-			return nil, fmt.Errorf("%s holds more than one list in DER form: convert them to PEM", path)
-		}
-		if err := revoked.add(list); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	return revoked, nil
-}
-
-// certificateIssuer is the extension by which an entry of an indirect list names
-// the issuer of its certificate, and of those after it (RFC 5280, section 5.3.3).
-var certificateIssuer = asn1.ObjectIdentifier{2, 5, 29, 29}
-
-func (r revocations) add(list *x509.RevocationList) (err error) {
-	issuer := list.Issuer.String()
-	for _, entry := range list.RevokedCertificateEntries {
-		for _, extension := range entry.Extensions {
-			if !extension.Id.Equal(certificateIssuer) {
-				continue
-			}
-			if issuer, err = directoryName(extension.Value); err != nil {
-				return fmt.Errorf("the issuer of serial number %X: %w", entry.SerialNumber, err)
-			}
-		}
-		r[revocation{issuer, entry.SerialNumber.String()}] = true
-	}
-	return nil
-}
-
-// directoryName returns the distinguished name among some GeneralNames, spelled as a certificate's issuer is.
-func directoryName(der []byte) (string, error) {
-	const directoryTag = 4
-	var names []asn1.RawValue
-	if _, err := asn1.Unmarshal(der, &names); err != nil {
-		return "", err
-	}
-	for _, general := range names {
-		if general.Class == asn1.ClassContextSpecific && general.Tag == directoryTag {
-			var parts pkix.RDNSequence
-			var name pkix.Name
-			_, err := asn1.Unmarshal(general.Bytes, &parts)
-			name.FillFromRDNSequence(&parts)
-			return name.String(), err
-		}
-	}
-	return "", errors.New("it has no distinguished name")
-}
-
-// asSecondVersion adds the version field to a list that has none, which is what openssl makes
-// without a crlnumber. Package x509 requires it. The file is trusted, so its signature does not matter.
-func asSecondVersion(der []byte) []byte {
-	var list struct{ Body, Algorithm, Signature asn1.RawValue }
-	rest, err := asn1.Unmarshal(der, &list)
-	if err != nil || bytes.HasPrefix(list.Body.Bytes, []byte{asn1.TagInteger}) {
-		return der
-	}
-	list.Body.Bytes, list.Body.FullBytes = append([]byte{asn1.TagInteger, 1, 1}, list.Body.Bytes...), nil
-	if versioned, err := asn1.Marshal(list); err == nil {
-		return append(versioned, rest...)
-	}
-	return der
-}
-
-func (r revocations) check(state tls.ConnectionState) error {
-	for _, cert := range slices.Concat(state.VerifiedChains...) {
-		if r[revocation{cert.Issuer.String(), cert.SerialNumber.String()}] {
-			return fmt.Errorf("the certificate of %q has been revoked", cert.Subject.CommonName)
-		}
-	}
-	return nil
 }

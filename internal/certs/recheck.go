@@ -9,8 +9,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// recheckEvery is how long a connection stays open once the files no longer admit its certificate.
-const recheckEvery = 2 * time.Second
+// recheckEvery, with the time to read the files, is how long a connection stays open once they no longer admit its certificate.
+const recheckEvery = time.Second
 
 // openConns are the connections that a Store checks again whenever it loads new files. One
 // timer serves them all. While the files stay as they are, an old connection costs nothing.

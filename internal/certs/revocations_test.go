@@ -55,3 +55,42 @@ func TestBinaryListAfterOneInPEMIsRefused(t *testing.T) {
 		t.Error("the file was loaded without its second list")
 	}
 }
+
+func TestListRevokesHoweverItSpellsItsIssuer(t *testing.T) {
+	machine := certstest.Authority(t, "Fleet Issuer Köln").Issue(t, "machine")
+	for spelling, want := range map[string]bool{
+		"FLEET ISSUER KÖLN": true, " Fleet   Issuer Köln ": true, "Fleet Issuer Ko\u0308ln": true,
+		"Fleet Issuer Koln": false, "FleetIssuer Köln": false,
+	} {
+		if got := revokes(t, certstest.Authority(t, spelling).Revoke(t, machine), machine.Leaf); got != want {
+			t.Errorf("a list of %q: revoked is %v, want %v", spelling, got, want)
+		}
+	}
+}
+
+func TestListOfAnAuthorityAboveTheIssuerRevokes(t *testing.T) {
+	root := certstest.Authority(t, "root")
+	issuer, sibling := root.Issue(t, "issuer"), root.Issue(t, "sibling")
+	machine := issuer.Issue(t, "machine")
+	if !revokes(t, root.Revoke(t, machine), machine.Leaf, issuer.Leaf, root.Leaf) {
+		t.Error("the root's list was ignored")
+	}
+	if !revokes(t, root.Revoke(t, machine), machine.Leaf, issuer.Leaf) {
+		t.Error("the root's list was ignored where only the issuer is trusted")
+	}
+	if revokes(t, sibling.Revoke(t, machine), machine.Leaf, issuer.Leaf, root.Leaf) {
+		t.Error("another issuer's list revoked the certificate")
+	}
+	if revokes(t, issuer.Revoke(t, root), machine.Leaf, issuer.Leaf, root.Leaf) {
+		t.Error("the issuer's list revoked the root above it")
+	}
+}
+
+func revokes(t *testing.T, path string, chain ...*x509.Certificate) bool {
+	t.Helper()
+	loaded, err := loadRevocations(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return loaded.check(tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{chain}}) != nil
+}

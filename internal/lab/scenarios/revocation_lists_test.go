@@ -22,7 +22,6 @@ import (
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A fleet's connections are of all ages, and its revocation list is published again and again.
@@ -86,11 +85,9 @@ func TestRevocationInAHugeListClosesItsConnectionInTime(t *testing.T) {
 	})
 
 	s.must(os.Rename(list+".new", list))
-	var fault error
 	if !client.ActiveConnection().WaitForStateChange(s.within(promised), connectivity.Ready) {
-		fault = fmt.Errorf("the connection was still open after %v", promised)
+		t.Errorf("the connection was still open after %v", promised)
 	}
-	knownbug.FailsAtTimes(t, fault) // it depends on the machine's speed
 }
 
 // padded returns the list at path in DER form, with so many more entries.
