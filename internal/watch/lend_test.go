@@ -174,7 +174,7 @@ func TestOldFileDoesNotVouchForAWatcherThatWasJudgedBeforeARevocation(t *testing
 	c := f.connectAs(caller{machine, true})
 	c.watch(key("b"))
 	f.lagBehindLender()
-	judged := f.hub.judge(t.Context(), machine, []byte("a"), nil, false)
+	judged := c.judge(t.Context(), key("a"))
 	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")})
 	f.stream(func() {})
 	f.stream(func() {})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -44,10 +45,23 @@ type verdict struct {
 	index      uint64 // of the state that decided, or a later one
 }
 
+// tokenTrust is how long a stream's token counts as live after a read round has found it so. A stream's
+// creates go one at a time, so with a round for each, thousands of watches would take a minute to resume.
+// The create that took the round also used the token, which gave it a whole TTL, of a second or more.
+const tokenTrust = 100 * time.Millisecond
+
 // judge decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
-func (h *Hub) judge(ctx context.Context, c state.Credential, key, end []byte, fresh bool) verdict {
-	denial := h.opts.MayRead(ctx, c, key, end, fresh)
-	return verdict{c, denial, h.opts.Index()}
+func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) verdict {
+	c := s.out.sink.Credential()
+	// A client that resumes after the reply's header must not be set back by a replica that lags.
+	fresh := create.StartRevision-1 > s.hub.opts.Revision() && !s.out.sink.Resumes()
+	// A file may not have heard of a token's end yet, and that would not end the watch afterwards.
+	fresh = fresh || c.Token != "" && time.Since(s.tokenLiveAt) > tokenTrust
+	denial := s.hub.opts.MayRead(ctx, c, keyOf(create), create.RangeEnd, fresh)
+	if fresh && denial == nil {
+		s.tokenLiveAt = time.Now()
+	}
+	return verdict{c, denial, s.hub.opts.Index()}
 }
 
 // authorize ties a new watcher to the rights in the file, so that it ends with them.

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -36,6 +37,8 @@ type Stream struct {
 	out outbox
 	// account is charged with the watchers.
 	account *memory.Account
+	// tokenLiveAt is when a read round last found the stream's token live. Only Handle uses it.
+	tokenLiveAt time.Time
 
 	// Owned by the hub's goroutine.
 	watchers  map[int64]*watcher
@@ -102,9 +105,7 @@ func (s *Stream) Handle(ctx context.Context, request *pb.WatchRequest) {
 	}
 	var judged verdict
 	if create := request.GetCreateRequest(); create != nil {
-		// A client that resumes after the reply's header must not be set back by a replica that lags.
-		fresh := create.StartRevision-1 > s.hub.opts.Revision() && !s.out.sink.Resumes()
-		judged = s.hub.judge(ctx, s.out.sink.Credential(), keyOf(create), create.RangeEnd, fresh)
+		judged = s.judge(ctx, create)
 	}
 	s.hub.inbox.postWhenRoom(func() {
 		defer s.out.queue.Push(message{answered: true})

@@ -70,8 +70,6 @@ func rootDenial(err error) error {
 // MayRead authorises watching a range, in etcd's notation. It waits until somebody can decide, since clients
 // take a refusal as final. If fresh is set, the present then covers every write that has been acknowledged.
 func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) error {
-	// A file may not have heard of a token's end yet, and that would not end the watch afterwards.
-	fresh = fresh || c.Token != ""
 	for {
 		if decided, denial := r.judge(ctx, c, key, end, fresh); decided {
 			return denial

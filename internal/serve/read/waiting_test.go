@@ -25,16 +25,16 @@ func (c *returning) ReadIndex(context.Context, int, batch.Pace) (uint64, error) 
 
 func (c *returning) Following() bool { return c.asked.Load() }
 
-func TestWatchWithATokenThatHasWaitedIsJudgedAfresh(t *testing.T) {
-	for token, want := range map[string]error{"": nil, "a token": context.DeadlineExceeded} {
+func TestFreshVerdictOnAWatchWaitsForARoundThoughTheReplicaSeemsToFollow(t *testing.T) {
+	for fresh, want := range map[bool]error{false: nil, true: context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
 			r := testReader(t, filledDisk(t).Store)
 			r.upstream = new(returning)
 			r.present.found.Store(true)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			if err := r.MayRead(ctx, state.Credential{Token: token}, []byte("key"), nil, false); !errors.Is(err, want) {
-				t.Errorf("with the token %q, the verdict is %v, want %v", token, err, want)
+			if err := r.MayRead(ctx, state.Credential{}, []byte("key"), nil, fresh); !errors.Is(err, want) {
+				t.Errorf("with fresh %v, the verdict is %v, want %v", fresh, err, want)
 			}
 		})
 	}
