@@ -120,7 +120,7 @@ func (d *delivery) give(w *watcher, event state.Event) {
 	if !w.taking() {
 		d.takers = append(d.takers, w)
 		p.takers++
-		own, w.runsAfter = messageBytes, revision-1
+		own = messageBytes
 	}
 	if w.next <= revision {
 		w.taken = 0
@@ -205,7 +205,7 @@ func (d *delivery) finish() {
 		}
 	}
 	for _, w := range d.takers {
-		m := message{watchID: w.id, revision: w.delivered(), after: w.runsAfter, runs: w.runs, tail: w.tail, mayFragment: w.mayFragment}
+		m := message{watchID: w.id, revision: w.delivered(), runs: w.runs, tail: w.tail, mayFragment: w.mayFragment}
 		p := &w.stream.parcel
 		if p.takers--; p.takers == 0 {
 			m.load, *p = p.load, parcel{}

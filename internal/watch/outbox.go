@@ -59,7 +59,6 @@ type message struct {
 	control  *pb.WatchResponse // or else:
 
 	watchID, revision int64
-	after             int64    // the revision before that of its first event
 	runs              [][]byte // of whole events, in chunks
 	tail              *tail    // follows them, if it is not nil
 	mayFragment       bool
@@ -202,10 +201,7 @@ func (o *outbox) sendWhole(m message, size int) error {
 
 func (o *outbox) sendFragment(m message, events [][]byte, more bool) error {
 	response := newResponse(m.watchID, m.revision)
-	// A client may resume after a fragment's header. Go's joins them first, under the first one's.
-	if response.Fragment = more; more && !o.sink.Resumes() {
-		response.Header.Revision = m.after
-	}
+	response.Fragment = more
 	return o.sink.Send(response, events)
 }
 

@@ -78,10 +78,9 @@ type watcher struct {
 
 	oneKey, mayFragment, wantsProgress bool
 
-	runs      [][]byte // of encoded events: the response being gathered by the current delivery
-	runsAfter int64    // the revision before its first event
-	tail      *tail    // follows the runs, if it is not nil
-	taken     int      // bytes that the runs have of their last revision
+	runs  [][]byte // of encoded events: the response being gathered by the current delivery
+	tail  *tail    // follows the runs, if it is not nil
+	taken int      // bytes that the runs have of their last revision
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.

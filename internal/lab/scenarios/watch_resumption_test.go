@@ -31,11 +31,12 @@ func (s *stage) firstResponse(watch clientv3.WatchChan) clientv3.WatchResponse {
 	}
 }
 
-// A client may resume after any header, so a fragment's must not cover the events of the fragments after it.
-func TestFragmentHeadersClaimOnlyWhatWasDelivered(t *testing.T) {
+// Go's client joins fragments under the first one's header. With an interceptor of its own, it cannot be told from any other.
+func TestEveryFragmentHasTheHeaderOfTheWholeResponse(t *testing.T) {
+	const keys = 30
 	s := start(t, 1)
 	n := s.Node(0)
-	s.fill(n, "large/", 30, 100<<10)
+	s.fill(n, "large/", keys, 100<<10)
 	deleted, err := pb.NewKVClient(n.Conn()).DeleteRange(s.within(patience), &pb.DeleteRangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0")})
 	s.must(err)
 	last := deleted.Header.Revision
@@ -44,15 +45,20 @@ func TestFragmentHeadersClaimOnlyWhatWasDelivered(t *testing.T) {
 	s.must(err)
 	create := &pb.WatchCreateRequest{Key: []byte("large/"), RangeEnd: []byte("large0"), StartRevision: last, PrevKv: true, Fragment: true}
 	s.must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
-	var fault error
-	for events := 0; events < 30; {
+	created, err := stream.Recv()
+	if s.must(err); created.Header.Revision >= last {
+		t.Errorf("the reply to the create claims revision %d before its events", created.Header.Revision)
+	}
+	for events := 0; events < keys; {
 		response, err := stream.Recv()
 		s.must(err)
-		if events += len(response.Events); events < 30 && response.Header.Revision >= last {
-			fault = fmt.Errorf("a header claims revision %d after %d of its 30 events", response.Header.Revision, events)
+		if len(response.Events) == keys {
+			t.Fatal("the response came whole")
+		}
+		if events += len(response.Events); response.Header.Revision != last || response.Fragment != (events < keys) {
+			t.Errorf("after %d of the %d events of revision %d: header %d, fragment %v", events, keys, last, response.Header.Revision, response.Fragment)
 		}
 	}
-	s.must(fault)
 }
 
 // The replica that is cut off has not heard of the compaction, which is the store's first.
