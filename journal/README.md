@@ -299,6 +299,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-replaced-founders-found-a-second-cluster](bug-replaced-founders-found-a-second-cluster.md) | Removed founders helped one emptied disk to found a second cluster |
 | [bug-replica-ahead-of-its-upstream-mixes-histories](bug-replica-ahead-of-its-upstream-mixes-histories.md) | A read replica that was ahead of its upstream could be fed another history |
 | [bug-reply-dropped-for-a-larger-one](bug-reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one |
+| [bug-request-waits-for-another-client](bug-request-waits-for-another-client.md) | A request was left unread until another client sent something |
 | [bug-restart-in-long-write-refuses-tokens](bug-restart-in-long-write-refuses-tokens.md) | A voter that restarts in a long write refused tokens until the write ended |
 | [bug-restart-in-long-write-unseats-leader](bug-restart-in-long-write-unseats-leader.md) | A peer's restart in a long write made the leader hand over |
 | [bug-restart-of-all-in-long-write-loses-leases](bug-restart-of-all-in-long-write-loses-leases.md) | Token holders lost their leases when all voters restarted in a long write |
@@ -311,6 +312,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-reverted-volume-forgets-writes](bug-reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write |
 | [bug-revisions-repeat-after-a-start-in-the-future](bug-revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future |
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |
+| [bug-revocation-list-spells-its-issuer-otherwise](bug-revocation-list-spells-its-issuer-otherwise.md) | A revoked certificate got in if the list spelled its issuer otherwise |
 | [bug-revoking-one-lease-loses-others](bug-revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others |
 | [bug-reprieve-ends-abandoned-leases-late](bug-reprieve-ends-abandoned-leases-late.md) | The reprieve after a long write ends abandoned leases late (open) |
 | [bug-run-of-long-writes-puts-off-expiries](bug-run-of-long-writes-puts-off-expiries.md) | A run of long writes put every expiry off |

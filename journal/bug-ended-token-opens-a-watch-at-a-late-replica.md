@@ -12,3 +12,11 @@
 Streams share rounds, and watches by certificate or without authentication take none.
 
 **Test.** `TestEndedTokenOpensNoWatchAtAVoterThatHearsLate` (lab/scenarios) failed without the fix.
+
+## The cost was a regression
+
+It had been timed on one machine only. With voters 20 ms apart, 2,000 watches took 46 s to resume, and three quarters of them were compacted meanwhile.
+
+Now a round that finds a stream's token live serves that stream's creates for the next 100 ms. The create has just used the token, so it cannot expire that soon, and a change of password still ends the watch.
+The time counts from the round's end. From its start, a round trip of over 100 ms would gain nothing.
+`TestAStreamsCreatesShareRoundsOnlyWhileTheirTokenIsKnownToLive` failed without that.
