@@ -32,5 +32,8 @@ func TestRunningReplicaHoldsItsDirectoryWithoutItsLockFile(t *testing.T) {
 	s.must(os.RemoveAll(lock))
 	s.must(os.Rename(filepath.Join(n.DataDir, "replica"), filepath.Join(t.ArtifactDir(), "moved")))
 	refused("snapshot", "restore", backup)
+
+	s.must(os.Rename(n.DataDir, n.DataDir+".old"))
+	refused("snapshot", "restore", backup)
 	n.Kill() // before it misses its files
 }
