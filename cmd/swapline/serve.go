@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/certs"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/server"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 type serveCommand struct {
@@ -46,6 +47,9 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 		logger.Warn(certs.DatesWarning, "error", err)
 	}
 	if c.Check {
+		if err := datadir.RefuseEtcds(c.DataDir); err != nil {
+			return err
+		}
 		_, err := fmt.Print(config.Describe(command.Selected().Flags))
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"text/tabwriter"
+	"time"
 
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/storage/backup"
@@ -41,6 +42,9 @@ type snapshotRestoreCommand struct {
 	revisionChoice
 	BumpRevision  uint64 `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
+	AheadOfClock  bool   `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
+
+	AllowMissingWrites bool `help:"Accept a storage file that was copied without its log, and so may lack the last writes."`
 }
 
 func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
@@ -52,14 +56,15 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{
-		SkipHashCheck: c.SkipHashCheck, BumpRevision: c.BumpRevision, KeepRevision: c.KeepRevision, Founders: founders,
+		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, Founders: founders,
+		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision,
 	})
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
-	if c.SkipHashCheck {
-		fmt.Println("A file from a data directory lacks the last writes, which are in the log, unless `swapline accept` was run on a copy of that directory first.")
+	if lead := time.Until(time.UnixMicro(mark.Revision)); !c.AheadOfClock && lead > 0 && lead.Microseconds() < int64(c.BumpRevision) {
+		fmt.Printf("The founders will wait %v for the clock to pass that revision. Without --bump-revision they start at once, and as safely.\n", lead.Round(time.Second))
 	}
 	c.explain()
 	return nil

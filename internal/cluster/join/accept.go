@@ -77,6 +77,9 @@ func completeReadReplica(ctx context.Context, dir *datadir.Dir, id datadir.Ident
 	if err := applyLog(ctx, dir.Live(), id, logger); err != nil {
 		return Accepted{}, err
 	}
+	if err := backend.Seal(dir.Live().State()); err != nil {
+		return Accepted{}, err
+	}
 	cluster, mark, err := dir.Live().Origin()
 	if err == nil {
 		id, err = dir.Live().Identity() // the log may have raised its version
@@ -130,6 +133,9 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	}
 	if old.Dispute != nil {
 		logger.Warn("this disk's state was in dispute, and may be the wrong one")
+	}
+	if err := backend.Seal(live.State()); err != nil {
+		return err
 	}
 	return live.SaveIdentity(datadir.Identity{Seed: &seed, Outline: &outline, Dispute: old.Dispute})
 }

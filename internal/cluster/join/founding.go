@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/datadir"
@@ -54,7 +53,10 @@ func (j *Joiner) found(ctx context.Context, answers []answer) error {
 		if err := requireNoClockBehind(founders, founding.At); err != nil {
 			return err
 		}
-		founding.Revision = raisedRevision(self.Revision, j.store.Identity().Seed.Bump, founding.At)
+		seed := j.store.Identity().Seed
+		if founding.Revision, err = (raise{kept: self.Revision, bump: seed.Bump, ahead: seed.Ahead}).firstRevision(founding.At); err != nil {
+			return err
+		}
 	}
 	return j.becomeFounder(datadir.NewID(), founding)
 }
@@ -128,48 +130,6 @@ func choose(founders []Standing) (Standing, error) {
 		}
 	}
 	return best, requireClaimsMet(best, founders)
-}
-
-// firstYear is the earliest that a clock which has been set can show.
-const firstYear = 2020
-
-// middleClock returns the median of the founders' clocks, so that a minority of wrong ones sets
-// no revision. Of two in the middle it takes the later: an early start repeats revisions at once.
-// If that one was never set, it takes the earliest that was.
-func middleClock(founders []Standing) time.Time {
-	var clocks []time.Time
-	for _, s := range founders {
-		if !s.Clock.IsZero() { // earlier releases do not tell
-			clocks = append(clocks, s.Clock)
-		}
-	}
-	slices.SortFunc(clocks, time.Time.Compare)
-	firstSet := slices.IndexFunc(clocks, func(clock time.Time) bool { return clock.Year() >= firstYear })
-	return clocks[max(len(clocks)/2, firstSet)]
-}
-
-// requireNoClockBehind refuses a time that may be in the future: the next restore would start below it.
-func requireNoClockBehind(founders []Standing, at time.Time) error {
-	const tolerance = time.Minute
-	for _, s := range founders {
-		if lag := at.Sub(s.Clock); s.Clock.Year() >= firstYear && lag > tolerance {
-			return notYetf("the clock of %q is %v behind other founders', and the first revision comes from the time: correct whichever is wrong", s.Name, lag.Round(time.Second))
-		}
-	}
-	return nil
-}
-
-// raisedRevision is above any that the file's old cluster can have reached, and
-// any cluster founded from the same file before: none makes a revision every
-// microsecond. It is the time wherever that can be right, since a start in the future
-// would be overtaken by the next. A clock that is behind gives blindRaise more than the file has.
-func raisedRevision(kept, bump int64, now time.Time) int64 {
-	const blindRaise = 1_000_000_000
-	if elapsed := now.UnixMicro() - (kept - bump); now.Year() >= firstYear && elapsed > 0 {
-		// A bump may pass the clock. The start then rises at half its pace, until the clock overtakes it.
-		return max(now.UnixMicro(), kept+elapsed/2)
-	}
-	return max(kept+blindRaise, now.UnixMicro())
 }
 
 // becomeFounder records the founding. A founder without the founding contents

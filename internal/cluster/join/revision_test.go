@@ -1,10 +1,10 @@
 package join
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"fmt"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
@@ -16,10 +16,28 @@ const (
 	revisions = int64(lifetime / (10 * time.Microsecond))
 )
 
+func startOf(t *testing.T, r raise, now time.Time) int64 {
+	t.Helper()
+	start, err := r.firstRevision(now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return start
+}
+
+func TestBumpedClusterStartsAtTheClockOrWaitsForIt(t *testing.T) {
+	if start := startOf(t, raise{kept: 5 + 1<<50, bump: 1 << 50}, today); start != today.UnixMicro() {
+		t.Errorf("a bump below the clock starts %v ahead of it", time.UnixMicro(start).Sub(today))
+	}
+	if start, err := (raise{kept: today.UnixMicro() + 1, bump: 1000}).firstRevision(today); err == nil {
+		t.Errorf("a bump past the clock starts at once, at revision %d", start)
+	}
+}
+
 func TestRestoresInQuickSuccessionRepeatNoRevision(t *testing.T) {
 	backups, seen, now := []int64{5}, int64(9), today
 	for _, backup := range []int{0, 1, 1, 0, 2} {
-		start := raisedRevision(backups[backup], 0, now)
+		start := startOf(t, raise{kept: backups[backup]}, now)
 		if start <= seen {
 			t.Errorf("backup %d starts at revision %d, after %d was seen", backup, start, seen)
 		}
@@ -33,20 +51,20 @@ func TestBumpedRestoresOfOneBackupKeepRisingUntilTheClockOvertakesThem(t *testin
 	seen, now := kept-1, today
 	for range 60 {
 		now = now.Add(lifetime)
-		start := raisedRevision(kept, bump, now)
+		start := startOf(t, raise{kept: kept, bump: bump, ahead: true}, now)
 		if start <= seen {
 			t.Fatalf("after %v it starts at revision %d, and %d was seen", now.Sub(today), start, seen)
 		}
 		seen = start + revisions
 	}
-	if start := raisedRevision(kept, bump, now); start != now.UnixMicro() {
+	if start := startOf(t, raise{kept: kept, bump: bump, ahead: true}, now); start != now.UnixMicro() {
 		t.Errorf("after an hour it starts at revision %d, and not at the time", start)
 	}
 }
 
 func TestRevisionIsRaisedUnderAClockThatIsBehind(t *testing.T) {
 	for kept, now := range map[int64]time.Time{5: time.Unix(1, 0), today.UnixMicro(): today.Add(-time.Hour)} {
-		if start := raisedRevision(kept, 0, now); start <= kept+revisions {
+		if start := startOf(t, raise{kept: kept}, now); start <= kept+revisions {
 			t.Errorf("at %v, a file at revision %d starts at %d", now, kept, start)
 		}
 	}
@@ -56,7 +74,7 @@ func TestRevisionIsRaisedUnderAClockThatIsBehind(t *testing.T) {
 func TestRestoreAfterOneUnderAClockThatWasAheadRepeatsNoRevision(t *testing.T) {
 	const kept = 5
 	var fault error
-	if seen, start := raisedRevision(kept, 0, today.Add(time.Hour)), raisedRevision(kept, 0, today.Add(lifetime)); start <= seen {
+	if seen, start := startOf(t, raise{kept: kept}, today.Add(time.Hour)), startOf(t, raise{kept: kept}, today.Add(lifetime)); start <= seen {
 		fault = fmt.Errorf("it starts at revision %d, after %d was seen", start, seen)
 	}
 	knownbug.Fails(t, fault)

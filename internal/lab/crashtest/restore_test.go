@@ -42,7 +42,7 @@ func restoreScenarios() []scenario {
 		},
 		{
 			name: "accepting a doubted disk", voters: 1, newMember: true, prepare: doubtSoleVoter,
-			points: slices.Concat(passes(9, "rejoin.drop"), passes(2, "identity.write.rename"), at("rejoin.rename", "flush.commit")),
+			points: slices.Concat(passes(9, "rejoin.drop"), passes(2, "identity.write.rename"), at("rejoin.rename", "flush.commit"), passes(2, "seal.root", "seal.sync")),
 			resume: accept,
 		},
 		{

@@ -15,6 +15,8 @@ type Image struct {
 	Reader
 	// Format is the version of the file's format.
 	Format int
+	// Sealed is set if the file has every entry of its log; see Seal.
+	Sealed bool
 	// Verify checks all that the file holds.
 	Verify func(context.Context) error
 	Close  func() error
@@ -28,7 +30,7 @@ func OpenFile(path string) (*Image, error) {
 	}
 	b, err := newFile(raw, btree.NewCache(cacheSize()), btree.Open)
 	if err == nil {
-		return &Image{b.reader(), btree.Format, b.snapshot.Verify, func() error {
+		return &Image{b.reader(), btree.Format, b.snapshot.Sealed(), b.snapshot.Verify, func() error {
 			b.release()
 			return b.file.close()
 		}}, nil
@@ -39,5 +41,5 @@ func OpenFile(path string) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Image{oldReader{old}, format2.Format, old.Verify, old.Close}, nil
+	return &Image{oldReader{old}, format2.Format, false, old.Verify, old.Close}, nil
 }

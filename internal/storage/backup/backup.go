@@ -50,6 +50,8 @@ type source struct {
 	file   *os.File
 	size   int64  // of the image
 	digest []byte // of the image, as computed
+	// hasDigest is set if a checksum follows the image, right or wrong.
+	hasDigest bool
 }
 
 // openSource opens a file and reads it through to check its checksum.
@@ -75,7 +77,7 @@ func (s *source) check(ctx context.Context, skipHashCheck bool) error {
 	}
 	stored := make([]byte, sha256.Size)
 	if s.size = info.Size(); s.size%sectorSize == sha256.Size {
-		s.size -= sha256.Size
+		s.size, s.hasDigest = s.size-sha256.Size, true
 		if _, err := s.file.ReadAt(stored, s.size); err != nil {
 			return err
 		}

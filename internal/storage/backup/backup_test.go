@@ -139,7 +139,12 @@ func TestFileWithoutChecksumNeedsTheFlag(t *testing.T) {
 	forEachSample(t, func(t *testing.T, data []byte) {
 		path := saved(t, data[:len(data)-sha256.Size])
 		wantCleanFailure(t.Context(), t, path, Options{}, "--skip-hash-check")
-		wantSurvey(t, restore(t, path, Options{SkipHashCheck: true}))
+		opts := Options{SkipHashCheck: true}
+		if strings.Contains(t.Name(), "swapline") { // a replica's file is the same just after a swap
+			wantCleanFailure(t.Context(), t, path, opts, "--allow-missing-writes")
+			opts.AllowMissingWrites = true
+		}
+		wantSurvey(t, restore(t, path, opts))
 	})
 }
 
@@ -172,7 +177,7 @@ func TestBadFilesLeaveOnlyTheMarkOfARestore(t *testing.T) {
 		flipped[len(data)/2] ^= 1
 		zeroed := slices.Clone(data)
 		clear(zeroed[len(data)/2:])
-		lenient := Options{SkipHashCheck: true}
+		lenient := Options{SkipHashCheck: true, AllowMissingWrites: true}
 		for _, c := range []struct {
 			data []byte
 			opts Options

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -22,10 +23,14 @@ import (
 type Options struct {
 	// SkipHashCheck accepts a file whose final checksum is missing or wrong.
 	SkipHashCheck bool
+	// AllowMissingWrites accepts a storage file that was taken from its log without a seal.
+	AllowMissingWrites bool
 	// By default the founding raises the revision and compacts there, so that
 	// clients never see it go back, and their watches end instead of resuming
 	// over a history that has changed. BumpRevision raises it by this much first.
 	BumpRevision uint64
+	// AheadOfClock lets the bump pass the time in microseconds, from which a later restore would start.
+	AheadOfClock bool
 	// KeepRevision is for a file that has every write that a client has seen.
 	KeepRevision bool
 	// Founders maps each voter's name to its peer URLs. If it is empty, the
@@ -40,6 +45,12 @@ const (
 
 	lockName = "lock"
 )
+
+// longestBumpWait is how long founders may have to wait for the clock to pass a bump. It allows for etcd's usual one of a billion.
+const longestBumpWait = 1000 * time.Second
+
+var errBumpAhead = errors.New("--bump-revision would start the cluster ahead of the time in microseconds, and a later restore could then repeat its revisions: " +
+	"leave it out, since the time is above every revision of a cluster that never did so, or add --ahead-of-clock")
 
 var errBlank = errors.New("it is the blank file of a replica that had no data yet: use another replica's, or a backup")
 
@@ -116,6 +127,10 @@ func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Option
 	if _, mark, err = work.Origin(); err != nil {
 		return mark, err
 	}
+	lead := min(mark.Revision-time.Now().UnixMicro(), seed.Bump) // that the bump has given it
+	if seed.Ahead = opts.AheadOfClock && lead > 0; !seed.Ahead && lead > longestBumpWait.Microseconds() {
+		return mark, errBumpAhead
+	}
 	if err := work.SaveIdentity(datadir.Identity{Seed: &seed}); err != nil {
 		return mark, err
 	}
@@ -138,7 +153,7 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
 	err = s.read(
-		func() error { return s.install(ctx, h) },
+		func() error { return s.install(ctx, h, opts) },
 		func(f etcdFile) error { return f.importInto(ctx, h, s.digest) })
 	if err != nil {
 		return err
@@ -150,7 +165,12 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 }
 
 // install takes a backup in as a replica takes a snapshot, verifying every entry.
-func (s *source) install(ctx context.Context, h *backend.Handle) error {
+func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) error {
+	if !opts.AllowMissingWrites {
+		if err := s.requireComplete(); err != nil {
+			return err
+		}
+	}
 	staging, err := h.Stage(s.size)
 	if err != nil {
 		return err

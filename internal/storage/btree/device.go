@@ -37,6 +37,8 @@ const (
 
 	stepOpenRoot vfs.Step = "open.root"
 	stepOpenSync vfs.Step = "open.sync"
+	stepSealRoot vfs.Step = "seal.root"
+	stepSealSync vfs.Step = "seal.sync"
 )
 
 const (

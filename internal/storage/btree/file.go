@@ -92,12 +92,13 @@ func Open(device Device, cache *Cache) (*File, *Snapshot, error) {
 }
 
 // Settle writes the root that Open found once more, to both copies. After a
-// crash or a failed sync it may be in only one of them, or only in memory.
+// crash or a failed sync it may be in only one of them, or only in memory. It breaks any seal.
 func (f *File) Settle() error {
 	_, found, err := readRoot(f.device)
 	if err != nil {
 		return err
 	}
+	f.root.Sealed = false
 	return writeRoots(f.device, f.root, found, stepOpenRoot, stepOpenSync)
 }
 

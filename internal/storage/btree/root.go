@@ -37,6 +37,8 @@ type root struct {
 	// Stamp is drawn at random, and repeated in the manifest.
 	Stamp                        uint64
 	ManifestOffset, ManifestSize int64
+	// Sealed is set by Seal.
+	Sealed bool
 }
 
 func (r root) manifestRun() run {
