@@ -19,6 +19,7 @@ const (
 	Read     RightsVerb = "read" // serializably
 	Follow   RightsVerb = "watch"
 	Maintain RightsVerb = "maintain" // needs no guest: it is a maintenance call without a credential
+	Trespass RightsVerb = "trespass" // a wrong password, or a linearizable read after the right has ended
 )
 
 // Rights is one request that concerns a guest: a user who is allowed one key
@@ -55,7 +56,7 @@ func (c *checker) checkRights() {
 	for _, r := range c.Records {
 		switch {
 		case r.Rights == nil:
-		case r.Rights.Verb == Maintain:
+		case r.Rights.Verb == Maintain || r.Rights.Verb == Trespass:
 			if r.Outcome == OK {
 				c.fail(Guarded, r, "it was answered")
 			}

@@ -2,15 +2,15 @@ package torture
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/internal/lab/history"
 )
@@ -41,13 +41,20 @@ func (w *Workload) changeRights(random *rand.Rand) {
 	}
 }
 
+func (l Load) newUser(name string) *pb.AuthUserAddRequest {
+	if l.PasswordHash != "" {
+		return &pb.AuthUserAddRequest{Name: name, HashedPassword: l.PasswordHash}
+	}
+	return &pb.AuthUserAddRequest{Name: name, Password: l.Password}
+}
+
 func (g guest) auth() pb.AuthClient { return pb.NewAuthClient(pick(g.random, g.replicas)) }
 
 func (g guest) enrol() error {
 	ctx, cancel := context.WithTimeout(g.clients.ctx, writeTimeout)
 	defer cancel()
 	auth := g.auth()
-	_, user := auth.UserAdd(ctx, &pb.AuthUserAddRequest{Name: g.name, Password: g.load.Password})
+	_, user := auth.UserAdd(ctx, g.load.newUser(g.name))
 	_, role := auth.RoleAdd(ctx, &pb.AuthRoleAddRequest{Name: g.name})
 	_, grant := auth.UserGrantRole(ctx, &pb.AuthUserGrantRoleRequest{User: g.name, Role: g.name})
 	return errors.Join(user, role, grant)
@@ -89,26 +96,77 @@ func (g guest) visit() {
 		return
 	}
 	g.useEverywhere(token)
+	g.tryPassword("not " + g.load.Password)
+	way := pick(g.random, expulsions)
 	r = pick(g.random, g.replicas)
-	_ = g.do(r, history.Forbid, writeTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
-		reply, err := pb.NewAuthClient(r).RoleRevokePermission(ctx, &pb.AuthRoleRevokePermissionRequest{Role: g.name, Key: key})
+	err = g.do(r, history.Forbid, writeTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
+		reply, err := way.send(ctx, pb.NewAuthClient(r), g.name)
 		return reply.GetHeader(), err
 	})
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	if err == nil {
+		beside.Go(func() { g.trespass(token, way.endsPassword) })
+	}
 	g.useEverywhere(token)
 }
 
-func (g guest) useEverywhere(token string) {
-	withToken := func(ctx context.Context) context.Context {
-		return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
+// An expulsion is one way in which a guest loses its right.
+type expulsion struct {
+	endsPassword bool
+	send         func(ctx context.Context, auth pb.AuthClient, name string) (headed, error)
+}
+
+type headed interface{ GetHeader() *pb.ResponseHeader }
+
+var expulsions = []expulsion{
+	{false, func(ctx context.Context, auth pb.AuthClient, name string) (headed, error) {
+		return auth.RoleRevokePermission(ctx, &pb.AuthRoleRevokePermissionRequest{Role: name, Key: []byte(name)})
+	}},
+	{false, func(ctx context.Context, auth pb.AuthClient, name string) (headed, error) {
+		return auth.UserRevokeRole(ctx, &pb.AuthUserRevokeRoleRequest{Name: name, Role: name})
+	}},
+	{false, func(ctx context.Context, auth pb.AuthClient, name string) (headed, error) {
+		return auth.RoleDelete(ctx, &pb.AuthRoleDeleteRequest{Role: name})
+	}},
+	{true, func(ctx context.Context, auth pb.AuthClient, name string) (headed, error) {
+		return auth.UserDelete(ctx, &pb.AuthUserDeleteRequest{Name: name})
+	}},
+	{true, func(ctx context.Context, auth pb.AuthClient, name string) (headed, error) {
+		return auth.UserChangePassword(ctx, &pb.AuthUserChangePasswordRequest{Name: name, Password: cryptorand.Text()})
+	}},
+}
+
+// trespass sends what no replica may answer once the loss of the right has been acknowledged.
+func (g guest) trespass(token string, passwordEnded bool) {
+	r := pick(g.random, g.replicas)
+	_ = g.do(r, history.Trespass, readTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
+		reply, err := pb.NewKVClient(r.bare).Range(WithToken(ctx, token), &pb.RangeRequest{Key: []byte(g.name)})
+		return reply.GetHeader(), err
+	})
+	if passwordEnded {
+		g.tryPassword(g.load.Password)
 	}
+}
+
+// tryPassword logs in with a password that is not the guest's.
+func (g guest) tryPassword(wrong string) {
+	r := pick(g.random, g.replicas)
+	_ = g.do(r, history.Trespass, writeTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
+		reply, err := pb.NewAuthClient(r.bare).Authenticate(ctx, &pb.AuthenticateRequest{Name: g.name, Password: wrong})
+		return reply.GetHeader(), err
+	})
+}
+
+func (g guest) useEverywhere(token string) {
 	g.everywhere(func(r *replica) {
 		for range guestTries {
 			_ = g.do(r, history.Read, readTimeout, func(ctx context.Context) (*pb.ResponseHeader, error) {
-				reply, err := pb.NewKVClient(r.bare).Range(withToken(ctx), &pb.RangeRequest{Key: []byte(g.name), Serializable: true})
+				reply, err := pb.NewKVClient(r.bare).Range(WithToken(ctx, token), &pb.RangeRequest{Key: []byte(g.name), Serializable: true})
 				return reply.GetHeader(), err
 			})
 			_ = g.do(r, history.Follow, history.ReadLimit, func(ctx context.Context) (*pb.ResponseHeader, error) {
-				return createWatch(withToken(ctx), pb.NewWatchClient(r.bare), g.name)
+				return createWatch(WithToken(ctx, token), pb.NewWatchClient(r.bare), g.name)
 			})
 		}
 		if g.load.Certified {

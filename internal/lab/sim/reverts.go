@@ -1,0 +1,182 @@
+package sim
+
+// These stories take volumes back to earlier pictures, with their inodes intact.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// revert puts a picture back under a machine, which stops and may reboot.
+func (o operator) revert(p picture) {
+	o.cutPower(p.target)
+	o.must(p.RollBack())
+}
+
+// moment is from less than a heartbeat, in which no peer hears how far a disk has come, to a few flushes.
+func (o operator) moment() {
+	o.pause(pick(o.random, []time.Duration{time.Millisecond, 100 * time.Millisecond, 3 * time.Second}))
+}
+
+// revertAtRestart has a bare majority save a write. All voters then stop, and one of that majority
+// forgets it. That one and those that never had it are the first to return, and are a majority too.
+func (s scene) revertAtRestart() {
+	behind, holders := s.spareVoters()
+	s.makeLeader(pick(s.random, append(slices.Clone(holders), s.victim)), s.voters())
+	s.cutPower(behind...)
+	earlier := s.victim.picture()
+	s.moment()
+	saved := s.write(holders[0])
+	s.cutPower(holders...)
+	s.revert(earlier)
+	s.start(s.victim)
+	s.start(behind...)
+	s.watchFor(between(s.random, 0, 6*time.Second), saved, s.victim)
+	s.start(holders...)
+	s.read(saved, s.voters()...)
+	s.awaitHealed(s.victim)
+	s.awaitVoters(s.others...)
+}
+
+// undoRevert starts the victim on an earlier volume, and then gives it the right one back.
+func (s scene) undoRevert() {
+	earlier := s.victim.picture()
+	s.moment()
+	s.cutPower(s.victim)
+	right := s.victim.picture()
+	s.revert(earlier)
+	s.start(s.victim)
+	s.pause(pick(s.random, []time.Duration{300 * time.Millisecond, 5 * time.Second}))
+	s.revert(right)
+	s.start(s.victim)
+	s.awaitHealed(s.victim)
+}
+
+// attachWrongVolume starts the victim on a picture of another voter's volume, while that voter runs.
+// The victim may exit or heal. The other voter must keep its ID.
+func (s scene) attachWrongVolume() {
+	s.revert(picture{s.victim, s.others[0].disk.picture()})
+	s.start(s.victim)
+	s.victim.expectExit()
+	s.watchFor(between(s.random, 0, 5*time.Second), s.write(s.others[0]), s.victim)
+	s.wipe(s.victim)
+	s.start(s.victim)
+	s.votingID(s.victim)
+}
+
+// awaitHealed is for a voter on a reverted disk. That can pass for whole until the leader's first heartbeat exposes it.
+func (o operator) awaitHealed(m *machine) {
+	o.votingID(m)
+	time.Sleep(time.Second)
+	o.votingID(m)
+}
+
+// revertMachine takes the victim back to an earlier moment, memory and all, as a hypervisor can.
+// No leader of that time is left to notice, but its peers have heard of the later state.
+func (s scene) revertMachine() {
+	former := s.votingID(s.victim)
+	s.victim.config.Boot = 1 + s.random.Uint64N(1<<32)
+	defer func() { s.victim.config.Boot = 0 }()
+	s.cutPower(s.victim)
+	earlier := s.victim.picture()
+	s.start(s.victim)
+	for range 4 {
+		s.write(s.victim)
+		time.Sleep(500 * time.Millisecond)
+	}
+	s.revert(earlier)
+	s.makeLeader(except(s.others, s.leaderAmong(s.others))[0], s.others)
+	s.start(s.victim)
+	if s.votingID(s.victim) == former {
+		s.must(fmt.Errorf("%s was reverted, and votes under its old ID", s.victim.name))
+	}
+	s.allowNewIDs(s.victim)
+}
+
+// revertFirstVoter grows a cluster from one voter. Out of the others' reach, that one then goes back to when it was
+// alone, and may be given new members. When it gets its right volume back, the false history must stop nobody.
+func (o operator) revertFirstVoter() {
+	path, _ := o.backUp()
+	voters := o.shuffled(o.voters())
+	first, sound := voters[0], voters[1:]
+	o.wipe(voters...)
+	o.restoreOnSome(path, voters[:1])
+	first.config.Existing = true // or it would not be allowed to grow
+	o.restart(first)
+	o.write(first)
+	alone := first.picture()
+	for _, m := range sound {
+		o.add(first, m)
+	}
+	o.read(o.write(first), o.machines...)
+
+	o.reboot(first)
+	right := first.picture()
+	strays := []*machine{o.newMachine("stray0"), o.newMachine("stray1")}[:o.random.IntN(3)]
+	side := append(slices.Clone(strays), first)
+	o.connect(side, except(o.machines, first), cluster.Link{Cut: cluster.BlackHole})
+	o.revert(alone)
+	o.start(first)
+	for _, m := range strays {
+		m.config.InitialCluster = foundersOf(side...)
+		o.add(first, m)
+		m.expectExit()
+	}
+	o.writeSome(first)
+	saved := o.writeSome(sound[0])
+
+	o.revert(right)
+	o.connect(side, except(o.machines, first), cluster.Link{})
+	o.useUsualSettings()
+	o.start(first)
+	o.watchFor(foundingTime, saved, o.machines...)
+	o.read(saved, sound...)
+	o.cutPower(strays...)
+	o.read(saved, o.machines...)
+	o.awaitHealed(first)
+}
+
+// revertAllVoters takes every voter back to one moment, which none of them can notice. The read replicas
+// have what was lost. Each must keep that, and yet answer only from the new history, whichever neighbour it meets first.
+func (o operator) revertAllVoters() {
+	ahead, fresh := o.newReadReplica("ahead"), o.newReadReplica("fresh")
+	readers := append(slices.Clone(o.machines[o.Voters:]), ahead)
+	ahead.config.Follow = append(ahead.settings().Follow, fresh.PeerURL())
+	o.start(ahead)
+	o.awaitVoters(o.voters()...)
+	o.read(o.write(o.machines[0]), readers...)
+	var pictures []picture
+	for _, m := range o.voters() {
+		pictures = append(pictures, m.picture())
+	}
+	lost := o.writeSome(o.machines[0])
+	o.read(lost, readers...)
+	time.Sleep(5 * time.Second) // for their disks to have it
+
+	o.reboot(o.voters()...)
+	for _, p := range pictures {
+		o.revert(p)
+	}
+	o.connect([]*machine{ahead}, o.voters(), cluster.Link{Cut: cluster.Reset})
+	if o.random.IntN(2) == 0 {
+		o.restart(ahead)
+	}
+	o.start(o.voters()...)
+	saved := o.writeSome(o.machines[0])
+	o.start(fresh)
+	o.read(saved, fresh)
+	o.watchFor(between(o.random, 0, 5*time.Second), saved, readers...)
+	o.connect([]*machine{ahead}, o.voters(), cluster.Link{})
+	o.read(saved, readers...)
+	for _, m := range readers {
+		o.requireAbsent(lost, m)
+		o.hear(m, func() marker { return o.write(o.machines[0]) })
+		if !m.disk.holds(lost.value()) {
+			o.must(fmt.Errorf("%s has deleted writes that the voters lost", m.name))
+		}
+	}
+	o.cutPower(ahead, fresh)
+}
