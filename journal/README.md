@@ -103,6 +103,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load |
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd |
 | [checker](checker.md) | Checking a whole history without a search |
+| [simulator](simulator.md) | A whole cluster on a virtual clock: what it found, and which planted bugs it catches |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
 | [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
@@ -283,6 +284,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-read-replica-still-applying-lost-writes](bug-read-replica-still-applying-lost-writes.md) | A read replica that was still applying lost writes passed the comparison of terms |
 | [bug-read-replica-transfer-starts-over](bug-read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break |
 | [bug-read-replica-waiting-for-a-file-serves-nothing](bug-read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing |
+| [bug-read-replica-loses-its-way-after-moves](bug-read-replica-loses-its-way-after-moves.md) | A read replica lost its way after the voters had moved |
 | [bug-read-replica-with-retired-seeds-misses-a-restore](bug-read-replica-with-retired-seeds-misses-a-restore.md) | A read replica with retired seeds never found a restored cluster |
 | [bug-reader-misses-restore-without-founders](bug-reader-misses-restore-without-founders.md) | A read replica missed a restore whose founders had all been replaced |
 | [bug-reads-stop-behind-queued-long-writes](bug-reads-stop-behind-queued-long-writes.md) | Queued long writes stopped reads on every replica |
