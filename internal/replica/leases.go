@@ -11,14 +11,13 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
 
 // expire ends leases. It is never forwarded: only the leader's timers count.
 func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 	view := r.PinLocal()
-	commands, err := state.Expiries(view, stamps, write.MaxBatchCost)
+	commands, err := state.Expiries(view, stamps)
 	view.Release()
 	if err != nil {
 		return err

@@ -23,5 +23,5 @@ func weigh(command state.Command, s *store.Store) (size int, err error) {
 func (r *Replica) work(command state.Command) int64 {
 	view := r.PinLocal()
 	defer view.Release()
-	return command.Work(view)
+	return command.Work(view, state.LongWork)
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/auth"
@@ -80,15 +81,37 @@ func voterIDs(r backend.Reader) (ids []uint64, _ error) {
 	return ids, err
 }
 
-func (u *update) performAuth(req proto.Message, e envelope) (proto.Message, error) {
+func (u *update) changeAuth(req proto.Message, e envelope) error {
 	changed, recheck, err := auth.Apply(u.batch, req, auth.Command{Kind: byte(e.kind), Secret: e.secret, Body: e.body})
-	if err != nil {
-		return nil, err
-	}
 	u.effects.AuthChanged, u.effects.Recheck = u.effects.AuthChanged || changed, append(u.effects.Recheck, recheck...)
-	// Each of these replies has only a header.
-	reply := e.kind.newReply().ProtoReflect()
+	return err
+}
+
+// deleteRole shows first, and then takes the role out of its holders' entries.
+func (u *update) deleteRole(req *pb.AuthRoleDeleteRequest, e envelope) error {
+	if err := u.once(writeWork, func() error { return u.changeAuth(req, e) }); err != nil {
+		return err
+	}
+	if err := u.scan(func(from []byte) error { return auth.DropRole(u.r, u.batch, req.Role, from, u.meetUser) }); err != nil {
+		return err
+	}
+	return u.once(0, func() error { auth.EndRoleDeletion(u.batch); return nil })
+}
+
+func (q *query) meetUser(name []byte, bytes int, holds bool) error {
+	if err := q.reach(name, true); err != nil {
+		return err
+	}
+	if holds {
+		return q.exertForTask(writeWork + bytes/decodedBytesPerVisit)
+	}
+	return q.exertForTask(1 + bytes/comparedBytesPerVisit)
+}
+
+// authReply returns the reply to a change of users or roles, which has only a header.
+func (u *update) authReply(k kind) proto.Message {
+	reply := k.newReply().ProtoReflect()
 	header := reply.Mutable(reply.Descriptor().Fields().ByName("header")).Message()
 	proto.Merge(header.Interface(), u.header())
-	return reply.Interface(), nil
+	return reply.Interface()
 }

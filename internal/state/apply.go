@@ -2,16 +2,12 @@ package state
 
 import (
 	"context"
-	"errors"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -29,37 +25,15 @@ type Effects struct {
 	Recheck []auth.Subject
 	// Version, unless it is zero, is one that the cluster has reached.
 	Version compat.Version
-	// ReplyBytes is about the memory that the commands' replies hold. It is taken
-	// off the room for later ones.
-	ReplyBytes int
+	// JobChanged is set if a job began or ended.
+	JobChanged bool
+	// Work is what the commands have counted, in the units of [LongWork].
+	Work int64
+
+	endedJobs []endedJob
 }
 
-// errReplyDropped has the code of an unknown outcome, since any other would say that the write had no effect.
-var errReplyDropped = status.Error(codes.Unavailable, appliedBut+"there is no room for so large a reply")
-
-// appliedBut begins that error's message in every release.
-const appliedBut = "swapline: the write was applied, but "
-
-// ReplyWasDropped reports whether a write that ended in err was applied, and only its reply found
-// no room. It goes by the message, since a leader of an earlier release gives another code.
-func ReplyWasDropped(err error) bool {
-	return err != nil && strings.HasPrefix(status.Convert(err).Message(), appliedBut)
-}
-
-// leastReplyBytes is a reply's room when others have used up theirs.
-const leastReplyBytes = 64 << 10
-
-// replyRoom is the memory for the replies to writes that are committed together.
-// A reply is built before its client can take any of it, and the applier cannot
-// wait. Dropping one changes no state, so replicas need not agree on this.
-func replyRoom() int { return int(min(maxReplyBytes, memory.Limit()/4)) }
-
-// replyLimit is the room for one reply, after those that were committed with it. A quarter more is
-// kept in reserve, of which a reply may take as much as it leaves. So large replies leave room for smaller ones.
-func replyLimit(taken int) int {
-	room := replyRoom()
-	return max(room-taken, (room+room/4-taken)/2, leastReplyBytes)
-}
+func (fx *Effects) omitEvents() { fx.Events, fx.EventsOmitted = nil, true }
 
 // An update is the application of one command.
 type update struct {
@@ -70,18 +44,22 @@ type update struct {
 	index   uint64
 	base    int64  // the revision before the one being written
 	changes uint32 // how many keys that revision has changed so far
+	// expiring is a lease that has ended, and whose keys are being deleted.
+	expiring int64
 
-	wantReply    bool
-	replyDropped bool
+	wantReply  bool
+	replyReads bool    // the reply has something to be read from the file
+	deleted    []int64 // by each deletion so far, if a reply is wanted
 }
 
 func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) update {
-	q := query{keyspace: keyspaceOf(b), ctx: context.Background(), replyLimit: replyLimit(fx.ReplyBytes)}
+	q := query{keyspace: keyspaceOf(b), ctx: context.Background()}
 	return update{query: q, batch: b, effects: fx, index: index, base: q.revision, wantReply: wantReply}
 }
 
 // Apply applies the log entry at index to b and sets b's mark. An empty command
 // changes nothing that clients see. Without wantReply the result may lack its Reply.
+// With it, the result may be unfinished, and needs a [Handover].
 //
 // A refusal is in the result. An error means that this replica cannot go on: its
 // file is damaged, or the command comes from a later version.
@@ -103,9 +81,7 @@ func (u *update) run(term uint64, cmd Command) (Result, error) {
 			return Result{}, err
 		}
 	}
-	if result.Reply != nil {
-		u.effects.ReplyBytes += u.replyBytes
-	}
+	u.effects.Work += u.work
 	u.batch.SetMark(backend.Mark{Index: u.index, Term: term, Revision: u.revision, Floor: u.floor})
 	result.Index, result.Revision = u.index, u.revision
 	return result, nil
@@ -124,6 +100,9 @@ func (u *update) apply(cmd Command, result *Result) error {
 	if err != nil {
 		return err
 	}
+	if err := u.admit(cmd, &e); err != nil {
+		return err
+	}
 	if u.caller, err = auth.Identify(u.r, e.credential); err != nil {
 		return err
 	}
@@ -136,7 +115,12 @@ func (u *update) apply(cmd Command, result *Result) error {
 	case kindKeepAlives:
 		result.TTLs, err = u.keepAlive(e.body)
 	case kindExpire:
-		err = u.expire(e.body)
+		err = u.perform(nil, e, result)
+	case kindStep:
+		var s step
+		if s, err = decodeStep(e.body); err == nil {
+			err = u.takeStep(s)
+		}
 	case kindAudit:
 	case kindRaiseVersion:
 		err = u.raiseVersion(e.body)
@@ -147,77 +131,50 @@ func (u *update) apply(cmd Command, result *Result) error {
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:
-		result.Reply, err = u.request(e)
+		err = u.request(e, result)
 	}
 	return err
 }
 
-func (u *update) request(e envelope) (proto.Message, error) {
+func (u *update) request(e envelope, result *Result) error {
 	req, err := e.borrowedRequest()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := validateShape(req); err != nil {
-		return nil, err
+		return err
 	}
 	if err := authorize(u.r, u.caller, req); err != nil {
-		return nil, err
+		return err
 	}
-	switch reply, err := u.perform(req, e); {
-	case err != nil:
-		return nil, err
-	case u.replyDropped:
-		return nil, errReplyDropped
-	case u.wantReply:
-		return reply, nil
-	}
-	return nil, nil
+	return u.perform(req, e, result)
 }
 
-func (u *update) perform(req proto.Message, e envelope) (proto.Message, error) {
+// perform carries out a request that has been authorised, or an expiry, which has none.
+func (u *update) perform(req proto.Message, e envelope, result *Result) (err error) {
+	if e.beginsJob {
+		u.beginJob(e, result)
+		return nil
+	}
 	switch req := req.(type) {
-	case *pb.PutRequest:
-		if err := u.checkPut(req); err != nil {
-			return nil, err
-		}
-		return u.put(req)
-	case *pb.DeleteRangeRequest:
-		return u.deleteRange(req)
-	case *pb.TxnRequest:
-		if e.bounded {
-			return u.boundedTxn(req)
-		}
-		return u.txn(req, u.txnOp)
+	case nil:
+		err = u.expire(e.body)
+	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest:
+		err = u.write(req, e.bounded, result)
 	case *pb.CompactionRequest:
-		return u.compact(req)
+		result.Reply, err = u.compact(req)
 	case *pb.LeaseGrantRequest:
-		return u.grant(req)
+		result.Reply, err = u.grant(req)
 	case *pb.LeaseRevokeRequest:
-		return u.revoke(req)
+		result.Reply, err = u.revoke(req)
 	case *pb.AlarmRequest:
-		return u.alarm(req)
+		result.Reply, err = u.alarm(req)
+	case *pb.AuthRoleDeleteRequest:
+		result.Reply, err = u.authReply(e.kind), u.deleteRole(req, e)
+	default:
+		if err = u.changeAuth(req, e); err == nil {
+			result.Reply = u.authReply(e.kind)
+		}
 	}
-	return u.performAuth(req, e)
-}
-
-// rangeForReply reads for the client's benefit only. Replicas without a waiting
-// client skip it, so it must not be able to stop the command: a reply that
-// outgrows its limit is dropped and the writes go on.
-func (u *update) rangeForReply(req *pb.RangeRequest) (*pb.RangeResponse, error) {
-	if err := u.exertForReply(req); err != nil || !u.wantReply {
-		return nil, err
-	}
-	reply, err := u.rangeKeys(req)
-	if u.dropsReply(err) {
-		return nil, nil
-	}
-	return reply, err
-}
-
-// dropsReply gives up on the reply if err says that it has outgrown its limit.
-func (u *update) dropsReply(err error) bool {
-	if errors.Is(err, errReplyTooLarge) {
-		u.wantReply, u.replyDropped = false, true
-	}
-	return u.replyDropped
+	return err
 }

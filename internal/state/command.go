@@ -29,6 +29,7 @@ const (
 	flagServer  = 1 << 1
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
 	flagWide    = 1 << 3 // likewise, for the first two
+	flagJob     = 1 << 4 // means nothing before JobsSince
 )
 
 // An envelope is a Command taken apart. Its slices point into the command.
@@ -38,6 +39,7 @@ type envelope struct {
 	expands    bool
 	wide       bool
 	bounded    bool // a kindTxn that came as kindBoundedTxn
+	beginsJob  bool
 	credential Credential
 	secret     []byte
 	body       []byte
@@ -64,6 +66,16 @@ func (e envelope) seal(bodySize int) Command {
 	b = append(b, byte(e.kind.since()), byte(e.kind), flags)
 	return schema.AppendBytes(schema.AppendBytes(schema.AppendBytes(b, c.Token), c.CommonName), e.secret)
 }
+
+func (c Command) kind() kind {
+	if len(c) < commandPrefix {
+		return kindNone
+	}
+	return kind(c[1])
+}
+
+// Compacts reports whether the command may raise the floor.
+func (c Command) Compacts() bool { return c.kind() == kindCompact || c.kind() == kindSpendRevision }
 
 // known reports whether this build can apply c, which must have its prefix.
 func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c[1]).since()) }
@@ -189,16 +201,6 @@ func Renew(w Warrant, ids []int64) Command {
 	cmd := e.seal(9 * len(ids))
 	for _, id := range ids {
 		cmd = schema.AppendInt(cmd, id)
-	}
-	return cmd
-}
-
-// Expire encodes the end of leases. Each is spared if it was renewed after its
-// stamp, so a paused or deposed leader cannot end a live lease.
-func Expire(stamps []LeaseStamp) Command {
-	cmd := envelope{kind: kindExpire, credential: Server}.seal(14 * len(stamps))
-	for _, s := range stamps {
-		cmd = schema.AppendInt(schema.AppendInt(cmd, s.ID), int64(s.Renewed))
 	}
 	return cmd
 }

@@ -77,6 +77,9 @@ func FuzzCommand(f *testing.F) {
 				t.SkipNow()
 			}
 			wantError(t, err, nil)
+			if unread := result.unread; unread != nil {
+				result = result.with(unread.reply(&query{keyspace: keyspaceOf(b), ctx: t.Context()}))
+			}
 			hash, err := Hash(t.Context(), b)
 			wantError(t, err, nil)
 			return result, hash

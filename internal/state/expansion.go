@@ -5,6 +5,7 @@ package state
 // commands are flagged, so that they can be weighed before they are proposed.
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -79,26 +80,6 @@ func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
 	return bytes
 }
 
-// Expiries is [Expire] in as many commands as it takes for each to need about
-// limit bytes, going by r. One lease's keys go in one revision, however many they are.
-func Expiries(r backend.Reader, stamps []LeaseStamp, limit int64) (commands []Command, err error) {
-	first, bytes := 0, int64(0)
-	for i, s := range stamps {
-		err := attachedKeys(r, s.ID, nil, func(key []byte) (bool, error) {
-			bytes += deletionCost(key)
-			return bytes < limit, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		if bytes >= limit || i == len(stamps)-1 {
-			commands = append(commands, Expire(stamps[first:i+1]))
-			first, bytes = i+1, 0
-		}
-	}
-	return commands, nil
-}
-
 // Bound turns a transaction that expands into the kind that is limited in what
 // it copies, if a cluster at that version has the kind. It changes c in place.
 func (c Command) Bound(cluster compat.Version) {
@@ -115,35 +96,21 @@ func (k keyspace) valueSize(key []byte) (int, error) {
 	return len(v.value), err
 }
 
-// checkCopies refuses a branch that would copy more than room, and returns what it leaves of it.
-func (k keyspace) checkCopies(b branch, room int) (left int, err error) {
-	for _, op := range b.ops {
-		if put := op.GetRequestPut(); put.GetIgnoreValue() {
-			size, err := k.valueSize(put.Key)
-			if err != nil {
-				return 0, err
-			}
-			if room -= size; room < 0 {
-				return 0, errCopiesTooMuch
-			}
+// checkCopies refuses a branch that would copy too much.
+func (q *query) checkCopies(b branch) error {
+	room := int64(maxCopiedBytes)
+	return b.each(func(op *pb.RequestOp) error {
+		put := op.GetRequestPut()
+		if !put.GetIgnoreValue() {
+			return nil
 		}
-	}
-	for _, nested := range b.nested {
-		if room, err = k.checkCopies(nested, room); err != nil {
-			return 0, err
+		size, err := q.tally(func([]byte, int64) (int64, error) {
+			size, err := q.valueSize(put.Key)
+			return int64(size), cmp.Or(err, q.exertForTask(readWork+size/comparedBytesPerVisit))
+		})
+		if room -= size; err == nil && room < 0 {
+			return errCopiesTooMuch
 		}
-	}
-	return room, nil
-}
-
-// boundedTxn is txn, for a kindBoundedTxn.
-func (u *update) boundedTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
-	b, err := u.choose(t)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := u.checkCopies(b, maxCopiedBytes); err != nil {
-		return nil, err
-	}
-	return u.runBranch(b, u.txnOp)
+		return err
+	})
 }

@@ -173,19 +173,3 @@ func TestReplicasDecideATransactionAlike(t *testing.T) {
 		}
 	}
 }
-
-// The limit on a reply's size is met only where a client waits, so it must not
-// stop the writes.
-func TestOversizedReplyDoesNotChangeTheDecision(t *testing.T) {
-	asked, blind := newNode(t), newNode(t)
-	req := txn(put("a", ""), keys("a", "z"), put("b", ""))
-	blind.applyCommand(blind.command(Server, req), false)
-
-	b := asked.Begin()
-	u := newUpdate(b, 2, true, &Effects{})
-	u.replyBytes = maxReplyBytes
-	wantError(t, u.apply(asked.command(Server, req), &Result{}), errReplyDropped)
-	b.SetMark(backend.Mark{Index: 2, Term: 1, Revision: u.revision})
-	b.Publish()
-	same(t, "hash", asked.hash(), blind.hash())
-}

@@ -12,6 +12,8 @@ type keyspace struct {
 	r        backend.Reader
 	revision int64 // the newest; during a write it includes that write's changes
 	floor    int64 // the oldest that may be read
+	// places, unless it is zero, is how many changes of the newest revision count.
+	places uint32
 	// window, if set, is memory for records. Each one that is read then ends the use of the last.
 	window *backend.Window
 }
@@ -46,7 +48,7 @@ func (k keyspace) lastCompaction() (int64, error) {
 }
 
 // newest returns the last change of key, which may be a deletion, or the zero
-// version.
+// version. During a job that is not what a read should see.
 func (k keyspace) newest(key []byte) (v version, err error) {
 	entry, err := k.r.Get(schema.IndexBucket, key)
 	if entry != nil {
@@ -61,15 +63,28 @@ func (k keyspace) get(key []byte, revision int64) (version, error) {
 	if err == nil {
 		err = k.rewind(&v, revision)
 	}
+	if err != nil || v.lease == 0 {
+		return v, err
+	}
+	expiring, err := k.expiringAt(revision)
+	v.expireWith(expiring, revision)
 	return v, err
+}
+
+// end returns the first change that a read at a revision does not see.
+func (k keyspace) end(revision int64) locator {
+	if revision == k.revision && k.places > 0 {
+		return locator{revision, k.places}
+	}
+	return locator{revision: revision + 1}
 }
 
 // rewind takes v back to a revision no older than the floor. It reads only
 // records that the sweep must keep: those after that revision, and the version
 // that was live at it.
 func (k keyspace) rewind(v *version, revision int64) error {
-	for v.at.revision > revision {
-		link, ok := v.furthestAfter(revision)
+	for end := k.end(revision); !v.at.before(end); {
+		link, ok := v.furthestFrom(end)
 		if !ok {
 			if v.number == 1 || len(v.links) == 0 {
 				*v = version{}
@@ -107,6 +122,10 @@ func (k keyspace) walk(s schema.Span, revision int64, visit func(v *version) (mo
 	if s.Empty() {
 		return nil
 	}
+	expiring, err := k.expiringAt(revision)
+	if err != nil {
+		return err
+	}
 	var v version
 	return schema.Scan(k.r, schema.IndexBucket, s, func(key, entry []byte) (bool, error) {
 		if err := v.decodeIndexEntry(key, entry); err != nil {
@@ -115,13 +134,29 @@ func (k keyspace) walk(s schema.Span, revision int64, visit func(v *version) (mo
 		if err := k.rewind(&v, revision); err != nil {
 			return false, err
 		}
+		v.expireWith(expiring, revision)
 		v.key = key // and not the one in a record, which would keep all of that in memory
 		return visit(&v)
 	})
 }
 
-// records visits the stored changes from a locator on, oldest first. Each is valid only during its visit.
+// records visits the changes from a locator to the end of the newest revision, oldest first. Each is valid only during its visit.
 func (k keyspace) records(from locator, visit func(v *version) (more bool, err error)) error {
+	more := true
+	err := k.storedRecords(from, func(v *version) (_ bool, err error) {
+		if more = v.at.revision <= k.revision; more {
+			more, err = visit(v)
+		}
+		return more, err
+	})
+	if err != nil || !more {
+		return err
+	}
+	return k.unwritten(from, visit)
+}
+
+// storedRecords is records for exactly what the file holds, which differs during a job.
+func (k keyspace) storedRecords(from locator, visit func(v *version) (more bool, err error)) error {
 	var v version
 	return schema.Scan(k.r, schema.RecordBucket, schema.Span{From: from.key()}, func(key, record []byte) (bool, error) {
 		if err := v.decodeRecord(key, record); err != nil {
@@ -131,20 +166,11 @@ func (k keyspace) records(from locator, visit func(v *version) (more bool, err e
 	})
 }
 
-// store writes next as the version after old, and moves the key between their
-// leases. Afterwards next's key and value are the batch's immutable copies.
+// store writes next as the version after old.
+// Afterwards next's key and value are the batch's immutable copies.
 func store(b *backend.Batch, old, next *version, floor int64) {
 	var links [maxLinkBytes]byte
 	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
 	b.Put(schema.RecordBucket, next.recordKey, record)
 	b.PutWeighted(schema.IndexBucket, next.key, indexEntry, next.weight(), old.live())
-	if old.lease == next.lease {
-		return
-	}
-	if old.lease != 0 {
-		b.Delete(schema.LeaseKeysBucket, leaseKey(old.lease, next.key))
-	}
-	if next.lease != 0 {
-		b.Put(schema.LeaseKeysBucket, leaseKey(next.lease, next.key), []byte{})
-	}
 }

@@ -27,6 +27,10 @@ const (
 	kindAudit       kind = 14
 	kindAuthEnable  kind = 16
 
+	kindRoleDelete           kind = 30
+	kindRoleGrantPermission  kind = 31
+	kindRoleRevokePermission kind = 32
+
 	// From here on the kinds need cluster version 2.
 	kindRaiseVersion   kind = 35
 	kindBoundedTxn     kind = 36 // kindTxn, but it may copy only maxCopiedBytes
@@ -38,6 +42,7 @@ const (
 	kindSpendRevision kind = 56
 
 	// Any higher kind needs cluster version 4.
+	kindStep kind = 66
 )
 
 // since returns the cluster version that brought the kind.
@@ -92,6 +97,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindOpenSession:    {},
 	kindExtendSessions: {},
 	kindSpendRevision:  {},
+	kindStep:           {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

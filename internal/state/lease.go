@@ -81,17 +81,6 @@ func Leases(r backend.Reader, visit func(LeaseChange)) error {
 	})
 }
 
-// attachedKeys visits a lease's keys from a key on, in order. They are borrowed.
-func attachedKeys(r backend.Reader, id int64, from []byte, visit func(key []byte) (more bool, err error)) error {
-	start := leaseKey(id, from)
-	return schema.Scan(r, schema.LeaseKeysBucket, schema.Span{From: start}, func(key, _ []byte) (bool, error) {
-		if !bytes.HasPrefix(key, start[:leaseIDBytes]) {
-			return false, nil
-		}
-		return visit(key[leaseIDBytes:])
-	})
-}
-
 func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	if req.TTL > maxTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
@@ -99,6 +88,11 @@ func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error
 	id, err := u.freeLeaseID(req.ID)
 	if err != nil {
 		return nil, err
+	}
+	if job, err := loadJobCursor(u.r); err != nil {
+		return nil, err
+	} else if job.expiring == id {
+		return nil, ErrBehindJob
 	}
 	ttl := max(req.TTL, minTTL)
 	u.stamp(id, ttl)
@@ -166,38 +160,27 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 	return ttls, nil
 }
 
-func (u *update) expire(body []byte) error {
-	pairs, err := decodeInts(body)
-	if err != nil || len(pairs)%2 != 0 {
-		return schema.ErrMalformed
-	}
-	for ; len(pairs) > 0; pairs = pairs[2:] {
-		l, err := findLease(u.r, pairs[0])
-		if err == nil && l.TTL != 0 && l.Renewed == uint64(pairs[1]) {
-			err = u.endLease(l.ID)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	if _, err := requireLease(u.r, req.ID); err != nil {
+	if err := u.once(0, func() error { _, err := requireLease(u.r, req.ID); return err }); err != nil {
 		return nil, err
 	}
-	if err := u.endLease(req.ID); err != nil {
+	if err := u.scan(func(from []byte) error { return u.deleteKeysOf(req.ID, from) }); err != nil {
 		return nil, err
 	}
-	return &pb.LeaseRevokeResponse{Header: u.header()}, nil
+	err := u.once(writeWork, func() error { u.dropLease(req.ID); return u.show() })
+	return &pb.LeaseRevokeResponse{Header: u.header()}, err
 }
 
-// endLease removes a lease, and deletes its keys in a revision of their own.
-func (u *update) endLease(id int64) error {
-	u.base, u.changes = u.revision, 0
-	_, err := u.deleteAll(nil, func(from []byte, visit func(*version) (bool, error)) error {
-		return attachedKeys(u.r, id, from, func(key []byte) (bool, error) {
+// deleteKeysOf deletes a lease's keys from a key on. They have their revision to themselves.
+func (u *update) deleteKeysOf(id int64, from []byte) error {
+	return u.deleteAll(0, from, func(from []byte, visit func(*version) (bool, error)) error {
+		_, err := listOf(u.r, id).each(schema.Span{From: from}, func(key []byte) (bool, error) {
+			if err := u.reach(key, true); err != nil {
+				return false, err
+			}
+			if u.guessing {
+				return true, u.exertForDeletion(key)
+			}
 			v, err := u.newest(key)
 			if err != nil {
 				return false, err
@@ -207,13 +190,13 @@ func (u *update) endLease(id int64) error {
 			}
 			return visit(&v)
 		})
-	})
-	if err != nil {
 		return err
-	}
+	})
+}
+
+func (u *update) dropLease(id int64) {
 	u.batch.Delete(schema.LeaseBucket, leaseKey(id, nil))
 	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})
-	return nil
 }
 
 func (q *query) timeToLive(req *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {

@@ -1,14 +1,12 @@
 package state
 
-// A command of a few bytes can take seconds: it may delete or compare every key
-// in the store. Such a command is long, and the applier treats it apart.
+// A command of a few bytes can take seconds: it may delete or compare every key in the store.
+// Such a command is long. It becomes a job, or before [JobsSince] is applied by itself.
 //
-// Whether a command is long is part of the protocol between replicas (see
-// raftnode/barrier.go). So it depends only on the command and on the state before
-// it: never on the reply, on a clock, or on how far a file has been swept.
+// Replicas must agree on which commands are long. So that depends only on the command and on
+// the state before it: never on the reply, on a clock, or on how far a file has been swept.
 
 import (
-	"bytes"
 	"errors"
 	"math"
 
@@ -25,45 +23,65 @@ var ErrLong = errors.New("the command is long")
 // Work is counted in visits to an entry of the index. A command is long past
 // LongWork, which is some tens of milliseconds, or about 8,000 deletions.
 const (
-	LongWork     = 1 << 17
-	readWork     = 4
-	deletionWork = 16
+	LongWork = 1 << 17
+	// StepWork is the usual size of a step.
+	StepWork = LongWork / 4
+
+	readWork  = 4
+	writeWork = 16
 	// So many bytes of a deleted key, or of a value, count as one visit more.
 	deletedBytesPerVisit  = 16
+	decodedBytesPerVisit  = 16
 	copiedBytesPerVisit   = 256
 	comparedBytesPerVisit = 1 << 10
 )
 
-// An effort counts a command's work, if that is limited.
+// An effort counts a command's work.
 type effort struct {
-	limited bool
-	work    int64
+	work  int64
+	limit int64 // zero is none
+	// countsTasks is set from JobsSince on: every task is work, and a reply is none.
+	countsTasks bool
+	// guessing is set while the leader looks ahead. That writes nothing and binds no other replica.
+	guessing bool
 }
 
 func (e *effort) exert(work int) error {
-	if e.work += int64(work); e.limited && e.work > LongWork {
+	if e.work += int64(work); e.limit > 0 && e.work > e.limit {
 		return ErrLong
 	}
 	return nil
 }
 
+// exertForTask is exert for work that did not count before JobsSince.
+func (e *effort) exertForTask(work int) error {
+	if !e.countsTasks {
+		return nil
+	}
+	return e.exert(work)
+}
+
+func putWork(req *pb.PutRequest) int {
+	return writeWork + (len(req.Key)+len(req.Value))/copiedBytesPerVisit
+}
+
 func (e *effort) exertForDeletion(key []byte) error {
-	return e.exert(deletionWork + len(key)/deletedBytesPerVisit)
+	return e.exert(writeWork + len(key)/deletedBytesPerVisit)
 }
 
 // ApplyShort is [Apply], but gives up with ErrLong.
 func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
 	u := newUpdate(b, index, wantReply, fx)
-	u.limited = true
+	u.limit = LongWork
 	return u.run(term, cmd)
 }
 
 // everyRangeCountsSince is the cluster version from which pages and counts are work too.
 const everyRangeCountsSince = compat.Third
 
-// exertForReply counts the reading of a range, whether or not this replica reads it.
+// exertForReply counts the reading of a range, as replicas did before JobsSince.
 func (u *update) exertForReply(req *pb.RangeRequest) error {
-	if !u.limited || len(req.RangeEnd) == 0 {
+	if u.limit == 0 || u.countsTasks || len(req.RangeEnd) == 0 {
 		return nil
 	}
 	switch version, err := ClusterVersion(u.r); {
@@ -104,47 +122,24 @@ func (u *update) foreseeDeletion(req *pb.DeleteRangeRequest) error {
 		return err
 	}
 	trial := u.effort
-	return trial.exert(deletionWork * keys)
+	return trial.exert(writeWork * keys)
 }
 
 // keysAhead counts the keys of a range, as far as that can decide whether the command is long.
 func (u *update) keysAhead(key, end []byte) (int, error) {
 	s := schema.SpanOf(key, end)
-	if !u.limited || len(end) == 0 || s.Empty() {
+	if u.limit == 0 || len(end) == 0 || s.Empty() {
 		return 0, nil
 	}
 	keys, err := u.batch.Count(schema.IndexBucket, s.From, s.To)
 	return int(min(keys, LongWork)), err
 }
 
-// deleteAll deletes the live keys that scan visits, in order, from a key on.
-// Whenever the batch is full it breaks off, spills the batch, and scans on.
-func (u *update) deleteAll(from []byte, scan func(from []byte, visit func(*version) (more bool, err error)) error) (deleted int64, err error) {
-	for {
-		full := false
-		err := scan(from, func(v *version) (bool, error) {
-			if full = u.batch.Full(); full {
-				from = bytes.Clone(v.key)
-				return false, nil
-			}
-			u.change(v, &version{key: v.key})
-			deleted++
-			return true, u.exertForDeletion(v.key)
-		})
-		if err != nil || !full {
-			return deleted, err
-		}
-		if err := u.spillIfFull(); err != nil {
-			return deleted, err
-		}
-	}
-}
-
 // spillIfFull frees the memory of what the command has written. No scan may be under way.
 func (u *update) spillIfFull() error {
-	if !u.batch.Full() {
+	if u.guessing || !u.batch.Full() {
 		return nil
 	}
-	u.effects.Events, u.effects.EventsOmitted = nil, true
+	u.effects.omitEvents()
 	return u.batch.Spill()
 }

@@ -52,6 +52,7 @@ func TestCommandThatSpillsGivesTheSameStateEventsAndReply(t *testing.T) {
 			if !effects.EventsOmitted || len(effects.Events) > 0 {
 				t.Errorf("it kept %d events", len(effects.Events))
 			}
+			got = spilling.handOver(got, &effects)
 			spilling.restart()
 			same(t, "reply", got.Reply, want.Reply)
 			same(t, "mark", spilling.mark(), inMemory.mark())

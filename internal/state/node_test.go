@@ -30,10 +30,11 @@ type tester interface {
 // A node is a state machine on a real backend, with the test as its applier.
 type node struct {
 	*backend.Handle
-	t       tester
-	dir     string
-	sweep   func(*backend.Sweep) (bool, error)
-	effects Effects // of the last command
+	t        tester
+	dir      string
+	sweep    func(*backend.Sweep) (bool, error)
+	effects  Effects // of the last command
+	handover Handover
 }
 
 // crawlingSweep looks at two records in each flush, so that it is nearly always
@@ -147,7 +148,17 @@ func (n *node) applyCommand(cmd Command, wantReply bool) Result {
 	result, err := Apply(b, b.Mark().Index+1, 1, cmd, wantReply, &n.effects)
 	n.check(err)
 	b.Publish()
-	return result
+	return n.handOver(result, &n.effects)
+}
+
+// handOver follows the publishing of a result, and finishes it unless it began a job.
+func (n *node) handOver(result Result, fx *Effects) Result {
+	view := n.Pin()
+	defer view.Release()
+	if n.handover.Published(view, fx, []Result{result}); result.BeganJob() {
+		return result
+	}
+	return result.Finish(context.Background())
 }
 
 func (n *node) command(c Credential, req proto.Message) Command {

@@ -118,7 +118,5 @@ func readAllLeases(r backend.Reader, p *auth.Principal) error {
 	if err := p.Authenticated(); err != nil {
 		return err
 	}
-	return schema.Scan(r, schema.LeaseKeysBucket, schema.Span{}, func(key, _ []byte) (bool, error) {
-		return true, p.MayRead(key[min(leaseIDBytes, len(key)):], nil)
-	})
+	return allAttachedKeys(r, func(key []byte) error { return p.MayRead(key, nil) })
 }

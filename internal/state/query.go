@@ -33,6 +33,7 @@ var (
 type query struct {
 	keyspace
 	effort
+	job        *job // nil unless this is a step
 	ctx        context.Context
 	steps      int
 	replyBytes int

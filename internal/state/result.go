@@ -19,6 +19,10 @@ type Result struct {
 	TTLs     []int64       // of Renew, one for each ID; 0 if the lease is gone
 	Members  []Member      // of ChangeMembers, all of them
 	Err      error         // a gRPC status
+
+	// At most one of these is set: see finish.go.
+	job    *awaitedJob
+	unread *unreadReply
 }
 
 const resultVersion = 1
@@ -27,6 +31,9 @@ var errMalformedResult = errors.New("state: malformed result, or one of an unkno
 
 // AppendBinary encodes r for another replica.
 func (r Result) AppendBinary(b []byte) ([]byte, error) {
+	if r.Unfinished() {
+		return nil, errors.New("state: the result is unfinished")
+	}
 	b = schema.AppendInt(schema.AppendInt(append(b, resultVersion), int64(r.Index)), r.Revision)
 	refusal := status.Convert(r.Err)
 	b = schema.AppendBytes(schema.AppendInt(b, int64(refusal.Code())), refusal.Message())

@@ -222,6 +222,10 @@ func (s *scanner) eachSized(rest schema.Span, visit func(v *version, valueBytes 
 	if rest.Empty() {
 		return nil
 	}
+	expiring, err := s.expiringAt(s.Revision)
+	if err != nil {
+		return err
+	}
 	var v version
 	scanErr := s.index.ScanWeights(schema.IndexBucket, rest.From, rest.To, func(key, entry []byte, weight uint32) (more bool) {
 		if err = v.decodeIndexEntry(key, entry); err == nil {
@@ -230,7 +234,7 @@ func (s *scanner) eachSized(rest schema.Span, visit func(v *version, valueBytes 
 		if err == nil {
 			err = s.step()
 		}
-		if err != nil || !v.live() {
+		if v.expireWith(expiring, s.Revision); err != nil || !v.live() {
 			return err == nil
 		}
 		if v.key = key; v.loaded {
@@ -245,11 +249,16 @@ func (s *scanner) eachSized(rest schema.Span, visit func(v *version, valueBytes 
 	return err
 }
 
-// NewestBytes returns the length of a key and its newest value, without loading that.
+// NewestBytes returns at least the length of a key and its value. It loads that only if a job has changed the key.
 func NewestBytes(r backend.Counter, key []byte) (n int, err error) {
-	err = r.ScanWeights(schema.IndexBucket, key, schema.SpanOf(key, nil).To, func(_, _ []byte, weight uint32) bool {
-		n = int(weight)
+	var v version
+	scanErr := r.ScanWeights(schema.IndexBucket, key, schema.SpanOf(key, nil).To, func(_, entry []byte, weight uint32) bool {
+		n, err = int(weight), v.decodeIndexEntry(key, entry)
 		return false
 	})
-	return n, err
+	if k := keyspaceOf(r); err == nil && v.at.revision > k.revision {
+		err = k.rewind(&v, k.revision)
+		n = int(v.weight())
+	}
+	return n, errors.Join(scanErr, err)
 }

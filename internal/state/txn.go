@@ -35,9 +35,9 @@ func (q *query) choose(t *pb.TxnRequest) (branch, error) {
 		var err error
 		switch op := op.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			err = q.checkRange(op.RequestRange)
+			err = q.once(1, func() error { return q.checkRange(op.RequestRange) })
 		case *pb.RequestOp_RequestPut:
-			err = q.checkPut(op.RequestPut)
+			err = q.once(readWork, func() error { return q.checkPut(op.RequestPut) })
 		case *pb.RequestOp_RequestTxn:
 			var inner branch
 			inner, err = q.choose(op.RequestTxn)
@@ -64,7 +64,23 @@ func (k keyspace) checkRange(req *pb.RangeRequest) error {
 	return err
 }
 
-// run performs the branch, giving every operation but nested transactions to do.
+// each gives every operation but nested transactions to do, in order.
+func (b branch) each(do func(*pb.RequestOp) error) (err error) {
+	nested := b.nested
+	for _, op := range b.ops {
+		if op.GetRequestTxn() == nil {
+			err = do(op)
+		} else {
+			err, nested = nested[0].each(do), nested[1:]
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run is each, and gathers what do returns into a reply.
 func (b branch) run(do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
 	reply := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: b.succeeded, Responses: make([]*pb.ResponseOp, len(b.ops))}
 	nested := b.nested
@@ -85,14 +101,6 @@ func (b branch) run(do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResp
 	return reply, nil
 }
 
-func (q *query) txn(t *pb.TxnRequest, do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
-	b, err := q.choose(t)
-	if err != nil {
-		return nil, err
-	}
-	return q.runBranch(b, do)
-}
-
 func (q *query) runBranch(b branch, do func(*pb.RequestOp) (*pb.ResponseOp, error)) (*pb.TxnResponse, error) {
 	reply, err := b.run(do)
 	if err != nil {
@@ -106,7 +114,11 @@ func (q *query) readOnlyTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if !ReadOnly(t) {
 		return nil, schema.ErrUnknownRequest
 	}
-	return q.txn(t, func(op *pb.RequestOp) (*pb.ResponseOp, error) {
+	b, err := q.choose(t)
+	if err != nil {
+		return nil, err
+	}
+	return q.runBranch(b, func(op *pb.RequestOp) (*pb.ResponseOp, error) {
 		reply, err := q.rangeKeys(op.GetRequestRange())
 		return rangeResponseOp(reply), err
 	})
@@ -116,26 +128,40 @@ func rangeResponseOp(reply *pb.RangeResponse) *pb.ResponseOp {
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: reply}}
 }
 
+// The tally of a comparison.
+const (
+	noKeyYet int64 = iota
+	heldSoFar
+	failed
+)
+
 // holds reports whether every key in c's range satisfies it. If there is none,
 // a comparison of values fails and the others compare with zero.
 func (q *query) holds(c *pb.Compare) (bool, error) {
-	holds, found := true, false
-	test := func(v *version) (bool, error) {
-		if c.Target == pb.Compare_VALUE {
-			if err := q.load(v); err != nil {
-				return false, err
-			}
-			if err := q.exert(readWork + len(v.value)/comparedBytesPerVisit); err != nil {
-				return false, err
-			}
+	verdict, err := q.tally(func(from []byte, verdict int64) (int64, error) {
+		if verdict == failed {
+			return failed, nil
 		}
-		holds, found = satisfies(c, v), true
-		return holds, nil
+		err := q.eachCurrent(startOf(c.Key, c.RangeEnd, from), c.RangeEnd, func(v *version) (bool, error) {
+			if c.Target == pb.Compare_VALUE {
+				if err := q.load(v); err != nil {
+					return false, err
+				}
+				if err := q.exert(readWork + len(v.value)/comparedBytesPerVisit); err != nil {
+					return false, err
+				}
+			}
+			if verdict = heldSoFar; !satisfies(c, v) {
+				verdict = failed
+			}
+			return verdict != failed, nil
+		})
+		return verdict, err
+	})
+	if verdict == noKeyYet {
+		return c.Target != pb.Compare_VALUE && satisfies(c, &version{}), err
 	}
-	if err := q.eachCurrent(c.Key, c.RangeEnd, test); err != nil || found {
-		return holds, err
-	}
-	return c.Target != pb.Compare_VALUE && satisfies(c, &version{}), nil
+	return verdict == heldSoFar, err
 }
 
 // eachCurrent visits the live keys of a range in etcd's notation.
@@ -143,8 +169,11 @@ func (q *query) eachCurrent(key, end []byte, visit func(v *version) (more bool, 
 	if len(end) > 0 {
 		return q.walk(schema.SpanOf(key, end), q.revision, func(v *version) (bool, error) {
 			work := 1
-			if !v.live() && v.at.revision < q.floor { // another replica may have swept it
+			if !v.live() && v.at.revision < q.floor && !q.guessing { // another replica may have swept it
 				work = 0
+			}
+			if err := q.reach(v.key, work > 0); err != nil {
+				return false, err
 			}
 			if err := cmp.Or(q.step(), q.exert(work)); err != nil || !v.live() {
 				return true, err
@@ -152,7 +181,7 @@ func (q *query) eachCurrent(key, end []byte, visit func(v *version) (more bool, 
 			return visit(v)
 		})
 	}
-	v, err := q.newest(key)
+	v, err := q.get(key, q.revision)
 	if err == nil && v.live() {
 		_, err = visit(&v)
 	}

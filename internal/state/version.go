@@ -24,6 +24,10 @@ func (l locator) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(l.revision)), l.sub)
 }
 
+func (l locator) before(other locator) bool {
+	return l.revision < other.revision || l.revision == other.revision && l.sub < other.sub
+}
+
 func (l locator) key() []byte { return l.append(make([]byte, 0, locatorBytes)) }
 
 func decodeLocator(b []byte) locator {
@@ -74,11 +78,11 @@ func (v *version) previous() locator {
 	return v.nextLink(&schema.Decoder{Rest: v.links})
 }
 
-// furthestAfter returns v's oldest link that is still newer than revision.
-func (v *version) furthestAfter(revision int64) (link locator, ok bool) {
+// furthestFrom returns v's oldest link that is not before end.
+func (v *version) furthestFrom(end locator) (link locator, ok bool) {
 	for d := (schema.Decoder{Rest: v.links}); len(d.Rest) > 0; {
 		next := v.nextLink(&d)
-		if next.revision <= revision {
+		if next.before(end) {
 			break
 		}
 		link, ok = next, true

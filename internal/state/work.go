@@ -1,76 +1,156 @@
 package state
 
-// The leader lets a long command into the log only by itself (see serve/write).
-// It cannot know which are long before it applies them, so it guesses. A guess
-// binds no other replica, and a wrong one only costs time.
+// The leader bounds the work that is in its log and not yet applied, and makes a long command a job
+// from the start. For both it guesses. A guess binds no other replica, and a wrong one only costs time.
 
 import (
 	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// wide reports whether a request names a range of keys, or a lease's.
+// wide reports whether a request names a range of keys or a lease's, or nests transactions.
 func wide(req proto.Message) bool {
 	switch req := req.(type) {
 	case *pb.LeaseRevokeRequest:
 		return true
 	case *pb.TxnRequest:
 		return slices.ContainsFunc(req.GetCompare(), func(c *pb.Compare) bool { return len(c.GetRangeEnd()) > 0 }) ||
-			!everyOp(req, func(op *pb.RequestOp) bool { return !wide(requestOf(op)) })
+			!everyOp(req, func(op *pb.RequestOp) bool { return op.GetRequestTxn() == nil && !wide(requestOf(op)) })
 	case interface{ GetRangeEnd() []byte }:
 		return len(req.GetRangeEnd()) > 0
 	}
 	return false
 }
 
-// Wide reports whether the command may visit more keys than it names.
+// Wide reports whether the command's work depends on more than its own bytes show.
 func (c Command) Wide() bool {
-	return len(c) >= commandPrefix && (c[2]&flagWide != 0 || c.Expands() || kind(c[1]) == kindExpire)
+	switch c.kind() {
+	case kindNone:
+		return false
+	case kindExpire, kindRoleDelete, kindRoleGrantPermission, kindRoleRevokePermission:
+		return true
+	default:
+		return c[2]&flagWide != 0 || c.Expands()
+	}
 }
 
-// Work guesses the work of applying the command to r. It stops counting once that
-// is over [LongWork]. A command that would be refused takes none.
-func (c Command) Work(r backend.Reader) int64 {
+// Work guesses the work of applying the command to r, which it reads only if the command is wide.
+// It stops counting once that is over limit.
+func (c Command) Work(r backend.Reader, limit int64) int64 {
 	e, err := c.open()
-	if err != nil {
+	switch {
+	case err != nil:
 		return 0
+	case !c.Wide():
+		return e.evidentWork()
 	}
-	// Errors are dropped: it is long, or the file is unreadable and stops the replica anyway.
-	q := query{keyspace: keyspaceOf(r), ctx: context.Background(), effort: effort{limited: true}}
+	// Errors are dropped: it is over the limit, or the file is unreadable and stops the replica anyway.
+	q := newGuess(r, limit)
+	version, _ := ClusterVersion(r)
+	q.countsTasks = version >= JobsSince
 	if e.kind == kindExpire {
-		pairs, _ := decodeInts(e.body)
-		for pair := range slices.Chunk(pairs, 2) {
-			_ = q.rehearse(&pb.LeaseRevokeRequest{ID: pair[0]})
+		stamps, _ := decodeStamps(e.body)
+		for _, s := range stamps {
+			if q.rehearseEnd(s.ID) != nil {
+				break
+			}
 		}
 	} else if req, err := e.request(); err == nil && validateShape(req) == nil && mayQuery(r, e.credential, req) == nil {
 		_ = q.rehearse(req)
 	}
-	return q.work
+	// Even one that is refused has to be decoded.
+	return max(q.work, min(int64(writeWork+len(e.body)/decodedBytesPerVisit), LongWork))
+}
+
+// evidentWork is the work of a command that is not wide.
+func (e envelope) evidentWork() int64 {
+	writes, visits := 1, len(e.body)/copiedBytesPerVisit
+	switch e.kind {
+	case kindStep:
+		s, _ := decodeStep(e.body)
+		return s.work
+	case kindKeepAlives:
+		all, _ := decodeKeepAlives(e.body)
+		writes = len(all)
+	case kindExtendSessions:
+		writes, visits = auth.ReportWork(e.body)
+	case kindTxn: // each field is a comparison or an operation
+		for rest := e.body; len(rest) > 0; writes++ {
+			_, _, size := protowire.ConsumeField(rest)
+			if size < 0 {
+				break
+			}
+			rest = rest[size:]
+		}
+	default:
+	}
+	return int64(writes*writeWork + visits)
+}
+
+func newGuess(r backend.Reader, limit int64) query {
+	return query{keyspace: keyspaceOf(r), ctx: context.Background(), effort: effort{limit: limit, countsTasks: true, guessing: true}}
 }
 
 // rehearse counts the work of a request, and changes nothing.
 func (q *query) rehearse(req proto.Message) error {
 	switch req := req.(type) {
 	case *pb.RangeRequest:
-		return q.exertForRange(req)
+		if !q.countsTasks {
+			return q.exertForRange(req)
+		}
+	case *pb.PutRequest:
+		var copied int
+		if req.IgnoreValue {
+			copied, _ = q.valueSize(req.Key)
+		}
+		return q.exertForTask(readWork + putWork(req) + copied/copiedBytesPerVisit)
 	case *pb.DeleteRangeRequest:
 		if req.PrevKv {
-			if err := q.exertForRange(&pb.RangeRequest{Key: req.Key, RangeEnd: req.RangeEnd}); err != nil {
+			if err := q.rehearse(&pb.RangeRequest{Key: req.Key, RangeEnd: req.RangeEnd}); err != nil {
 				return err
 			}
 		}
-		return q.eachCurrent(req.Key, req.RangeEnd, func(v *version) (bool, error) { return true, q.exertForDeletion(v.key) })
+		return q.scan(func([]byte) error {
+			return q.eachCurrent(req.Key, req.RangeEnd, func(v *version) (bool, error) { return true, q.exertForDeletion(v.key) })
+		})
 	case *pb.LeaseRevokeRequest:
-		return attachedKeys(q.r, req.ID, nil, func(key []byte) (bool, error) { return true, q.exertForDeletion(key) })
+		return q.rehearseEnd(req.ID)
 	case *pb.TxnRequest:
 		return q.rehearseTxn(req)
+	case *pb.AuthRoleDeleteRequest:
+		return auth.DropRole(q.r, nil, req.Role, nil, q.meetUser)
+	case *pb.AuthRoleGrantPermissionRequest:
+		return q.rehearseRoleChange(req.Name)
+	case *pb.AuthRoleRevokePermissionRequest:
+		return q.rehearseRoleChange(req.Role)
 	}
 	return nil
+}
+
+// rehearseEnd counts the work of ending a lease.
+func (q *query) rehearseEnd(id int64) error {
+	if err := q.exertForTask(writeWork + readWork); err != nil {
+		return err
+	}
+	_, err := listOf(q.r, id).each(schema.Span{}, func(key []byte) (bool, error) { return true, q.exertForDeletion(key) })
+	return err
+}
+
+// rehearseRoleChange counts the rewriting of a role, which is one entry with all its permissions.
+func (q *query) rehearseRoleChange(name string) error {
+	stored, err := q.r.Get(schema.RoleBucket, []byte(name))
+	if err != nil {
+		return err
+	}
+	return q.exertForTask(min(2*len(stored)/decodedBytesPerVisit, LongWork))
 }
 
 // alwaysHolds is no result of etcd's, and so one that every key satisfies.

@@ -13,7 +13,7 @@ import (
 func (n *node) looksLong(command Command) bool {
 	view := n.Pin()
 	defer view.Release()
-	return command.Wide() && command.Work(view) > LongWork
+	return command.Wide() && command.Work(view, LongWork) > LongWork
 }
 
 // hundredTimes writes a key, and then makes a request a hundred times.

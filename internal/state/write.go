@@ -1,21 +1,54 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
+// write performs a put, a deletion or a transaction.
+func (u *update) write(req proto.Message, bounded bool, result *Result) (err error) {
+	o := outcome{request: req, base: u.base, floor: u.floor}
+	switch req := req.(type) {
+	case *pb.PutRequest:
+		if err = u.once(0, func() error { return u.checkPut(req) }); err == nil {
+			err = u.put(req)
+		}
+	case *pb.DeleteRangeRequest:
+		err = u.deleteRange(req)
+	case *pb.TxnRequest:
+		if o.branch, err = u.choose(req); err == nil && bounded {
+			err = u.checkCopies(o.branch)
+		}
+		if err == nil {
+			err = o.branch.each(u.txnOp)
+		}
+	}
+	switch o.deleted = u.deleted; {
+	case err != nil, !u.wantReply:
+	case u.replyReads, u.job != nil:
+		result.unread = &unreadReply{outcome: o}
+	default:
+		result.Reply, err = o.reply(new(query))
+	}
+	return err
+}
+
 // change makes next the version after old, in the command's revision.
-func (u *update) change(old, next *version) {
+func (u *update) change(old, next *version) error {
 	u.revision = u.base + 1
 	next.at = locator{u.revision, u.changes}
 	u.changes++
 	store(u.batch, old, next, u.floor)
-	if !u.effects.EventsOmitted {
+	if !u.effects.EventsOmitted && u.job == nil {
 		u.effects.Events = append(u.effects.Events, newEvent(next, old.at))
 	}
+	return u.moveKey(old, next)
 }
 
 func (k keyspace) checkPut(req *pb.PutRequest) error {
@@ -35,10 +68,15 @@ func (k keyspace) checkPut(req *pb.PutRequest) error {
 }
 
 // put performs a request that has passed checkPut.
-func (u *update) put(req *pb.PutRequest) (*pb.PutResponse, error) {
+func (u *update) put(req *pb.PutRequest) error {
+	u.replyReads = u.replyReads || req.PrevKv
+	return u.once(putWork(req), func() error { return u.putNow(req) })
+}
+
+func (u *update) putNow(req *pb.PutRequest) error {
 	old, err := u.newest(req.Key)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	next := version{key: req.Key, value: req.Value, lease: req.Lease, number: old.number + 1, created: old.created}
 	if !old.live() {
@@ -46,23 +84,10 @@ func (u *update) put(req *pb.PutRequest) (*pb.PutResponse, error) {
 	}
 	if req.IgnoreValue || req.IgnoreLease {
 		if err := u.inherit(req, old, &next); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	u.change(&old, &next)
-	if !u.wantReply {
-		return nil, nil
-	}
-	reply := &pb.PutResponse{Header: u.header()}
-	if req.PrevKv && old.live() {
-		if err := u.load(&old); err != nil {
-			return nil, err
-		}
-		if !u.dropsReply(u.spend(old.size())) {
-			reply.PrevKv = old.keyValue()
-		}
-	}
-	return reply, nil
+	return u.change(&old, &next)
 }
 
 // inherit gives next the value or lease that checkPut saw, even if the same
@@ -84,39 +109,72 @@ func (u *update) inherit(req *pb.PutRequest, old version, next *version) error {
 	return nil
 }
 
-func (u *update) deleteRange(req *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+func (u *update) deleteRange(req *pb.DeleteRangeRequest) error {
 	if err := u.foreseeDeletion(req); err != nil {
-		return nil, err
+		return err
 	}
-	reply := &pb.DeleteRangeResponse{}
 	if req.PrevKv {
-		before, err := u.rangeForReply(&pb.RangeRequest{Key: req.Key, RangeEnd: req.RangeEnd})
-		if err != nil {
-			return nil, err
+		if err := u.readForReply(&pb.RangeRequest{Key: req.Key, RangeEnd: req.RangeEnd}); err != nil {
+			return err
 		}
-		reply.PrevKvs = before.GetKvs()
 	}
-	deleted, err := u.deleteAll(req.Key, func(from []byte, visit func(*version) (bool, error)) error {
-		return u.eachCurrent(from, req.RangeEnd, visit)
+	deleted, err := u.tally(func(from []byte, soFar int64) (int64, error) {
+		first := u.changes - uint32(soFar)
+		err := u.deleteAll(first, from, func(from []byte, visit func(*version) (bool, error)) error {
+			return u.eachCurrent(startOf(req.Key, req.RangeEnd, from), req.RangeEnd, visit)
+		})
+		return int64(u.changes - first), err
 	})
-	reply.Header, reply.Deleted = u.header(), deleted
-	return reply, err
+	if u.wantReply {
+		u.deleted = append(u.deleted, deleted)
+	}
+	return err
 }
 
-func (u *update) txnOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
+// deleteAll deletes the live keys that scan visits, in order, from a key on. The deletion began at the
+// place first. Whenever the batch is full it breaks off, spills the batch, and scans on.
+func (u *update) deleteAll(first uint32, from []byte, scan func(from []byte, visit func(*version) (more bool, err error)) error) error {
+	if u.guessing {
+		return scan(from, func(v *version) (bool, error) { return true, u.exertForDeletion(v.key) })
+	}
+	if j := u.job; j != nil && !j.shown {
+		defer func() { j.noteRun(run{first, u.changes}) }()
+	}
+	for {
+		full := false
+		err := scan(from, func(v *version) (bool, error) {
+			if full = u.batch.Full(); full {
+				from = bytes.Clone(v.key)
+				return false, nil
+			}
+			return true, cmp.Or(u.change(v, &version{key: v.key}), u.exertForDeletion(v.key))
+		})
+		if err != nil || !full {
+			return err
+		}
+		if err := u.spillIfFull(); err != nil {
+			return err
+		}
+	}
+}
+
+func (u *update) txnOp(op *pb.RequestOp) error {
 	if err := u.spillIfFull(); err != nil {
-		return nil, err
+		return err
 	}
 	switch op := op.Request.(type) {
 	case *pb.RequestOp_RequestPut:
-		reply, err := u.put(op.RequestPut)
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: reply}}, err
+		return u.put(op.RequestPut)
 	case *pb.RequestOp_RequestDeleteRange:
-		reply, err := u.deleteRange(op.RequestDeleteRange)
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: reply}}, err
+		return u.deleteRange(op.RequestDeleteRange)
 	}
-	reply, err := u.rangeForReply(op.GetRequestRange())
-	return rangeResponseOp(reply), err
+	return u.readForReply(op.GetRequestRange())
+}
+
+// readForReply notes that the reply has a range, which is read later.
+func (u *update) readForReply(req *pb.RangeRequest) error {
+	u.replyReads = true
+	return u.exertForReply(req)
 }
 
 // compact only raises the floor. Each file's sweep does the removal.

@@ -63,7 +63,7 @@ func (a *edit) addRole(name string) error {
 	return nil
 }
 
-// deleteRole also takes the role from its holders.
+// deleteRole leaves the role in its holders' entries: see [DropRole].
 func (a *edit) deleteRole(name string) error {
 	if a.enabled && name == rootRole {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
@@ -72,24 +72,8 @@ func (a *edit) deleteRole(name string) error {
 	if err != nil {
 		return err
 	}
-	var holders []*user
-	err = schema.Scan(a.r, schema.UserBucket, schema.Span{}, func(_, stored []byte) (bool, error) {
-		if !bytes.Contains(stored, role.Name) {
-			return true, nil // much quicker than decoding every user
-		}
-		u, err := decodeUser(stored)
-		if err == nil && u.has(name) {
-			holders = append(holders, u)
-		}
-		return true, err
-	})
-	if err != nil {
-		return err
-	}
-	for _, u := range holders {
-		u.drop(name)
-		a.putUser(u)
-	}
+	a.batch.Put(schema.MetaBucket, deletedRoleKey, role.Name)
+	a.narrowed(name)
 	a.batch.Delete(schema.RoleBucket, role.Name)
 	a.changed = true
 	return nil

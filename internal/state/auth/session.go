@@ -198,6 +198,11 @@ func NewReport(now ClockReading, tokens []string) []byte {
 	return report
 }
 
+// ReportWork returns about how many sessions a report writes, and how many it looks at.
+func ReportWork(report []byte) (writes, visits int) {
+	return 1 + len(report)/(len(tokenDigest{})+1), sweptByTick
+}
+
 func takeDigest(d *schema.Decoder) (digest tokenDigest) {
 	copy(digest[:], d.Take(uint64(len(digest))))
 	return digest

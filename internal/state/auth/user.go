@@ -46,7 +46,11 @@ func findUser(r backend.Reader, name string) (*user, error) {
 	if stored == nil {
 		return nil, err
 	}
-	return decodeUser(stored)
+	u, err := decodeUser(stored)
+	if err != nil {
+		return nil, err
+	}
+	return u, u.dropDeletedRole(r)
 }
 
 func requireUser(r backend.Reader, name string) (*user, error) {

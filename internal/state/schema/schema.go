@@ -36,7 +36,10 @@ var (
 	UnmarkedKey       = []byte("unmarked") // present after a change of members at the third version
 	AlarmsKey         = []byte("alarms")
 	CompactedKey      = []byte("compacted") // present once there has been a compaction at revision 0
-	SweepKey          = []byte("sweep")     // belongs to one file; not replicated
+	JobKey            = []byte("job")       // these three are present while there is a job
+	JobCursorKey      = []byte("jobcursor")
+	JobTalliesKey     = []byte("jobtallies")
+	SweepKey          = []byte("sweep") // belongs to one file; not replicated
 )
 
 // MaxKeyBytes limits keys and the names of users and roles.

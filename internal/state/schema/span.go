@@ -30,6 +30,19 @@ func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 // Empty is also true of a span that runs backward.
 func (s Span) Empty() bool { return !s.endsAfter(s.From) }
 
+// Holds reports whether key is in the span.
+func (s Span) Holds(key []byte) bool { return bytes.Compare(s.From, key) <= 0 && s.endsAfter(key) }
+
+// PrefixEnd returns the first key after all that have a prefix, or nil if there is none.
+func PrefixEnd(prefix []byte) []byte {
+	for i, b := range slices.Backward(prefix) {
+		if b != 0xff {
+			return append(prefix[:i:i], b+1)
+		}
+	}
+	return nil
+}
+
 func (s Span) endsAfter(key []byte) bool { return s.To == nil || bytes.Compare(key, s.To) < 0 }
 
 func (s Span) reaches(end []byte) bool {

@@ -3,6 +3,7 @@
 package statetest
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"testing"
@@ -20,9 +21,10 @@ type Store struct {
 	// Published, if set, hears of each batch before the next is applied.
 	Published func(*backend.View, state.Effects)
 
-	t     testing.TB
-	mu    sync.Mutex
-	index uint64
+	t        testing.TB
+	mu       sync.Mutex
+	index    uint64
+	handover state.Handover
 }
 
 // New founds a store in a temporary directory, and closes it with the test.
@@ -51,26 +53,31 @@ func New(t testing.TB) *Store {
 }
 
 // Apply publishes the commands as one batch, and returns the last one's result.
+// That is unfinished only if it began a job.
 func (s *Store) Apply(commands ...state.Command) (result state.Result) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	<-s.Room()
 	batch := s.Begin()
 	var effects state.Effects
-	for _, command := range commands {
+	for i, command := range commands {
 		s.index++
 		var err error
-		if result, err = state.Apply(batch, s.index, 1, command, true, &effects); err != nil {
+		if result, err = state.Apply(batch, s.index, 1, command, i == len(commands)-1, &effects); err != nil {
 			s.t.Errorf("apply entry %d: %v", s.index, err)
 		}
 	}
 	batch.Publish()
+	view := s.Pin()
+	defer view.Release()
+	s.handover.Published(view, &effects, []state.Result{result})
 	if s.Published != nil {
-		view := s.Pin()
-		defer view.Release()
 		s.Published(view, effects)
 	}
-	return result
+	if result.BeganJob() {
+		return result
+	}
+	return result.Finish(context.Background())
 }
 
 // Do applies the server's own requests as one batch. The last must succeed.

@@ -24,7 +24,8 @@ import (
 type Entry struct {
 	Index, Term uint64
 	Command     state.Command
-	// Done, if set, gets the result once reads can see it. It must not block.
+	// Done, if set, gets the result once reads can see it. It must not block,
+	// and must see to it that the result is finished or discarded.
 	Done func(state.Result)
 }
 
@@ -48,9 +49,8 @@ type task struct {
 	done func(members []state.Member)
 
 	// What its entries have come to so far.
-	members    []state.Member
-	replyBytes int
-	long       uint64 // the index of the last that proved to be a long command
+	members []state.Member
+	long    uint64 // the index of the last that proved to be a long command
 }
 
 // maxBatchBytes ends a batch. It counts what the entries write, which their own
@@ -75,7 +75,8 @@ type Applier struct {
 	mu    sync.Mutex
 	queue []*task // bounded by its producers, who wait for done
 
-	turn cores.Turn // restarts when the queue empties
+	handover state.Handover
+	turn     cores.Turn // restarts when the queue empties
 
 	long      atomic.Uint64 // the index of the long command that is being applied, or zero
 	longEnded atomic.Pointer[time.Time]
@@ -113,9 +114,12 @@ func (a *Applier) Install(ctx context.Context, file *backend.Staged) error {
 // Found writes a new cluster's first state. Nothing may have been enqueued.
 // Unless revision is zero, the cluster starts there, with no history.
 func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, version compat.Version) error {
-	b := a.backend.Begin()
+	b := a.backend.BeginLarge(context.Background())
+	if err := state.FinishJob(b); err != nil {
+		return err
+	}
 	if revision != 0 {
-		state.SkipTo(b, revision)
+		state.SkipTo(b, max(revision, b.Mark().Revision))
 	}
 	if err := state.Found(b, cluster, members); err != nil {
 		return err
@@ -126,7 +130,9 @@ func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, 
 	if err := a.noteVersion(version); err != nil {
 		return err
 	}
-	b.Publish()
+	if err := b.Commit(); err != nil {
+		return err
+	}
 	a.advance(a.mark().Index)
 	return nil
 }
@@ -158,7 +164,10 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 func (a *Applier) install(s swap, observer Observer) {
 	a.backend.Install(s.file)
 	observer.Swapped()
-	a.advance(a.mark().Index)
+	view := a.backend.Pin()
+	defer view.Release()
+	a.advance(view.Mark().Index)
+	a.handover.Swapped(view)
 	close(s.done)
 }
 
@@ -193,8 +202,8 @@ func (a *Applier) skipInstalled(entries []Entry) []Entry {
 	return entries
 }
 
-// apply takes entries off a task, up to an audit marker, a long command or
-// maxBatchBytes, and publishes them as one view.
+// apply takes entries off a task, up to an audit marker, a compaction, a step, a long
+// command or a batch's fill of bytes or work, and publishes them as one view.
 func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 	switch first := t.entries[0].Index; {
 	case first != a.Applied()+1:
@@ -202,23 +211,33 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 	case first == t.long:
 		return a.applyLong(ctx, t, observer)
 	}
-	b, out := a.backend.Begin(), outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
-	for _, e := range t.entries {
-		if e.Index == t.long {
+	b, out := a.backend.Begin(), outcome{}
+	for i, e := range t.entries {
+		if e.Index == t.long || i > 0 && e.Command.Compacts() { // replies are read from a view before the compaction
 			break
 		}
 		a.turn.Step()
 		if err := out.add(b, e, state.ApplyShort); errors.Is(err, state.ErrLong) {
-			t.long = e.Index
-			return nil // the next batch starts again, and ends before it
+			return t.provedLong(b, i) // the next batch starts again
 		} else if err != nil {
 			return err
 		}
-		if e.Command.IsAudit() || b.Written() >= maxBatchBytes {
+		if e.Command.IsAudit() || e.Command.IsStep() || b.Written() >= maxBatchBytes || out.effects.Work >= state.LongWork {
 			break
 		}
 	}
 	return a.publish(b, t, &out, observer)
+}
+
+// provedLong makes the task's entry i begin a job. One from before there were jobs is applied by itself.
+func (t *task) provedLong(r backend.Reader, i int) error {
+	version, err := state.ClusterVersion(r)
+	if e := &t.entries[i]; version >= state.JobsSince && overrunsBecomeJobs {
+		e.Command = e.Command.AsJob()
+	} else {
+		t.long = e.Index
+	}
+	return err
 }
 
 // An outcome is what the first entries of a task have come to in one batch.
@@ -242,7 +261,7 @@ func (o *outcome) add(b *backend.Batch, e Entry, apply applyFunc) error {
 // publish ends a batch, and takes its entries off the task.
 func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Observer) (err error) {
 	entries, effects, results := t.entries[:out.entries], out.effects, out.results
-	t.entries, t.replyBytes = t.entries[len(entries):], effects.ReplyBytes
+	t.entries = t.entries[len(entries):]
 	if effects.Version != 0 {
 		if err := a.noteVersion(effects.Version); err != nil {
 			return err
@@ -259,8 +278,12 @@ func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Obse
 		observer.Audited(view)
 	}
 	a.advance(view.Mark().Index)
+	a.handover.Published(view, &effects, results)
 	for _, e := range entries {
 		if e.Done != nil {
+			if !callersFinishResults && !results[0].BeganJob() {
+				results[0] = results[0].Finish(context.Background())
+			}
 			e.Done(results[0])
 			results = results[1:]
 		}

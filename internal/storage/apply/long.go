@@ -73,7 +73,7 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 	if announced {
 		observer.BeginsLong(long)
 	}
-	out := outcome{effects: state.Effects{ReplyBytes: t.replyBytes}}
+	var out outcome
 	if err := out.add(b, e, state.Apply); err != nil {
 		return err
 	}

@@ -158,6 +158,9 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	if err != nil {
 		return err
 	}
+	if err := finishJob(ctx, h); err != nil {
+		return err
+	}
 	if err := bump(h, opts.BumpRevision); err != nil {
 		return err
 	}
@@ -189,6 +192,15 @@ func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) e
 	}
 	h.Install(staged)
 	return nil
+}
+
+// finishJob applies the rest of a large write that was under way when the backup was taken.
+func finishJob(ctx context.Context, h *backend.Handle) error {
+	b := h.BeginLarge(ctx)
+	if err := state.FinishJob(b); err != nil {
+		return err
+	}
+	return b.Commit()
 }
 
 func bump(h *backend.Handle, by uint64) error {
