@@ -22,16 +22,15 @@ const DefaultTokenTTL = time.Hour
 type authService struct {
 	pb.UnimplementedAuthServer
 	*server
-	tokenTTL time.Duration
-	gate     *token.Gate
+	gate *token.Gate
 }
 
-func newAuthService(s *server, tokenTTL time.Duration) authService {
-	return authService{server: s, tokenTTL: tokenTTL, gate: token.NewGate(max(1, cores.Most()/2), s.replica.HoldsUpRenewals)}
+func newAuthService(s *server) authService {
+	return authService{server: s, gate: token.NewGate(max(1, cores.Most()/2), s.replica.HoldsUpRenewals)}
 }
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	reply, err := s.checkPassword(ctx, auth.Login(request, time.Now().Add(s.tokenTTL)))
+	reply, err := s.checkPassword(ctx, auth.Login(request))
 	if err == nil {
 		reply.Token, err = s.tokens.Issue(ctx, reply.Token, request.Password)
 	}

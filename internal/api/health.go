@@ -104,8 +104,8 @@ func (s *server) httpHandler(others http.Handler) http.Handler {
 		"/livez": {{"serializable_read", func() error { return nil }}},
 		"/readyz": {
 			{"data_corruption", s.checkNotCorrupt},
-			{"serializable_read", func() error { return s.reads.Current(read.Serializable) }},
-			{"linearizable_read", func() error { return s.reads.Current(read.Linearizable) }},
+			{"serializable_read", func() error { return s.replica.Current(read.Serializable) }},
+			{"linearizable_read", func() error { return s.replica.Current(read.Linearizable) }},
 			{"non_learner", s.checkNotLearner},
 		},
 	} {

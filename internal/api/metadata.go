@@ -28,7 +28,7 @@ func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 	if s.clientCertAuth {
 		name = commonName(call)
 	}
-	c := auth.Present(tokenOf(call), name, time.Now())
+	c := auth.Present(tokenOf(call), name)
 	s.tokens.Use(c)
 	return c
 }
@@ -44,6 +44,9 @@ func (s *server) check(call *rpc.Stream) error {
 			call.SendAway(nextAttempt(call), s.replica.Disputed)
 		}
 		return replica.ErrDisputed
+	}
+	if s.replica.Outdated() && needsState(call) && !waitsForStart(call) {
+		return replica.ErrOutdated
 	}
 	if followsLogin(call) && s.forsaken() {
 		call.SendAway(nextAttempt(call), s.forsaken)

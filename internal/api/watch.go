@@ -66,7 +66,7 @@ func waitsForStart(call *rpc.Stream) bool {
 }
 
 func (s watchService) ready(call *rpc.Stream) bool {
-	return !s.tokens.Unsure(tokenOf(call)) && s.replica.Watches().Ready()
+	return !s.tokens.Unsure(tokenOf(call)) && s.replica.Watches().Ready() && !s.replica.Outdated()
 }
 
 func (s watchService) awaitReady(ctx context.Context, call *rpc.Stream) error {

@@ -40,8 +40,9 @@ func (r *Replica) wireUpkeep() {
 	// No keep-alive can be answered past a change of version, so that must not wait in the log.
 	upgrader := self
 	upgrader.Propose = r.proposeInTurn
+	r.upgrade = upkeep.NewUpgrade(upgrader, r.Survey)
 	r.chores = []chore{
-		r.publish, upkeep.NewUpgrade(upgrader, r.Survey).Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
+		r.publish, r.upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
 	}
 }
 
@@ -77,6 +78,8 @@ func (r *Replica) keepHouse(ctx context.Context) {
 			chores = []chore{r.audit.Tend}
 		} else if !r.reads.CaughtUp() {
 			continue
+		} else if r.Outdated() {
+			chores = []chore{r.upgrade.Tend}
 		}
 		pause = choreInterval
 		for _, chore := range chores {

@@ -35,7 +35,7 @@ func (r *Replica) Status() Status {
 	way, _ := r.routes.Get()
 	s := Status{
 		Name: r.config.Name, Cluster: id.Cluster, Member: id.Member, Leader: way.Leader, Term: way.Term,
-		ReadReplica: r.node == nil, Ready: r.reads.CaughtUp(),
+		ReadReplica: r.node == nil, Ready: r.reads.CaughtUp() && !r.Outdated(),
 		Committed: mark.Index, Applied: mark.Index, Revision: mark.Revision, Quota: r.config.Quota,
 		Transfer: r.store.Receiver.Progress(), Swaps: r.store.Backend.History(),
 	}
@@ -57,7 +57,7 @@ func (r *Replica) mark() backend.Mark {
 // Healthy returns nil if tools may count on this replica: it can answer from its own
 // file, and it votes if it is meant to. It takes no longer than a read of one key.
 func (r *Replica) Healthy(consistency read.Consistency) error {
-	if err := r.reads.Current(consistency); err != nil || r.node == nil {
+	if err := r.Current(consistency); err != nil || r.node == nil {
 		return err
 	}
 	members, _, err := r.store.Members()

@@ -125,6 +125,8 @@ func (r *Replica) problems(s Status) (problems []string) {
 		problems = append(problems, "has set its disk aside, and is waiting to rejoin")
 	} else if r.store.Disputed() {
 		problems = append(problems, "differs from another voter, and no audit has settled which is right")
+	} else if r.Outdated() {
+		problems = append(problems, fmt.Sprint("serves nobody until a leader has raised the cluster's version to ", compat.Oldest))
 	} else if !s.Ready {
 		problems = append(problems, "has not caught up since it started")
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/serve/read"
-	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/token"
 )
 
@@ -16,10 +15,9 @@ import (
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	keeper := token.NewKeeper(token.Options{
 		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Applying: r.health.Applying, Commit: r.writes.Commit, Wall: time.Now,
-		Upgraded: func() error { return AsStatus(r.store.NoteVersion(auth.SessionsSince)) },
-		Current:  func() bool { return r.reads.Current(read.Linearizable) == nil },
-		Member:   func() uint64 { return r.store.Identity().Member },
-		Borrow:   r.borrowToken,
+		Current: func() bool { return r.reads.Current(read.Linearizable) == nil },
+		Member:  func() uint64 { return r.store.Identity().Member },
+		Borrow:  r.borrowToken,
 	})
 	metric.In(r.config.Metrics).GaugeFunc("swapline_sessions_reserved", "Sessions that this replica keeps open for logins during a long write.",
 		func() float64 { return float64(keeper.Reserved()) })

@@ -10,7 +10,7 @@ import (
 // the log. Once it is there, every replica has to apply it, at every start until
 // it has. Each replica on the way to the leader judges by its own file.
 func weigh(command state.Command, s *store.Store) (size int, err error) {
-	if err = command.Check(s.Version()); err != nil || !command.Expands() {
+	if err = command.Check(s.Version().OrOldest()); err != nil || !command.Expands() {
 		return len(command), err
 	}
 	view := s.Backend.Pin()

@@ -64,7 +64,7 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 	if err != nil {
 		return nil, err
 	}
-	command.Bound(r.store.Version())
+	command.Bound(r.store.Version().OrOldest())
 	if command.Grows() {
 		if !r.throttle.BeginWrite(time.Now()) {
 			r.metrics.throttledWrites.Inc()

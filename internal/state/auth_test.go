@@ -56,7 +56,7 @@ func (n *node) enableAuth() {
 }
 
 func (n *node) tryLogin(name, password string) (Credential, error) {
-	reply, err := n.query(Credential{}, auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}, loginTime.Add(time.Hour)))
+	reply, err := n.query(Credential{}, auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}))
 	if err != nil {
 		return Credential{}, err
 	}
@@ -64,7 +64,7 @@ func (n *node) tryLogin(name, password string) (Credential, error) {
 	if auth.NeedsSession(token) {
 		token = n.openSession(token)
 	}
-	return auth.Present(token, "", loginTime), nil
+	return auth.Present(token, ""), nil
 }
 
 func (n *node) login(name string) Credential {
@@ -185,21 +185,20 @@ func TestWhatEndsAToken(t *testing.T) {
 	}
 }
 
-func TestExpiredAndAlteredTokens(t *testing.T) {
-	n := newNode(t)
+func TestAlteredTokens(t *testing.T) {
+	n := newUpgradedNode(t)
 	n.enableAuth()
 	n.addUser("alice", readWrite("a", ""))
 	token := n.login("alice").Token
-	at := func(token string, later time.Duration) error {
-		return n.send(auth.Present(token, "", loginTime.Add(later)), keys("a", ""))
+	at := func(token string) error {
+		return n.send(auth.Present(token, ""), keys("a", ""))
 	}
-	wantError(t, at("Bearer "+token, time.Hour-time.Second), nil)
-	wantError(t, at(token, time.Hour), rpctypes.ErrGRPCInvalidAuthToken)
+	wantError(t, at("Bearer "+token), nil)
 	for _, token := range alterations(token) {
-		wantError(t, at(token, 0), rpctypes.ErrGRPCInvalidAuthToken)
+		wantError(t, at(token), rpctypes.ErrGRPCInvalidAuthToken)
 	}
 	n.do(&pb.AuthDisableRequest{})
-	wantError(t, at(token, 2*time.Hour), nil)
+	wantError(t, at("none of ours"), nil)
 }
 
 // alterations returns near misses of one of alice's tokens.

@@ -17,7 +17,7 @@ import (
 
 func (n *node) beginLogin(name, password, token string) auth.Attempt {
 	return read(n, func(r backend.Reader) (auth.Attempt, error) {
-		return auth.BeginLogin(r, auth.Present(token, "", loginTime), auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}, loginTime))
+		return auth.BeginLogin(r, auth.Present(token, ""), auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}))
 	})
 }
 
@@ -81,14 +81,10 @@ func TestTokensAreHiddenFromTheThirdVersionOn(t *testing.T) {
 // The first release keeps no record of its tokens, so nothing tells a true one from this.
 func TestBackupSignsNoTokenJustAfterAnUpgradeFromTheFirstRelease(t *testing.T) {
 	n := withAlice(newNode(t))
-	issued := n.login("alice").Token
 	n.upgrade()
-	n.expectToken(issued, nil)
-	var fault error
-	if n.send(auth.Present(n.forge("root", "1900000000"), "", loginTime), put("a", "")) == nil {
-		fault = errors.New("a token that was signed with what the file holds wrote as root")
+	if n.send(auth.Present(n.forge("root", "1900000000"), ""), put("a", "")) == nil {
+		t.Error("a token that was signed with what the file holds wrote as root")
 	}
-	knownbug.Fails(t, fault)
 }
 
 // A proof would let a reader of that version's log test passwords quickly.

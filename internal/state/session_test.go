@@ -83,7 +83,7 @@ func (n *node) report(reading auth.ClockReading, used ...string) {
 func (n *node) expectToken(token string, want error) {
 	n.t.Helper()
 	for _, req := range []proto.Message{keys("a", ""), put("a", "")} {
-		wantError(n.t, n.send(auth.Present(token, "", loginTime), req), want)
+		wantError(n.t, n.send(auth.Present(token, ""), req), want)
 	}
 }
 
@@ -140,7 +140,8 @@ func TestNoTokenCanBeMadeFromAFile(t *testing.T) {
 	n.expectToken(n.forge("root", "1900000000"), invalid)
 }
 
-func TestTokensFromBeforeAnUpgradeRunOut(t *testing.T) {
+// The second and third releases logged such entries, and they must apply as they did.
+func TestBareClaimsInTheLogRunOut(t *testing.T) {
 	for name, end := range map[string]func(*node){
 		"after one TTL":         func(n *node) { n.report(auth.ClockReading{Now: time.Hour}) },
 		"in a restored cluster": func(n *node) { n.refound(8, 1) },
@@ -148,15 +149,14 @@ func TestTokensFromBeforeAnUpgradeRunOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := withAlice(newNode(t))
-			old := n.login("alice").Token
+			logged := n.command(Credential{Token: n.forge("root", "1900000000")}, put("a", ""))
+			wantError(t, n.applyCommand(logged, true).Err, nil)
 			n.upgrade()
 			n.report(auth.ClockReading{Now: 59 * time.Minute})
-			n.expectToken(old, nil)
-			n.expectToken(n.forge("root", "1900000000"), nil) // so forge does sign rightly
+			wantError(t, n.applyCommand(logged, true).Err, nil)
 			end(n)
 			n.upgrade()
-			n.expectToken(old, invalid)
-			n.expectToken(n.forge("root", "1900000000"), invalid)
+			wantError(t, n.applyCommand(logged, true).Err, invalid)
 		})
 	}
 }

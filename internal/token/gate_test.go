@@ -40,7 +40,7 @@ func newDoor(t *testing.T, users ...string) *door {
 
 func (d *door) try(ctx context.Context, name, password, token string) error {
 	view := d.Pin()
-	attempt, err := auth.BeginLogin(view, state.Credential{Token: token}, auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}, time.Now()))
+	attempt, err := auth.BeginLogin(view, state.Credential{Token: token}, auth.Login(&pb.AuthenticateRequest{Name: name, Password: password}))
 	if view.Release(); err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func TestTokenWithoutAProofSlowsLeasesAndIsReplaced(t *testing.T) {
 	d := newDoor(t, "machine")
 	k, _ := d.run(1, new(atomic.Int64))
 	view := d.Pin()
-	attempt, attemptErr := auth.BeginLogin(view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "machine"}, time.Now()))
+	attempt, attemptErr := auth.BeginLogin(view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "machine"}))
 	view.Release()
 	old, openErr := k.open(t.Context(), attempt.Answer, "")
 	if err := errors.Join(attemptErr, openErr, d.try(t.Context(), "machine", "secret", old)); err != nil {
@@ -159,7 +159,7 @@ func TestHolderThatQueuedNeedsNoHashOnceItsPasswordIsKnown(t *testing.T) {
 	d := newDoor(t, "fleet")
 	k, _ := d.run(1, new(atomic.Int64))
 	view := d.Pin()
-	first, firstErr := auth.BeginLogin(view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "fleet", Password: "secret"}, time.Now()))
+	first, firstErr := auth.BeginLogin(view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "fleet", Password: "secret"}))
 	view.Release()
 	old, openErr := k.open(t.Context(), first.Answer, "")
 	if err := errors.Join(firstErr, openErr); err != nil {

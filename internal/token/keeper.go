@@ -61,8 +61,6 @@ type Options struct {
 	Commit   func(context.Context, state.Command) state.Result
 	// Borrow returns what [Keeper.Lend] gives at some other member.
 	Borrow func(ctx context.Context, claim, password string) (token string, found bool)
-	// Upgraded is told that the cluster has sessions, which a replica with a blank file may not know.
-	Upgraded func() error
 	// Wall is the wall clock.
 	Wall func() time.Time
 }
@@ -134,9 +132,6 @@ func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) 
 		k.uses.note(earlier.last)
 		return earlier.last, nil
 	}
-	if err := k.opts.Upgraded(); err != nil {
-		return "", err
-	}
 	reading, _ := k.read()
 	command, tokenAt := state.OpenSession(reading, claim, proof, k.life())
 	result := k.opts.Commit(ctx, command)
@@ -166,7 +161,7 @@ func (k *Keeper) Unsure(token string) bool {
 	if k.settled.Load() {
 		return false
 	}
-	c := auth.Present(token, "", k.opts.Wall())
+	c := auth.Present(token, "")
 	if !c.HasSession() {
 		return false
 	}

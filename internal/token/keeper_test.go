@@ -54,7 +54,7 @@ func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 		&pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}, &pb.AuthEnableRequest{})
 	view := c.Pin()
 	defer view.Release()
-	reply, err := state.Query(t.Context(), view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "root", Password: "secret"}, time.Now()))
+	reply, err := state.Query(t.Context(), view, state.Credential{}, auth.Login(&pb.AuthenticateRequest{Name: "root", Password: "secret"}))
 	if err := errors.Join(foundErr, hashErr, err); err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +66,7 @@ func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
-		Upgraded: func() error { return nil }, Current: func() bool { return !c.closed.Load() },
+		Current:  func() bool { return !c.closed.Load() },
 		Applying: func() time.Duration { return time.Duration(c.applying.Load()) },
 		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
 		Borrow:   func(context.Context, string, string) (string, bool) { return "", false },

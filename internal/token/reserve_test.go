@@ -78,7 +78,7 @@ func TestTokenFromTheReserveTakesNoOtherClaim(t *testing.T) {
 		"the name":         sessions[2].Name() + c.claim,
 		"the name as used": "2" + sessions[2].Name()[1:] + c.claim,
 	} {
-		c.expectValid(what, auth.Present(token, "", time.Now()), false)
+		c.expectValid(what, auth.Present(token, ""), false)
 	}
 }
 

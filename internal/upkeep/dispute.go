@@ -43,7 +43,7 @@ func (d *disputes) weigh(r *round, v verdict) {
 		}
 		return
 	}
-	// An earlier release serves whatever it finds. A majority that stopped would leave the cluster to it.
+	// Among mixed builds nobody is outvoted. The majority goes on, and the others are in dispute.
 	if len(v.opposed) == 0 || v.mixed && v.favoured && v.hash == r.own.Hash {
 		return
 	}

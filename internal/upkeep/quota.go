@@ -11,7 +11,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -252,7 +251,7 @@ func (q *Quota) shedNewestDeletions(ctx context.Context) error {
 	newest := view.Mark().Revision
 	found, err := state.DeletionsAtFloor(view)
 	view.Release()
-	if err != nil || !found || q.replica.Store.Version() < compat.Third {
+	if err != nil || !found {
 		return err
 	}
 	if err := q.replica.Propose(ctx, state.SpendRevision(newest)); err != nil {

@@ -36,6 +36,9 @@ func (u *Upgrade) Tend(ctx context.Context) error {
 	if now >= compat.Newest || !r.Leading() {
 		return nil
 	}
+	if now < compat.Oldest { // no build that lacks it can talk to this one
+		return r.Propose(ctx, state.RaiseVersion(compat.Oldest))
+	}
 	reports := u.survey(ctx).Replicas
 	members, _, err := r.Store.Members() // after the survey, so that a member who joined meanwhile holds it back
 	if err != nil {

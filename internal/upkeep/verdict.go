@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // A verdict is what the ballots for one audit add up to.
@@ -29,15 +28,6 @@ type verdict struct {
 // right or wrong as its donor's, so those of one origin that agree are one witness.
 type witness struct{ origin, hash uint64 }
 
-// presumedWitness takes a disk of the first release for an original. That outvotes nobody. But
-// if they counted as one, a single wrong voter would stop every other that is upgraded.
-func presumedWitness(id uint64, b raftnode.Ballot) witness {
-	if b.Origin == store.UnknownOrigin {
-		return witness{id, b.Hash}
-	}
-	return witness{b.Origin, b.Hash}
-}
-
 // prevails reports whether hash has a majority of the witnesses, whatever the silent voters hold.
 func prevails(hash uint64, witnesses map[witness]bool, silent int) bool {
 	count := 0
@@ -57,7 +47,7 @@ func prevails(hash uint64, witnesses map[witness]bool, silent int) bool {
 // disagreement among mixed builds is never decided.
 func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uint64) verdict {
 	v := verdict{complete: true}
-	voterCount, witnesses, presumed, silent := map[uint64]int{}, map[witness]bool{}, map[witness]bool{}, len(voters)
+	voterCount, witnesses, silent := map[uint64]int{}, map[witness]bool{}, len(voters)
 	for _, id := range slices.Sorted(maps.Keys(ballots)) {
 		b, votes := ballots[id], slices.Contains(voters, id)
 		if b.Index != own.Index {
@@ -74,15 +64,13 @@ func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uin
 		if votes {
 			voterCount[b.Hash]++
 			witnesses[witness{b.Origin, b.Hash}] = true
-			presumed[presumedWitness(id, b)] = true
 			silent--
 		}
 	}
 	for hash, count := range voterCount {
 		if 2*count > len(voters) {
-			v.decided = prevails(hash, witnesses, silent) && (!v.mixed || len(v.differing) == 0)
-			if v.favoured = v.decided || prevails(hash, presumed, silent); v.favoured {
-				v.hash = hash
+			if v.favoured = prevails(hash, witnesses, silent); v.favoured {
+				v.hash, v.decided = hash, !v.mixed || len(v.differing) == 0
 			}
 		}
 	}

@@ -1,13 +1,11 @@
 package upkeep
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -55,9 +53,7 @@ func TestJudge(t *testing.T) {
 func TestCopiesThatTheFirstReleaseMadeAreNotFavouredAmongMixedBuilds(t *testing.T) {
 	right := raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: 'a'}, Origin: store.UnknownOrigin}
 	wrong := raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: 'b'}, Origin: store.UnknownOrigin, Build: 1}
-	var fault error
 	if judge(wrong, map[uint64]raftnode.Ballot{1: right, 2: wrong, 3: wrong}, []uint64{1, 2, 3}).favoured {
-		fault = errors.New("a wrong disk and its copy go on serving")
+		t.Error("a wrong disk and its copy go on serving")
 	}
-	knownbug.Fails(t, fault)
 }

@@ -156,7 +156,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	if err != nil {
 		return
 	}
-	if req.Newest < s.Store.Version() {
+	if req.Newest < s.Store.Version().OrOldest() {
 		turnAwayOutdated(conn)
 		return
 	}

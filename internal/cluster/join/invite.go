@@ -61,6 +61,8 @@ type listener struct {
 	since   time.Time // zero until the listening has begun
 	members []state.Member
 	heard   time.Time
+	// mismatch is why the last caller cannot be called back, if that is its version.
+	mismatch error
 }
 
 func (l *listener) start() {
@@ -90,6 +92,25 @@ func (l *listener) serve(_ context.Context, from peer.Identity, body []byte) ([]
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.members, l.heard = got.Members, time.Now()
+	l.members, l.heard, l.mismatch = got.Members, time.Now(), nil
 	return nil, nil
+}
+
+// hearIncompatible takes a member that cannot send an invitation to have sent one.
+func (l *listener) hearIncompatible(member uint64, why error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.heard, l.mismatch = time.Now(), why; len(l.members) == 0 {
+		l.members = []state.Member{{ID: member}}
+	}
+}
+
+// obstacle says why an invitation has led to no cluster.
+func (l *listener) obstacle() notYet {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.mismatch != nil {
+		return notYetf("a member of a cluster is in reach, but %v", l.mismatch)
+	}
+	return notYetf("a member of a cluster calls this address, and cannot be called back")
 }

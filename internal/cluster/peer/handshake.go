@@ -57,7 +57,7 @@ func readHello(r io.Reader) (version compat.Version, h hello, err error) {
 		return 0, h, errNotPeer
 	}
 	if start.Version > compat.Newest {
-		return 0, h, fmt.Errorf("%w: its cluster is at version %d, and this build knows up to %d: upgrade it", ErrVersion, start.Version, compat.Newest)
+		return 0, h, errTooNew(start.Version)
 	}
 	body, err := readFrame(r, new(frameHeader), binary.Size(h))
 	if err != nil {

@@ -12,15 +12,17 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 // The first release kept no record of the files that it took, so two of its disks that agree may be one and its copy.
 func TestDisksOfTheFirstReleaseOutvoteNobodyUntilAnAuditHasConfirmedThem(t *testing.T) {
-	m := startReleased(t, 3)
+	m := startBuild(t, clustertest.FirstRelease(t), 3)
 	right, alike := m.Node(0), m.Nodes()[1:]
 	m.put(right, "key", "right")
-	m.roll(m.current, m.Nodes()...)
+	m.upgradeTogether(m.Nodes()...)
+	m.awaitVersion(compat.Newest, m.Nodes()...)
 	m.converged(m.Nodes()...)
 	m.must(right.Terminate(m.within(patience)))
 	for _, n := range alike {
@@ -34,59 +36,49 @@ func TestDisksOfTheFirstReleaseOutvoteNobodyUntilAnAuditHasConfirmedThem(t *test
 }
 
 func TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
-	for release, start := range releases {
-		t.Run(release, func(t *testing.T) {
-			m := start(t, 3, auditOften)
-			upgraded, old := m.Node(0), m.Nodes()[1:]
-			m.put(old[0], "key", "right")
-			reader := m.addReader()
-			m.roll(m.current, reader)
-			m.expect("key", "right", reader)
-			m.tamper(reader, "key", "wrong")
-			m.run(reader)
-			m.disputed(reader)
-			reader.Kill()
+	m := startReleased(t, 3, auditOften)
+	upgraded, old := m.Node(0), m.Nodes()[1:]
+	m.put(old[0], "key", "right")
+	reader := m.addReader()
+	m.roll(m.current, reader)
+	m.expect("key", "right", reader)
+	m.tamper(reader, "key", "wrong")
+	m.run(reader)
+	m.disputed(reader)
+	reader.Kill()
 
-			m.roll(m.current, upgraded)
-			m.converged(m.Voters()...)
-			m.tamper(upgraded, "key", "wrong")
-			m.run(upgraded)
-			m.disputed(upgraded)
-			m.expect("key", "right", old...)
-			m.put(old[0], "other", "written")
+	m.roll(m.current, upgraded)
+	m.converged(m.Voters()...)
+	m.tamper(upgraded, "key", "wrong")
+	m.run(upgraded)
+	m.disputed(upgraded)
+	m.expect("key", "right", old...)
+	m.put(old[0], "other", "written")
 
-			// The next to be upgraded has the majority's state, and so carries on.
-			m.roll(m.current, old[0])
-			m.awaitMetric(old[0], differingMembers, 1)
-			m.keepTheirDisks(m.Voters()...)
-			m.expect("key", "right", old...)
-			m.disputed(upgraded)
-		})
-	}
+	// The next to be upgraded has the majority's state, and so carries on.
+	m.roll(m.current, old[0])
+	m.awaitMetric(old[0], differingMembers, 1)
+	m.keepTheirDisks(m.Voters()...)
+	m.expect("key", "right", old...)
+	m.disputed(upgraded)
 }
 
-// Nothing that this build could send would stop it.
 func TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer(t *testing.T) {
-	m := startSecondRelease(t, 3, auditOften)
+	m := startReleased(t, 3, auditOften)
 	old, upgraded := m.Node(0), m.Nodes()[1:]
 	m.put(old, "key", "right")
 	m.roll(m.current, upgraded...)
 	m.converged(m.Nodes()...)
 	m.tamper(old, "key", "wrong")
 	m.run(old)
-	m.awaitLog(old, "mixedBuilds=true")
-	fault := m.wrongAnswer(old)
-	for _, n := range upgraded {
-		if m.metric(n, inDispute) != 0 {
-			t.Errorf("%s has stopped, and left its clients to the wrong replica", n.Name)
-		}
-	}
-	knownbug.Fails(t, fault)
+	m.disputed(old)
+	m.must(m.wrongAnswer(old))
+	m.expect("key", "right", upgraded...)
 }
 
 // Such a read replica may be a copy of that voter, or share its bug.
 func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
-	m := startSecondRelease(t, 3, auditOften)
+	m := startReleased(t, 3, auditOften)
 	upgraded := m.Node(0)
 	m.put(upgraded, "key", "right")
 	reader := m.addReader()
@@ -101,9 +93,8 @@ func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *t
 	m.must(m.wrongAnswer(reader))
 }
 
-// The read replicas follow the earlier release, which tells them nothing while a voter differs.
 func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *testing.T) {
-	m := startSecondRelease(t, 3)
+	m := startReleased(t, 3)
 	upgraded := m.Node(0)
 	m.put(upgraded, "key", "right")
 	right, wrong := m.addReader(), m.addReader()
@@ -126,7 +117,7 @@ func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *tes
 }
 
 func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
-	m := startSecondRelease(t, 3)
+	m := startReleased(t, 3)
 	wrong := m.Node(1)
 	m.roll(m.current, wrong, m.Node(2))
 	m.spreadAWrongFile()
@@ -139,27 +130,21 @@ func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
 
 // A difference stops an upgraded replica, so every kind of state must hash as it did.
 func TestBuildsHashAlike(t *testing.T) {
-	for release, start := range releases {
-		t.Run(release, func(t *testing.T) {
-			m := start(t, 3, auditOften)
-			upgraded, old := m.Node(0), m.Node(1)
-			m.storeEveryKind(old, 1)
-			m.roll(m.current, upgraded)
-			for i, leader := range []*node{upgraded, old} {
-				m.lead(leader)
-				m.storeEveryKind(leader, int64(2+i))
-				m.awaitMetric(upgraded, audits, m.metric(upgraded, audits)+2)
-			}
-			m.enableRootLogin(upgraded)
-			m.rootToken(upgraded)
-			m.rootToken(old)
-			m.awaitMetric(upgraded, audits, m.metric(upgraded, audits)+2)
-			m.neverDiffered(m.Nodes()...)
-		})
+	m := startReleased(t, 3, auditOften)
+	upgraded, old := m.Node(0), m.Node(1)
+	m.storeEveryKind(old, 1)
+	m.roll(m.current, upgraded)
+	for i, leader := range []*node{upgraded, old} {
+		m.lead(leader)
+		m.storeEveryKind(leader, int64(2+i))
+		m.awaitMetric(upgraded, audits, m.metric(upgraded, audits)+2)
 	}
+	m.enableRootLogin(upgraded)
+	m.rootToken(upgraded)
+	m.rootToken(old)
+	m.awaitMetric(upgraded, audits, m.metric(upgraded, audits)+2)
+	m.neverDiffered(m.Nodes()...)
 }
-
-var releases = map[string]func(t *testing.T, size int, flags ...string) *mixed{"first": startReleased, "second": startSecondRelease}
 
 func (m *mixed) neverDiffered(nodes ...*node) {
 	m.t.Helper()

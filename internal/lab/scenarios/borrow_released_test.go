@@ -11,7 +11,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-// The first release neither streams events nor asks for a stream.
 func TestEventsAreBorrowedBetweenBuilds(t *testing.T) {
 	for _, lenders := range []string{"old", "new"} {
 		t.Run(lenders, func(t *testing.T) {

@@ -30,7 +30,7 @@ func outgrowPeers(t *testing.T, flags ...string) (*mixed, *node) {
 
 	first.Kill()
 	m.Partition(cluster.Reset, first)
-	m.roll(m.current, peers...)
+	m.upgradeTogether(peers...)
 	m.must(disk.RollBack())
 	m.runWith(joinOnly, first)
 	for i := range 200 {

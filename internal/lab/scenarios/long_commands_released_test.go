@@ -11,7 +11,7 @@ import (
 )
 
 // The keys are long, so that this build spills several times.
-func TestLongCommandsGiveTheFirstReleasesHash(t *testing.T) {
+func TestLongCommandsHashAlikeInBothBuilds(t *testing.T) {
 	const transactions, each, lease = 100, 100, 1
 	m := startReleased(t, 3)
 	m.roll(m.current, m.Node(0), m.Node(1))

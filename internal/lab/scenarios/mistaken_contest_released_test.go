@@ -4,11 +4,8 @@ package scenarios
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"testing"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -16,32 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
-
-// The update has no time, but the disk says when it was last saved.
-func TestWrongAddressFromBeforeAnUpgradeStopsNoOtherStore(t *testing.T) {
-	m := startSecondRelease(t, 3, defaultToken)
-	other := &stage{Cluster: clustertest.New(t, cluster.Options{Size: 1, Flags: []string{defaultToken}}), t: t}
-	other.must(other.StartAll())
-	bystander := other.Node(0)
-	other.put(bystander, "saved", "yes")
-
-	moved, through := m.Node(0), m.Node(1)
-	update := &pb.MemberUpdateRequest{ID: m.whole(moved), PeerURLs: []string{bystander.PeerURL}}
-	m.must(moved.Terminate(m.within(patience)))
-	m.eventually("MemberUpdate", func() error {
-		_, err := pb.NewClusterClient(through.Conn()).MemberUpdate(m.within(requestTimeout), update)
-		return err
-	})
-	m.must(through.Terminate(m.within(patience)))
-	m.must(os.Remove(through.LogPath))
-	m.restartAs(m.current, through)
-
-	m.awaitLog(through, "the peer belongs to another cluster")
-	other.staysUncontestedFor(longEnough, bystander)
-	m.restartAs(m.current, through) // it must remember
-	m.whole(through)
-	other.staysUncontestedFor(longEnough, bystander)
-}
 
 // With most of the places, the other store looks like founders that lost their disks.
 func TestWrongAddressesOfMostMembersFromBeforeAnUpgradeStopNoOtherStore(t *testing.T) {

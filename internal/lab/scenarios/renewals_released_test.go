@@ -13,7 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 )
 
-// The holders' streams stay open while their keep-alives change from one kind of command to the other.
 func TestLeasesLastThroughARollingUpgrade(t *testing.T) {
 	m := startReleased(t, 3)
 	reader, first := m.addReader(), m.Node(0)
@@ -40,7 +39,7 @@ func TestLeasesLastThroughARollingUpgrade(t *testing.T) {
 		}
 	}
 	check()
-	m.expectVersion(compat.First, reader, first)
+	m.expectVersion(compat.Third, reader, first)
 	m.roll(m.current, m.Node(1), m.Node(2))
 	m.awaitMetric(reader, clusterVersion, float64(compat.Newest))
 	check()

@@ -6,12 +6,11 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 // The others answer the restored founder, but can neither ask it nor take its file.
 func TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld(t *testing.T) {
-	m := layOutBuilds(t, clustertest.SecondRelease(t), 3)
+	m := layOutReleased(t, 3)
 	restored, blank := m.Node(0), m.Nodes()[1:]
 	upgrade := func(nodes ...*node) {
 		for _, n := range nodes {
@@ -31,7 +30,7 @@ func TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld(t *testing.T) {
 		m.restartAs(m.released, n)
 	}
 	m.run(restored)
-	m.awaitLogNotService(restored, "knows cluster versions up to 2")
+	m.awaitLogNotService(restored, "knows cluster versions up to 3")
 	upgrade(blank...)
 	m.expect("saved", "yes", m.Nodes()...)
 }

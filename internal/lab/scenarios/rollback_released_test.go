@@ -9,7 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 )
 
-func TestReadReplicaFollowsARestoreToTheFirstRelease(t *testing.T) {
+func TestReadReplicaFollowsARestoreToTheEarlierRelease(t *testing.T) {
 	m := startReleased(t, 1)
 	voter, reader := m.Node(0), m.addReader()
 	m.put(voter, "saved", "in the backup")

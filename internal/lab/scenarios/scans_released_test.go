@@ -8,7 +8,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-// The first release has no call for a piece of a scan.
 func TestUpgradedReplicaScansThroughAnOldBuild(t *testing.T) {
 	m := startReleased(t, 3, shortLog...)
 	behind, leader := m.Node(0), m.Node(1)

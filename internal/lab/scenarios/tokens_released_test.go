@@ -7,30 +7,17 @@ import (
 	"strings"
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/swapline/swapline/internal/compat"
 )
 
 func TestTokensLastThroughARollingUpgrade(t *testing.T) {
-	rollWithTokens(t, startReleased(t, 3, "--corrupt-check-time=1s"))
-}
-
-func TestTokensLastThroughARollingUpgradeFromTheSecondRelease(t *testing.T) {
-	rollWithTokens(t, startSecondRelease(t, 3, "--corrupt-check-time=1s"))
-}
-
-func rollWithTokens(t *testing.T, m *mixed) {
+	m := startReleased(t, 3, "--corrupt-check-time=1s")
 	reader := m.addReader()
 	m.enableRootLogin(m.Node(0))
 	var tokens []context.Context
 	loginEverywhere := func() {
 		for _, n := range m.Nodes() {
 			tokens = append(tokens, m.rootToken(n))
-			m.eventually(n.Name+" knows the user", func() error { // the first release judges by its own file
-				_, err := pb.NewKVClient(n.Conn()).Range(tokens[0], &pb.RangeRequest{Key: []byte("guarded"), Serializable: true})
-				return err
-			})
 		}
 		for _, token := range tokens {
 			m.expectToken(token, nil, m.Nodes()...)

@@ -3,20 +3,22 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
-
-// otherVersion is what the first release logs of a cluster that has left it behind.
-var otherVersion = fmt.Sprintf("the peer speaks another protocol version: it has version %d and this replica has 1", compat.Newest)
 
 // mixed is a cluster whose nodes each run one release or this build.
 type mixed struct {
@@ -27,7 +29,7 @@ type mixed struct {
 
 func layOutReleased(t *testing.T, size int, flags ...string) *mixed {
 	t.Helper()
-	return layOutBuilds(t, clustertest.Released(t), size, flags...)
+	return layOutBuilds(t, clustertest.ThirdRelease(t), size, flags...)
 }
 
 func layOutBuilds(t *testing.T, released string, size int, flags ...string) *mixed {
@@ -43,9 +45,21 @@ func layOutBuilds(t *testing.T, released string, size int, flags ...string) *mix
 	return m
 }
 
+// startReleased runs a cluster of the release from which a rolling upgrade starts.
 func startReleased(t *testing.T, size int, flags ...string) *mixed {
 	t.Helper()
-	m := layOutReleased(t, size, flags...)
+	return startBuild(t, clustertest.ThirdRelease(t), size, flags...)
+}
+
+// startSecondRelease is for tests of what that release leaves on its disks.
+func startSecondRelease(t *testing.T, size int, flags ...string) *mixed {
+	t.Helper()
+	return startBuild(t, clustertest.SecondRelease(t), size, flags...)
+}
+
+func startBuild(t *testing.T, released string, size int, flags ...string) *mixed {
+	t.Helper()
+	m := layOutBuilds(t, released, size, flags...)
 	m.must(m.StartAll())
 	m.whole(m.Nodes()...)
 	return m
@@ -70,6 +84,23 @@ func (m *mixed) roll(build string, nodes ...*node) {
 	}
 }
 
+// upgradeTogether kills the nodes, and starts them all on this build.
+func (m *mixed) upgradeTogether(nodes ...*node) {
+	m.t.Helper()
+	for _, n := range nodes {
+		n.Kill()
+		m.builds.Store(n.Index, m.current)
+	}
+	m.run(nodes...)
+}
+
+func (m *mixed) awaitVersion(version compat.Version, nodes ...*node) {
+	m.t.Helper()
+	for _, n := range nodes {
+		m.awaitMetric(n, clusterVersion, float64(version))
+	}
+}
+
 func (m *mixed) addReader() *node {
 	m.t.Helper()
 	reader, err := m.AddReadReplica()
@@ -79,69 +110,130 @@ func (m *mixed) addReader() *node {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	m := startReleased(t, 3, auditOften)
-	reader := m.addReader()
-	first, last := m.Node(0), m.Node(2)
-	id := m.whole(last)
-	m.underLoad(torture.Load{Seed: 1, Rate: 400, StaleReplicas: true}, func() {
-		m.roll(m.current, reader, first, m.Node(1))
-		m.lead(first)
-		m.awaitLog(first, "the cluster's version stays until")
-		m.expectVersion(compat.First, first, m.Node(1), reader)
+	for name, load := range map[string]torture.Load{"open": {Seed: 1, Rate: 400}, "with users": {Seed: 1, Rate: 400, User: "root", Password: rootPassword}} {
+		t.Run(name, func(t *testing.T) {
+			m := startReleased(t, 3, auditOften)
+			early, late := m.addReader(), m.addReader()
+			first, second, last := m.Node(0), m.Node(1), m.Node(2)
+			ids := m.memberIDs()
+			asRoot := t.Context()
+			if load.User != "" {
+				m.enableRootLogin(first)
+				asRoot = m.rootToken(first)
+			}
+			auditUnder := func(n *node) {
+				m.eventually(n.Name+" leads", func() error {
+					if m.metric(n, "etcd_server_is_leader") == 1 {
+						return nil
+					}
+					failed := errors.New("another leads")
+					for _, voter := range m.Voters() {
+						_, err := pb.NewMaintenanceClient(voter.Conn()).MoveLeader(asRoot, &pb.MoveLeaderRequest{TargetID: ids[n]})
+						failed = errors.Join(failed, err)
+					}
+					return failed
+				})
+				m.awaitMetric(first, audits, m.metric(first, audits)+2)
+			}
+			m.underLoad(load, func() {
+				m.roll(m.current, early, first, second)
+				auditUnder(first)
+				m.awaitLog(first, "the cluster's version stays until")
+				m.expectVersion(compat.Third, m.Nodes()...)
 
-		// Until the version is raised there is a way back: an empty disk, and a file from a replica of the first release.
-		m.lead(last)
-		m.restartAs(m.released, m.Node(1))
-		<-m.Node(1).Exited()
-		m.awaitLog(m.Node(1), "has version 2, and this build reads 1")
-		m.must(m.Node(1).Wipe())
-		m.roll(m.released, m.Node(1))
-		m.whole(m.Node(1))
-		time.Sleep(2 * time.Second) // an old leader, and audits among both builds
-		m.roll(m.current, m.Node(1), last)
-		for _, n := range m.Nodes() {
-			m.awaitMetric(n, clusterVersion, float64(compat.Newest))
-		}
-		m.awaitMetric(first, audits, m.metric(first, audits)+2)
-	})
-	m.converged(m.Nodes()...)
-	m.neverDiffered(m.Nodes()...)
-	for _, n := range m.Nodes() {
-		if strings.Contains(n.Log(), "cannot be trusted") {
-			t.Errorf("%s set its disk aside", n.Name)
-		}
-	}
-	if now := m.whole(last); now != id {
-		t.Errorf("%s changed its ID from %x to %x", last.Name, id, now)
+				// Until the version is raised, a replica can go back on its own disk.
+				m.roll(m.released, first, early)
+				auditUnder(first)
+				m.roll(m.current, early, late, first, last)
+				m.awaitVersion(compat.Newest, m.Nodes()...)
+				auditUnder(last)
+			})
+			m.awaitMetric(late, audits, m.metric(late, audits)+2)
+			if load.User == "" {
+				m.converged(m.Nodes()...)
+			}
+			m.neverDiffered(m.Nodes()...)
+			m.neverDoubted(m.Nodes()...)
+			if now := m.memberIDs(); !maps.Equal(now, ids) {
+				t.Errorf("the members' IDs changed from %x to %x", slices.Sorted(maps.Values(ids)), slices.Sorted(maps.Values(now)))
+			}
+		})
 	}
 }
 
-func TestFilesPassBetweenBuildsOneWay(t *testing.T) {
-	m := startReleased(t, 3, append(shortLog, auditOften)...)
-	upgraded, others := m.Node(0), m.Nodes()[1:]
-	m.fill(upgraded, "key/", 300, 1000)
-	m.roll(m.current, upgraded)
-	m.lead(others[0])
-	m.put(upgraded, "saved", "1")
-	m.lag(upgraded)
-	m.Heal()
-	m.awaitMetric(upgraded, installs, 1)
-	m.awaitLog(upgraded, "swap: stage")
-	m.converged(m.Nodes()...)
+// memberIDs reads the voters' disks, and so needs no login.
+func (s *stage) memberIDs() map[*node]uint64 {
+	s.t.Helper()
+	ids := map[*node]uint64{}
+	for _, n := range s.Voters() {
+		s.awaitIdentity(n, func(id datadir.Identity) bool {
+			ids[n] = id.Member
+			return true
+		})
+	}
+	return ids
+}
 
-	m.roll(m.current, others[0])
-	old := others[1]
-	m.lead(upgraded)
-	m.lag(old)
-	m.Heal()
-	m.awaitLog(old, "upgrade the receiver")
-	m.roll(m.current, old)
-	m.awaitMetric(old, installs, 1)
-	m.expect("saved", "1", m.Nodes()...)
-	m.converged(m.Nodes()...)
+func (m *mixed) neverDoubted(nodes ...*node) {
+	m.t.Helper()
+	for _, n := range nodes {
+		if strings.Contains(n.Log(), "cannot be trusted") {
+			m.t.Errorf("%s set its disk aside", n.Name)
+		}
+	}
+}
+
+func TestFilesPassBetweenBuilds(t *testing.T) {
+	for _, receiver := range []string{"old", "new"} {
+		t.Run(receiver, func(t *testing.T) {
+			m := startReleased(t, 3, append(shortLog, auditOften)...)
+			behind, others := m.Node(0), m.Nodes()[1:]
+			m.fill(behind, "key/", 300, 1000)
+			if receiver == "new" {
+				m.roll(m.current, behind)
+			} else {
+				m.roll(m.current, others...)
+			}
+			m.lead(others[0])
+			m.put(behind, "saved", "1")
+			m.lag(behind)
+			m.Heal()
+			m.awaitMetric(behind, installs, 1)
+			m.converged(m.Nodes()...)
+
+			m.must(behind.Wipe())
+			m.run(behind)
+			m.whole(behind)
+			m.expect("saved", "1", m.Nodes()...)
+			m.converged(m.Nodes()...)
+			m.expectVersion(compat.Third, m.Nodes()...)
+		})
+	}
+}
+
+// Until its file has come, it takes the cluster to be at version 1.
+func TestOldBuildWithNoFileRenewsLeasesUnderAnUpgradedLeader(t *testing.T) {
+	m := startReleased(t, 3, shortLog...)
+	blank, others := m.Node(0), m.Nodes()[1:]
+	m.roll(m.current, others...)
+	m.lead(others[0])
+	m.fill(others[0], "filler/", fillerValues, fillerBytes)
+	m.grant(others[0], 7, 600)
+	m.must(blank.Wipe())
+	m.SetLinks(others, []*node{blank}, cluster.Link{BytesPerSecond: 128 << 10})
+	m.run(blank)
+	m.eventually("a keep-alive", func() error {
+		reply, err := torture.Renew(m.within(requestTimeout), pb.NewLeaseClient(blank.Conn()), 7)
+		if err == nil && reply.TTL != 600 {
+			t.Fatalf("the TTL is %d", reply.TTL)
+		}
+		return err
+	})
+	m.expectVersion(compat.First, blank)
 }
 
 func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
+	otherVersion := fmt.Sprintf("its cluster is at version %d, and this build knows up to %d", compat.Newest, compat.Third)
 	m := startReleased(t, 3)
 	reader, victim := m.addReader(), m.Node(2)
 	m.put(m.Node(0), "saved", "1")
@@ -151,7 +243,7 @@ func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
 	victim.Kill()
 	leader, _ := m.roles()
 	m.awaitLog(leader, "members="+victim.Name)
-	m.expectVersion(compat.First, leader)
+	m.expectVersion(compat.Third, leader)
 	m.roll(m.current, victim)
 	m.awaitMetric(victim, clusterVersion, float64(compat.Newest))
 
@@ -169,7 +261,7 @@ func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
 	id := m.whole(victim)
 	m.restartAs(m.released, victim)
 	<-victim.Exited()
-	m.awaitLog(victim, fmt.Sprintf("has version %d, and this build reads 1", compat.Newest))
+	m.awaitLog(victim, fmt.Sprintf("is from a cluster at version %d", compat.Newest))
 	m.roll(m.current, victim)
 	if now := m.whole(victim); now != id {
 		t.Errorf("its ID changed from %x to %x", id, now)
@@ -187,8 +279,8 @@ func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
 	m.converged(m.Nodes()...)
 }
 
-func TestFoundersOfBothBuildsStartAtTheFirstVersion(t *testing.T) {
-	for name, current := range map[string]int{"this build decides": 0, "the first release decides": 1} {
+func TestFoundersOfBothBuildsStartAtTheOlderVersion(t *testing.T) {
+	for name, current := range map[string]int{"this build decides": 0, "the release decides": 1} {
 		t.Run(name, func(t *testing.T) {
 			m := layOutReleased(t, 2)
 			m.builds.Store(current, m.current)
@@ -196,7 +288,7 @@ func TestFoundersOfBothBuildsStartAtTheFirstVersion(t *testing.T) {
 			m.whole(m.Nodes()...)
 			m.put(m.Node(0), "saved", "1")
 			m.converged(m.Nodes()...)
-			m.expectVersion(compat.First, m.Node(current))
+			m.expectVersion(compat.Third, m.Node(current))
 		})
 	}
 }

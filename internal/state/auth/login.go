@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
-	"strconv"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,9 +22,8 @@ var errNoPasswordUser = status.Error(codes.Unknown, "auth: authentication failed
 // Login makes the request with which a query checks a password, and answers with an
 // AuthenticateResponse that has [Attempt.Answer] for a token. That can take tens of
 // milliseconds of CPU. The view must be linearizable, or an old password could still work.
-// The expiry counts only at the first cluster version.
-func Login(req *pb.AuthenticateRequest, expiry time.Time) *pb.InternalAuthenticateRequest {
-	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password, SimpleToken: strconv.FormatInt(expiry.Unix(), 10)}
+func Login(req *pb.AuthenticateRequest) *pb.InternalAuthenticateRequest {
+	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password}
 }
 
 // Authenticate answers the request made by [Login].
@@ -73,14 +70,9 @@ func BeginLogin(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequ
 	case u.Options.GetNoPassword():
 		return Attempt{}, errNoPasswordUser
 	}
-	expiry := noExpiry
-	version, err := schema.ClusterVersion(r)
-	if version == compat.First {
-		expiry = req.SimpleToken
-	}
-	attempt := Attempt{Answer: signClaim(a.secret, u, expiry), hash: bytes.Clone(u.Password), password: req.Password}
-	if err != nil || !c.HasSession() {
-		return attempt, err
+	attempt := Attempt{Answer: signClaim(a.secret, u, noExpiry), hash: bytes.Clone(u.Password), password: req.Password}
+	if !c.HasSession() {
+		return attempt, nil
 	}
 	ref, claim := splitSessionToken(c.Token)
 	s, left, err := lifeLeft(r, ref)

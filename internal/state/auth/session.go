@@ -12,13 +12,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
-
-// SessionsSince is the cluster version that brought sessions.
-const SessionsSince = compat.Second
 
 const (
 	// A session's token is "2.INDEX.RANDOM.CLAIM". RANDOM may end in a proof and a signature: see [Prove] and [Reserved].

@@ -4,9 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"strconv"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -25,7 +23,7 @@ const (
 	noExpiry    = "0"
 	// maxTokenBytes fits the longest user name.
 	maxTokenBytes = 2 * schema.MaxKeyBytes
-	// rejectedToken stands in for a token that has expired or is none of ours.
+	// rejectedToken stands in for a token that is none of ours.
 	rejectedToken = "-"
 )
 
@@ -49,21 +47,14 @@ var Invalid = Credential{Token: rejectedToken}
 // IsServer reports whether c is [Server].
 func (c Credential) IsServer() bool { return c.server }
 
-// Present makes the credential of a request that arrives now. This is the only
-// place where a bare claim's expiry is checked, since Apply has no wall clock. An
-// expired one is refused later, and only if authentication is enabled.
-func Present(token, commonName string, now time.Time) Credential {
+// Present makes the credential of a client's request. A token without a session is refused later,
+// and only if authentication is enabled. Bare claims count only in entries that are already in a log.
+func Present(token, commonName string) Credential {
 	c := Credential{Token: strings.TrimPrefix(token, "Bearer "), CommonName: commonName}
-	if token != "" && (len(c.Token) > maxTokenBytes || !c.HasSession() && !unexpired(c.Token, now)) {
+	if token != "" && (len(c.Token) > maxTokenBytes || !c.HasSession()) {
 		c.Token = rejectedToken
 	}
 	return c
-}
-
-func unexpired(claim string, now time.Time) bool {
-	expiry, _, _ := splitClaim(claim)
-	seconds, err := strconv.ParseInt(expiry, 10, 64)
-	return err == nil && now.Unix() < seconds
 }
 
 func splitClaim(claim string) (expiry, encodedName string, ok bool) {

@@ -82,12 +82,12 @@ func TestRestoreKeepsEverything(t *testing.T) {
 		wantSurvey(t, restore(t, saved(t, r.backup()), Options{}))
 
 		var login pb.AuthenticateResponse
-		check(t, r.ask(auth.Login(&pb.AuthenticateRequest{Name: "alice", Password: "alice's"}, time.Now().Add(time.Hour)), &login))
+		check(t, r.ask(auth.Login(&pb.AuthenticateRequest{Name: "alice", Password: "alice's"}), &login))
 		fellow := restore(t, path, Options{})
 		if fellow.seed.Contents != r.seed.Contents {
 			t.Errorf("two restores of one file differ: %+v and %+v", r.seed, fellow.seed)
 		}
-		alice := auth.Present(fellow.completeLogin(login.Token), "", time.Now())
+		alice := auth.Present(fellow.completeLogin(login.Token), "")
 		check(t, fellow.askAs(alice, &pb.RangeRequest{Key: []byte("a")}, &pb.RangeResponse{}))
 		if err := fellow.askAs(alice, &pb.RangeRequest{Key: []byte("hot")}, &pb.RangeResponse{}); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 			t.Errorf("alice read another's key: %v", err)

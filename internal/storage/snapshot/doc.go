@@ -9,7 +9,6 @@
 //	                      <-    piece, piece, ...   in file order, each checked by the donor
 //	                      <-    end
 //
-// A donor of the first release sends a file of format 2, which the receiver converts.
 // Any other gives a ticket with its offer. The receiver then says wait
 // now and then while it reads, and end once it wants no more. If the connection
 // breaks first, both keep what they have for a while, and a request with the ticket

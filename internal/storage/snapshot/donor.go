@@ -115,8 +115,6 @@ func decodeRequest(f frame) (request, error) {
 	asked, err := decode[request](f, requestFrame)
 	if err == nil && asked.Version != protocolVersion {
 		err = fmt.Errorf("the receiver speaks snapshot protocol %d, and the donor %d", asked.Version, protocolVersion)
-	} else if err == nil && !asked.Resume.Able {
-		err = errors.New("the receiver runs the first release, which cannot read this donor's file: upgrade the receiver")
 	}
 	return asked, err
 }

@@ -205,13 +205,11 @@ func TestDonorRefusesWhatItCannotGive(t *testing.T) {
 	_, err := r.fetchFrom(t, donor, 101)
 	expectError(t, err, ErrRefused)
 
-	for version, reason := range map[uint32]string{protocolVersion + 1: "protocol 2", protocolVersion: "upgrade the receiver"} {
-		conn, _ := donor.serve(t)
-		check(t, writeFrame(conn, encode(requestFrame, request{Version: version}), time.Minute))
-		answer, err := readFrame(conn, make([]byte, maxTextSize))
-		if err != nil || answer.kind != refusalFrame || !bytes.Contains(answer.body, []byte(reason)) {
-			t.Fatalf("to version %d: %q, %v", version, answer.body, err)
-		}
+	conn, _ := donor.serve(t)
+	check(t, writeFrame(conn, encode(requestFrame, request{Version: protocolVersion + 1}), time.Minute))
+	answer, err := readFrame(conn, make([]byte, maxTextSize))
+	if err != nil || answer.kind != refusalFrame || !bytes.Contains(answer.body, []byte("protocol 2")) {
+		t.Fatalf("to a later version: %q, %v", answer.body, err)
 	}
 
 	unready := newDonor(t, 100)

@@ -15,20 +15,20 @@ const (
 	thirdRelease  = "9055fe2"
 )
 
-// Released returns the path of the first release's binary, built from the
+// FirstRelease returns the path of the first release's binary, built from the
 // repository's history. It skips the test in a checkout that has none.
-func Released(t testing.TB) string {
+func FirstRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, firstRelease)
 }
 
-// SecondRelease is Released for the second release.
+// SecondRelease is FirstRelease for the second release.
 func SecondRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, secondRelease)
 }
 
-// ThirdRelease is Released for the third release.
+// ThirdRelease is FirstRelease for the third release.
 func ThirdRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, thirdRelease)

@@ -1,0 +1,39 @@
+package peer
+
+// A hello gives the version of a disk, not of a build, and the third release gives 1 in every
+// inquiry. So a low version is no reason to refuse. Instead each end states at least
+// compat.Oldest, and a build that is too old hangs up by itself.
+
+import (
+	"fmt"
+
+	"github.com/swapline/swapline/internal/compat"
+)
+
+var errTooOld = fmt.Errorf("%w: it has the first or second release, which cannot run beside this build. "+
+	"Stop every replica and start them all on this build, or first upgrade them one at a time to the third release (9055fe2)", ErrVersion)
+
+func errTooNew(theirs compat.Version) error {
+	return fmt.Errorf("%w: its cluster is at version %d, and this build knows up to %d: upgrade it", ErrVersion, theirs, compat.Newest)
+}
+
+// refusesVersion reports whether h is the answer of a build that lacks even compat.Oldest. That reads no
+// further than the version, and so cannot name the dialler.
+func (h hello) refusesVersion(theirs, ours compat.Version, opening hello) bool {
+	return theirs < compat.Oldest && ours == compat.Oldest && h.Service == 0 && h.To != opening.From.Member
+}
+
+// OnIncompatible has hear told of each failed handshake with a replica of a cluster whose version
+// this build cannot serve. Such a replica may be unable to say more, but it is not silent.
+// It must be called before Serve.
+func (n *Network) OnIncompatible(hear func(member uint64, why error)) { n.incompatible = hear }
+
+func (n *Network) noteIncompatible(theirs compat.Version, from Identity) {
+	switch {
+	case n.incompatible == nil:
+	case theirs > compat.Newest:
+		n.incompatible(from.Member, errTooNew(theirs))
+	case theirs < compat.Oldest && from.Cluster != 0:
+		n.incompatible(from.Member, errTooOld)
+	}
+}
