@@ -25,6 +25,7 @@ type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
+	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`

@@ -149,6 +149,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	registrar.Renewals(pb.Lease_LeaseKeepAlive_FullMethodName)
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
+	registrar.RegisterService(s.upgradeService(), s)
 	pb.RegisterAuthServer(registrar, newAuthService(s))
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s})

@@ -38,6 +38,7 @@ type Settings struct {
 	Member     `embed:"" group:"Member"`
 	Membership `embed:"" group:"Cluster"`
 	Storage    `embed:"" group:"Storage"`
+	Upgrade    `embed:"" group:"Upgrades"`
 	Security   `embed:"" group:"Security"`
 	Insight    `embed:"" group:"Logs and profiles"`
 }
@@ -70,7 +71,7 @@ func (s *Settings) Validate() error {
 	if err := s.Member.complete(); err != nil {
 		return err
 	}
-	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkTLS(&s.Member))
+	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(len(s.Follow) > 0), s.checkTLS(&s.Member))
 }
 
 func (s *Storage) complete() error {

@@ -40,7 +40,7 @@ func (r *Replica) wireUpkeep() {
 	// No keep-alive can be answered past a change of version, so that must not wait in the log.
 	upgrader := self
 	upgrader.Propose = r.proposeInTurn
-	r.upgrade = upkeep.NewUpgrade(upgrader, r.Survey)
+	r.upgrade = upkeep.NewUpgrade(upgrader, r.Survey, c.HoldVersion)
 	r.chores = []chore{
 		r.publish, r.upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
 	}

@@ -155,6 +155,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		CompactRevisions:      set.CompactRevisions,
 		CompactPeriod:         set.CompactPeriod,
 		KeepAllHistory:        set.KeepAllHistory,
+		HoldVersion:           set.HoldClusterVersion,
 		AuditInterval:         set.CorruptCheckTime,
 		WatchProgressInterval: set.WatchProgressNotifyInterval,
 		Logger:                s.Logger,

@@ -124,6 +124,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 	case kindAudit:
 	case kindRaiseVersion:
 		err = u.raiseVersion(e.body)
+	case kindHoldVersion:
+		err = u.holdVersion(e.body)
 	case kindOpenSession, kindExtendSessions:
 		result.TTLs, err = u.keepSessions(e)
 	case kindSpendRevision:

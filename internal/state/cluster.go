@@ -48,6 +48,9 @@ func (u *update) raiseVersion(body []byte) error {
 	if err != nil {
 		return err
 	}
+	if held, err := VersionHeld(u.r); err != nil || held { // the hold has overtaken this entry
+		return err
+	}
 	if from, err := ClusterVersion(u.r); err != nil {
 		return err
 	} else if from == compat.First && to > from {

@@ -42,7 +42,8 @@ const (
 	kindSpendRevision kind = 56
 
 	// Any higher kind needs cluster version 4.
-	kindStep kind = 66
+	kindHoldVersion kind = 57
+	kindStep        kind = 66
 )
 
 // since returns the cluster version that brought the kind.
@@ -97,6 +98,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindOpenSession:    {},
 	kindExtendSessions: {},
 	kindSpendRevision:  {},
+	kindHoldVersion:    {},
 	kindStep:           {},
 }
 

@@ -51,6 +51,8 @@ type Replica struct {
 	// NewestClusterVersion the highest that its build has.
 	ClusterVersion       compat.Version `json:"clusterVersion,omitempty"`
 	NewestClusterVersion compat.Version `json:"newestClusterVersion,omitempty"`
+	// Hold says what keeps ClusterVersion from rising, if an operator does.
+	Hold Hold `json:"hold,omitempty"`
 
 	FileBytes  int64 `json:"fileBytes"`
 	InUseBytes int64 `json:"inUseBytes"`
@@ -61,6 +63,15 @@ type Replica struct {
 	Swaps    []Swap    `json:"swaps,omitempty"` // since the process started, oldest first
 	Traffic  *Traffic  `json:"traffic,omitempty"`
 }
+
+// A Hold is the way in which an operator keeps the cluster's version.
+type Hold string
+
+// The command holds it through the log, and the flag for as long as one member has it.
+const (
+	HeldByCommand Hold = "swapline upgrade hold"
+	HeldByFlag    Hold = "--hold-cluster-version"
+)
 
 // Transfer is a swap that is still fetching its file.
 type Transfer struct {

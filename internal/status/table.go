@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -28,10 +29,19 @@ func (c Cluster) WriteTable(w io.Writer) error {
 			fmt.Fprintf(&problems, "%s: %s\n", printable(r.Name), printable(problem))
 		}
 	}
+	c.describeHolds(&problems)
 	if problems.Len() > 0 {
 		fmt.Fprint(table, "\n", problems.String())
 	}
 	return table.Flush()
+}
+
+func (c Cluster) describeHolds(w io.Writer) {
+	for _, hold := range []Hold{HeldByCommand, HeldByFlag} {
+		if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.Hold == hold }); i >= 0 {
+			fmt.Fprintf(w, "The cluster's version is held at %d by `%s`, until `swapline upgrade finish`.\n", c.Replicas[i].ClusterVersion, hold)
+		}
+	}
 }
 
 func (r Replica) describeSwap(now time.Time) string {

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,21 +13,56 @@ import (
 	"github.com/swapline/swapline/internal/status"
 )
 
-// An Upgrade raises the cluster's version once every member's build has a newer one.
+// An Upgrade raises the cluster's version once every member's build has a newer one, unless an operator holds it.
 type Upgrade struct {
 	replica Replica
 	survey  func(context.Context) status.Cluster
-	// awaited names the members that were last logged as holding the version back.
-	awaited string
+	heldAt  compat.Version
+	// logged is the last reason given for which the version stays.
+	logged string
 }
 
-// NewUpgrade takes a function that asks every member for its account of itself.
-func NewUpgrade(r Replica, survey func(context.Context) status.Cluster) *Upgrade {
+// NewUpgrade takes a function that asks every member for its account of itself,
+// and the version at which this member's settings hold the cluster, or zero.
+func NewUpgrade(r Replica, survey func(context.Context) status.Cluster, heldAt compat.Version) *Upgrade {
+	u := &Upgrade{replica: r, survey: survey, heldAt: heldAt}
 	declare := metric.In(r.Metrics)
 	declare.GaugeFunc("swapline_cluster_version", "The cluster's version, as far as this replica knows.",
 		func() float64 { return float64(r.Store.Version()) })
 	declare.Gauge("swapline_newest_cluster_version", "The highest cluster version that this build knows.").Set(float64(compat.Newest))
-	return &Upgrade{replica: r, survey: survey}
+	return u
+}
+
+// Hold says how the version is held, as far as this replica knows.
+func (u *Upgrade) Hold() status.Hold {
+	view := u.replica.Store.Backend.Pin()
+	defer view.Release()
+	if held, _ := state.VersionHeld(view); held { // an unreadable file stops the replica anyway
+		return status.HeldByCommand
+	}
+	if u.heldAt == u.replica.Store.Version().OrOldest() {
+		return status.HeldByFlag
+	}
+	return ""
+}
+
+// Builds is what the members' builds and settings allow.
+type Builds struct {
+	// Common is the newest version that they all have.
+	Common compat.Version
+	// Behind names those that lack this build's, or did not answer.
+	Behind []string
+	// Held is set if any of them holds the version.
+	Held bool
+}
+
+// Builds asks every member.
+func (u *Upgrade) Builds(ctx context.Context) (b Builds, err error) {
+	reports := u.survey(ctx).Replicas
+	members, _, err := u.replica.Store.Members() // after the survey, so that a member who joined meanwhile holds it back
+	b.Common, b.Behind = commonVersion(members, reports)
+	b.Held = slices.ContainsFunc(reports, func(r status.Replica) bool { return r.Hold != "" })
+	return b, err
 }
 
 // Tend raises the version if it can. It is called about once a second.
@@ -39,20 +75,25 @@ func (u *Upgrade) Tend(ctx context.Context) error {
 	if now < compat.Oldest { // no build that lacks it can talk to this one
 		return r.Propose(ctx, state.RaiseVersion(compat.Oldest))
 	}
-	reports := u.survey(ctx).Replicas
-	members, _, err := r.Store.Members() // after the survey, so that a member who joined meanwhile holds it back
-	if err != nil {
+	switch builds, err := u.Builds(ctx); {
+	case err != nil:
 		return err
-	}
-	common, behind := commonVersion(members, reports)
-	if common > now {
-		return r.Propose(ctx, state.RaiseVersion(common))
-	}
-	if awaited := strings.Join(behind, ","); awaited != u.awaited {
-		u.awaited = awaited
-		r.Logger.Info("the cluster's version stays until these members answer with the new build, or are removed", "version", now, "members", awaited)
+	case builds.Common <= now:
+		u.explain("the cluster's version stays until these members answer with the new build, or are removed", "version", now, "members", strings.Join(builds.Behind, ","))
+	case builds.Held:
+		u.explain("every member has the new build, and the cluster's version is held until `swapline upgrade finish`", "version", now)
+	default:
+		return r.Propose(ctx, state.RaiseVersion(builds.Common))
 	}
 	return nil
+}
+
+// explain logs a line unless it was the last.
+func (u *Upgrade) explain(message string, attributes ...any) {
+	if line := fmt.Sprint(message, attributes); line != u.logged {
+		u.logged = line
+		u.replica.Logger.Info(message, attributes...)
+	}
 }
 
 // commonVersion returns the newest version that all members have, and the

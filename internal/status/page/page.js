@@ -138,7 +138,8 @@ function draw(cluster) {
   const swaps = listSwaps(cluster, now);
   const [kind, text] = verdict(cluster.replicas);
   record(cluster, now);
-  show("cluster", cluster.id ? `cluster ${cluster.id}` : "no cluster yet");
+  const held = cluster.replicas.find((r) => r.hold);
+  show("cluster", cluster.id ? `cluster ${cluster.id}${held ? `, held at version ${held.clusterVersion}` : ""}` : "no cluster yet");
   show("verdict", html("span", { class: kind }, text));
   show("replicas", ...cluster.replicas.map(replicaRow));
   show("problems", ...cluster.replicas.flatMap((r) => (r.problems ?? []).map((problem) => html("li", {}, `${r.name}: ${problem}`))));

@@ -1,0 +1,48 @@
+//go:build external
+
+package scenarios
+
+import (
+	"testing"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/torture"
+)
+
+// Whatever this build writes at the held version, on old disks or new ones, the release must be able to take over.
+func TestHeldClusterGoesBackWholeAndIsThenFinished(t *testing.T) {
+	m := startReleased(t, 3, auditOften)
+	reader, holder, leader, wiped := m.addReader(), m.Node(0), m.Node(1), m.Node(2)
+	upgradeHolder := func() {
+		m.must(holder.Terminate(m.within(patience)))
+		m.builds.Store(holder.Index, m.current)
+		m.startWith(holder, "--hold-cluster-version=3")
+		m.whole(holder)
+	}
+	m.underLoad(torture.Load{Seed: 1, Rate: 200}, func() {
+		upgradeHolder()
+		m.expectOperation(holder, false, "do not answer with the new build", "upgrade", "finish")
+		m.expectOperation(leader, false, "has an earlier release", "upgrade", "finish")
+		m.expectOperation(holder, false, "--hold-cluster-version 3", "upgrade", "hold")
+
+		m.roll(m.current, reader, leader, wiped)
+		m.lead(leader)
+		m.awaitLog(leader, "is held until")
+		m.must(wiped.Wipe())
+		m.run(wiped)
+		m.whole(wiped)
+		m.expectOperation(leader, true, "held at 3 by `--hold-cluster-version`", "status")
+		m.expectVersion(compat.Third, m.Nodes()...)
+
+		m.roll(m.released, leader, wiped, holder, reader)
+		m.awaitMetric(leader, audits, m.metric(leader, audits)+2)
+
+		upgradeHolder()
+		m.roll(m.current, reader, leader, wiped)
+		m.expectOperation(reader, true, "The upgrade is finished", "upgrade", "finish")
+		m.awaitVersion(compat.Newest, m.Nodes()...)
+	})
+	m.converged(m.Nodes()...)
+	m.neverDiffered(m.Nodes()...)
+	m.neverDoubted(m.Nodes()...)
+}
