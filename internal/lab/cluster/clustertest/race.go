@@ -1,0 +1,5 @@
+//go:build race
+
+package clustertest
+
+const raceDetector = true
