@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [external, crashpoints, faults]
+  build-tags: [external, crashpoints, faults, troubles]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, misspell, modernize, nilerr, unconvert, wastedassign]

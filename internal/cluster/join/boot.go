@@ -1,7 +1,14 @@
 package join
 
-import "github.com/swapline/swapline/internal/storage/datadir"
+import (
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/trouble"
+)
 
-// drawBoot numbers one run of the process. It has a file to itself so that a test
-// can build a server that always draws the same, as one reverted with its memory has.
-func drawBoot() uint64 { return datadir.NewID() }
+// drawBoot numbers one run of the process.
+func drawBoot() uint64 {
+	if trouble.Has(trouble.SameBoot) {
+		return 1
+	}
+	return datadir.NewID()
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/trouble"
 )
 
 // unpacks reports whether the peer may be sent packed entries. The inlet may be nil.
@@ -14,7 +15,7 @@ func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks && !in.co
 
 // worthPacking reports whether that is also worth holding raft's lock for.
 func (in *inlet) worthPacking() bool {
-	return in.unpacks() && (packsOnLoopback || !peer.OnLoopback(in.conn))
+	return in.unpacks() && (trouble.Has(trouble.PackOnLoopback) || !peer.OnLoopback(in.conn))
 }
 
 // packedHead returns what precedes the packed entries of a message.

@@ -52,7 +52,7 @@ func TestEveryStepIsAttacked(t *testing.T) {
 	packages := serverPackages(t)
 	found := 0
 	for _, p := range packages {
-		if !slices.Contains(p.Imports, diskPackage) {
+		if !slices.Contains(p.Imports, diskPackage) || strings.Contains(p.ImportPath, "/internal/lab/") { // which is no part of a replica
 			continue
 		}
 		for _, step := range stepConstants(t, p, packages) {

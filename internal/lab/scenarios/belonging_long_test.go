@@ -13,11 +13,12 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
+	"github.com/swapline/swapline/internal/trouble"
 )
 
 // A server that numbers all its runs alike stands in for the memory.
 func TestCloneOfARunningVoterWithItsMemoryIsTurnedAway(t *testing.T) {
-	startPatched(t, 3).turnAwayAClone()
+	startWith(t, 3, trouble.SameBoot).turnAwayAClone()
 }
 
 // The others have read its founding, and their disks are slow to record it.

@@ -7,30 +7,18 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/trouble"
 )
-
-// startPatched is start for a server with the files of testdata/patches built in.
-func startPatched(t *testing.T, size int, env ...string) *stage {
-	binary := clustertest.Binary(t, "-overlay=internal/lab/scenarios/testdata/patches/overlay.json")
-	s := layOut(t, cluster.Options{Size: size, Command: []string{binary, "serve"}})
-	for _, n := range s.Nodes() {
-		s.must(n.StartWith(nil, env))
-	}
-	s.whole(s.Nodes()...)
-	return s
-}
 
 // A machine that is reverted with its memory does not know that it has restarted.
 // A server that numbers all its runs alike stands in for it.
 func TestVoterRevertedWithItsMemoryCannotOutvoteASavedWrite(t *testing.T) {
-	startPatched(t, 5).forgetAWrite(rolledBack, false)
+	startWith(t, 5, trouble.SameBoot).forgetAWrite(rolledBack, false)
 }
 
 func TestKernelWithOrWithoutStatxKeepsTheDiskAndFindsACopy(t *testing.T) {
 	const without = "WITHOUT_STATX=1"
-	s := startPatched(t, 1, without)
+	s := startWith(t, 1, trouble.SameBoot, without)
 	n := s.Node(0)
 	s.put(n, "saved", "yes")
 	for _, env := range [][]string{nil, {without}} {
@@ -47,7 +35,7 @@ func TestKernelWithOrWithoutStatxKeepsTheDiskAndFindsACopy(t *testing.T) {
 }
 
 func TestFileSystemThatCannotExposeACopyIsRefusedForVotersOnly(t *testing.T) {
-	s := startPatched(t, 1)
+	s := startWith(t, 1, trouble.SameBoot)
 	mount := t.TempDir()
 	if output, err := exec.Command("bindfs", "--no-allow-other", t.TempDir(), mount).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount with bindfs: %v: %s", err, output)

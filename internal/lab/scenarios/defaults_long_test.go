@@ -12,13 +12,12 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/trouble"
 )
 
 func TestCompressedEntriesOutlastACutAndTheLeadersDeath(t *testing.T) {
 	const writes, repeats = 20, 4 << 10
-	s := layOut(t, cluster.Options{Size: 3, Command: []string{clustertest.Binary(t, "-tags=packall"), "serve"}})
-	s.must(s.StartAll())
-	s.whole(s.Nodes()...)
+	s := startWith(t, 3, trouble.PackOnLoopback)
 	saved := map[string]string{}
 	write := func(n *node) (bytes int) {
 		for range writes {

@@ -24,19 +24,16 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/trouble"
 )
 
 // troubleHooks are the edits that make a server obey testdata/troubles.
 var troubleHooks = []struct{ file, text, hooked string }{
 	{"internal/storage/apply/applier.go", "a.turn.Step()", `a.turn.Step(); troubles.Hang("applier")`},
-	{"internal/storage/vfs/steps_release.go", "func syncFile(_ Step, _ *os.File, op func() error) error", `func syncFile(step Step, _ *os.File, op func() error) error {
-		troubles.Hang(string(step)); return op() }; func _(op func() error) error`},
 	{"internal/replica/tokens.go", "time.Now", "troubles.Wall"},
 	{"internal/cluster/join/standing.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/api/auth.go", "time.Now()", "time.Time(troubles.Wall())"},
 	{"internal/api/metadata.go", "time.Now()", "time.Time(troubles.Wall())"},
-	{"internal/storage/vfs/optional.go", "int(n) == len(p)", `int(n) == len(p) && !troubles.Has("reads")`},
-	{"internal/storage/vfs/file.go", "n, err := f.f.ReadAt(p, off)", `if troubles.Has("reads") { return 0, unix.EIO }; n, err := f.f.ReadAt(p, off)`},
 }
 
 // troubleOverlay writes the edited files. Their place is fixed for a checkout, so that its runs share one binary.
@@ -52,7 +49,7 @@ var troubleOverlay = sync.OnceValues(func() (string, error) {
 		if err != nil || !bytes.Contains(source, []byte(hook.text)) {
 			return "", errors.Join(err, fmt.Errorf("%s no longer has %q", hook.file, hook.text))
 		}
-		const imports = "\nimport \"github.com/swapline/swapline/internal/lab/scenarios/testdata/troubles\"\nimport "
+		const imports = "\nimport troubles \"github.com/swapline/swapline/internal/trouble\"\nimport "
 		replace[hook.file] = filepath.Join(dir, fmt.Sprint(i, ".go"))
 		edited := strings.NewReplacer("\nimport ", imports, hook.text, hook.hooked).Replace(string(source))
 		if err := os.WriteFile(replace[hook.file], []byte(edited), 0o600); err != nil {
@@ -76,7 +73,7 @@ func newTroubled(t *testing.T, options cluster.Options) troubled {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	options.Command = []string{clustertest.Binary(t, "-overlay="+overlay), "serve"}
+	options.Command = []string{clustertest.Binary(t, "-tags=troubles", "-overlay="+overlay), "serve"}
 	options.NodeEnv = func(index int) []string { return []string{"TROUBLES=" + filepath.Join(dir, fmt.Sprint(index))} }
 	return troubled{newStage(t, options), dir}
 }
@@ -89,9 +86,21 @@ func startTroubled(t *testing.T, options cluster.Options) troubled {
 	return s
 }
 
+// startWith is start for servers that have one trouble throughout. The variables are for their first run.
+func startWith(t *testing.T, size int, name trouble.Name, env ...string) *stage {
+	t.Parallel()
+	s := newTroubled(t, cluster.Options{Size: size})
+	for _, n := range s.Nodes() {
+		s.trouble(n, name)
+		s.must(n.StartWith(nil, env))
+	}
+	s.whole(s.Nodes()...)
+	return s.stage
+}
+
 // trouble turns one on, and returns the way to end it.
-func (s troubled) trouble(n *node, name string) (end func()) {
-	path := filepath.Join(s.dir, fmt.Sprint(n.Index), name)
+func (s troubled) trouble(n *node, name trouble.Name) (end func()) {
+	path := filepath.Join(s.dir, fmt.Sprint(n.Index), string(name))
 	s.must(os.MkdirAll(path, 0o700))
 	return func() { s.must(os.Remove(path)) }
 }
@@ -166,7 +175,7 @@ func forwardPastAHungPeer(t *testing.T, part string) {
 	f.trickle()
 	s.keepWriting(leader)
 	for _, sick := range followers[1:] {
-		end := s.trouble(sick, part)
+		end := s.trouble(sick, trouble.Name(part))
 		s.awaitMetric(sick, "swapline_stalled", 1)
 		s.put(leader, "key", sick.Name)
 		s.expect("key", sick.Name, f.behind)

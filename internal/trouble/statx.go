@@ -1,4 +1,6 @@
-package main
+//go:build troubles
+
+package trouble
 
 import (
 	"os"

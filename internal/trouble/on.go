@@ -1,6 +1,6 @@
-// Package troubles is built into a server by the tests that need a fault which
-// cannot be caused from outside one process. A file in the directory $TROUBLES turns each on.
-package troubles
+//go:build troubles
+
+package trouble
 
 import (
 	"context"
@@ -20,21 +20,21 @@ func init() {
 }
 
 // Has reports whether a trouble is on.
-func Has(name string) bool {
-	_, err := os.Stat(filepath.Join(os.Getenv("TROUBLES"), name))
+func Has(name Name) bool {
+	_, err := os.Stat(filepath.Join(os.Getenv("TROUBLES"), string(name)))
 	return err == nil
 }
 
 // Hang returns once a trouble is off.
-func Hang(name string) {
+func Hang(name Name) {
 	for Has(name) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
-// Wall is a wall clock that can be two hours ahead. The monotonic clock is not moved with it.
+// Wall reads the wall clock. The monotonic clock is not moved with it.
 func Wall() time.Time {
-	if Has("clock") {
+	if Has(ClockAhead) {
 		return time.Now().Round(0).Add(2 * time.Hour)
 	}
 	return time.Now()

@@ -1,3 +1,0 @@
-package join
-
-func drawBoot() uint64 { return 1 }
