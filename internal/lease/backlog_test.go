@@ -41,7 +41,8 @@ func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 		var proposed [3]atomic.Bool
 		timers := NewTimers(TimerOptions{
 			Pin: store.Pin, HasLeader: func() bool { return true }, IsLeader: func() bool { return true }, Slowdown: func() int { return 1 },
-			Progress: func() (applied, committed uint64) { return uint64(time.Since(began)), uint64(time.Since(began) + lag) },
+			LateSomewhere: func() bool { return false },
+			Progress:      func() (applied, committed uint64) { return uint64(time.Since(began)), uint64(time.Since(began) + lag) },
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
 				for _, s := range stamps {
 					proposed[s.ID].Store(true)

@@ -32,6 +32,9 @@ const (
 	// slack covers the time from applying a renewal to the client hearing of it,
 	// from which the client counts its TTL.
 	slack = 500 * time.Millisecond
+	// grace is added to the slack while a holder may be on its way to another replica: some
+	// member's renewals are late, or an outage has just ended. A replica holds a keep-alive that long.
+	grace = commitTimeout
 	// checkInterval is how often due leases are looked for while any exist.
 	checkInterval = 200 * time.Millisecond
 	// expiryBatch and expiryPause spread a mass expiry over the log: 40,000
@@ -56,6 +59,8 @@ type TimerOptions struct {
 	// Slowdown says how many times slower than real time leases should age just
 	// now: at least 1. It must not wait either.
 	Slowdown func() int
+	// LateSomewhere reports whether any member's renewals are late. It must not wait either.
+	LateSomewhere func() bool
 	// Expire proposes the end of these leases and waits, for a limited time, until that is applied.
 	Expire  func(context.Context, []state.LeaseStamp) error
 	Logger  *slog.Logger
@@ -299,6 +304,9 @@ func (t *Timers) now() time.Duration {
 func (t *Timers) due(at time.Duration) (due []state.LeaseStamp) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
+		at -= grace
+	}
 	t.byDeadline.Scan(func(running timer) bool {
 		if running.deadline > at {
 			return false

@@ -29,6 +29,7 @@ type fixture struct {
 	t                    *testing.T
 	timers               *Timers
 	leaderless, follower atomic.Bool
+	lateSomewhere        atomic.Bool
 	slowdown             atomic.Int64
 	applied, unapplied   atomic.Uint64
 	onPin, onExpire      func([]state.LeaseStamp) // set before the call that they interrupt
@@ -42,9 +43,10 @@ func withTimers(t *testing.T, test func(*fixture)) {
 				defer interrupt(&f.onPin, nil)
 				return f.Pin()
 			},
-			HasLeader: func() bool { return !f.leaderless.Load() },
-			IsLeader:  func() bool { return !f.leaderless.Load() && !f.follower.Load() },
-			Slowdown:  func() int { return max(int(f.slowdown.Load()), 1) },
+			HasLeader:     func() bool { return !f.leaderless.Load() },
+			IsLeader:      func() bool { return !f.leaderless.Load() && !f.follower.Load() },
+			Slowdown:      func() int { return max(int(f.slowdown.Load()), 1) },
+			LateSomewhere: f.lateSomewhere.Load,
 			Progress: func() (applied, committed uint64) {
 				return 1 + f.applied.Load(), 1 + f.applied.Load() + f.unapplied.Load()
 			},
@@ -167,6 +169,50 @@ func TestTimeBeforeAnOutageWasNoticedIsGivenBack(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		outage(time.Second) // a short one gives back only its own length
 		f.expectEndAfter((10 - 4 + 3 - 4 + 1) * time.Second)
+	})
+}
+
+func TestClockGainsATenthOfServiceHoweverOutagesCome(t *testing.T) {
+	const step = 50 * time.Millisecond
+	for _, slowdown := range []int{1, 2, MostSlowdown} {
+		for _, up := range []time.Duration{step, 10 * step, 60 * step} {
+			synctest.Test(t, func(t *testing.T) {
+				var led bool
+				c := clock{hasLeader: func() bool { return led }, slowdown: func() int { return slowdown }, blindness: 14 * step, lastRead: time.Now()}
+				run := func(withLeader bool, d time.Duration) {
+					for led = withLeader; d > 0; d -= step {
+						time.Sleep(step)
+						c.now()
+					}
+				}
+				for range MostSlowdown {
+					run(true, up)
+					run(false, time.Second)
+				}
+				if c.elapsed < up {
+					t.Errorf("ten spans of %v at a slowdown of %d counted for %v", up, slowdown, c.elapsed)
+				}
+			})
+		}
+	}
+}
+
+func TestOneLateMemberAddsOnlyTheGraceToALease(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.lateSomewhere.Store(true)
+		f.grant(1, 600)
+		f.expectEndAfter(600*time.Second + grace)
+	})
+}
+
+func TestHolderHasTimeToReturnAfterAnOutage(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 3)
+		time.Sleep(3*time.Second + time.Millisecond)
+		f.leaderless.Store(true)
+		time.Sleep(time.Minute)
+		f.leaderless.Store(false)
+		f.expectEndAfter(grace - checkInterval)
 	})
 }
 

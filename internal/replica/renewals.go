@@ -17,9 +17,8 @@ import (
 const (
 	// lateRenewal is the slack that a lease has, and when clientv3 asks again.
 	lateRenewal = 500 * time.Millisecond
-	// Leases age this many times slower while renewals are late at some voters,
-	// whose clients can move.
-	slowdownForSome = 2
+	// Leases age this many times slower while the leader's renewals are late.
+	slowdownForLeader = 2
 	// syncsInACommit allows for the sync that is running, the commit's own, and one to spare.
 	syncsInACommit = 3
 	// tripsWithMove allows a read replica a commit, and a move to another upstream in the middle of it.
@@ -58,9 +57,10 @@ func (r renewals) commitTime() time.Duration {
 func (r renewals) wireMember() {
 	r.timers = lease.NewTimers(lease.TimerOptions{
 		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.slowdown,
-		Blindness: blindBeats * r.config.HeartbeatInterval,
-		Progress:  func() (uint64, uint64) { return r.store.Applier.Applied(), r.node.Status().Committed },
-		Expire:    r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		LateSomewhere: func() bool { return r.health.Late(health.LateRenewals) != health.Nowhere },
+		Blindness:     blindBeats * r.config.HeartbeatInterval,
+		Progress:      func() (uint64, uint64) { return r.store.Applier.Applied(), r.node.Status().Committed },
+		Expire:        r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 	r.timers.Rebuild()
 	r.forecaster = lease.NewForecaster(lease.ForecastOptions{
@@ -142,21 +142,16 @@ func (r renewals) cutOff() bool {
 
 // watchLateness reports a renewal that is slow to end, for other reasons than distance.
 func (r renewals) watchLateness() (ended func()) {
-	late := func() { r.health.NoteLate(health.LateRenewals) }
-	timer := time.AfterFunc(lateRenewal+r.routes.Distance(), late)
-	return func() {
-		if !timer.Stop() {
-			late()
-		}
-	}
+	return r.health.TimeRenewal(lateRenewal + r.routes.Distance())
 }
 
+// slowdown is above 1 only while a holder would do no better at another replica.
 func (r renewals) slowdown() int {
-	switch r.health.Late(health.LateRenewals) {
-	case health.AtMost:
+	switch voters := r.health.Summary(); {
+	case voters.Late[health.LateRenewals] == health.AtMost:
 		return lease.MostSlowdown
-	case health.AtSome:
-		return slowdownForSome
+	case voters.LeaderLate:
+		return slowdownForLeader
 	default:
 		return 1
 	}

@@ -115,6 +115,22 @@ func (j *Judge) Syncing() (done func()) {
 // NoteLate has this member report a delay for the next few seconds.
 func (j *Judge) NoteLate(d Delay) { j.lateAt[d].Store(new(time.Now())) }
 
+// TimeRenewal reports a renewal as late if it has not ended within limit. The wait
+// for a leader does not count, since no lease ages meanwhile.
+func (j *Judge) TimeRenewal(limit time.Duration) (ended func()) {
+	late := func() {
+		if v := j.fresh(); v.quorate && time.Since(v.quorateSince) >= limit {
+			j.NoteLate(LateRenewals)
+		}
+	}
+	timer := time.AfterFunc(limit, late)
+	return func() {
+		if !timer.Stop() {
+			late()
+		}
+	}
+}
+
 // Review looks at this replica's parts, and brings every verdict up to date.
 func (j *Judge) Review(s Situation) {
 	switch before, now := j.review(s, j.Work()); {
@@ -167,6 +183,9 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	v.summary, v.awaitsDisks, v.canElect = j.summarize(s, v, voters), voters.awaitsDisks(), voters.canElect()
 	leader := j.Leader()
 	v.quorate = s.InTouch && (leader == s.Self || j.find(leader).InTouch)
+	if v.quorateSince = before.quorateSince; !before.quorate {
+		v.quorateSince = v.at
+	}
 	if j.alone += elapsed; s.InTouch || j.hearsMajority(s, v.at) {
 		j.alone = 0
 	}
@@ -241,6 +260,8 @@ func (j *Judge) summarize(s Situation, own *verdict, voters panel) (sum Summary)
 	}
 	sum.Pace, _ = voters.quickest()
 	sum.SyncTime = voters.syncTime()
+	leader := j.Leader()
+	sum.LeaderLate = leader == s.Self && own.Late[LateRenewals] || j.find(leader).Late[LateRenewals]
 	for d := range delays {
 		sum.Late[d] = voters.extent(d, own.Late[d] || slices.ContainsFunc(j.peers, func(p *record) bool { return p.Late[d] }))
 	}

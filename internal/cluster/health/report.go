@@ -69,6 +69,8 @@ type Summary struct {
 	Pace     Pace           `json:",omitzero"`
 	SyncTime time.Duration  `json:",omitzero"`
 	Late     [delays]Extent `json:",omitzero"`
+	// LeaderLate is set while the leader's own renewals are late. All others pass through it.
+	LeaderLate bool `json:",omitzero"`
 }
 
 // A Delay is a kind of work that can be late. A voter that is late alone should send

@@ -10,7 +10,7 @@ type verdict struct {
 	summary                        Summary
 	quorate, awaitsDisks, canElect bool
 	cutOff, peerAdrift             bool
-	at                             time.Time
+	at, quorateSince               time.Time
 }
 
 // fresh returns the last verdict, or one that vouches for nothing if the reviews have stopped.
