@@ -28,6 +28,7 @@ type commandLine struct {
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
+	Resume   resumeCommand   `cmd:"" help:"Let a bare majority go on, when it waits for another voter after a reboot."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
 	Demo     demoCommand     `cmd:"" help:"Watch a replica swap in a snapshot under load, with every answer checked."`
 	Dev      devCommand      `cmd:"" help:"Run five replicas on this machine until Ctrl-C."`

@@ -105,7 +105,7 @@ func (s *server) httpHandler(others http.Handler) http.Handler {
 		"/readyz": {
 			{"data_corruption", s.checkNotCorrupt},
 			{"serializable_read", func() error { return s.replica.Current(read.Serializable) }},
-			{"linearizable_read", func() error { return s.replica.Current(read.Linearizable) }},
+			{"linearizable_read", s.checkLinearizable},
 			{"non_learner", s.checkNotLearner},
 		},
 	} {
@@ -204,6 +204,13 @@ func (s *server) checkNotCorrupt() error {
 		return errors.New("alarm activated: CORRUPT")
 	}
 	return err
+}
+
+func (s *server) checkLinearizable() error {
+	if reason := s.replica.Standstill(); reason != nil {
+		return reason
+	}
+	return s.replica.Current(read.Linearizable)
 }
 
 func (s *server) checkNotLearner() error {

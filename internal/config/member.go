@@ -16,6 +16,7 @@ import (
 type Member struct {
 	Name                        string        `default:"default" help:"This replica's name."`
 	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
+	CounterDir                  string        `placeholder:"DIR" help:"A directory on a second device, for the counter that shows whether the data's volume was reverted (default: the runtime directory, which a reboot empties)."`
 	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
 	AdvertiseClientURLs         URLs          `name:"advertise-client-urls" placeholder:"URLS" help:"Where clients can reach it (default: where it listens)."`
 	ListenPeerURLs              URLs          `name:"listen-peer-urls" placeholder:"URLS" help:"Where to listen for other replicas (default: http://localhost:2380)."`
@@ -35,6 +36,8 @@ type Membership struct {
 	FanOut              uint8  `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
 	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
 	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
+
+	UnprovenWait time.Duration `placeholder:"TIME" help:"How long a bare majority waits for another voter after a reboot. If it goes on and a volume was reverted, writes can be lost (default: until 'swapline resume')."`
 
 	ElectionTimeoutGiven bool                `kong:"-"` // ElectionTimeout is not left to its default
 	Voters               map[string][]string `kong:"-"` // InitialCluster, by name
@@ -68,6 +71,11 @@ func (c *Membership) complete(m *Member) error {
 	}
 	if c.HeartbeatInterval > maxHeartbeatInterval {
 		return fmt.Errorf("--heartbeat-interval is %d: make it at most %d", c.HeartbeatInterval, maxHeartbeatInterval)
+	}
+	if c.UnprovenWait != 0 {
+		if err := checkInterval("unproven-wait", c.UnprovenWait); err != nil {
+			return err
+		}
 	}
 	if len(c.Follow) > 0 && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")

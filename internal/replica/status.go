@@ -80,6 +80,14 @@ func (r *Replica) LeaderlessFor(timeouts int) bool {
 	return r.routes.LeaderlessFor() > time.Duration(timeouts)*r.config.ElectionTimeout
 }
 
+// Standstill says why a majority that runs elects no leader, or returns nil.
+func (r *Replica) Standstill() error {
+	if r.node == nil {
+		return nil
+	}
+	return r.node.Standstill()
+}
+
 // HasLeader reports whether this replica knows of a leader.
 func (r *Replica) HasLeader() bool {
 	way, _ := r.routes.Get()

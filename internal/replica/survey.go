@@ -121,6 +121,12 @@ func (r *Replica) problems(s Status) (problems []string) {
 	if s.Leader == 0 {
 		problems = append(problems, "knows of no leader")
 	}
+	if reason := r.Standstill(); reason != nil {
+		problems = append(problems, reason.Error())
+	}
+	if r.node != nil && r.node.NoCounter() {
+		problems = append(problems, "keeps no counter off its data volume, so each restart counts as a reboot: set --counter-dir")
+	}
 	if r.store.Dir.Doubted().Exists() {
 		problems = append(problems, "has set its disk aside, and is waiting to rejoin")
 	} else if r.store.Disputed() {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -58,8 +59,13 @@ func (s Server) Run(ctx context.Context) error {
 	})
 	s.Logger.Info("starting", "version", s.Version, "name", s.Settings.Name, "data", s.Settings.DataDir,
 		"clients", s.Settings.ListenClientURLs.String(), "peers", s.Settings.ListenPeerURLs.String())
+	counter, closeCounter, err := s.openCounter()
+	if err != nil {
+		return err
+	}
+	defer closeCounter()
 	for ctx.Err() == nil {
-		err := s.runOnce(ctx)
+		err := s.runOnce(ctx, counter)
 		if !errors.Is(err, replica.ErrRejoin) {
 			return err
 		}
@@ -69,7 +75,7 @@ func (s Server) Run(ctx context.Context) error {
 }
 
 // runOnce covers one life of the replica, which ends early if its disk is set aside.
-func (s Server) runOnce(ctx context.Context) error {
+func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 	// The ports are tried first, so that one in use leaves no data directory
 	// behind. They stay closed while the replica opens, so that clients are
 	// refused and go elsewhere instead of waiting.
@@ -80,7 +86,7 @@ func (s Server) runOnce(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	opened := s.extendStart()
-	r, err := replica.Open(s.replicaConfig(registry))
+	r, err := replica.Open(s.replicaConfig(registry, counter))
 	if opened(); err != nil {
 		return err
 	}
@@ -134,7 +140,7 @@ func (s Server) serve(ctx context.Context, options api.Options) error {
 	return group.Wait()
 }
 
-func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
+func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Counter) replica.Config {
 	set := s.Settings
 	c := replica.Config{
 		Name:                  set.Name,
@@ -151,6 +157,8 @@ func (s Server) replicaConfig(registry *prometheus.Registry) replica.Config {
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,
 		QuickElections:        !set.ElectionTimeoutGiven,
+		Counter:               counter,
+		UnprovenWait:          set.UnprovenWait,
 		Quota:                 set.QuotaBackendBytes,
 		CompactRevisions:      set.CompactRevisions,
 		CompactPeriod:         set.CompactPeriod,

@@ -44,12 +44,14 @@ func (n *Node) halt() {
 }
 
 func (n *Node) settle() {
+	n.prover.review()
 	for n.raft.HasReady() {
 		n.chooseTerm()
 		n.storage.applying = true
 		ready := n.raft.Ready()
 		n.storage.applying = false
 		n.handle(ready)
+		n.prover.review()
 	}
 	if n.refillsDue {
 		n.steerRefills()
@@ -127,6 +129,10 @@ func hardState(m *raftpb.Message) *raftpb.HardState {
 
 // send delivers a message to its addressee, which may be this node.
 func (n *Node) send(m *raftpb.Message) {
+	if n.prover.withholds(m) {
+		return
+	}
+	n.tally.mark(m)
 	if m.GetTo() == n.id {
 		n.step(m)
 	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).worthPacking()) {
@@ -136,7 +142,14 @@ func (n *Node) send(m *raftpb.Message) {
 
 // step hands raft a message. Raft refuses only replies from members that it
 // no longer has, which need no handling.
-func (n *Node) step(m *raftpb.Message) { _ = n.raft.Step(m) }
+func (n *Node) step(m *raftpb.Message) {
+	switch {
+	case grantsVote(m):
+		n.tally.count(m)
+	case !asksForVote(m) || n.tally.admits(m):
+		_ = n.raft.Step(m)
+	}
+}
 
 // receive takes a message from a peer.
 func (n *Node) receive(m *raftpb.Message) {
@@ -208,6 +221,9 @@ func (n *Node) publishRoute() {
 		n.silence.ledSince.beat(time.Now())
 		n.metrics.leaderChanges.Inc()
 		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)
+	}
+	if now.Leader != raft.None || before.Leader != raft.None {
+		n.tally.led()
 	}
 	n.Routes.Set(now)
 	n.polls.abandon()

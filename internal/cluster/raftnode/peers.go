@@ -45,6 +45,10 @@ type report struct {
 	Disputed bool
 	// Cleared is the index of the last dispute that its state has come through.
 	Cleared uint64
+	// Last is the index at which its log ends, synced or not.
+	Last uint64
+	// Unproven is set until its disk is proven, and Waiving while it lets any majority elect.
+	Unproven, Waiving bool
 }
 
 func (r report) frame() []byte {
@@ -163,6 +167,7 @@ func (n *Node) report() report {
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
+		Last: n.Store.LastIndex(), Unproven: !n.prover.proven.Load(), Waiving: n.standstill.waiving.Load(),
 	}
 }
 
@@ -184,6 +189,7 @@ func (n *Node) hearReport(from uint64, r report) {
 	address, _ := n.links.address(from)
 	address.Member = from
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})
+	n.prover.hear(from, r)
 	n.learnCommit(from, r)
 }
 

@@ -162,9 +162,12 @@ func (n *Node) ask(everyone bool) {
 // testify returns this node's answer to a question.
 func (n *Node) testify(q question) testimony {
 	status := n.raft.BasicStatus()
-	t := testimony{question: q, Term: status.GetTerm()}
-	if status.RaftState == raft.StateLeader && status.GetCommit() >= n.termStart {
-		t.Commit, t.voters = n.Barrier.readIndex(t.Term, status.GetCommit()), n.voters
+	t := testimony{question: q, Term: n.prover.latestTerm(status)}
+	if status.RaftState != raft.StateLeader {
+		return t
+	}
+	if t.voters = n.voters; status.GetCommit() >= n.termStart {
+		t.Commit = n.Barrier.readIndex(t.Term, status.GetCommit())
 	}
 	return t
 }
@@ -178,7 +181,7 @@ func (n *Node) hearAnswer(from uint64, t testimony) {
 	n.polls.heard[from] = t
 	status := n.raft.BasicStatus()
 	for number, confirmed := range n.polls.waiting {
-		if index, ok := n.polls.decide(number, status.Lead, n.id, status.GetTerm()); ok {
+		if index, ok := n.polls.decide(number, status.Lead, n.id, n.prover.latestTerm(status)); ok {
 			delete(n.polls.waiting, number)
 			confirmed <- index
 		}

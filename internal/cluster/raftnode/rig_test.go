@@ -42,7 +42,10 @@ func newNetwork(t *testing.T, id uint64) *peer.Network {
 	return network
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return startRig(t, true) }
+
+// startRig is newRig, with a disk that is proven or not.
+func startRig(t *testing.T, proven bool) *rig {
 	t.Parallel()
 	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}, refilled: make(chan *raftpb.Message, 1<<10)}
 	r.trio = append(r.trio, r.play(2), r.play(3))
@@ -60,6 +63,7 @@ func newRig(t *testing.T) *rig {
 		r.stop(nil)
 		r.finish()
 	})
+	must(t, r.prover.start(proven))
 	must(t, r.awaitVetting())
 	must(t, r.startRaft())
 	r.await(func() bool { return r.links.get(2).outbox.Load() != nil && r.links.get(3).outbox.Load() != nil })

@@ -119,11 +119,12 @@ func (w *writer) sync() error {
 		dirty  bool
 		file   *fetchedFile
 		change uint64
+		proven bool
 	)
 	n.drive(func() {
 		if dirty = w.dirty; dirty {
 			w.dirty, w.syncing, w.covered, w.held = false, true, w.held, nil
-			file, change = n.transfer.takeAccepted(), w.unsavedChange.Load()
+			file, change, proven = n.transfer.takeAccepted(), w.unsavedChange.Load(), n.prover.proven.Load()
 		}
 	})
 	if !dirty {
@@ -143,6 +144,9 @@ func (w *writer) sync() error {
 	synced()
 	if err != nil {
 		return err
+	}
+	if proven {
+		n.prover.count()
 	}
 	w.synced.Store(last)
 	w.unsavedChange.CompareAndSwap(change, 0)

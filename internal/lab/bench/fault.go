@@ -245,6 +245,9 @@ func (r *run) cutPower(ctx context.Context) error {
 	r.result.Timeline.Away = r.now()
 	r.enter(Away)
 	r.bed.Cluster.KillAll()
+	for _, n := range r.bed.Cluster.Nodes() {
+		n.LoseCounter()
+	}
 	if err := r.bed.ForgetFiles(); err != nil {
 		return err
 	}

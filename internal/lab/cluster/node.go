@@ -49,7 +49,7 @@ func (n *Node) Start() error { return n.StartWith(nil, nil) }
 func (n *Node) StartWith(flags, env []string) error {
 	options := n.cluster.options
 	argv := slices.Concat(options.Command, n.Flags(), flags)
-	env = slices.Concat(os.Environ(), options.Env, forNode(options.NodeEnv, n), env)
+	env = slices.Concat(os.Environ(), []string{"RUNTIME_DIRECTORY=" + RuntimeDir(n.DataDir)}, options.Env, forNode(options.NodeEnv, n), env)
 	if options.SmallTree && !n.ReadReplica {
 		env = append(env, "SWAPLINE_FAN_OUT=4") // not a flag, which other servers would refuse
 	}
@@ -58,6 +58,9 @@ func (n *Node) StartWith(flags, env []string) error {
 	defer n.mu.Unlock()
 	if n.Running() {
 		return fmt.Errorf("%s is already running", n.Name)
+	}
+	if err := os.MkdirAll(RuntimeDir(n.DataDir), 0o700); err != nil {
+		return err
 	}
 	p, err := startProcess(argv, env, n.LogPath, options.CPUs)
 	if err != nil {
@@ -111,7 +114,18 @@ func (n *Node) Vanish() {
 	if p := n.process.Load(); p != nil {
 		p.silent.Store(true)
 	}
+	n.LoseCounter()
+}
+
+// RuntimeDir returns the runtime directory of the node with this data directory.
+// It stands for the one that systemd keeps until a reboot.
+func RuntimeDir(dataDir string) string { return dataDir + ".run" }
+
+// LoseCounter kills the process, if it runs, and empties its runtime directory as a
+// reboot would. No counter then proves its disk, or shows that the disk was reverted.
+func (n *Node) LoseCounter() {
 	n.Kill()
+	_ = os.RemoveAll(RuntimeDir(n.DataDir)) // this process made it, and nothing is using it
 }
 
 // vanished returns a function that reports whether Vanish has ended the present run. The node may be nil.

@@ -61,6 +61,7 @@ func attack(r *rig, s scenario, p point, b blow) {
 	}
 	r.must(r.disk().Set(fault.Plan{}))
 	if b.loss != nil {
+		r.victim.LoseCounter()
 		r.must(b.loss(r.disk(), uint64(crc32.ChecksumIEEE([]byte(r.t.Name())))))
 	}
 	if s.resume != nil {
@@ -109,7 +110,7 @@ func (r *rig) survivePowerCut() {
 	member := r.memberOnDisk()
 	r.startLoad()
 	r.write(r.victim, 1, valueBytes)
-	r.victim.Kill()
+	r.victim.LoseCounter()
 	r.must(r.disk().PowerCut())
 	r.restarts = 1
 	r.converge()

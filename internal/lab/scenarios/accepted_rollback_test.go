@@ -23,6 +23,7 @@ func TestAcceptedDisksFromBothSidesOfARollbackFoundNothing(t *testing.T) {
 		s.must(picture.RollBack())
 	}
 	s.run(reverted...)
+	s.resume(reverted[0])
 	s.put(reverted[0], "after", "the revert")
 	s.converged(reverted...)
 	s.must(reverted[0].Terminate(s.within(patience)))

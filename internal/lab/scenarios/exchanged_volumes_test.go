@@ -48,6 +48,9 @@ func TestTwoVotersResumeOnEachOthersVolumes(t *testing.T) {
 				s.must(n.Terminate(s.within(patience)))
 			}
 			s.rotateVolumes(pair...)
+			if voters > len(pair) { // each volume has left its counter behind
+				s.resume(pair[0])
+			}
 			s.expect("saved", "yes", pair...)
 			s.put(pair[1], "later", "yes")
 		})

@@ -1,14 +1,12 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -78,10 +76,9 @@ func TestFirstVoterThatWasRemovedAndThenRevertedStaysOut(t *testing.T) {
 	s.awaitRefusal(first, "has been removed")
 }
 
-// unwitnessedRevert saves a write on three of five disks. One of those forgets it, and
-// runs again with the two that never had it. The other two are returned, and are down.
-func unwitnessedRevert(t *testing.T, flags ...string) (s *stage, trio, witnesses []*node) {
-	s = start(t, 5, flags...)
+// saveOnThree saves a write on three of five disks, and kills every voter. It returns the
+// two witnesses that have it, and the trio of others, with a picture of the first from before it had the write.
+func (s *stage) saveOnThree() (trio, witnesses []*node, _ *torture.Disk) {
 	leader, followers := s.roles()
 	trio, witnesses = followers[:3], []*node{leader, followers[3]}
 	s.put(leader, "saved", "before")
@@ -92,23 +89,18 @@ func unwitnessedRevert(t *testing.T, flags ...string) (s *stage, trio, witnesses
 	s.put(leader, "later", "so that each knows of the commit")
 	s.converged(trio[0], leader, followers[3])
 	s.KillAll()
-	s.must(disk.RollBack())
-	s.run(trio...)
-	return s, trio, witnesses
+	return trio, witnesses, disk
 }
 
-// No fix is possible: the three disks are those of a run without the write, in which they must resume.
-func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
-	s, trio, _ := unwitnessedRevert(t)
-	var fault error
-	s.eventually("an answer", func() error {
-		got, err := s.tryGet(trio[1], "saved", false)
-		if err == nil && got != "on three disks" {
-			fault = fmt.Errorf("a read gave %q after a later write was acknowledged", got)
-		}
-		return err
-	})
-	knownbug.Fails(t, fault)
+// unwitnessedRevert has one of three disks forget a write, and an operator tell it
+// to go on with the two that never had it. The other two are returned, and are down.
+func unwitnessedRevert(t *testing.T, flags ...string) (s *stage, trio, witnesses []*node) {
+	s = start(t, 5, flags...)
+	trio, witnesses, disk := s.saveOnThree()
+	s.must(disk.RollBack())
+	s.run(trio...)
+	s.resume(trio[0])
+	return s, trio, witnesses
 }
 
 // runApart starts a witness that cannot reach the reverted voter, which therefore stays in the majority.

@@ -1,0 +1,58 @@
+package proof
+
+import "sync"
+
+// A Key names one member's log. A log that starts afresh, after a wipe, a
+// restore or a forced recovery, has a new cluster ID or a new member ID.
+type Key struct{ Cluster, Member uint64 }
+
+// A Counter keeps a copy of a log's sync counter away from the log's volume. The copy
+// exists only for a proven disk, and is written after each sync, before any vote or
+// acknowledgement that rests on the sync leaves. So a log that has reached it has forgotten no promise.
+type Counter interface {
+	// Read returns the zero Reading if there is no copy.
+	Read(Key) Reading
+	// Write sets the copy, or says why none is kept.
+	Write(key Key, value uint64) error
+	// Erase removes the copy.
+	Erase(Key)
+}
+
+// A Reading is what a Counter holds.
+type Reading struct {
+	Value uint64
+	// Exact is false if the copy may have lost writes. Its Value was still reached once.
+	Exact bool
+}
+
+// Exposes reports whether a log with this sync counter has gone back in time.
+func (r Reading) Exposes(log uint64) bool { return log < r.Value }
+
+// Proves reports whether a log with this sync counter is the latest. A crash can come between
+// one sync and its copy. A log that is further ahead has run without the copy, perhaps beyond where it is now.
+func (r Reading) Proves(log uint64) bool {
+	return r.Exact && (log == r.Value || log == r.Value+1)
+}
+
+// Memory is a Counter for replicas that share a process. Its zero value is empty.
+type Memory struct{ values sync.Map }
+
+// Read implements Counter.
+func (m *Memory) Read(key Key) Reading {
+	if value, ok := m.values.Load(key); ok {
+		return Reading{Value: value.(uint64), Exact: true}
+	}
+	return Reading{}
+}
+
+// Write implements Counter.
+func (m *Memory) Write(key Key, value uint64) error {
+	m.values.Store(key, value)
+	return nil
+}
+
+// Erase implements Counter.
+func (m *Memory) Erase(key Key) { m.values.Delete(key) }
+
+// Lose forgets every copy, as a reboot does.
+func (m *Memory) Lose() { m.values.Clear() }

@@ -1,0 +1,137 @@
+// Package counterfile keeps a voter's proof.Counter in files off its data volume: in
+// the runtime directory for this boot, or on a second device.
+//
+// It uses package os and not vfs, since these files are no part of the data
+// directory, and must not share its faults in tests. Losing one is always safe.
+package counterfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// refreshInterval is how often an idle counter is written again, so that nobody takes it for unused.
+	refreshInterval = time.Minute
+	unusedAfter     = 10 * refreshInterval
+	// keptFiles is how many counters a directory keeps, however long they are unused. Each takes a page.
+	keptFiles = 256
+)
+
+// Counter is a proof.Counter for one replica, which writes one key at a time.
+type Counter struct {
+	boot   bootID
+	places []*place
+	// nowhere says why there are no places.
+	nowhere error
+
+	mu    sync.Mutex
+	key   proof.Key // zero unless a file is being written
+	value uint64
+}
+
+// Open chooses where to keep the counter of the log in logDir: in dir, or if that is
+// empty in the best place that the machine has. Only a dir that cannot be used is an error.
+func Open(dir, logDir string) (*Counter, error) {
+	m, err := thisMachine()
+	if err != nil && dir != "" {
+		return nil, err
+	} else if err != nil {
+		return &Counter{nowhere: err}, nil
+	}
+	return m.open(dir, logDir)
+}
+
+func (m machine) open(dir, logDir string) (*Counter, error) {
+	c := &Counter{boot: m.boot}
+	switch {
+	case dir == "":
+		c.places, c.nowhere = m.defaultPlaces(logDir)
+		return c, nil
+	case sameVolume(dir, logDir):
+		return nil, fmt.Errorf("%s is on the data's volume, and would be reverted with it: give a directory on another device", dir)
+	}
+	c.places = []*place{{dir: ownDir(dir), lasting: true}}
+	return c, claim(ownDir(dir))
+}
+
+// Read implements proof.Counter. Of several copies, the highest counts.
+func (c *Counter) Read(key proof.Key) (best proof.Reading) {
+	for _, p := range c.places {
+		if r := p.read(key, c.boot); r.Value > best.Value || r.Value == best.Value && r.Exact {
+			best = r
+		}
+	}
+	return best
+}
+
+// Write implements proof.Counter. After the first, it costs one unsynced write for each place.
+func (c *Counter) Write(key proof.Key, value uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := key != c.key
+	c.key, c.value = key, value
+	err, kept := c.nowhere, false
+	for _, p := range c.places {
+		if first {
+			p.open(key, record{value, c.boot})
+		} else {
+			p.write(key, record{value, c.boot})
+		}
+		err, kept = p.err, kept || p.err == nil
+	}
+	if kept {
+		return nil
+	}
+	return err
+}
+
+// Erase implements proof.Counter.
+func (c *Counter) Erase(key proof.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.key = proof.Key{}
+	for _, p := range c.places {
+		p.erase(key)
+	}
+}
+
+// Tend keeps the files in being until ctx ends, since cleaners delete old files from such places.
+func (c *Counter) Tend(ctx context.Context) {
+	for wait.Beat(ctx, refreshInterval) {
+		c.refresh()
+	}
+}
+
+func (c *Counter) refresh() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.key == (proof.Key{}) {
+		return
+	}
+	for _, p := range c.places {
+		if p.intact(c.key) {
+			p.write(c.key, record{c.value, c.boot})
+		} else {
+			p.open(c.key, record{c.value, c.boot})
+		}
+	}
+}
+
+// Close seals a counter on a second device, so that it proves the disk after a reboot too. The replica must have stopped.
+func (c *Counter) Close() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.key = proof.Key{}
+	for _, p := range c.places {
+		err = errors.Join(err, p.seal(c.value))
+		p.close()
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package counterfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+)
+
+const suffix = ".counter"
+
+// bootID is the kernel's random name for one boot, as text.
+type bootID [36]byte
+
+// sealed stands in for the boot in a record that was synced after its last write.
+var sealed = bootID{'s', 'e', 'a', 'l', 'e', 'd'}
+
+// record is the whole of a file, before a CRC-32 of it. Writes are not synced,
+// so the value is exact only during the boot that wrote it.
+type record struct {
+	value uint64
+	boot  bootID
+}
+
+const recordSize = 8 + len(bootID{})
+
+func (r record) writeTo(f *os.File) error {
+	data := append(binary.LittleEndian.AppendUint64(make([]byte, 0, recordSize+crc32.Size), r.value), r.boot[:]...)
+	_, err := f.WriteAt(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0)
+	return err
+}
+
+func readRecord(f *os.File) (r record, ok bool) {
+	var data [recordSize + crc32.Size]byte
+	if _, err := f.ReadAt(data[:], 0); err != nil || binary.LittleEndian.Uint32(data[recordSize:]) != crc32.ChecksumIEEE(data[:recordSize]) {
+		return r, false
+	}
+	return record{binary.LittleEndian.Uint64(data[:]), bootID(data[8:])}, true
+}
+
+// place is a directory of counters, and the one file in it that this process writes.
+type place struct {
+	dir string
+	// lasting is set on a second device, where a sealed counter outlasts the boot.
+	lasting bool
+
+	file *os.File
+	err  error // why there is no file
+}
+
+func (p *place) path(key proof.Key) string {
+	return filepath.Join(p.dir, fmt.Sprintf("%x-%x%s", key.Cluster, key.Member, suffix))
+}
+
+// read opens the file for writing too, since one that cannot be written has missed writes.
+func (p *place) read(key proof.Key, boot bootID) proof.Reading {
+	if claim(p.dir) != nil {
+		return proof.Reading{}
+	}
+	f, err := os.OpenFile(p.path(key), os.O_RDWR, 0)
+	if err != nil {
+		return proof.Reading{}
+	}
+	defer f.Close()
+	r, ok := readRecord(f)
+	return proof.Reading{Value: r.value, Exact: ok && (r.boot == boot || r.boot == sealed && p.lasting)}
+}
+
+// open starts writing a key's file with this record.
+func (p *place) open(key proof.Key, r record) {
+	p.close()
+	if p.err = claim(p.dir); p.err != nil {
+		return
+	}
+	sweep(p.dir, p.path(key))
+	var err error
+	if p.file, err = os.OpenFile(p.path(key), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		err = r.writeTo(p.file)
+	}
+	if err == nil && p.lasting {
+		err = p.file.Sync() // or a power cut could bring a seal back
+	}
+	p.check(key, err)
+}
+
+func (p *place) write(key proof.Key, r record) {
+	if p.file != nil {
+		p.check(key, r.writeTo(p.file))
+	}
+}
+
+// check gives up a file that has missed a write.
+func (p *place) check(key proof.Key, err error) {
+	if p.err = err; err != nil {
+		p.erase(key)
+	}
+}
+
+// intact reports whether the open file is still the one at the key's path.
+func (p *place) intact(key proof.Key) bool {
+	if p.file == nil {
+		return false
+	}
+	open, errOpen := p.file.Stat()
+	named, errNamed := os.Stat(p.path(key))
+	return errors.Join(errOpen, errNamed) == nil && os.SameFile(open, named)
+}
+
+func (p *place) erase(key proof.Key) {
+	p.close()
+	if claim(p.dir) == nil {
+		_ = os.Remove(p.path(key)) // one that stays falls behind its log, and then proves nothing
+	}
+}
+
+// seal lets the value outlast the boot. Whichever part of that fails, the file is right or missing.
+func (p *place) seal(value uint64) error {
+	if p.file == nil || !p.lasting {
+		return nil
+	}
+	return errors.Join(record{value, sealed}.writeTo(p.file), p.file.Sync())
+}
+
+func (p *place) close() {
+	if p.file != nil {
+		_ = p.file.Close() // nothing rests on it
+		p.file = nil
+	}
+}

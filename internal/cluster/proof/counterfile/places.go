@@ -1,0 +1,113 @@
+package counterfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// machine is what the choice of places depends on.
+type machine struct {
+	boot bootID
+	// runtimeDir is the directory that a service manager has given this process, if any.
+	runtimeDir string
+	// shared are the directories that any machine may have. The first group with a usable one is taken.
+	shared [][]string
+}
+
+func thisMachine() (machine, error) {
+	// Only root can use /run, which in a container outlasts a restart. Of the other two, a
+	// container's restart empties the first, and that of a service with a private /tmp the second.
+	m := machine{shared: [][]string{{"/run"}, {"/dev/shm", "/tmp"}}}
+	m.runtimeDir, _, _ = strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err == nil && copy(m.boot[:], boot) < len(m.boot) {
+		err = errors.New("the kernel gives no boot ID")
+	}
+	return m, err
+}
+
+// defaultPlaces returns the best places that last for this boot, or why there are none.
+func (m machine) defaultPlaces(logDir string) ([]*place, error) {
+	var reasons []string
+	for _, group := range slices.Concat([][]string{{m.runtimeDir}}, m.shared) {
+		var places []*place
+		for _, parent := range group {
+			if parent == "" {
+				continue
+			}
+			if parent != m.runtimeDir && sameVolume(parent, logDir) {
+				reasons = append(reasons, parent+" is on the data's volume")
+			} else if err := claim(ownDir(parent)); err != nil {
+				reasons = append(reasons, err.Error())
+			} else {
+				places = append(places, &place{dir: ownDir(parent)})
+			}
+		}
+		if len(places) > 0 {
+			return places, nil
+		}
+	}
+	return nil, errors.New(strings.Join(reasons, "; "))
+}
+
+// ownDir names this user's directory in one that others may share.
+func ownDir(parent string) string {
+	return filepath.Join(parent, fmt.Sprintf("swapline-%d", os.Geteuid()))
+}
+
+// claim makes a directory if need be, and checks that only this user can change
+// what is in it. A planted counter could pass a reverted disk, or have a sound one set aside.
+func claim(dir string) error {
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	info, err := os.Lstat(dir)
+	switch {
+	case err != nil:
+		return err
+	case !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid():
+		return fmt.Errorf("%s is not a directory of this user's", dir)
+	case info.Mode().Perm()&0o002 != 0: // Kubernetes opens a volume to the pod's own group
+		return fmt.Errorf("any user may write to %s", dir)
+	}
+	return nil
+}
+
+// sameVolume reports whether two paths are on one file system, or will be once they exist.
+func sameVolume(a, b string) bool { return device(a) == device(b) }
+
+func device(path string) uint64 {
+	var stat syscall.Stat_t
+	for syscall.Stat(path, &stat) != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	return stat.Dev
+}
+
+// sweep deletes the oldest counters of a directory that has too many, as members
+// that are gone leave theirs behind. It spares one path, and those that are in use.
+func sweep(dir, spared string) {
+	entries, _ := os.ReadDir(dir) // sweeping is optional
+	if len(entries) <= keptFiles {
+		return
+	}
+	var files []fs.FileInfo
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && strings.HasSuffix(e.Name(), suffix) {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, f := range files[min(keptFiles, len(files)):] {
+		if path := filepath.Join(dir, f.Name()); path != spared && time.Since(f.ModTime()) > unusedAfter {
+			_ = os.Remove(path)
+		}
+	}
+}

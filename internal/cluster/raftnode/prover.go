@@ -1,0 +1,135 @@
+package raftnode
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// prover takes this node's disk from its start to being proven, and then keeps
+// its counter. Package proof has the rule, and the argument for it.
+type prover struct {
+	node *Node
+	key  proof.Key
+	// proven is set once the log, synced or not, has all that this member ever promised.
+	proven atomic.Bool
+	// uncounted is set while no counter can be kept.
+	uncounted atomic.Bool
+
+	// These two are used inside drive.
+
+	// confirmed is set once the node's term is known to be no older than any in which it helped to elect a leader.
+	confirmed bool
+	// askedTerm is the last term whose leader was asked for its voters.
+	askedTerm uint64
+
+	mu       sync.Mutex
+	recovery proof.Recovery
+}
+
+// start compares the log with its counter. A new member is one that drew its ID in this run.
+func (p *prover) start(newMember bool) error {
+	n := p.node
+	p.key = proof.Key{Cluster: n.Store.Identity().Cluster, Member: n.id}
+	switch copied, logged := n.Counter.Read(p.key), n.Store.Log.Counter(); {
+	case copied.Exposes(logged):
+		return &store.Doubt{Reason: fmt.Sprintf("the log has been synced %d times, but the counter off its volume says %d: the disk was rolled back", logged, copied.Value)}
+	case newMember || copied.Proves(logged):
+		p.confirmed = true
+		p.proven.Store(true)
+		p.count()
+	default:
+		n.Counter.Erase(p.key) // a later revert could bring the log level with it
+		n.Logger.Info("no counter proves this disk, as after a reboot: it counts in full once it has caught up with a leader")
+	}
+	return nil
+}
+
+// count copies the log's counter. The disk must have been proven before the last sync began.
+func (p *prover) count() {
+	n := p.node
+	err := n.Counter.Write(p.key, n.Store.Log.Counter())
+	if known := p.uncounted.Swap(err != nil); err != nil && !known {
+		n.Logger.Warn("cannot keep a counter off the data's volume, so each restart counts as a reboot: set --counter-dir", "error", err)
+	}
+}
+
+// NoCounter reports whether this member has no place for a counter off its volume.
+func (n *Node) NoCounter() bool { return n.prover.uncounted.Load() }
+
+func (p *prover) voice() proof.Voice { return voiceOf(!p.proven.Load()) }
+
+func voiceOf(unproven bool) proof.Voice {
+	if unproven {
+		return proof.Unproven
+	}
+	return proof.Proven
+}
+
+// hear takes a peer's report. It came on a connection to this process, so it is from after the start.
+func (p *prover) hear(from uint64, r report) {
+	if p.proven.Load() {
+		return
+	}
+	p.mu.Lock()
+	// The third release tells only its commit index.
+	p.recovery.Hear(from, proof.Report{Term: r.Term, Last: max(r.Last, r.Committed.Index), Voice: voiceOf(r.Unproven)})
+	p.mu.Unlock()
+	p.node.drive(func() { p.askedTerm = 0 }) // the question may have been lost
+}
+
+// review moves an unproven disk on, by what raft and the peers now say. It is called inside drive.
+func (p *prover) review() {
+	if p.proven.Load() {
+		return
+	}
+	n, status := p.node, p.node.raft.BasicStatus()
+	if status.RaftState == raft.StateLeader || status.Lead != raft.None && p.follow(status.Lead, status.GetTerm()) {
+		p.confirmed = true
+		p.proven.Store(true)
+		n.writer.syncSoon() // which creates the counter
+		n.Logger.Info("this disk is proven", "leader", hexID(status.Lead), "term", status.GetTerm())
+	}
+}
+
+// follow confirms a leader if it can, and reports whether the log has then caught up with it.
+func (p *prover) follow(leader, term uint64) bool {
+	n := p.node
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.confirmed {
+		var voters []uint64 // this disk's own list may be out of date
+		if answer := n.polls.heard[leader]; answer.Term == term {
+			if voters = answer.voters; voters == nil { // the third release names none before its first commit
+				voters = n.voters
+			}
+		}
+		p.confirmed = p.recovery.Confirms(n.id, leader, term, voters)
+	}
+	if !p.confirmed && p.askedTerm != term {
+		p.askedTerm = term
+		n.ask(false)
+	}
+	last := n.positionOf(n.Store.LastIndex())
+	return p.confirmed && p.recovery.CaughtUp(leader, term, last.Index, last.Term)
+}
+
+// withholds reports whether a message would help a leader that this node may have helped to replace.
+func (p *prover) withholds(m *raftpb.Message) bool {
+	return !p.confirmed && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp)
+}
+
+// latestTerm returns the highest term that this member may have reached, for a poll.
+func (p *prover) latestTerm(status raft.BasicStatus) uint64 {
+	if !p.confirmed {
+		return math.MaxUint64
+	}
+	return status.GetTerm()
+}

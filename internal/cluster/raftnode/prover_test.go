@@ -1,0 +1,101 @@
+package raftnode
+
+import (
+	"math"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+)
+
+func (r *rig) expectState(want raft.StateType) {
+	r.t.Helper()
+	var got raft.StateType
+	if r.drive(func() { got = r.raft.BasicStatus().RaftState }); got != want {
+		r.t.Fatalf("the node is in %v, want %v", got, want)
+	}
+}
+
+func (r *rig) counter() proof.Reading { return r.Counter.Read(r.prover.key) }
+
+// A hand-over has no pre-vote, so the rule must hold for the vote itself.
+func TestAnUnprovenGrantMakesNoMajorityInAHandOver(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgTimeoutNow, 3, 1, &raftpb.Message{})
+	r.sync()
+	term := r.Store.Log.HardState().GetTerm()
+	r.hear(raftpb.MsgVoteResp, 2, term, &raftpb.Message{RejectHint: new(hintUnproven)})
+	r.expectState(raft.StateCandidate)
+	r.hear(raftpb.MsgVoteResp, 3, term, &raftpb.Message{RejectHint: new(hintUnproven)})
+	r.expectState(raft.StateLeader)
+}
+
+func TestAnUnprovenCandidateNeedsEveryVoterOfThree(t *testing.T) {
+	r := startRig(t, false)
+	r.winPreVote()
+	r.expectState(raft.StatePreCandidate)
+	r.hear(raftpb.MsgPreVoteResp, 3, 2, &raftpb.Message{})
+	r.sync()
+	term := r.Store.Log.HardState().GetTerm()
+	r.hear(raftpb.MsgVoteResp, 2, term, &raftpb.Message{})
+	if r.expectState(raft.StateCandidate); r.counter().Exact {
+		t.Fatal("an unproven disk has a counter")
+	}
+	r.hear(raftpb.MsgVoteResp, 3, term, &raftpb.Message{})
+	r.expectState(raft.StateLeader)
+	if r.sync(); !r.counter().Proves(r.Store.Log.Counter()) {
+		t.Error("the winner has no counter")
+	}
+}
+
+func TestACandidateThatHasForgottenATermGetsNoSecondVoteInIt(t *testing.T) {
+	r := newRig(t)
+	for range 2 {
+		r.hear(raftpb.MsgVote, 2, 2, entriesAfter(1, 1, 0, 0, 0))
+		r.sync()
+	}
+	r.expectSent(2, raftpb.MsgVoteResp, "term 2, index 0")
+}
+
+func TestAnUnprovenVoterAppliesTheRuleForACandidateOfTheThirdRelease(t *testing.T) {
+	r := startRig(t, false)
+	r.hear(raftpb.MsgPreVote, 2, 2, entriesAfter(1, 1, 0, 0, 0))
+	r.hear(raftpb.MsgPreVote, 3, 2, entriesAfter(2, 1, 0, 0, 0))
+	r.hear(raftpb.MsgPreVote, 2, 2, entriesAfter(1, 1, 0, 0, 0))
+	r.expectSent(2, raftpb.MsgPreVoteResp)
+	r.expectSent(3, raftpb.MsgPreVoteResp, "term 2, index 0")
+}
+
+func TestAnUnprovenVoterHelpsOnlyAConfirmedLeaderAndIsProvenByAllOfItsLog(t *testing.T) {
+	r := startRig(t, false)
+	polledTerm := func() (term uint64) {
+		r.drive(func() { term = r.testify(question{}).Term })
+		return term
+	}
+	r.prover.hear(2, report{Term: 2, Last: 4})
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 1, 1))
+	r.drive(func() {
+		r.hearAnswer(2, testimony{question: question{Boot: r.polls.boot}, Term: 2, voters: r.voters})
+	})
+	r.sync()
+	if r.expectSent(2, raftpb.MsgAppResp); polledTerm() != math.MaxUint64 {
+		t.Error("it would confirm a read before it has heard the third voter")
+	}
+
+	r.prover.hear(3, report{Term: 2})
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(2, 2, 2, 1, 3))
+	r.sync()
+	if r.expectSent(2, raftpb.MsgAppResp, "term 2, index 3"); polledTerm() != 2 || r.prover.proven.Load() {
+		t.Error("at the commit index it must count for reads, and not yet be proven")
+	}
+
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(3, 2, 2, 1, 3))
+	if !r.prover.proven.Load() || r.counter().Exact {
+		t.Error("with the leader's last entry it must be proven, and have no counter before the sync")
+	}
+	if r.sync(); r.counter() != (proof.Reading{Value: r.Store.Log.Counter(), Exact: true}) {
+		t.Errorf("the counter is %+v", r.counter())
+	}
+}

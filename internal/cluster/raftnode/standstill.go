@@ -1,0 +1,145 @@
+package raftnode
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// standstillPoll is how often a voter that waits looks for a reason to stop.
+	standstillPoll = 200 * time.Millisecond
+	// standstillReminder is how often its log says why it waits.
+	standstillReminder = 10 * time.Second
+)
+
+// standstill notices a majority that runs but may elect nobody, since too few of its
+// disks are proven. It says why, and ends the wait on an operator's word, after
+// UnprovenWait, or when nobody is left to wait for.
+type standstill struct {
+	node *Node
+	// reason is set once the wait has lasted an election timeout.
+	reason atomic.Pointer[error]
+	// waiving lets any majority elect, until the wait is over. Peers hear of it in reports.
+	waiving atomic.Bool
+}
+
+// Standstill says why a majority that runs elects no leader, or returns nil.
+func (n *Node) Standstill() error {
+	way, _ := n.Routes.Get()
+	if reason := n.standstill.reason.Load(); reason != nil && way.Leader == raft.None {
+		return *reason
+	}
+	return nil
+}
+
+// waived reports whether this voter or a peer lets any majority elect. Only the voter
+// with the longest log can win, and the operator need not know which that is.
+func (s *standstill) waived() bool {
+	for _, r := range s.heard() {
+		if r.Waiving {
+			return true
+		}
+	}
+	return s.waiving.Load()
+}
+
+// heard returns the last report of each peer that is connected.
+func (s *standstill) heard() map[uint64]heardReport {
+	reports := s.node.peers.recent(silenceLimit)
+	maps.DeleteFunc(reports, func(id uint64, _ heardReport) bool { return s.node.inlet(id) == nil })
+	return reports
+}
+
+// run watches for standstills until ctx ends. It sleeps while there is a leader.
+func (s *standstill) run(ctx context.Context) {
+	for wait.Sleep(ctx, s.node.HeartbeatInterval) {
+		way, valid := s.node.Routes.Get()
+		if way.Leader == raft.None {
+			s.attend(ctx)
+			continue
+		}
+		select {
+		case <-valid.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// attend returns once there is no standstill.
+func (s *standstill) attend(ctx context.Context) {
+	n, began := s.node, time.Now()
+	if s.voters() == nil {
+		return
+	}
+	defer s.reason.Store(nil)
+	defer s.waiving.Store(false)
+	resumed := n.Store.Dir.ResumeRequests()
+	var logged time.Time
+	for wait.Sleep(ctx, standstillPoll) {
+		switch voters, waited := s.voters(), time.Since(began); {
+		case voters == nil:
+			return
+		case s.waiving.Load():
+		case resumed():
+			s.waive("an operator ran `swapline resume`")
+		case n.UnprovenWait > 0 && waited > n.UnprovenWait:
+			s.waive("--unproven-wait has passed")
+		case n.joiner.AllEmptied(ctx, voters[proof.Absent]): // every disk that is left takes part
+			s.waive("they have lost their disks")
+		case waited > n.ElectionTimeout:
+			reason := s.explain(voters)
+			if s.reason.Store(&reason); time.Since(logged) > standstillReminder {
+				logged = time.Now()
+				n.Logger.Warn("no leader can be elected yet", "reason", reason)
+			}
+		}
+	}
+}
+
+func (s *standstill) waive(because string) {
+	s.node.Logger.Warn("going on without the absent voters: if a running voter's disk was reverted, acknowledged writes may be lost", "because", because)
+	s.waiving.Store(true)
+	s.node.drive(func() { s.node.hurryElection(raft.None, campaignDelay) })
+}
+
+// voters sorts the voters by how this node hears them. It returns nil unless they have no leader, and are a majority that must wait.
+func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
+	n, voices := s.node, map[uint64]proof.Voice{s.node.id: s.node.prover.voice()}
+	for id, r := range s.heard() {
+		voices[id] = voiceOf(r.Unproven)
+	}
+	voice := func(id uint64) proof.Voice { return voices[id] }
+	n.drive(func() {
+		if n.raft.BasicStatus().Lead != raft.None || !proof.Waits(n.voters, voice) {
+			return
+		}
+		voters = map[proof.Voice][]state.Member{}
+		for _, m := range n.members {
+			if !m.Learner {
+				voters[voice(m.ID)] = append(voters[voice(m.ID)], m)
+			}
+		}
+	})
+	return voters
+}
+
+func (s *standstill) explain(voters map[proof.Voice][]state.Member) error {
+	names := func(voice proof.Voice) (names []string) {
+		for _, m := range voters[voice] {
+			names = append(names, m.Name)
+		}
+		return names
+	}
+	return fmt.Errorf("waits for one of the voters %q, since nothing proves that the disks of %q were not reverted while they were down. "+
+		"Start an absent voter or, if no disk was reverted, run `swapline resume --data-dir DIR` on the machine of %q",
+		names(proof.Absent), names(proof.Unproven), s.node.Name)
+}

@@ -1,0 +1,192 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+func (s *stage) tryResume(n *node, flags ...string) (string, error) {
+	arguments := append([]string{"resume", "--data-dir", n.DataDir}, flags...)
+	output, err := exec.CommandContext(s.t.Context(), clustertest.Binary(s.t), arguments...).CombinedOutput()
+	return string(output), err
+}
+
+// resume tells a bare majority, which waits for another voter, to go on.
+func (s *stage) resume(n *node) {
+	s.t.Helper()
+	if output, err := s.tryResume(n, fmt.Sprint("--timeout=", patience)); err != nil {
+		s.t.Fatalf("swapline resume: %v: %s", err, output)
+	}
+}
+
+// awaitPage waits until a node's page has this text, whatever its HTTP status.
+func (s *stage) awaitPage(n *node, path, text string) {
+	s.t.Helper()
+	s.eventually(path+" says "+text, func() error {
+		if page, err := n.Get(s.t.Context(), path); !strings.Contains(string(page), text) {
+			return errors.Join(err, fmt.Errorf("it says %s", page))
+		}
+		return nil
+	})
+}
+
+// reboot kills every node and empties its runtime directory.
+func (s *stage) reboot() {
+	s.KillAll()
+	for _, n := range s.Nodes() {
+		n.LoseCounter()
+	}
+}
+
+func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
+	s := start(t, 5)
+	trio, witnesses, disk := s.saveOnThree()
+	s.must(disk.RollBack())
+	s.run(trio...)
+	s.serveNothing(trio...)
+	for _, n := range trio {
+		s.awaitLog(n, "swapline resume --data-dir")
+		s.awaitPage(n, "/readyz", fmt.Sprintf("the disks of [%q] were not reverted", trio[0].Name))
+		s.awaitPage(n, "/status", "swapline resume --data-dir")
+	}
+	s.run(witnesses[1])
+	s.expect("saved", "on three disks", trio...)
+}
+
+func TestCounterExposesARevertedVolume(t *testing.T) {
+	s := start(t, 5)
+	trio, witnesses, disk := s.saveOnThree()
+	s.must(disk.RollBackVolume())
+	s.run(trio...)
+	s.awaitLog(trio[0], "the disk was rolled back")
+	if output, err := s.tryResume(trio[1], "--timeout=1s"); err == nil || !strings.Contains(output, "nothing has changed") {
+		t.Fatalf("swapline resume without a majority: %v: %s", err, output)
+	}
+	s.serveNothing(trio...)
+	s.run(witnesses[1])
+	s.expect("saved", "on three disks", trio...)
+}
+
+func TestCounterKeepsARevertedSoleVoterFromServing(t *testing.T) {
+	s := start(t, 1)
+	n := s.Node(0)
+	disk := s.picture(n)
+	s.put(n, "saved", "after the picture")
+	n.LoseCounter()
+	s.run(n) // with no counter, it starts and makes one
+	s.expect("saved", "after the picture", n)
+	n.Kill()
+	s.must(disk.RollBackVolume())
+	s.run(n)
+	s.awaitRefusal(n, "swapline accept")
+}
+
+// The old leader was paused, and so is still in its term when a voter that has forgotten its successor meets it.
+func TestRevertedVoterDoesNotHelpALeaderThatItHasReplaced(t *testing.T) {
+	s := start(t, 3, "--election-timeout=2000")
+	old, followers := s.roles()
+	reverted, witness := followers[0], followers[1]
+	s.put(old, "saved", "before")
+	disk := s.picture(reverted)
+	old.Pause()
+	s.Partition(cluster.Reset, old)
+	s.put(witness, "saved", "under the next leader")
+	reverted.Kill()
+	witness.Kill()
+	s.must(disk.RollBack())
+	s.Heal()
+	s.run(reverted)
+	s.status(reverted)
+	old.Resume()
+	s.serveNothing(old, reverted)
+	s.run(witness)
+	s.expect("saved", "under the next leader", s.Nodes()...)
+}
+
+func TestFourOfFiveResumeAloneAfterARebootAndThenAnyThree(t *testing.T) {
+	s := start(t, 5)
+	s.put(s.Node(0), "saved", "before the reboot")
+	s.reboot()
+	four := s.Nodes()[:4]
+	s.run(four...)
+	s.put(four[0], "later", "so that each has synced since it caught up")
+	for _, n := range four {
+		s.eventually(n.Name+" keeps a counter", func() error {
+			if kept, err := filepath.Glob(cluster.RuntimeDir(n.DataDir) + "/*/*.counter"); len(kept) == 0 {
+				return errors.Join(err, os.ErrNotExist)
+			}
+			return nil
+		})
+	}
+	s.expect("saved", "before the reboot", four...)
+	s.KillAll()
+	s.run(four[1:]...)
+	s.expect("saved", "before the reboot", four[1:]...)
+}
+
+func TestRebootedVoterIsProvenByCatchingUp(t *testing.T) {
+	s := start(t, 3, shortLog...)
+	leader, followers := s.roles()
+	for _, writes := range []int{0, 4 * keptEntries} {
+		followers[0].LoseCounter()
+		s.fill(leader, "missed/", writes, 10)
+		s.run(followers[0])
+		s.whole(followers[0])
+		slices.Reverse(followers)
+	}
+	for _, n := range followers {
+		s.awaitLog(n, "this disk is proven")
+	}
+	leader.Kill()
+	s.put(followers[0], "saved", "by the two that rebooted")
+}
+
+// The command is given to the voter that cannot win, and holds for that one wait.
+func TestResumeLetsABareMajorityGoOnOnce(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	behind, ahead := followers[0], followers[1]
+	behind.Kill()
+	s.put(leader, "saved", "on two disks")
+	s.reboot()
+	s.run(behind, ahead)
+	s.resume(behind)
+	s.expect("saved", "on two disks", behind, ahead)
+
+	ahead.LoseCounter()
+	s.run(ahead)
+	s.awaitPage(behind, "/readyz", "swapline resume")
+	s.serveNothing(behind, ahead)
+}
+
+func TestTimedWaitEndsByItself(t *testing.T) {
+	s := start(t, 3, "--unproven-wait=2s")
+	s.put(s.Node(0), "saved", "before the reboot")
+	s.reboot()
+	two := s.Nodes()[:2]
+	began := time.Now()
+	s.run(two...)
+	s.expect("saved", "before the reboot", two...)
+	if waited := time.Since(began); waited < 2*time.Second {
+		t.Errorf("they waited for only %v", waited)
+	}
+}
+
+func TestNobodyWaitsForAVoterThatIsBackWithoutItsDisk(t *testing.T) {
+	s := start(t, 3)
+	s.put(s.Node(0), "saved", "before the reboot")
+	s.reboot()
+	s.must(s.Node(0).Wipe())
+	s.run(s.Nodes()...)
+	s.expect("saved", "before the reboot", s.Nodes()...)
+}

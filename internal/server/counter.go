@@ -1,0 +1,32 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/cluster/proof/counterfile"
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+// openCounter finds a member's counter its place. Call done once the replica has stopped.
+func (s Server) openCounter() (_ proof.Counter, done func(), _ error) {
+	if len(s.Settings.Follow) > 0 { // a read replica promises nothing
+		return nil, func() {}, nil
+	}
+	counter, err := counterfile.Open(s.Settings.CounterDir, datadir.LiveIn(s.Settings.DataDir).Log())
+	if err != nil {
+		return nil, nil, fmt.Errorf("--counter-dir: %w", err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	var tending sync.WaitGroup
+	tending.Go(func() { counter.Tend(ctx) })
+	return counter, func() {
+		stop()
+		tending.Wait()
+		if err := counter.Close(); err != nil {
+			s.Logger.Warn("cannot sync the counter, so it may prove nothing after a reboot", "error", err)
+		}
+	}, nil
+}
