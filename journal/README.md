@@ -46,6 +46,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [audit-witnesses](audit-witnesses.md) | Why a copy and its donor are one vote, and mixed builds only report |
 | [bounded-entries](bounded-entries.md) | Committed entries that would kill every replica, and where each is stopped |
+| [jobs](jobs.md) | Applying a large command in short steps, what reads see meanwhile, and replies from a pinned view |
 | [long-commands](long-commands.md) | Deleting millions of keys in bounded memory, while reads go on |
 | [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount |
 | [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip |

@@ -11,7 +11,7 @@ import (
 // An outageNode is the state of three voters, whose wall clocks were compared at the start.
 type outageNode struct{ *node }
 
-func newOutageNode(t *testing.T) outageNode {
+func newOutageNode(t testing.TB) outageNode {
 	n := outageNode{withAlice(newNode(t))}
 	n.refound(8, 3)
 	for member := range uint64(3) {
@@ -111,4 +111,24 @@ func TestOutagesOnBothSidesOfAnUnfinishedHearingAddUp(t *testing.T) {
 	n.hearingEnds()
 	n.expectToken(token, nil)
 	same(t, "the clock", read(n.node, func(r backend.Reader) (auth.TokenTime, error) { return ReadTokenTime(r, 1, loginTime) }).Now.Round(time.Minute), 50*time.Minute)
+}
+
+// BenchmarkEndOfAnOutage times the one entry that passes over every session, of which a tenth have been used since.
+func BenchmarkEndOfAnOutage(b *testing.B) {
+	const sessions = 250_000
+	for b.Loop() {
+		b.StopTimer()
+		n := newOutageNode(b)
+		var tokens []string
+		for range sessions {
+			login, token := OpenSession(auth.ClockReading{TTL: time.Hour}, "", "", time.Hour)
+			tokens = append(tokens, token(n.applyCommand(login, false).Index))
+		}
+		n.returns(2, 0)
+		n.returns(3, 0)
+		n.survivorReports(0, tokens[:sessions/10]...)
+		n.flush()
+		b.StartTimer()
+		n.hearingEnds()
+	}
 }

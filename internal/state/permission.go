@@ -35,7 +35,7 @@ func authorize(r backend.Reader, p *auth.Principal, req proto.Message) error {
 	case *pb.DeleteRangeRequest:
 		return mayModify(p, req.Key, req.RangeEnd, req.PrevKv)
 	case *pb.TxnRequest:
-		return authorizeTxn(r, p, req)
+		return authorizeTxn(r, p, req, map[int64]bool{})
 	case *pb.LeaseGrantRequest:
 		return p.Authenticated()
 	case *pb.LeaseRevokeRequest:
@@ -73,14 +73,25 @@ func mayInspect(p *auth.Principal, req proto.Message) bool {
 	return false
 }
 
-// authorizeTxn checks both branches, whichever will run.
-func authorizeTxn(r backend.Reader, p *auth.Principal, t *pb.TxnRequest) error {
+// authorizeTxn checks both branches, whichever will run, and each lease once.
+func authorizeTxn(r backend.Reader, p *auth.Principal, t *pb.TxnRequest, checked map[int64]bool) error {
 	for _, c := range t.Compare {
 		if err := p.MayRead(c.Key, c.RangeEnd); err != nil {
 			return err
 		}
 	}
-	return checkOps(t, func(op *pb.RequestOp) error { return authorize(r, p, requestOf(op)) })
+	return checkOps(t, func(op *pb.RequestOp) error {
+		switch req := requestOf(op).(type) {
+		case *pb.TxnRequest:
+			return authorizeTxn(r, p, req, checked)
+		case *pb.PutRequest:
+			if checked[req.Lease] {
+				return mayModify(p, req.Key, nil, req.PrevKv)
+			}
+			checked[req.Lease] = true
+		}
+		return authorize(r, p, requestOf(op))
+	})
 }
 
 func mayModify(p *auth.Principal, key, end []byte, returnsPrevious bool) error {

@@ -94,6 +94,13 @@ func (q *Quota) Alarms(kind pb.AlarmType) []*pb.AlarmMember {
 
 func (q *Quota) alarmed() bool { return len(q.Alarms(pb.AlarmType_NOSPACE)) > 0 }
 
+func (q *Quota) inJob() bool {
+	view := q.replica.Store.Backend.Pin()
+	defer view.Release()
+	job, _ := state.JobIn(view) // an unreadable file stops the replica anyway
+	return job != 0
+}
+
 func (q *Quota) inUse() int64 {
 	_, inUse := q.replica.Store.Backend.Size()
 	return inUse
@@ -206,6 +213,9 @@ func (q *Quota) makeRoom(ctx context.Context) error {
 	q.hadRoom.Store(false)
 	if err := q.shrinkTo(ctx, q.bytes); err != nil || q.inUse() <= q.bytes || q.hadRoom.Load() {
 		return err
+	}
+	if q.inJob() { // it may be a deletion, whose room comes back only after its end
+		return nil
 	}
 	advice := "delete keys, or raise --quota-backend-bytes"
 	if q.keepAll {

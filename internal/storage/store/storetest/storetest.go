@@ -73,6 +73,36 @@ func Put(value uint64) state.Command {
 	return command
 }
 
+// BeginDeletion puts long keys under "job/", and takes the first step of a job that deletes them.
+func BeginDeletion(t *testing.T, h *backend.Handle) {
+	batch := h.Begin()
+	defer batch.Publish()
+	run := func(command state.Command, err error) {
+		Must(t, err)
+		result, err := state.Apply(batch, batch.Mark().Index+1, batch.Mark().Term, command, false, new(state.Effects))
+		Must(t, errors.Join(err, result.Err))
+	}
+	run(state.RaiseVersion(state.JobsSince), nil)
+	for i := range 1000 { // enough for their deletion to spill
+		run(state.Internal(&pb.PutRequest{Key: fmt.Appendf(nil, "job/%-8000d", i)}))
+	}
+	deletion, err := state.Internal(&pb.DeleteRangeRequest{Key: []byte("job/"), RangeEnd: []byte("job0")})
+	run(deletion.AsJob(), err)
+	run(new(state.Plan).Next(batch, state.StepWork))
+}
+
+// WantDeletionDone fails the test unless that job has ended, and left no key.
+func WantDeletionDone(t *testing.T, h *backend.Handle) {
+	t.Helper()
+	view := h.Pin()
+	defer view.Release()
+	job, jobErr := state.JobIn(view)
+	left, err := state.Query(t.Context(), view, state.Server, &pb.RangeRequest{Key: []byte("job/"), RangeEnd: []byte("job0"), KeysOnly: true})
+	Must(t, errors.Join(jobErr, err))
+	Equal(t, "the job", job, 0)
+	Equal(t, "keys left", left.(*pb.RangeResponse).Count, 0)
+}
+
 // Stage stages another replica's file, which has a Put at each index from 2 to last.
 func (d Disk) Stage(t *testing.T, last, term uint64, members ...state.Member) *backend.Staged {
 	donor := Found(t, store.Retention{}, members...)
