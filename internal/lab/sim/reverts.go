@@ -3,9 +3,12 @@ package sim
 // These stories take volumes back to earlier pictures, with their inodes intact.
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
@@ -152,6 +155,9 @@ func (o operator) revertAllVoters() {
 	for _, m := range o.voters() {
 		pictures = append(pictures, m.picture())
 	}
+	for range 10 { // so that the new history is usually the shorter in revisions
+		o.write(o.machines[0])
+	}
 	lost := o.writeSome(o.machines[0])
 	o.read(lost, readers...)
 	time.Sleep(5 * time.Second) // for their disks to have it
@@ -161,11 +167,12 @@ func (o operator) revertAllVoters() {
 		o.revert(p)
 	}
 	o.connect([]*machine{ahead}, o.voters(), cluster.Link{Cut: cluster.Reset})
-	if o.random.IntN(2) == 0 {
+	if o.random.IntN(3) == 0 {
 		o.restart(ahead)
 	}
 	o.start(o.voters()...)
 	saved := o.writeSome(o.machines[0])
+	o.lengthenLog(o.machines[0], pick(o.random, []int{0, 60, 60}))
 	o.start(fresh)
 	o.read(saved, fresh)
 	o.watchFor(between(o.random, 0, 5*time.Second), saved, readers...)
@@ -179,4 +186,14 @@ func (o operator) revertAllVoters() {
 		}
 	}
 	o.cutPower(ahead, fresh)
+}
+
+// lengthenLog adds entries that take no revision.
+func (o operator) lengthenLog(m *machine, entries int) {
+	for range entries {
+		o.await(m, "grant a lease", func(ctx context.Context) error {
+			_, err := pb.NewLeaseClient(m.conn()).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 1})
+			return err
+		})
+	}
 }
