@@ -2,8 +2,12 @@ package epoch
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 )
+
+// ErrForked is matched by the error that ends a replica whose cluster has gone on with another history.
+var ErrForked = errors.New("the cluster has another history")
 
 // A Relation says what another history is to one's own.
 type Relation int
@@ -95,24 +99,30 @@ func (h History) inTerm(term uint64) []Epoch {
 	return h.Epochs[from : from+to]
 }
 
-// Branches returns the epochs in which two forked histories part. Both are zero if that has been forgotten.
-func Branches(own, other History) (ours, theirs Epoch) {
-	if len(own.Epochs) == 0 || len(other.Epochs) == 0 {
-		return Epoch{}, Epoch{}
+// ForkPoint returns the first index at which two histories differ. It is zero if there is none, or that has been forgotten.
+func ForkPoint(a, b History) uint64 {
+	if len(a.Epochs) == 0 || len(b.Epochs) == 0 {
+		return 0
 	}
-	at := firstDifference(own, other)
-	if at <= max(own.Epochs[0].First, other.Epochs[0].First) {
-		return Epoch{}, Epoch{}
+	if at := firstDifference(a, b); at > max(a.Epochs[0].First, b.Epochs[0].First) {
+		return at
 	}
-	return own.At(at), other.At(at)
+	return 0
+}
+
+// Confirms reports whether a read index from a replica with the other history holds for one's own.
+// A replica that is behind, and has yet to reach the index itself, may be about to go another way.
+func Confirms(own, other History, index uint64) bool {
+	return Compare(own, other) != Forked && min(own.Committed, index) <= other.Committed
 }
 
 // Elder reports whether a is known to have been there before b forked from it, so that b
 // began on a disk that was rolled back. It never holds both ways, whatever the clocks said.
 func Elder(a, b History) bool {
-	ours, theirs := Branches(a, b)
+	at := ForkPoint(a, b)
+	ours, theirs := a.At(at), b.At(at)
 	if ours.First != theirs.First { // one of them cut short an epoch in which the other went on
-		return ours.First < theirs.First
+		return ours.First < theirs.First && ours.ID != 0
 	}
 	// A clock that had gone back since the last common epoch shows nothing.
 	return ours.Opened != 0 && a.At(ours.First-1).Opened <= ours.Opened && ours.Opened < theirs.Opened

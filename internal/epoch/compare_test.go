@@ -84,6 +84,37 @@ func TestElder(t *testing.T) {
 	}
 }
 
+func TestLandmarksAreFewAndOfOneHistory(t *testing.T) {
+	h := Entry(20, 5, 0).Recall([]Landmark{{3, 1}, {4, 2}, {9, 3}, {10, 4}, {14, 4}, {15, 5}})
+	if want := history(20, 20, 9, 3, 0, 10, 4, 0, 15, 5, 0); !reflect.DeepEqual(h, want) {
+		t.Errorf("got %v, want %v, which stops at the gap", h, want)
+	}
+	for i := range uint64(1000) {
+		h = h.Open(Epoch{First: 21 + i, Term: 6 + i})
+	}
+	if all := h.Leading().Landmarks(); len(all) != 256 || all[255].Index != 1020 {
+		t.Errorf("got %d landmarks up to %v, want the newest 256", len(all), all[len(all)-1])
+	}
+}
+
+func TestAReadIndexHoldsOnlyFromAReplicaThatCanVouchForIt(t *testing.T) {
+	own := history(20, 20, 5, 2, 72)
+	for name, c := range map[string]struct {
+		other History
+		index uint64
+		want  bool
+	}{
+		"ahead, and short of the index":  {history(25, 25, 5, 2, 72), 30, true},
+		"behind, and at the index":       {history(15, 15, 5, 2, 72), 15, true},
+		"behind, and short of the index": {history(15, 15, 5, 2, 72), 16, false},
+		"forked":                         {history(25, 25, 5, 2, 72, 16, 3, 73), 25, false},
+	} {
+		if got := Confirms(own, c.other, c.index); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 // modelDisk is a voter's log, with the epoch of every entry.
 type modelDisk struct {
 	log       []Epoch

@@ -104,7 +104,7 @@ func (r *Replica) catchUp(ctx context.Context) {
 		r.config.Logger.Warn("cannot delete the file that concedes a dispute", "error", err)
 	}
 	if dir.Doubted().Exists() {
-		if err := dir.ReleaseDoubted(r.store.Applier.Applied()); err != nil {
+		if err := dir.ReleaseDoubted(r.store.History()); err != nil {
 			r.config.Logger.Warn("cannot dispose of the disk that was set aside", "error", err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/serve/read"
 )
 
@@ -67,11 +68,19 @@ func (u upstream) ReadIndexThrough(ctx context.Context, helper peer.Address) (ui
 
 // askIndex is refused by any other run of that replica, unless run is zero.
 func (u upstream) askIndex(ctx context.Context, to peer.Address, run uint64, header []byte) (index uint64, err error) {
+	own := u.store.History()
 	reply, err := u.network.Call(ctx, to, peer.CallReadIndex, binary.BigEndian.AppendUint64(header, run))
 	if err == nil {
 		_, err = binary.Decode(reply, binary.BigEndian, &index)
 	}
-	return index, err
+	if err != nil {
+		return 0, err
+	}
+	// The third release names no history.
+	if theirs, err := epoch.Decode(reply[8:]); err == nil && !epoch.Confirms(own, theirs, index) {
+		return 0, raftnode.ErrNotLeader
+	}
+	return index, nil
 }
 
 // Helper takes the helpers in turn, and the way to the leader as the last resort.

@@ -70,7 +70,12 @@ func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx
 
 func (u *update) run(term uint64, cmd Command) (Result, error) {
 	var result Result
-	if len(cmd) > 0 {
+	if term != u.batch.Mark().Term {
+		if err := recordEpoch(u.batch, cmd.Epoch(u.index, term)); err != nil {
+			return Result{}, err
+		}
+	}
+	if !cmd.Blank() {
 		if err := u.apply(cmd, &result); isRefusal(err) {
 			result = Result{Err: err}
 		} else if err != nil {

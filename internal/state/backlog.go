@@ -45,7 +45,7 @@ func (b *Backlog) Add(index uint64, cmd Command) {
 	}
 	e, err := cmd.open()
 	switch {
-	case len(cmd) == 0:
+	case cmd.Blank():
 	case err != nil:
 		b.anything = index
 	case e.kind == kindRenew, e.kind == kindKeepAlives, e.kind == kindAudit, e.kind == kindMembers:

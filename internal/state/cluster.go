@@ -51,13 +51,18 @@ func (u *update) raiseVersion(body []byte) error {
 	if held, err := VersionHeld(u.r); err != nil || held { // the hold has overtaken this entry
 		return err
 	}
-	if from, err := ClusterVersion(u.r); err != nil {
+	from, err := ClusterVersion(u.r)
+	if err != nil {
 		return err
-	} else if from == compat.First && to > from {
+	}
+	if from == compat.First && to > from {
 		if err := auth.BeginClaimGrace(u.batch); err != nil {
 			return err
 		}
 	}
 	u.effects.Version = max(u.effects.Version, to)
-	return SetClusterVersion(u.batch, to)
+	if err := SetClusterVersion(u.batch, to); err != nil || from >= EpochsSince {
+		return err
+	}
+	return BeginRecords(u.batch, 0)
 }

@@ -44,6 +44,7 @@ const (
 	// Any higher kind needs cluster version 4.
 	kindHoldVersion kind = 57
 	kindStep        kind = 66
+	kindOpenEpoch   kind = 61
 )
 
 // since returns the cluster version that brought the kind.
@@ -100,6 +101,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindSpendRevision:  {},
 	kindHoldVersion:    {},
 	kindStep:           {},
+	kindOpenEpoch:      {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -137,8 +137,14 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	} else if version < compat.Third {
 		change.Member.Moved = 0
 	}
+	wasListed := Lists(members, change.ID)
 	if members, err = roster(members).changed(change); err != nil {
 		return nil, err
+	}
+	if wasListed && !Lists(members, change.ID) {
+		if err := recordFormer(u.batch, change.ID); err != nil {
+			return nil, err
+		}
 	}
 	if change.Kind == MemberReplace || change.Kind == MemberRemove {
 		// The disk that was wrong has left the cluster.

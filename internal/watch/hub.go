@@ -20,6 +20,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -31,6 +32,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -139,7 +141,7 @@ func (h *Hub) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
-			h.stop()
+			h.stop(context.Cause(ctx))
 			return
 		case <-progress.C:
 			h.reportProgress()
@@ -169,9 +171,12 @@ func (h *Hub) do(w work) {
 	}
 }
 
-func (h *Hub) stop() {
+func (h *Hub) stop(cause error) {
 	h.inbox.close()
 	h.do(h.inbox.take())
+	if errors.Is(cause, epoch.ErrForked) {
+		h.disown()
+	}
 	for s := range h.streams {
 		h.evict(s, rpctypes.ErrGRPCStopped)
 		s.out.queue.Wait()

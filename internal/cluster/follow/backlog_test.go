@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -19,9 +19,9 @@ func entryAt(index, term uint64) []*raftpb.Entry {
 func TestASearchOffersTheLastEntryReceived(t *testing.T) {
 	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 	f := New(Options{Store: disk.Store, Metrics: prometheus.NewRegistry()})
-	disk.Log.Append(entryAt(2, 3), nil)
+	disk.Append(entryAt(2, 3), nil)
 	f.received.Store(2)
-	storetest.Equal(t, "the entry to compare", f.newSearch().request.Applied, raftlog.Position{Index: 2, Term: 3})
+	storetest.Equal(t, "the entry to compare", f.newSearch().request.Applied, epoch.Landmark{Index: 2, Term: 3})
 }
 
 // The old feed goes on delivering while a search runs, so the new upstream has not seen all that it repeats.
@@ -38,8 +38,8 @@ func TestAFeedThatRepeatsAnIndexInAnotherTermIsLeft(t *testing.T) {
 // Or a voter that replays a long write would pass on no keep-alive for a read replica that has that write.
 func TestAVoterVouchesForCommittedEntriesThatItHasYetToApply(t *testing.T) {
 	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
-	disk.Log.Append(append(entryAt(2, 2), entryAt(3, 2)...), &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(2))})
-	storetest.Equal(t, "a committed entry", willApply(disk.Store, raftlog.Position{Index: 2, Term: 2}), true)
-	storetest.Equal(t, "one that may be replaced", willApply(disk.Store, raftlog.Position{Index: 3, Term: 2}), false)
-	storetest.Equal(t, "another term's", willApply(disk.Store, raftlog.Position{Index: 2, Term: 3}), false)
+	disk.Append(append(entryAt(2, 2), entryAt(3, 2)...), &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(2))})
+	storetest.Equal(t, "a committed entry", verdictOn(disk, 3, epoch.Entry(2, 2, 0)) == shared, true)
+	storetest.Equal(t, "one that may be replaced", verdictOn(disk, 3, epoch.Entry(3, 2, 0)) == shared, false)
+	storetest.Equal(t, "another term's", verdictOn(disk, 3, epoch.Entry(2, 3, 0)) == shared, false)
 }

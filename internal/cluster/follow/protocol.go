@@ -26,7 +26,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/epoch"
 )
 
 const (
@@ -56,8 +56,9 @@ type request struct {
 	URL string
 	// After is the last index that the replica has.
 	After uint64
-	// Applied is the last entry that it has received, and so will apply.
-	Applied raftlog.Position `json:",omitzero"`
+	// History is that of the entries which it has received. The third release sends and reads only the last of them, Applied.
+	History epoch.History  `json:",omitzero"`
+	Applied epoch.Landmark `json:",omitzero"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
@@ -74,6 +75,8 @@ type answer struct {
 	// NeedsFile, if not zero, is the index of the oldest file that would do. The
 	// entries then start once an ack has said which file was swapped in.
 	NeedsFile uint64
+	// Landmarks go with that file.
+	Landmarks []epoch.Landmark `json:",omitempty"`
 	Beat      beat
 	// Forked declines because the replica has applied entries that the answerer's history lacks.
 	Forked bool `json:",omitempty"`

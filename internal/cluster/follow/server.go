@@ -15,8 +15,8 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/metric"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/storage/store"
 )
@@ -59,8 +59,8 @@ type downstream struct {
 	url     string
 	unpacks bool
 	newest  compat.Version
-	// ahead is its last entry, if this replica had yet to apply that when it accepted it. Only its feed's sender uses it.
-	ahead raftlog.Position
+	// ahead is its history, if this replica had yet to apply all of that when it accepted it. Only its feed's sender uses it.
+	ahead epoch.History
 	// room is how many downstreams there could be when it was accepted.
 	room int
 	// hold is the index after which it still needs the log.
@@ -207,16 +207,12 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
 		}
 	}
-	switch compare(s.Store, reply.Beat.Term, req.Applied) {
-	case forked:
-		reply.Forked = true
+	theirs := req.history()
+	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
+	if reply.Forked = epoch.Compare(s.Store.History(), theirs) == epoch.Forked; reply.Forked {
 		return nil, reply
-	case undecided:
-		if !willApply(s.Store, req.Applied) {
-			reply.Beat.Current = false // so it neither feeds the replica nor passes on its requests
-		}
-	case shared:
 	}
+	reply.Beat.Current = reply.Beat.Current && expected // or it neither feeds the replica nor passes on its requests
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -241,10 +237,10 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	}
 	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest, hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
 	if reply.Accepted = true; reply.TooOld {
-		reply.NeedsFile = oldest
+		reply.NeedsFile, reply.Landmarks = oldest, s.Store.History().Landmarks()
 	}
-	if req.Applied.Index > reply.Beat.Applied {
-		d.ahead = req.Applied
+	if theirs.Last > reply.Beat.Applied {
+		d.ahead = theirs
 	}
 	s.below = append(s.below, d)
 	s.others.announce()

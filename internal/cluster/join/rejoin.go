@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
@@ -30,6 +31,8 @@ type Application struct {
 	PeerURLs []string
 	// Concedes is set if an operator has said that the last disk was on the wrong side of a dispute.
 	Concedes bool `json:",omitempty"`
+	// Victor is an entry that the leader must have, if the last disk gave way at a fork.
+	Victor epoch.History `json:",omitzero"`
 }
 
 // Admission is the leader's consent.
@@ -49,7 +52,6 @@ func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) e
 	if err != nil {
 		return err
 	}
-	own = j.withoutStrays(own)
 	cluster := own[0].Cluster
 	if err := j.remember(own[0].Members); err != nil {
 		return err
@@ -64,22 +66,7 @@ func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) e
 	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
 	return j.store.UpdateIdentity(func(id *datadir.Identity) {
 		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Restored: consent.Restored}
-		if j.former.Cluster == consent.Cluster {
-			id.Strays = j.former.Strays
-		}
 	})
-}
-
-// withoutStrays prefers the answers that list somebody whom the last disk did not. Such a member
-// exposed that disk, so the others may come from the history that only it and its strays have.
-func (j *Joiner) withoutStrays(answers []answer) []answer {
-	others := slices.DeleteFunc(slices.Clone(answers), func(a answer) bool {
-		return !slices.ContainsFunc(a.Members, func(m state.Member) bool { return !state.Lists(j.former.Members, m.ID) })
-	})
-	if len(j.former.Strays) == 0 || len(others) == 0 {
-		return answers
-	}
-	return others
 }
 
 // addressesOf returns the URLs at which a cluster answers. The others that it lists may lead to another store.
@@ -98,6 +85,9 @@ func (j *Joiner) addressesOf(ctx context.Context, cluster []answer, asked []stri
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
 func (j *Joiner) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
 	application := Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs, Concedes: j.store.Dir.Concedes()}
+	if j.former.Cluster == cluster {
+		application.Victor = j.former.Victor
+	}
 	body, _ := json.Marshal(application) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte

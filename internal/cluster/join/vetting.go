@@ -13,7 +13,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -209,23 +208,4 @@ func (j *Joiner) unappliedChange() (lastChange uint64, _ error) {
 		}
 	}
 	return lastChange, nil
-}
-
-// NeverRemoved reports whether the log has every entry after an index, and none of them takes this member away.
-func (j *Joiner) NeverRemoved(member, since uint64) bool {
-	for entries, err := range between(j.store.Log, since, j.store.Applier.Applied()) {
-		if err != nil { // as when it has been trimmed
-			return false
-		}
-		for _, e := range entries {
-			if e.GetType() != raftpb.EntryConfChange {
-				continue
-			}
-			change, _ := apply.FromLog(e).Command.MemberChange() // a malformed one changed nothing
-			if change.ID == member && (change.Kind == state.MemberRemove || change.Kind == state.MemberReplace) {
-				return false
-			}
-		}
-	}
-	return since >= j.store.FirstIndex()-1
 }

@@ -25,7 +25,7 @@ func startVetting(t *testing.T, members ...state.Member) (*Witness, func(time.Du
 	})
 	t.Cleanup(network.Close)
 	j := New(Settings{}, disk.Store, network, logger)
-	w, err := NewWitness(disk.Log, disk.Version(), false, 0)
+	w, err := NewWitness(disk.Log, 0)
 	storetest.Must(t, err)
 	return w, func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)

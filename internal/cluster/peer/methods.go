@@ -18,8 +18,7 @@ const (
 	CallReadKeys      Method = 22 // CallRead for many one-key reads
 	CallInvite        Method = 30 // a member of my cluster is missing at your address
 	CallContest       Method = 33 // you were founded empty, and I have the data
-	CallMembers       Method = 34 // the members, by a linearizable read
-	CallForked        Method = 35 // you joined a history that the cluster has not taken
+	CallSides         Method = 95 // my side of a fork, for yours
 	CallKeepAlives    Method = 40
 	CallLiftBarrier   Method = 50 // I am about to publish this long command
 	CallMarkBarrier   Method = 51 // I have finished this long command; from cluster version 3

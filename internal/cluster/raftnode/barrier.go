@@ -30,6 +30,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -105,7 +106,7 @@ func (b *Barrier) liftTo(index uint64) { b.lifted = max(b.lifted, index) }
 // appended takes the entries that have just entered the log.
 func (b *Barrier) appended(entries []*raftpb.Entry) {
 	for _, e := range entries {
-		if len(e.GetData()) > 0 && !isChange(e) {
+		if !state.Command(e.GetData()).Blank() && !isChange(e) {
 			continue
 		}
 		if before, err := b.node.Store.Log.Term(e.GetIndex() - 1); err != nil || releases(e, before) {

@@ -13,6 +13,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// position names an entry.
+type position struct{ Index, Term uint64 }
+
 // positionOf returns an entry's position, which is zero if the log lacks it.
 func (n *Node) positionOf(index uint64) position {
 	term, err := n.Store.Log.Term(index)
@@ -24,14 +27,14 @@ func (n *Node) positionOf(index uint64) position {
 
 // learnCommit takes a peer's word that a change of members is committed.
 func (n *Node) learnCommit(from uint64, r report) {
-	// An earlier entry of the same term is from the same leader's log.
+	// An earlier entry of the same epoch is from the same leader's log.
 	known := position{min(r.Committed.Index, n.Store.LastIndex()), r.Committed.Term}
 	if way, _ := n.Routes.Get(); way.Leader != raft.None || !n.holdsChange(n.Store.Log.HardState().GetCommit(), known.Index) {
 		return
 	}
 	n.drive(func() {
 		status := n.raft.BasicStatus()
-		if status.Lead != raft.None || status.GetCommit() >= known.Index || n.positionOf(known.Index) != known {
+		if status.Lead != raft.None || status.GetCommit() >= known.Index || n.positionOf(known.Index) != known || n.Store.History().At(known.Index).ID != r.Epoch {
 			return
 		}
 		// Raft has no call for this, but an empty append does just that. The peer's

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -59,6 +60,8 @@ func (n *Node) settle() {
 }
 
 func (n *Node) handle(ready raft.Ready) {
+	n.openEpoch(ready)
+	own := datadir.Extend(n.Store.History(), ready.Entries) // appends leave before the log has their entries
 	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
@@ -73,7 +76,11 @@ func (n *Node) handle(ready raft.Ready) {
 			if m.GetTerm() == n.chosenTerm {
 				voteRequests = append(voteRequests, m)
 			}
+		case raftpb.MsgApp:
+			nameEpochs(m, own)
+			n.send(m)
 		case raftpb.MsgSnap:
+			nameEpochs(m, own)
 			n.offerFile(m)
 		default:
 			n.send(m)
@@ -160,7 +167,7 @@ func (n *Node) receive(m *raftpb.Message) {
 			n.stop(&store.Doubt{Reason: fmt.Sprintf("the leader knows that this replica saved index %d, but its log ends at %d", m.GetCommit(), last)})
 			return
 		}
-		if err := n.checkHistory(m); err != nil {
+		if err := n.checkLeader(m); err != nil {
 			n.stop(err)
 			return
 		}

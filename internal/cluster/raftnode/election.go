@@ -42,7 +42,7 @@ func (n *Node) leaderGone(id uint64) {
 // leader go at different moments can stand together in spite of their turns, but
 // they hear of their refusals together. After a few terms raft's own timer takes over.
 func (n *Node) voteRefused(term uint64) {
-	if term == n.raft.BasicStatus().GetTerm() && term > n.refusedTerm && electionOf(term) <= electionOf(n.ledTerm)+campaignRounds {
+	if term == n.raft.BasicStatus().GetTerm() && term > n.refusedTerm && ElectionsBetween(n.ledTerm, term) <= campaignRounds {
 		n.refusedTerm = term
 		// On slow disks a refusal comes a whole sync before the votes, and before the news that they are being synced.
 		n.hurryElection(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), n.ElectionTimeout))

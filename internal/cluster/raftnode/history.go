@@ -1,80 +1,99 @@
 package raftnode
 
-// Raft takes for granted that a leader has every committed entry, and compares
-// nothing below a follower's commit index. But voters whose disks were rolled back,
-// with no witness in reach, can elect a leader that lacks some. The member that has
-// them cannot follow it, and its disk is then the only copy of acknowledged writes.
+// Raft takes for granted that a leader has every committed entry, and that a term has one
+// leader. Voters whose disks were rolled back can break both. So a leader's first entry
+// opens an epoch, and each append, offer and read index names the leader's epochs. A follower
+// compares those with its own before raft sees the message. If they have forked, it
+// cannot follow, and its disk may be the only copy of acknowledged writes.
 
 import (
 	"encoding/binary"
-	"fmt"
+	"slices"
+	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
-// position names an entry. Two logs that have it are the same up to there.
-type position struct{ Index, Term uint64 }
-
-// checkHistory returns a doubt if a message shows that its leader has another history.
-func (n *Node) checkHistory(m *raftpb.Message) error {
-	switch m.GetType() {
-	case raftpb.MsgSnap:
-		for _, landmark := range landmarksOf(m) {
-			if err := n.checkLeaderHas(position(landmark)); err != nil {
-				return err
-			}
-		}
-	case raftpb.MsgApp:
-		last, commit := position{m.GetIndex(), m.GetLogTerm()}, n.raft.BasicStatus().GetCommit()
+// openEpoch fills the empty entry with which raft begins a leader's term, before that is saved or sent.
+// Raft lets go of the entry once this Ready has been handled, and then reads it from the log.
+func (n *Node) openEpoch(ready raft.Ready) {
+	if ready.SoftState == nil || ready.RaftState != raft.StateLeader || n.Store.Version() < state.EpochsSince {
+		return
+	}
+	term, opening := n.raft.BasicStatus().GetTerm(), state.OpenEpoch(datadir.NewID(), time.Now().UnixMilli())
+	first := ready.Entries[slices.IndexFunc(ready.Entries, func(e *raftpb.Entry) bool { return e.GetTerm() == term })]
+	for _, m := range ready.Messages {
 		for _, e := range m.GetEntries() {
-			if e.GetIndex() > commit {
-				break
+			if e.GetIndex() == first.GetIndex() {
+				e.Data = opening
 			}
-			last = position{e.GetIndex(), e.GetTerm()}
 		}
-		return n.checkLeaderHas(last)
 	}
-	return nil
 }
 
-// addLandmarks lets an offer speak for the entries that the leader has trimmed. Earlier releases pass over them.
-func (n *Node) addLandmarks(offer *raftpb.Message) {
-	offer.Snapshot.Data, _ = binary.Append(nil, binary.BigEndian, n.Store.Landmarks()) // fixed-size fields cannot fail
-}
-
-// landmarksOf returns the committed entries that an offer names, the offered one last.
-func landmarksOf(offer *raftpb.Message) []raftlog.Position {
-	data, oldest := offer.GetSnapshot().GetData(), offer.GetSnapshot().GetMetadata()
-	landmarks := make([]raftlog.Position, len(data)/binary.Size(raftlog.Position{}))
-	_, _ = binary.Decode(data, binary.BigEndian, landmarks) // there is enough for each
-	return append(landmarks, raftlog.Position{Index: oldest.GetIndex(), Term: oldest.GetTerm()})
-}
-
-// sharesHistory reports whether an answer to a poll may confirm a read from this file. It
-// can come before any append. A leader's read index is that of an entry of its own term, unless
-// a barrier holds it lower. Then the file is not past it, and the leader's later entries are committed here.
-func (n *Node) sharesHistory(t testimony) bool {
-	if t.Commit == 0 || n.checkLeaderHas(position{t.Commit, t.Term}) == nil {
-		return true
+// nameEpochs adds the leader's epochs to an append or an offer. Raft, and so the third release, passes over that field.
+func nameEpochs(m *raftpb.Message, own epoch.History) {
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		m.Context = own.Since(m.GetIndex()).Append(nil)
+	case raftpb.MsgSnap:
+		m.Context = own.Append(nil)
+		m.Snapshot.Data, _ = binary.Append(nil, binary.BigEndian, own.Landmarks()) // fixed-size fields cannot fail
 	}
-	term, err := n.Store.Log.Term(n.raft.BasicStatus().GetCommit())
-	return err == nil && term == t.Term && n.Store.Applier.Applied() <= t.Commit
 }
 
-// checkLeaderHas compares an entry of the leader's with what is committed here.
-func (n *Node) checkLeaderHas(theirs position) error {
-	if n.transfer.swapping {
+// checkLeader returns a doubt if an append or an offer shows that its leader has another history.
+func (n *Node) checkLeader(m *raftpb.Message) error {
+	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgSnap {
 		return nil
 	}
-	// The nearest committed entry that the log still has bounds those before it, or after.
-	compared := min(max(theirs.Index, n.Store.FirstIndex()-1), n.raft.BasicStatus().GetCommit())
-	own, err := n.Store.Log.Term(compared)
-	if err == nil && raftlog.Position(theirs).Contradicts(raftlog.Position{Index: compared, Term: own}) {
-		return &store.Doubt{Keep: true, Reason: fmt.Sprintf("the leader's history differs at index %d from what this replica has committed: "+
-			"other voters' disks were rolled back, and the cluster has lost acknowledged writes that this disk still holds", compared)}
+	var forked bool
+	if leader, err := epoch.Decode(m.GetContext()); err == nil {
+		forked = n.forksFrom(leader.Leading())
+	} else {
+		forked = slices.ContainsFunc(landmarksOf(m), func(l epoch.Landmark) bool { return n.forksFrom(epoch.Entry(l.Index, l.Term, 0)) })
 	}
-	return nil
+	if !forked {
+		return nil
+	}
+	return store.Forked("the leader has another history than this replica: "+
+		"other voters' disks were rolled back, and the cluster has lost acknowledged writes that this disk still holds", epoch.History{})
+}
+
+func (n *Node) forksFrom(other epoch.History) bool {
+	return epoch.Compare(n.Store.History(), other) == epoch.Forked
+}
+
+// landmarksOf returns the entries that end or begin a term in an append or an offer. A leader of the third release names no more.
+func landmarksOf(m *raftpb.Message) []epoch.Landmark {
+	if m.GetType() == raftpb.MsgSnap {
+		data, oldest := m.GetSnapshot().GetData(), m.GetSnapshot().GetMetadata()
+		landmarks := make([]epoch.Landmark, len(data)/binary.Size(epoch.Landmark{}))
+		_, _ = binary.Decode(data, binary.BigEndian, landmarks) // there is enough for each
+		return slices.Insert(landmarks, 0, epoch.Landmark{Index: oldest.GetIndex(), Term: oldest.GetTerm()})
+	}
+	landmarks, entries := []epoch.Landmark{{Index: m.GetIndex(), Term: m.GetLogTerm()}}, m.GetEntries()
+	for i, e := range entries {
+		if i == 0 || i == len(entries)-1 || entries[i-1].GetTerm() != entries[i+1].GetTerm() {
+			landmarks = append(landmarks, epoch.Landmark{Index: e.GetIndex(), Term: e.GetTerm()})
+		}
+	}
+	return landmarks
+}
+
+// sharesHistory reports whether an answer to a poll may confirm a read from this file. It can come before any append.
+// A leader's read index is in its own epoch, unless it has the third release and is applying a long command. Then the file must
+// not be past the index, and some of that leader's entries must be committed here.
+func (n *Node) sharesHistory(t testimony) bool {
+	if !n.forksFrom(epoch.Entry(t.Commit, t.Term, t.Epoch)) {
+		return true
+	}
+	own := n.Store.History()
+	return own.At(own.Committed).Is(epoch.Epoch{Term: t.Term, ID: t.Epoch}) && n.Store.Applier.Applied() <= t.Commit
 }

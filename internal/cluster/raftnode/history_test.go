@@ -7,6 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -42,7 +46,7 @@ func TestALeaderThatLacksCommittedEntriesIsNotFollowed(t *testing.T) {
 		"a needless offer":                      {offers(4, 2), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := startRigAt(t, compat.Third, true)
 			r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 4, 5))
 			c.leader(r)
 			doubt, doubted := errors.AsType[*store.Doubt](context.Cause(r.ctx))
@@ -66,4 +70,61 @@ func TestALeaderThatLacksCommittedEntriesConfirmsNoRead(t *testing.T) {
 		must(t, r.servePoll(3, frameAnswer, appendNumbers(nil, r.polls.boot, 1, 3, commit, 1, 2, 3)))
 	}
 	storetest.Equal(t, "read index", <-outcome, 6)
+}
+
+// appendOf returns the first count entries of a leader in term 2 whose epoch has this ID, from index on.
+func (r *rig) appendOf(id, count, index uint64) *raftpb.Message {
+	m := entriesAfter(1, 1, 2, count, 1)
+	m.Entries[0].Data = state.OpenEpoch(id, 1)
+	leader := datadir.Extend(r.Store.History().Through(1), m.Entries)
+	m.Type, m.Index, m.LogTerm, m.Entries = raftpb.MsgApp.Enum(), new(index-1), new(leader.At(index-1).Term), m.Entries[index-2:]
+	nameEpochs(m, leader)
+	return m
+}
+
+// Raft would take the entries that the node has for the second leader's, and commit them.
+func TestASecondLeaderInOneTermIsNotFollowed(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
+	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 5, 6))
+	must(t, context.Cause(r.ctx))
+	r.hear(raftpb.MsgApp, 3, 2, r.appendOf(99, 6, 7))
+	storetest.Equal(t, "forked", errors.Is(context.Cause(r.ctx), epoch.ErrForked), true)
+	storetest.Equal(t, "last index", r.Store.LastIndex(), 6)
+}
+
+func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
+	outcome := make(chan uint64)
+	go func() {
+		index, _ := r.ReadIndex(t.Context())
+		outcome <- index
+	}()
+	r.await(func() bool { return len(r.polls.waiting) == 1 })
+	for i, id := range []uint64{99, 72} {
+		frame := testimony{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
+		must(t, r.servePoll(2, frame[0], frame[1:]))
+	}
+	storetest.Equal(t, "read index", <-outcome, 4)
+}
+
+func TestALeadersFirstEntryOpensItsEpochWhereverItGoes(t *testing.T) {
+	r := newRig(t)
+	r.lead()
+	opened, view := r.Store.History().Newest(), r.Store.Backend.Pin()
+	defer view.Release()
+	file, err := state.Epochs(view)
+	must(t, err)
+	storetest.Equal(t, "it has an ID", opened.First == 2 && opened.ID != 0, true)
+	storetest.Equal(t, "the file's epoch", file.Newest(), opened)
+	for m := range r.heard[2] {
+		if len(m.GetEntries()) > 0 {
+			named, err := epoch.Decode(m.GetContext())
+			must(t, err)
+			storetest.Equal(t, "the epoch that the append names", named.Newest(), opened)
+			storetest.Equal(t, "that of its entry", state.Command(m.Entries[0].GetData()).Epoch(2, 2), opened)
+			return
+		}
+	}
 }

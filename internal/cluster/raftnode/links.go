@@ -158,6 +158,17 @@ func (ls *links) update(id uint64, change func(*link)) {
 	n.Network.Directory.Set(id, l.listed, hints)
 }
 
+func (ls *links) listedURLs(l *link) []string {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	return l.listed
+}
+
+// trusts reports whether a URL is as well protected as this member's own. Anybody could answer at another.
+func (n *Node) trusts(url string) bool {
+	return !unencrypted(url) || slices.ContainsFunc(n.PeerURLs, unencrypted)
+}
+
 func unencrypted(url string) bool { return !strings.HasPrefix(url, "https:") }
 
 func (ls *links) close() {
@@ -236,6 +247,9 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 		if errors.Is(err, peer.ErrOtherMember) {
 			n.joiner.Invite(ctx, l.id)
 			ls.meet(n.joiner.Newcomers(ctx, l.id))
+			for _, url := range ls.listedURLs(l) { // its successor may have joined another history
+				n.forks.Examine(ctx, peer.Address{URL: url})
+			}
 		}
 		if errors.Is(err, peer.ErrOtherCluster) {
 			n.joiner.Contest(ctx, l.id)
@@ -261,7 +275,6 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
-	n.witness.Linked()
 	l.outbox.Store(outbox)
 	defer l.outbox.Store(nil)
 	n.drive(func() { n.welcome(l) })

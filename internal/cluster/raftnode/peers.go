@@ -49,6 +49,8 @@ type report struct {
 	Last uint64
 	// Unproven is set until its disk is proven, and Waiving while it lets any majority elect.
 	Unproven, Waiving bool
+	// Epoch is the ID of the epoch of the entry Committed.
+	Epoch uint64
 }
 
 func (r report) frame() []byte {
@@ -163,9 +165,9 @@ func (p *peers) hold() uint64 {
 func (n *Node) report() report {
 	own, status := n.Health.Report(), n.raft.BasicStatus()
 	return report{
-		Counter: n.witness.Tellable(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
+		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
-		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(),
+		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), Unproven: !n.prover.proven.Load(), Waiving: n.standstill.waiving.Load(),
 	}

@@ -45,9 +45,20 @@ type testimony struct {
 	Term uint64
 	// Commit is zero unless the member leads and has committed in its term. A Barrier may lower it.
 	Commit uint64
+	// Epoch is the ID of the epoch that it leads, if that has one.
+	Epoch uint64
 	// voters is the leader's configuration, whose majority counts.
 	voters []uint64
 	at     time.Time
+}
+
+// frame ends with the voters. An epoch's ID follows them after a zero, which no voter is. Only a cluster that has left the third release behind has one.
+func (t testimony) frame() []byte {
+	frame := appendNumbers(appendNumbers([]byte{frameAnswer}, t.Boot, t.Number, t.Term, t.Commit), t.voters...)
+	if t.Epoch != 0 {
+		frame = appendNumbers(frame, raft.None, t.Epoch)
+	}
+	return frame
 }
 
 // polls is the state of this node's own polls. It is used inside drive.
@@ -220,10 +231,16 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 	case kind == frameQuestion && len(numbers) == 2:
 		n.drive(func() {
 			t := n.testify(question{numbers[0], numbers[1]})
-			n.links.send(from, appendNumbers(appendNumbers([]byte{frameAnswer}, t.Boot, t.Number, t.Term, t.Commit), t.voters...))
+			if t.Commit != 0 {
+				t.Epoch = n.Store.History().Newest().ID
+			}
+			n.links.send(from, t.frame())
 		})
 	case kind == frameAnswer && len(numbers) >= 4:
 		t := testimony{question: question{numbers[0], numbers[1]}, Term: numbers[2], Commit: numbers[3]}
+		if end := len(numbers) - 2; end >= 4 && numbers[end] == raft.None {
+			t.Epoch, numbers = numbers[end+1], numbers[:end]
+		}
 		if len(numbers) > 4 {
 			t.voters = numbers[4:]
 		}

@@ -14,7 +14,9 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health/healthtest"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -45,11 +47,13 @@ func newNetwork(t *testing.T, id uint64) *peer.Network {
 func newRig(t *testing.T) *rig { return startRig(t, true) }
 
 // startRig is newRig, with a disk that is proven or not.
-func startRig(t *testing.T, proven bool) *rig {
+func startRig(t *testing.T, proven bool) *rig { return startRigAt(t, compat.Newest, proven) }
+
+func startRigAt(t *testing.T, version compat.Version, proven bool) *rig {
 	t.Parallel()
 	r := &rig{t: t, trio: []state.Member{{ID: 1}}, heard: map[uint64]chan *raftpb.Message{}, refilled: make(chan *raftpb.Message, 1<<10)}
 	r.trio = append(r.trio, r.play(2), r.play(3))
-	r.disk = storetest.Found(t, store.Retention{}, r.trio...)
+	r.disk = storetest.FoundAt(t, version, store.Retention{}, r.trio...)
 	routes := route.NewTable()
 	var err error
 	r.Node, err = New(Options{
@@ -108,6 +112,10 @@ func (r *rig) sync() { must(r.t, r.writer.sync()) }
 // hear gives the node a message.
 func (r *rig) hear(kind raftpb.MessageType, from, term uint64, m *raftpb.Message) {
 	m.Type, m.From, m.To, m.Term = &kind, &from, &r.id, &term
+	// The played members' own epochs have no IDs, but they know the node's.
+	if prev := r.Store.History().At(m.GetIndex()); kind == raftpb.MsgApp && m.Context == nil && prev.ID != 0 && prev.Term == m.GetLogTerm() {
+		nameEpochs(m, datadir.Extend(r.Store.History().Through(m.GetIndex()), m.GetEntries()))
+	}
 	r.drive(func() { r.receive(m) })
 }
 

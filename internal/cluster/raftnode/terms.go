@@ -1,35 +1,43 @@
 package raftnode
 
-// Logs are compared by terms, so no two leaders may have the same. Raft counts on
-// voters to remember theirs, which those that were rolled back do not. But they have
-// started again since, so a term counts elections in its millions, and the rest of it
-// comes from the voters' runs. Rivals in one election know the same runs, and stand in one term.
+// Terms count by ones from the fourth version on. Before that, epochs have no IDs, and replicas
+// tell them apart by term alone. So a term then counts elections in its millions, and the rest of it comes from the
+// voters' runs, which a rollback does not repeat. Rivals in one election know the same runs, and stand in one term.
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
 )
 
-// TermsPerElection is the range of terms from which one election takes its own.
-const TermsPerElection = 1_000_000
+// termsPerElection is the range of terms from which one election takes its own, before the fourth version.
+const termsPerElection = 1_000_000
 
-// electionOf returns the number of a term's election. Earlier releases count within one.
-func electionOf(term uint64) uint64 { return term / TermsPerElection }
+// ElectionsBetween counts the elections after one term, up to a later one.
+func ElectionsBetween(from, to uint64) uint64 {
+	return cmp.Or(to/termsPerElection-from/termsPerElection, to-from)
+}
 
 // termInPlaceOf returns the term that this node takes where raft would take this one.
 func (n *Node) termInPlaceOf(term uint64) uint64 {
+	if n.Store.Version() >= state.EpochsSince {
+		return term
+	}
 	runs := n.witness.Boot() + n.peers.sumOfBoots(n.voters)
-	return (electionOf(term)+1)*TermsPerElection + runs%(TermsPerElection-2) + 1
+	return (term/termsPerElection+1)*termsPerElection + runs%(termsPerElection-2) + 1
 }
 
-// chooseTerm has a new candidate stand in the next election's term, in place of raft's choice,
-// which must not yet have been saved or sent. It has won its pre-vote, so it needs no other.
+// chooseTerm has a new candidate stand in that term, in place of raft's choice, which
+// must not yet have been saved or sent. It has won its pre-vote, so it needs no other.
 func (n *Node) chooseTerm() {
 	status := n.raft.BasicStatus()
 	if status.RaftState != raft.StateCandidate || status.GetTerm() == n.chosenTerm {
 		return
 	}
-	n.chosenTerm = n.termInPlaceOf(status.GetTerm())
-	before := n.chosenTerm - 1
-	n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &n.id, Term: &before})
+	if n.chosenTerm = n.termInPlaceOf(status.GetTerm()); n.chosenTerm != status.GetTerm() {
+		n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &n.id, Term: new(n.chosenTerm - 1)})
+	}
 }

@@ -21,8 +21,8 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -45,7 +45,6 @@ type offer struct {
 }
 
 func (n *Node) offerFile(m *raftpb.Message) {
-	n.addLandmarks(m)
 	if n.links.sendMessage(m) {
 		n.offers[m.GetTo()] = offer{m.GetSnapshot().GetMetadata().GetIndex(), time.Now()}
 	} else {
@@ -66,8 +65,8 @@ func (n *Node) expireOffers() {
 type transfer struct {
 	// needs is the oldest index that a file may have, or zero if none is needed.
 	needs uint64
-	// landmarks are from the last offer, and stand for the entries that the file skips.
-	landmarks []raftlog.Position
+	// offer is the leader's last, which speaks for the entries that the file skips.
+	offer *raftpb.Message
 	// cancel is set while a file is being fetched.
 	cancel context.CancelFunc
 	// staged waits for raft's answer, and accepted for the writer.
@@ -81,6 +80,7 @@ type transfer struct {
 type fetchedFile struct {
 	snapshot.File
 	members []state.Member
+	history epoch.History
 	// origin is the member whose applying made it.
 	origin uint64
 	// append is raft's order to store the file.
@@ -119,7 +119,7 @@ func (n *Node) takeOffer(m *raftpb.Message) {
 		})
 		return
 	}
-	n.transfer.landmarks = landmarksOf(m)
+	n.transfer.offer = m
 	if n.transfer.busy() {
 		return
 	}
@@ -194,15 +194,19 @@ func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) 
 	ctx, stop := health.WatchDonor(ctx, n.Store.Receiver.Progress, func() bool { return n.Health.HasBetterThan(donor.Member) })
 	defer stop()
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
+	if way, _ := n.Routes.Get(); errors.Is(err, epoch.ErrForked) && donor.Member == way.Leader { // a follower may be the one that has forked
+		n.stop(err)
+	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	members, err := state.Members(file.View())
-	if err != nil {
+	history, historyErr := state.Epochs(file.View())
+	if err = errors.Join(err, historyErr); err != nil {
 		file.Discard()
 		return nil, err
 	}
-	return &fetchedFile{File: file, members: members, origin: n.peers.originOf(donor.Member)}, nil
+	return &fetchedFile{File: file, members: members, history: history, origin: n.peers.originOf(donor.Member)}, nil
 }
 
 // steerTransfer moves the transfer on, as far as raft's state allows.
@@ -227,7 +231,8 @@ func (n *Node) showFile(status raft.BasicStatus) {
 	if status.Lead == raft.None || status.GetTerm() < file.DonorTerm {
 		return
 	}
-	if status.Lead != n.id {
+	leader, _ := epoch.Decode(n.transfer.offer.GetContext()) // the third release names none
+	if forked := n.transfer.offer.GetTerm() == status.GetTerm() && epoch.Compare(leader.Leading(), file.history) == epoch.Forked; status.Lead != n.id && !forked {
 		n.step(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: &status.Lead, To: &n.id, Term: new(status.GetTerm()),
 			Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
@@ -251,7 +256,6 @@ func (n *Node) beginSwap(m *raftpb.Message) {
 	}
 	t.staged.append = m
 	t.accepted, t.staged, t.swapping = t.staged, nil, true
-	n.Store.KeepLandmarks(t.landmarks)
 	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
 	n.storage.handed.Store(t.accepted.Mark().Index)
 	n.abandonRequests()
@@ -266,6 +270,7 @@ func (n *Node) beginSwap(m *raftpb.Message) {
 
 // endSwap runs once the file is durable and published.
 func (n *Node) endSwap(file *fetchedFile) {
+	n.Store.Recall(landmarksOf(n.transfer.offer))
 	n.transfer = transfer{replaying: true}
 	file.append.Snapshot = nil
 	waiting := append([]*raftpb.Message{file.append}, n.deferred...)

@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
@@ -28,16 +30,8 @@ type greeting struct {
 	Refill bool `json:"Feed,omitempty"`
 	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
 	Unpacks bool `json:",omitempty"`
-	// Outnumbers says that the sender lists the receiver as a voter, and enough others for a majority.
-	Outnumbers bool `json:",omitempty"`
-}
-
-// address returns where the sender says that it takes calls.
-func (g greeting) address(id uint64) peer.Address {
-	if len(g.PeerURLs) == 0 {
-		return peer.Address{Member: id}
-	}
-	return peer.Address{URL: g.PeerURLs[0], Member: id}
+	// History is the sender's. The third release sends none.
+	History epoch.History `json:",omitzero"`
 }
 
 // verdict is the answer to a greeting. The sender acts on it, so one on a
@@ -52,6 +46,8 @@ const (
 	verdictTwin       verdict = "twin"
 	// verdictFell is verdictRolledBack, unless the sender's log has grown since its greeting.
 	verdictFell verdict = "fell"
+	// verdictForked opens no link, and has the two exchange their sides: see package fork.
+	verdictForked verdict = "forked"
 )
 
 // err returns why a node cannot go on after this verdict, or nil.
@@ -94,13 +90,18 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello.Testimony = n.witness.Testify(conn.Remote.Member)
-	hello.Outnumbers = outnumbers(n.forks.listed(), conn.Remote.Member)
+	hello.History = n.Store.History()
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)
 	}
 	if answer == verdictFell && n.witness.Stale(hello.Testimony) {
 		err = errors.New("the greeting was out of date")
+	}
+	if answer == verdictForked {
+		listed, _ := n.links.address(to.Member)
+		n.forks.Examine(ctx, peer.Address{URL: cmp.Or(to.URL, listed.URL), Member: to.Member})
+		err = errors.New("the peer has another history, or waits for an operator to choose between two")
 	}
 	if err == nil {
 		if err = answer.err(conn.Remote.Member); err != nil {
@@ -127,10 +128,7 @@ func (n *Node) yield(why error) {
 
 // consult greets those who may know that this disk is out of date, only to hear their verdicts.
 func (n *Node) consult() {
-	urls, hello := n.joiner.Informants(), n.greeting()
-	if !slices.ContainsFunc(n.PeerURLs, unencrypted) { // anybody could give a verdict there
-		urls = slices.DeleteFunc(urls, unencrypted)
-	}
+	urls, hello := slices.DeleteFunc(n.joiner.Informants(), func(url string) bool { return !n.trusts(url) }), n.greeting()
 	hello.Refill = true
 	var greetings sync.WaitGroup
 	for _, url := range urls {
@@ -156,18 +154,19 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 		return greeting{}, false
 	}
 	from := conn.Remote.Member
+	// Counters and members of two histories say nothing about each other.
+	if hello.History.Last != 0 && n.forks.Bars(from, hello.Since, hello.History) {
+		_ = peer.WriteJSON(conn, verdictForked) // or it greets again
+		return greeting{}, false
+	}
 	if err := n.witness.Check(from, hello.Testimony); err != nil {
-		n.forks.noteStrays(from)
 		n.yield(err)
-		n.forks.followUp(ctx, hello.address(from))
 		return greeting{}, false
 	}
 	answer := n.listed(from, hello)
 	switch {
 	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
 		return greeting{}, false // it would leave, and a crash could make this node need it again
-	case answer != verdictWelcome && n.forks.holdsBack(ctx, from, hello):
-		return greeting{}, false
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):
 		answer = verdictRolledBack
@@ -216,7 +215,6 @@ func (n *Node) saveEvidence() {
 		_, listed := findMember(n.members, id)
 		return listed
 	}
-	n.witness.Reached(n.Store.Version())
 	if n.witness.Save(maxMembers, isMember) {
 		n.writer.syncSoon()
 	}

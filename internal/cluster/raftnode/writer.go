@@ -42,7 +42,7 @@ func (w *writer) append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 		w.term, w.vote = hard.GetTerm(), hard.GetVote()
 	}
 	if len(entries) > 0 || hard != nil {
-		w.node.Store.Log.Append(entries, hard)
+		w.node.Store.Append(entries, hard)
 	}
 	if len(entries) > 0 || voted {
 		w.syncSoon()

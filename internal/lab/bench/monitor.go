@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -104,5 +103,5 @@ func (r *run) compare(before, after []tally) {
 
 // electionsBetween counts by ones, as etcd and earlier releases do, unless the terms are in different ranges.
 func electionsBetween(firstTerm, lastTerm uint64) int {
-	return int(cmp.Or(lastTerm/raftnode.TermsPerElection-firstTerm/raftnode.TermsPerElection, lastTerm-firstTerm))
+	return int(raftnode.ElectionsBetween(firstTerm, lastTerm))
 }

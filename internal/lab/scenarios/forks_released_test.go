@@ -8,7 +8,6 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -31,6 +30,7 @@ func outgrowPeers(t *testing.T, flags ...string) (*mixed, *node) {
 	first.Kill()
 	m.Partition(cluster.Reset, first)
 	m.upgradeTogether(peers...)
+	m.resume(peers[0])
 	m.must(disk.RollBack())
 	m.runWith(joinOnly, first)
 	for i := range 200 {
@@ -53,17 +53,12 @@ func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
 	m.kept(first, "*/state/state-*.db")
 }
 
-// Its disk is like that of a sound voter which removed them long ago.
-func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogGivesWay(t *testing.T) {
+// That release repeats the term, and the log that could show who was removed is gone. So neither side can be shown right.
+func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogStandsOff(t *testing.T) {
 	m, first := outgrowPeers(t, "--snapshot-count=8", "--snapshot-catchup-entries=2")
 	m.fill(first, "later/", 50, 1) // a start forgets what was trimmed
 	m.awaitMetric(first, "swapline_log_first_index", 100)
 	m.Heal()
-	knownbug.FailsAtTimes(t, cluster.Poll(m.within(longEnough), func() error {
-		got, err := m.tryGet(first, "saved", false)
-		if err == nil && got != "together" {
-			return fmt.Errorf("with its peers in reach, it still answers %q", got)
-		}
-		return err
-	}))
+	m.awaitLog(first, standoff)
+	m.serveNothing(first)
 }

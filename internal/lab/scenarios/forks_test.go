@@ -92,3 +92,5 @@ func TestVotersThatMissARevertedOnesGivingWayDoNotGoOn(t *testing.T) {
 	}
 	knownbug.Fails(t, fault)
 }
+
+const standoff = "nothing shows which is the original"

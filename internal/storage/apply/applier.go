@@ -127,6 +127,9 @@ func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, 
 	if err := state.SetClusterVersion(b, version); err != nil {
 		return err
 	}
+	if err := state.BeginRecords(b, cluster); err != nil {
+		return err
+	}
 	if err := a.noteVersion(version); err != nil {
 		return err
 	}

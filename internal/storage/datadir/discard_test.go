@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -18,6 +19,7 @@ func TestOnlyASupersededDiskIsDeleted(t *testing.T) {
 		doubt          store.Doubt
 		lost           []string
 		cluster, index uint64
+		forked         bool
 		kept           int
 	}{
 		"its cluster has gone on":  {cluster: own, index: 1},
@@ -26,6 +28,7 @@ func TestOnlyASupersededDiskIsDeleted(t *testing.T) {
 		"known by neither":         {lost: []string{"identity.json", "state"}, cluster: own, index: 1, kept: 1},
 		"of another cluster":       {cluster: other, index: 9, kept: 1},
 		"ahead of its own cluster": {cluster: own, index: 0, kept: 1},
+		"of another history":       {cluster: own, index: 1, forked: true, kept: 1},
 		"outvoted":                 {doubt: store.Doubt{Keep: true}, cluster: own, index: 1, kept: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +42,11 @@ func TestOnlyASupersededDiskIsDeleted(t *testing.T) {
 			}
 			c.doubt.Successor = &datadir.Identity{Member: 2, Cluster: c.cluster}
 			storetest.Must(t, store.SetAside(dir, &c.doubt))
-			storetest.Must(t, dir.ReleaseDoubted(c.index))
+			history := epoch.Entry(c.index, 1, c.cluster)
+			if c.forked {
+				history.Epochs[0].ID++
+			}
+			storetest.Must(t, dir.ReleaseDoubted(history))
 			storetest.Equal(t, "still doubted", dir.Doubted().Exists(), false)
 			storetest.Equal(t, "disks kept", len(dir.Kept()), c.kept)
 		})

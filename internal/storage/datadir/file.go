@@ -40,7 +40,12 @@ func (d Disk) Outline() (cluster uint64, outline raftlog.Outline, err error) {
 			return cluster, outline, err
 		}
 		outline.Landmarks, err = raftlog.Landmarks(d.Log())
-		outline.Landmarks = append(outline.Landmarks, id.Landmarks...)
+		for _, l := range id.Landmarks {
+			outline.Landmarks = append(outline.Landmarks, raftlog.Position(l))
+		}
+	}
+	if err == nil {
+		_, outline.History, err = d.History()
 	}
 	if id.Outline != nil && id.Outline.Last() == outline.Last() {
 		outline = *id.Outline

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"cmp"
 	"slices"
+
+	"github.com/swapline/swapline/internal/epoch"
 )
 
 // Position names an entry.
@@ -25,7 +27,8 @@ type Outline struct {
 	// Ends has the last entry of each term after that, in order.
 	Ends []Position `json:",omitempty"`
 	// Landmarks are committed entries that end or begin a term, as far as they are known.
-	Landmarks []Position `json:",omitempty"`
+	Landmarks []Position    `json:",omitempty"`
+	History   epoch.History `json:",omitzero"`
 }
 
 // Survey outlines what [Salvage] would yield after a committed entry.
@@ -78,7 +81,7 @@ func (o Outline) Last() Position {
 func (o Outline) ForksFrom(other Outline) bool {
 	theirs := append(slices.Clone(other.Landmarks), other.Committed)
 	contradicted := func(p Position) bool { return slices.ContainsFunc(theirs, p.Contradicts) }
-	return contradicted(o.Committed) || slices.ContainsFunc(o.Landmarks, contradicted)
+	return epoch.Compare(o.History, other.History) == epoch.Forked || contradicted(o.Committed) || slices.ContainsFunc(o.Landmarks, contradicted)
 }
 
 // Covers reports whether the log has every entry of the other that may have been

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -15,7 +16,19 @@ type Doubt struct {
 	Keep bool
 	// Successor, if set, is the identity that the next disk starts with.
 	Successor *datadir.Identity
+
+	forked bool
+	victor epoch.History
 }
+
+// Forked returns the doubt of a disk whose cluster goes on with another history, which the next disk then joins if it is given.
+func Forked(reason string, victor epoch.History) *Doubt {
+	last := victor.At(victor.Committed)
+	return &Doubt{Reason: reason, Keep: true, forked: true, victor: epoch.Entry(victor.Committed, last.Term, last.ID)}
+}
+
+// Is matches [epoch.ErrForked] for a doubt that Forked has made.
+func (d *Doubt) Is(target error) bool { return d.forked && target == epoch.ErrForked }
 
 func (d *Doubt) Error() string { return d.Reason }
 
@@ -29,7 +42,7 @@ func Doubted(err error) bool {
 func SetAside(dir *datadir.Dir, cause error) error {
 	doubt, ok := errors.AsType[*Doubt](cause)
 	if ok && doubt.Keep {
-		if err := markKept(dir.Live()); err != nil {
+		if err := markKept(dir.Live(), doubt.victor); err != nil {
 			return err
 		}
 	}
@@ -39,11 +52,11 @@ func SetAside(dir *datadir.Dir, cause error) error {
 	return dir.SetAside()
 }
 
-func markKept(disk datadir.Disk) error {
+func markKept(disk datadir.Disk, victor epoch.History) error {
 	id, err := disk.Identity()
 	if err != nil {
 		return err
 	}
-	id.Keep = true
+	id.Keep, id.Victor = true, victor
 	return disk.SaveIdentity(id)
 }

@@ -23,7 +23,7 @@ var (
 // logPuts appends writes from first to last, with a vote for member 9 in their term.
 func logPuts(d storetest.Disk, first, last, term uint64) {
 	for i := first; i <= last; i++ {
-		d.Log.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Vote: new(uint64(9))})
+		d.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Vote: new(uint64(9))})
 	}
 }
 

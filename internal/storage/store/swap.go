@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 	"github.com/swapline/swapline/internal/wait"
@@ -28,6 +30,7 @@ const (
 
 // Fetch is steps 1 and 2 of a swap: it has a peer send a file at minIndex or
 // later, and stages it. The caller must Swap the file in or discard it.
+// The error matches [epoch.ErrForked] if the file has not gone on from this disk's history.
 func (s *Store) Fetch(ctx context.Context, network *peer.Network, donor peer.Address, minIndex uint64) (file snapshot.File, err error) {
 	conn, err := network.Dial(ctx, donor, peer.Snapshot)
 	for conn != nil {
@@ -39,7 +42,30 @@ func (s *Store) Fetch(ctx context.Context, network *peer.Network, donor peer.Add
 		}
 		conn = redial(ctx, network, donor, worth+redialTime+redialTrips*network.RoundTrip(donor))
 	}
+	if err == nil {
+		if err = s.requireContinuation(file.View()); err != nil {
+			file.Discard()
+		}
+	}
 	return file, err
+}
+
+// requireContinuation refuses a file that may lack what this disk has committed. Watchers would go on from it in silence.
+func (s *Store) requireContinuation(file backend.Reader) error {
+	theirs, err := state.Epochs(file)
+	if err != nil {
+		return err
+	}
+	view := s.Backend.Pin()
+	defer view.Release()
+	own, before, after := s.History(), view.Mark(), file.Mark()
+	switch relation := epoch.Compare(own, theirs); {
+	case relation == epoch.Forked || after.Index >= before.Index && after.Revision < before.Revision:
+		return Forked("this disk has writes that a newer file lacks, as after a rollback of the voters' disks", epoch.History{})
+	case relation == epoch.Unknown && own.At(own.Committed).ID != 0:
+		return Forked(fmt.Sprintf("this disk has missed over %d elections, so nothing shows that the cluster has gone on from it", epoch.Kept), epoch.History{})
+	}
+	return nil
 }
 
 // redial returns nil if the donor cannot be reached within limit.
@@ -80,6 +106,9 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 	if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 		return fmt.Errorf("reset the log to index %d: %w", mark.Index, err)
 	}
+	if err := s.restartHistory(file.View(), s.History().Landmarks()); err != nil {
+		return err
+	}
 	return s.Applier.Install(ctx, file)
 }
 
@@ -89,8 +118,9 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 // log that disagrees.
 func (s *Store) AlignLog() error {
 	mark := s.Backend.Flushed()
+	logged := s.loggedLandmarks(mark)
 	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term {
-		s.KeepLandmarks(s.loggedLandmarks(mark.Index))
+		s.history.unsaved.Store(true)
 		if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 			return err
 		}
@@ -102,7 +132,7 @@ func (s *Store) AlignLog() error {
 	}
 	commit := min(max(stored.GetCommit(), mark.Index), s.LastIndex())
 	s.Log.Append(nil, &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit})
-	return nil
+	return s.loadHistory(logged)
 }
 
 // SyncLog makes everything appended so far durable, waiting out a full disk.

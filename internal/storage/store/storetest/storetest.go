@@ -56,9 +56,14 @@ func Open(t *testing.T, path string, retention store.Retention) (Disk, error) {
 
 // Found returns the disk of a new cluster's first member, at index 1 and term 1.
 func Found(t *testing.T, retention store.Retention, members ...state.Member) Disk {
+	return FoundAt(t, compat.Newest, retention, members...)
+}
+
+// FoundAt is Found for a cluster of any version.
+func FoundAt(t *testing.T, version compat.Version, retention store.Retention, members ...state.Member) Disk {
 	d, err := Open(t, t.TempDir(), retention)
 	Must(t, err)
-	Must(t, d.Applier.Found(Cluster, members, 0, compat.Newest))
+	Must(t, d.Applier.Found(Cluster, members, 0, version))
 	Must(t, d.Backend.Flush(t.Context()))
 	Must(t, d.AlignLog())
 	Must(t, d.UpdateIdentity(func(id *datadir.Identity) {

@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -15,12 +15,24 @@ import (
 func commitPuts(d storetest.Disk, first, last, term uint64) {
 	var entries []apply.Entry
 	for i := first; i <= last; i++ {
-		d.Log.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Commit: new(i)})
+		d.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Commit: new(i)})
 		entries = append(entries, apply.Entry{Index: i, Term: term, Command: storetest.Put(i)})
 	}
 	applied := make(chan struct{})
 	d.Applier.Enqueue(entries, func([]state.Member) { close(applied) })
 	<-applied
+}
+
+const shared, forked, undecided = "shared", "forked", "undecided"
+
+func verdictOn(d storetest.Disk, leaderTerm uint64, theirs epoch.History) string {
+	switch {
+	case epoch.Compare(d.History(), theirs) == epoch.Forked:
+		return forked
+	case expects(d.Store, leaderTerm, theirs):
+		return shared
+	}
+	return undecided
 }
 
 func TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow(t *testing.T) {
@@ -30,7 +42,7 @@ func TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow(t *testing.T) {
 	check := func(when string) {
 		for name, c := range map[string]struct {
 			leaderTerm, index, term uint64
-			want                    kinship
+			want                    string
 		}{
 			"no file":                             {4, 0, 0, shared},
 			"the end of an old term":              {4, 9, 2, shared},
@@ -44,10 +56,12 @@ func TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow(t *testing.T) {
 			"ahead in a later term":               {4, 40, 5, undecided},
 			"ahead, after an election":            {5, 40, 4, undecided},
 		} {
-			storetest.Equal(t, name+", "+when, compare(d.Store, c.leaderTerm, raftlog.Position{Index: c.index, Term: c.term}), c.want)
+			storetest.Equal(t, name+", "+when, verdictOn(d, c.leaderTerm, epoch.Entry(c.index, c.term, 0)), c.want)
 		}
 	}
 	check("with the whole log")
+	storetest.Equal(t, "another leader in the same term", verdictOn(d, 4, epoch.Entry(40, 4, 99)), forked)
+	storetest.Equal(t, "an epoch that it has yet to see", verdictOn(d, 5, epoch.Entry(40, 5, 99)), undecided)
 	storetest.Must(t, d.Log.Sync())
 	storetest.Must(t, d.Backend.Flush(t.Context()))
 	d.Trim(30, store.NoHold)

@@ -1,0 +1,189 @@
+package fork
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// An exchange of sides is answered at once, perhaps on a new connection.
+	exchangeTimeout = 500 * time.Millisecond
+	exchangeTrips   = 4
+	// reminderInterval is how often the log names a fork that lasts.
+	reminderInterval = 10 * time.Second
+	// resumePoll is how often a member in a standoff looks for an operator's word.
+	resumePoll = 100 * time.Millisecond
+)
+
+// ErrStandoff ends a replica's life. Opened again, it refuses clients until an operator has chosen.
+var ErrStandoff = errors.New("the cluster has split into two histories that each have a majority, and nothing shows which is the original. " +
+	"Choose one: stop the replicas of the other and move their data directories away, then run `swapline resume --data-dir DIR` for each replica that logs this")
+
+// Options configures an Examiner.
+type Options struct {
+	Name    string
+	Store   *store.Store
+	Network *peer.Network
+	// Working reports whether this member hears a leader that has a majority.
+	Working func() bool
+	// Trusts reports whether only a replica can answer at a URL.
+	Trusts func(url string) bool
+	// Stop ends the member, with a doubt of its disk or with ErrStandoff.
+	Stop   func(error)
+	Logger *slog.Logger
+}
+
+// An Examiner exchanges sides with other members, and acts for its own.
+type Examiner struct {
+	Options
+	reminders rate.Sometimes
+	// sawFork makes it worth searching the log for removals.
+	sawFork  atomic.Bool
+	removals removals
+}
+
+// NewExaminer registers its call with the network.
+func NewExaminer(o Options) *Examiner {
+	e := &Examiner{Options: o, reminders: rate.Sometimes{Interval: reminderInterval}}
+	o.Network.HandleCall(peer.CallSides, e.serve)
+	return e
+}
+
+func (e *Examiner) side() (side, error) {
+	id, view := e.Store.Identity(), e.Store.Backend.Pin()
+	defer view.Release()
+	members, err := state.Members(view)
+	former, formerErr := state.FormerMembers(view)
+	if view.Mark().Index < id.Since {
+		members = id.Members
+	}
+	search := e.sawFork.Load()
+	if search {
+		former = e.removals.extend(e.Store, former, view.Mark().Index)
+	}
+	return side{
+		Name: e.Name, Member: id.Member, Since: id.Since, History: e.Store.History(), Members: members, Former: former, Searched: search,
+		Working: len(id.Rivals) > 0 || e.Working(), Rivals: id.Rivals,
+	}, errors.Join(err, formerErr)
+}
+
+// Bars reports whether a member that greets this one must exchange sides with it, in place of opening a link.
+func (e *Examiner) Bars(member, since uint64, history epoch.History) bool {
+	if len(e.Store.Identity().Rivals) > 0 {
+		return true
+	}
+	if relation := epoch.Compare(e.Store.History(), history); relation != epoch.Unknown { // which reads no disk
+		return relation == epoch.Forked
+	}
+	own, err := e.side() // the store is told of a failed read
+	return err == nil && own.forksFrom(side{Member: member, Since: since, History: history})
+}
+
+// Examine exchanges sides with whichever member is at an address, and with that one's rivals.
+func (e *Examiner) Examine(ctx context.Context, to peer.Address) {
+	for _, url := range e.exchange(ctx, to) {
+		e.exchange(ctx, peer.Address{URL: url})
+	}
+}
+
+// exchange returns the rivals of a member that is on this one's side. One that fails is repeated by the next dial.
+func (e *Examiner) exchange(ctx context.Context, to peer.Address) (rivals []string) {
+	own, err := e.side()
+	if err != nil || to.Member == 0 && !e.Trusts(to.URL) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, e.Network.Stretch(to, exchangeTimeout, exchangeTrips))
+	defer cancel()
+	body, _ := json.Marshal(own) // strings and numbers cannot fail
+	reply, err := e.Network.Call(ctx, to, peer.CallSides, body)
+	var other side
+	switch {
+	case err != nil || json.Unmarshal(reply, &other) != nil:
+	case !e.weigh(own, other):
+		return other.Rivals
+	case !own.Searched: // both have seen the fork now
+		return e.exchange(ctx, to)
+	}
+	return nil
+}
+
+func (e *Examiner) serve(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
+	if from.Cluster == 0 || from.Cluster != e.Store.Identity().Cluster {
+		return nil, peer.ErrNoService
+	}
+	var other side
+	own, err := e.side()
+	if err = errors.Join(err, json.Unmarshal(body, &other)); err != nil {
+		return nil, err
+	}
+	e.weigh(own, other)
+	return json.Marshal(own)
+}
+
+// weigh acts on a fork, and reports whether there is one.
+func (e *Examiner) weigh(own, other side) bool {
+	if !own.forksFrom(other) {
+		return false
+	}
+	if e.sawFork.Store(true); !own.Searched || !other.Searched {
+		return true
+	}
+	switch judge(own, other) {
+	case giveWay:
+		e.Stop(store.Forked(fmt.Sprintf("%q has another history, so a voter was rolled back: "+
+			"the cluster goes on with that history, and has lost acknowledged writes that this disk may still hold", other.Name), other.History))
+	case standOff:
+		e.beginStandoff(other)
+	case stay:
+		e.reminders.Do(func() {
+			e.Logger.Error("another member has another history, so a voter was rolled back: this member keeps to its own",
+				"other", other.Name, "forkedAt", epoch.ForkPoint(own.History, other.History), "hasLeader", own.Working, "otherHasLeader", other.Working)
+		})
+	}
+	return true
+}
+
+func (e *Examiner) beginStandoff(other side) {
+	if len(e.Store.Identity().Rivals) > 0 {
+		return
+	}
+	var rivals []string
+	for _, m := range other.Members {
+		rivals = append(rivals, m.PeerURLs...)
+	}
+	if err := e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals = rivals }); err != nil {
+		e.Stop(fmt.Errorf("note that %q has another history: %w", other.Name, err))
+	}
+	e.Stop(ErrStandoff)
+}
+
+// AwaitChoice holds back a member that is in a standoff. The other side's silence does not end that: it may be only a partition.
+func (e *Examiner) AwaitChoice(ctx context.Context) error {
+	rivals := e.Store.Identity().Rivals
+	if len(rivals) == 0 {
+		return nil
+	}
+	reminders := rate.Sometimes{Interval: reminderInterval}
+	for chosen := e.Store.Dir.ResumeRequests(); !chosen(); {
+		reminders.Do(func() { e.Logger.Error("refusing clients", "reason", ErrStandoff, "otherSide", rivals) })
+		if !wait.Sleep(ctx, resumePoll) {
+			return context.Cause(ctx)
+		}
+	}
+	e.Logger.Warn("an operator has chosen this replica's history")
+	return e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals = nil })
+}

@@ -1,0 +1,78 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+)
+
+// Extend returns a history after its log has taken consecutive entries, in place of any from the same index on.
+func Extend(h epoch.History, entries []*raftpb.Entry) epoch.History {
+	if len(entries) == 0 {
+		return h
+	}
+	h = h.Through(entries[0].GetIndex() - 1)
+	term := h.Newest().Term
+	for _, e := range entries {
+		if e.GetTerm() != term {
+			term = e.GetTerm()
+			h = h.Open(state.Command(e.GetData()).Epoch(e.GetIndex(), term))
+		}
+		h.Last = e.GetIndex()
+	}
+	return h
+}
+
+// History returns the cluster that wrote a closed disk's storage file, and the entries that the
+// file and its log have between them. Both are zero if the file is blank or missing.
+func (d Disk) History() (cluster uint64, h epoch.History, err error) {
+	err = d.readFile(func(image *backend.Image) (err error) {
+		if cluster, err = state.ClusterID(image); err == nil {
+			h, err = state.Epochs(image)
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err != nil || h.Last == 0 {
+		return 0, epoch.History{}, err
+	}
+	id, _ := d.Identity() // it may be missing or damaged
+	if !id.OtherThan(cluster) {
+		h, err = d.withLog(h)
+		h = h.Recall(id.Landmarks)
+	}
+	if epoch.Compare(h, id.Accepted) == epoch.Equal {
+		h = id.Accepted
+	}
+	return cluster, h, err
+}
+
+// withLog adds what the log knows to the history of the storage file.
+func (d Disk) withLog(h epoch.History) (epoch.History, error) {
+	index, term := h.Last, h.Newest().Term
+	for entries, err := range raftlog.Salvage(d.Log(), index, term) {
+		if err != nil {
+			return h, err
+		}
+		h = Extend(h, entries)
+	}
+	outline, err := raftlog.Survey(d.Log(), raftlog.Position{Index: index, Term: term})
+	if err != nil {
+		return h, err
+	}
+	h.Committed = outline.Committed.Index
+	logged, err := raftlog.Landmarks(d.Log())
+	landmarks := make([]epoch.Landmark, len(logged))
+	for i, p := range logged {
+		landmarks[i] = epoch.Landmark(p)
+	}
+	return h.Recall(landmarks), err
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/datadir"
+)
+
+// history is that of the file and the log together. It is kept in memory, so that comparing reads no disk.
+type history struct {
+	mu    sync.Mutex
+	known epoch.History
+
+	// unsaved is set when the identity may lack landmarks that the log no longer has.
+	unsaved, saving atomic.Bool
+	saves           sync.WaitGroup
+}
+
+func (h *history) update(change func(epoch.History) epoch.History) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.known = change(h.known)
+}
+
+// History returns which entries this disk has, in its file or its log.
+func (s *Store) History() epoch.History {
+	s.history.mu.Lock()
+	defer s.history.mu.Unlock()
+	return s.history.known
+}
+
+// Append adds entries and hard state to the log, as [raftlog.Log.Append] does, and to the history.
+func (s *Store) Append(entries []*raftpb.Entry, hard *raftpb.HardState) {
+	s.history.update(func(h epoch.History) epoch.History {
+		s.Log.Append(entries, hard)
+		if h = datadir.Extend(h, entries); hard != nil {
+			h.Committed = min(hard.GetCommit(), h.Last)
+		}
+		return h
+	})
+}
+
+// Recall takes the landmarks that came with the offer of a file which has been swapped in.
+func (s *Store) Recall(landmarks []epoch.Landmark) {
+	s.history.update(func(h epoch.History) epoch.History { return h.Recall(landmarks) })
+	s.history.unsaved.Store(true)
+	s.saveLandmarks()
+}
+
+// restartHistory takes that of a file. Its last entry is the last of the log, or of the part of the log that is yet to be added.
+func (s *Store) restartHistory(file backend.Reader, logged []epoch.Landmark) error {
+	own, err := state.Epochs(file)
+	s.history.update(func(epoch.History) epoch.History { return own.Recall(logged).Recall(s.Identity().Landmarks) })
+	return err
+}
+
+// loadHistory reads the history from the file and the log, which continues from that. It reads each term's first entry.
+func (s *Store) loadHistory(logged []epoch.Landmark) error {
+	view := s.Backend.Pin()
+	defer view.Release()
+	if err := s.restartHistory(view, logged); err != nil {
+		return err
+	}
+	h := s.History()
+	if newest := h.Newest(); newest.Opened != 0 && newest.First >= s.FirstIndex() {
+		first, err := s.Log.Entries(newest.First, newest.First+1, 0)
+		if err != nil {
+			return err
+		}
+		if epoch.Compare(h, datadir.Extend(h, first)) == epoch.Forked {
+			return Forked("the log and the storage file are of different histories", epoch.History{})
+		}
+	}
+	for _, e := range s.loggedTerms().Since(h.Last).Epochs[1:] {
+		first, err := s.Log.Entries(e.First, e.First+1, 0)
+		if err != nil {
+			return err
+		}
+		h = datadir.Extend(h, first)
+	}
+	h.Committed, h.Last = s.Log.HardState().GetCommit(), s.LastIndex()
+	s.history.update(func(epoch.History) epoch.History { return h })
+	return nil
+}
+
+// loggedTerms returns where each term begins in the log, which must be at rest. The epochs have no IDs.
+func (s *Store) loggedTerms() epoch.History {
+	termAt := func(index uint64) uint64 {
+		term, _ := s.Log.Term(index) // it is in the log
+		return term
+	}
+	h := epoch.History{Last: s.LastIndex()}
+	for first := s.FirstIndex() - 1; first <= h.Last; {
+		term := termAt(first)
+		h.Epochs = append(h.Epochs, epoch.Epoch{First: first, Term: term})
+		first += uint64(sort.Search(int(h.Last-first+1), func(i int) bool { return termAt(first+uint64(i)) > term }))
+	}
+	h.Committed = min(s.Log.HardState().GetCommit(), h.Last)
+	return h
+}
+
+// loggedLandmarks returns those of the log's committed entries, among which are all up to the file's last if the log has that.
+func (s *Store) loggedLandmarks(file backend.Mark) []epoch.Landmark {
+	h := s.loggedTerms()
+	if h.At(file.Index).Term == file.Term {
+		h.Committed = max(h.Committed, file.Index)
+	}
+	return slices.Insert(h.Landmarks(), 0, epoch.Landmark{Index: h.Epochs[0].First, Term: h.Epochs[0].Term})
+}
+
+// saveLandmarks does not block. Trimming does not wait for it, since a full disk may need the room first.
+func (s *Store) saveLandmarks() {
+	h := &s.history
+	if !h.unsaved.Load() || h.saving.Swap(true) {
+		return
+	}
+	h.unsaved.Store(false)
+	h.saves.Go(func() {
+		defer h.saving.Store(false)
+		known := s.History().Landmarks()
+		if !slices.Equal(known, s.Identity().Landmarks) && s.UpdateIdentity(func(id *datadir.Identity) { id.Landmarks = known }) != nil {
+			h.unsaved.Store(true)
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func TestLandmarksOutlastTheLog(t *testing.T) {
+	d := storetest.FoundAt(t, compat.Third, store.Retention{Every: 10, Keep: 2}, self)
+	logPuts(d, 2, 9, 2)
+	logPuts(d, 10, 30, 4)
+	logPuts(d, 31, 32, 5) // not committed
+	d.Append(nil, &raftpb.HardState{Term: new(uint64(5)), Commit: new(uint64(30))})
+	must(t, d.Log.Sync())
+	const want = "[{1 1} {2 2} {9 2} {10 4}]"
+	storetest.Equal(t, "landmarks in the log", fmt.Sprint(d.History().Landmarks()), want)
+
+	enqueuePuts(d, 2, 9, 2, nil)
+	<-enqueuePuts(d, 10, 30, 4, nil)
+	must(t, d.Backend.Flush(t.Context()))
+	d.Trim(30, store.NoHold)
+	storetest.Equal(t, "first index", d.FirstIndex(), 29)
+	storetest.Equal(t, "landmarks after trimming", fmt.Sprint(d.History().Landmarks()), want)
+
+	d, err := reopen(t, d)
+	must(t, err)
+	storetest.Equal(t, "saved landmarks", fmt.Sprint(d.Identity().Landmarks), want)
+	storetest.Equal(t, "landmarks after a restart", fmt.Sprint(d.History().Landmarks()), want)
+}
+
+// lead commits and applies a leader's first entry.
+func lead(d storetest.Disk, term, id uint64) {
+	index, applied := d.LastIndex()+1, make(chan struct{})
+	entry := &raftpb.Entry{Index: &index, Term: &term, Data: state.OpenEpoch(id, 1)}
+	d.Append([]*raftpb.Entry{entry}, &raftpb.HardState{Term: &term, Commit: &index})
+	d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
+	<-applied
+}
+
+func TestHistoryCoversTheFileAndTheLogsUncommittedEnd(t *testing.T) {
+	d := storetest.Found(t, store.Retention{Every: 1}, self)
+	lead(d, 2, 72)
+	lead(d, 3, 73)
+	must(t, d.Backend.Flush(t.Context()))
+	for _, term := range []uint64{4, 5} { // the second replaces the first
+		d.Append([]*raftpb.Entry{{Index: new(uint64(4)), Term: &term, Data: state.OpenEpoch(70+term, 1)}}, nil)
+	}
+	must(t, d.Log.Sync())
+	d.Trim(3, store.NoHold)
+	const want = "{[{1 1 7 0} {2 2 72 1} {3 3 73 1} {4 5 75 1}] 3 4}"
+	storetest.Equal(t, "the history", fmt.Sprint(d.History()), want)
+
+	d.Stop()
+	_, closed, err := d.Dir.Live().History()
+	must(t, err)
+	storetest.Equal(t, "that of the closed disk", fmt.Sprint(closed), want)
+	d, err = reopen(t, d)
+	must(t, err)
+	storetest.Equal(t, "that after a restart", fmt.Sprint(d.History()), want)
+}
+
+func TestAFileBringsItsLastEpochs(t *testing.T) {
+	d, donor := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+	for term := range uint64(epoch.Kept + 10) {
+		lead(donor, 2+term, 100+term)
+	}
+	must(t, d.Swap(t.Context(), d.StageFrom(t, donor)))
+	storetest.Equal(t, "epochs", len(d.History().Epochs), epoch.Kept)
+	storetest.Equal(t, "the donor's history", epoch.Compare(d.History(), donor.History()), epoch.Equal)
+}
+
+func TestALogOfAnotherHistoryThanTheFileIsDoubted(t *testing.T) {
+	d := storetest.Found(t, store.Retention{}, self)
+	lead(d, 2, 72)
+	d.Log.Append([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2)), Data: state.OpenEpoch(99, 1)}}, nil)
+	must(t, d.Log.Sync())
+	_, err := reopen(t, d)
+	storetest.Equal(t, "in doubt", store.Doubted(err), true)
+}
