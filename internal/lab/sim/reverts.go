@@ -4,6 +4,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ import (
 // revert puts a picture back under a machine, which stops and may reboot.
 func (o operator) revert(p picture) {
 	o.cutPower(p.target)
-	o.must(p.RollBack())
+	o.must(p.RollBackVolume())
 }
 
 // moment is from less than a heartbeat, in which no peer hears how far a disk has come, to a few flushes.
@@ -40,7 +41,7 @@ func (s scene) revertAtRestart() {
 	s.watchFor(between(s.random, 0, 6*time.Second), saved, s.victim)
 	s.start(holders...)
 	s.read(saved, s.voters()...)
-	s.awaitHealed(s.victim)
+	s.awaitProven(s.victim)
 	s.awaitVoters(s.others...)
 }
 
@@ -55,7 +56,7 @@ func (s scene) undoRevert() {
 	s.pause(pick(s.random, []time.Duration{300 * time.Millisecond, 5 * time.Second}))
 	s.revert(right)
 	s.start(s.victim)
-	s.awaitHealed(s.victim)
+	s.awaitProven(s.victim)
 }
 
 // attachWrongVolume starts the victim on a picture of another voter's volume, while that voter runs.
@@ -70,11 +71,65 @@ func (s scene) attachWrongVolume() {
 	s.votingID(s.victim)
 }
 
-// awaitHealed is for a voter on a reverted disk. That can pass for whole until the leader's first heartbeat exposes it.
-func (o operator) awaitHealed(m *machine) {
-	o.votingID(m)
-	time.Sleep(time.Second)
-	o.votingID(m)
+// awaitProven is for voters whose disks may have been reverted. Such a one can pass for whole until it is exposed.
+func (o operator) awaitProven(machines ...*machine) {
+	for _, m := range machines {
+		o.await(m, "prove its disk", func(context.Context) error {
+			if !m.process.Load().proven.Load() {
+				return errors.New("it has written no counter")
+			}
+			return nil
+		})
+		o.votingID(m)
+	}
+}
+
+// revertVolume takes the victim back a moment, amid whatever other faults there are.
+func (s scene) revertVolume() {
+	earlier := s.victim.picture()
+	s.moment()
+	s.must(s.episode.Restart(s.episode.Claimed, earlier.RollBackVolume))
+	if !s.victim.readReplica {
+		s.awaitProven(s.victim)
+	}
+	s.must(s.episode.AwaitWhole(s.episode.Victim))
+}
+
+// revertBesideDeposedLeader has the victim help to replace a leader that is cut off, and to save a write. It
+// then forgets both, and reaches only that leader's side, with which it makes a majority.
+func (s scene) revertBesideDeposedLeader() {
+	deposed, successors := s.spareVoters()
+	victim, cut := []*machine{s.victim}, cluster.Link{Cut: cluster.Reset}
+	s.makeLeader(deposed[0], s.voters())
+	s.write(s.victim)
+	earlier := s.victim.picture()
+	s.connect(deposed, slices.Concat(successors, victim), cut)
+	saved := s.write(successors[0])
+	s.revert(earlier)
+	s.connect(victim, successors, cut)
+	s.connect(victim, deposed, cluster.Link{})
+	s.start(s.victim)
+	s.watchFor(3*time.Second, saved, deposed[0], s.victim)
+	s.connect(s.voters(), successors, cluster.Link{})
+	s.read(saved, s.voters()...)
+	s.awaitProven(s.voters()...)
+}
+
+// restartBareMajority stops every voter, and starts just enough. Unless they have lost counters, they must go on unaided.
+func (s scene) restartBareMajority() {
+	s.awaitProven(s.voters()...)
+	spare, needed := s.spareVoters()
+	saved, unaided := s.write(s.victim), s.Counters != Nowhere && s.random.IntN(2) == 0
+	if s.crash(s.voters()...); !unaided {
+		s.cutPower(s.voters()...)
+	}
+	s.startInTurn(except(s.voters(), spare...)...)
+	if !unaided {
+		s.resume(s.victim)
+	}
+	s.read(saved, needed...)
+	s.write(s.victim)
+	s.start(spare...)
 }
 
 // revertMachine takes the victim back to an earlier moment, memory and all, as a hypervisor can.
@@ -139,7 +194,7 @@ func (o operator) revertFirstVoter() {
 	o.read(saved, sound...)
 	o.cutPower(strays...)
 	o.read(saved, o.machines...)
-	o.awaitHealed(first)
+	o.awaitProven(first)
 }
 
 // revertAllVoters takes every voter back to one moment, which none of them can notice. The read replicas

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
+)
+
+// A CounterPlace is where voters keep the counters that prove their disks.
+type CounterPlace string
+
+// The places.
+const (
+	RuntimeDirectory CounterPlace = "runtime" // which a reboot empties
+	SecondDevice     CounterPlace = "device"  // on which a reboot may lose the last writes
+	Nowhere          CounterPlace = "nowhere"
+)
+
+// counters is one machine's place for them.
+type counters struct {
+	place CounterPlace
+
+	mu sync.Mutex
+	// first is what each held after its first write, which is all that a device is sure to keep.
+	first, latest map[proof.Key]proof.Reading
+}
+
+func newCounters(place CounterPlace) *counters {
+	return &counters{place: place, first: map[proof.Key]proof.Reading{}, latest: map[proof.Key]proof.Reading{}}
+}
+
+func (c *counters) reboot(dice *dice) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.place != SecondDevice {
+		clear(c.latest)
+	}
+	for key, kept := range c.latest {
+		if dice.chance(0.5) {
+			kept = c.first[key]
+		}
+		c.latest[key] = proof.Reading{Value: kept.Value}
+	}
+}
+
+// counterOf implements [proof.Counter] for one process. A dead one changes nothing.
+type counterOf struct {
+	*counters
+	process *process
+}
+
+func (c counterOf) Read(key proof.Key) proof.Reading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.latest[key]
+}
+
+func (c counterOf) Write(key proof.Key, value uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.process.proven.Store(true); !c.process.alive() || c.place == Nowhere {
+		return errors.ErrUnsupported
+	}
+	reading := proof.Reading{Value: value, Exact: true}
+	if _, exists := c.latest[key]; !exists {
+		c.first[key] = reading
+	}
+	c.latest[key] = reading
+	return nil
+}
+
+func (c counterOf) Erase(key proof.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.process.alive() {
+		delete(c.latest, key)
+	}
+}
