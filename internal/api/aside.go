@@ -83,7 +83,7 @@ func (k *keepAliveStream) retry(ids []int64) (left []int64, _ error) {
 	for i, id := range ids {
 		all[i], counts[i] = state.KeepAlive{ID: id, Credential: credential}, k.aside.count(id)
 	}
-	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), all)
+	ttls, revision, err := k.replica.Renewer().Await(k.caller(), all)
 	if err != nil {
 		return nil, lease.ErrCannotRenew
 	}

@@ -151,7 +151,7 @@ func (s *server) whyUnhealthy(excusedAlarms []string, serializable bool) string 
 			return "ALARM " + name
 		}
 	}
-	if !serializable && !s.replica.HasLeader() {
+	if !serializable && !s.replica.Verdict().HasLeader {
 		return "RAFT NO LEADER"
 	}
 	if err == nil {

@@ -138,7 +138,7 @@ func (k *keepAliveStream) begin(one *keepAlive) {
 		return
 	}
 	one.done.Add(1)
-	k.replica.Renewer().Renew(paceOf(k.call), []state.KeepAlive{{ID: one.id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
+	k.replica.Renewer().Renew(k.caller(), []state.KeepAlive{{ID: one.id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
 		if err == nil {
 			one.ttl, one.revision = ttls[0], revision
 		} else {
@@ -148,17 +148,11 @@ func (k *keepAliveStream) begin(one *keepAlive) {
 	})
 }
 
-// persist sends the keep-alives that have failed to the log again, until the first has an answer or has had leastPatience.
-func (k *keepAliveStream) persist(asked []*keepAlive) {
-	failed := func(one *keepAlive) bool {
-		one.done.Wait()
-		return errors.Is(one.err, lease.ErrCannotRenew)
+func (k *keepAliveStream) caller() lease.Caller {
+	if fromGoClient(k.call) {
+		return lease.Caller{Pace: paceOf(k.call)}
 	}
-	for failed(asked[0]) && !fromGoClient(k.call) && time.Since(asked[0].came) < leastPatience && wait.Sleep(k.stream.Context(), asidePause) {
-		for _, one := range slices.DeleteFunc(slices.Clone(asked), func(one *keepAlive) bool { return !failed(one) }) {
-			k.begin(one)
-		}
-	}
+	return lease.Caller{Pace: paceOf(k.call), Patience: leastPatience}
 }
 
 // firstImpression goes by this replica's file, however old that is. It needs no peer and no applier.
@@ -181,7 +175,7 @@ func (k *keepAliveStream) firstImpression(id int64) standing {
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
 	for ; len(asked) > 0; asked = asked[1:] {
 		next := asked[0]
-		if k.persist(asked); next.err == nil && k.aside.join(next.id) {
+		if next.done.Wait(); next.err == nil && k.aside.join(next.id) {
 			continue
 		}
 		if next.ttl > 0 && k.saidGoneSince(next) { // its answer may be the older of the two
@@ -287,7 +281,7 @@ func (k *keepAliveStream) renew(credential state.Credential, asked []*keepAlive)
 	for i, one := range asked {
 		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
 	}
-	ttls, revision, err := k.replica.Renewer().Await(paceOf(k.call), all)
+	ttls, revision, err := k.replica.Renewer().Await(k.caller(), all)
 	if err != nil {
 		return lease.ErrCannotRenew
 	}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
@@ -39,23 +40,24 @@ func tokenOf(call *rpc.Stream) string {
 
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
-	if s.replica.Disputed() && needsState(call) { // a peer's answer would only be the other side's
-		if followsLogin(call) {
-			call.SendAway(nextAttempt(call), s.replica.Disputed)
-		}
+	verdict := s.replica.Verdict()
+	sentAway := verdict.ForCall(health.AfterLogin) == health.Redirect && followsLogin(call)
+	if sentAway {
+		call.SendAway(nextAttempt(call), func() bool { return s.replica.Verdict().ForCall(health.AfterLogin) == health.Redirect })
+	}
+	if verdict.ForCall(health.Data) == health.Redirect && needsState(call) { // a peer's answer would only be the other side's
 		return replica.ErrDisputed
 	}
 	if s.replica.Outdated() && needsState(call) && !waitsForStart(call) {
 		return replica.ErrOutdated
 	}
-	if followsLogin(call) && s.forsaken() {
-		call.SendAway(nextAttempt(call), s.forsaken)
-		return cmp.Or(s.checkLeader(call), read.ErrBehind)
+	if sentAway {
+		return cmp.Or(checkLeader(verdict, call), read.ErrBehind)
 	}
 	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) {
 		return read.ErrBehind
 	}
-	return s.checkLeader(call)
+	return checkLeader(verdict, call)
 }
 
 // needsState leaves out the services with which an operator looks into a dispute, and settles it.
@@ -67,9 +69,6 @@ func needsState(call *rpc.Stream) bool {
 	}
 	return false
 }
-
-// forsaken reports whether a client that could log in elsewhere is better off there.
-func (s *server) forsaken() bool { return s.replica.Renewer().Stranded() || s.replica.LeaderlessFor(1) }
 
 // nextAttempt is a time shortly before etcd's Go client opens a refused stream again. It pauses for 500 ms
 // before a keep-alive stream. A watch it tries again and again, and calls that had to wait go first.
@@ -100,15 +99,18 @@ func requiresLeader(call *rpc.Stream) bool {
 	return call.Metadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
-// takesDetour reports whether a call has a leader though its replica has none.
-func takesDetour(r *replica.Replica, call *rpc.Stream) bool {
-	return call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName && r.HasDetour()
+// leaderClass is the class of a call that requires a leader.
+func leaderClass(call *rpc.Stream) health.Class {
+	if call.Method() == pb.Watch_Watch_FullMethodName {
+		return health.NeedsOwnLeader
+	}
+	return health.NeedsLeader
 }
 
 // checkLeader refuses a call that asked for a leader once there has been none for an
 // election timeout. The clients of a leader that has stopped arrive in the middle of the election.
-func (s *server) checkLeader(call *rpc.Stream) error {
-	if requiresLeader(call) && s.replica.LeaderlessFor(1) && !takesDetour(s.replica, call) {
+func checkLeader(verdict *health.Verdict, call *rpc.Stream) error {
+	if requiresLeader(call) && verdict.ForCall(leaderClass(call)) == health.Redirect {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil

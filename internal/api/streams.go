@@ -5,19 +5,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
-	"github.com/swapline/swapline/internal/wait"
-)
-
-const (
-	// A stream that asked for a leader ends after so many election timeouts without one, as in etcd.
-	leaderlessTimeouts  = 3
-	leaderCheckInterval = time.Second
 )
 
 // streams knows every long-lived stream.
@@ -100,14 +93,19 @@ func (s *streams) close(err error) {
 
 // endWhenLeaderless enforces require-leader on open streams until ctx ends.
 func (s *streams) endWhenLeaderless(ctx context.Context) {
-	for wait.Beat(ctx, leaderCheckInterval) {
-		if !s.replica.LeaderlessFor(leaderlessTimeouts) {
-			continue
-		}
-		for _, call := range s.all() {
-			if requiresLeader(call) && !takesDetour(s.replica, call) {
-				call.End(rpctypes.ErrGRPCNoLeader)
+	for {
+		verdict := s.replica.Verdict()
+		if verdict.ForStream(health.NeedsOwnLeader) == health.Redirect { // which comes first
+			for _, call := range s.all() {
+				if requiresLeader(call) && verdict.ForStream(leaderClass(call)) == health.Redirect {
+					call.End(rpctypes.ErrGRPCNoLeader)
+				}
 			}
+		}
+		select {
+		case <-verdict.Changed:
+		case <-ctx.Done():
+			return
 		}
 	}
 }

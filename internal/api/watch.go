@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
@@ -71,7 +72,7 @@ func (s watchService) ready(call *rpc.Stream) bool {
 
 func (s watchService) awaitReady(ctx context.Context, call *rpc.Stream) error {
 	for !s.ready(call) {
-		if s.replica.Disputed() {
+		if s.replica.Verdict().ForCall(health.Data) == health.Redirect {
 			return replica.ErrDisputed
 		}
 		if !wait.Sleep(ctx, readyPoll) {

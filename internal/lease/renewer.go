@@ -1,19 +1,22 @@
 package lease
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -21,31 +24,26 @@ const (
 	// A keep-alive counts once more for each usualCredential bytes of its credential.
 	maxUnanswered   = 1 << 17
 	usualCredential = 256
-	// A failed batch is retried for retryWindow, which outlasts an election, so
-	// that a change of leader does not end every keep-alive stream.
-	retryWindow = time.Second
-	retryPause  = 50 * time.Millisecond
 	// commitTimeout, beyond what any commit takes, leaves a client with a 5 s TTL time to renew elsewhere.
 	commitTimeout = 2 * time.Second
-	// patientTimeout replaces both limits while renewals are as slow elsewhere.
+	// patientTimeout replaces it while renewals are as slow elsewhere.
 	// Sending clients away would then only add their reconnections to the load.
 	patientTimeout = 20 * time.Second
-	// cutOffPoll is how often a batch that is waiting asks whether its replica is cut off.
-	cutOffPoll = 50 * time.Millisecond
+	// leastTry is how long a batch has even at a replica that seems partitioned. An answer ends that verdict.
+	leastTry = 50 * time.Millisecond
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients
 // reconnect on its code, usually to another replica.
 var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica cannot renew leases now")
 
+var errPartitioned = errors.New("this replica is partitioned from the cluster")
+
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
-	// Commit puts one renewal of these leases through the log.
-	Commit func(ctx context.Context, all []state.KeepAlive) (state.Result, error)
-	// SlowElsewhere reports whether a client would fare no better at another replica.
-	SlowElsewhere func() bool
-	// CutOff reports whether this replica hears too few others for any commit, so that no election would help.
-	CutOff func() bool
+	// Commit puts one renewal of these leases through the log. It tries until ctx ends, and may commit twice, which only lengthens them.
+	Commit  func(ctx context.Context, all []state.KeepAlive) (state.Result, error)
+	Verdict func() *health.Verdict
 	// CommitTime returns how long the voters' disks and the distance to them make any commit take.
 	CommitTime func() time.Duration
 	Spacing    batch.Spacing
@@ -56,26 +54,35 @@ type RenewerOptions struct {
 // A Renewer gathers keep-alives, from clients and downstream replicas alike,
 // into few log entries.
 type Renewer struct {
-	opts       RenewerOptions
-	batches    *batch.Batcher[renewal]
-	running    context.Context
-	stop       context.CancelFunc
-	unanswered atomic.Int64 // the weight of the keep-alives
-	failing    atomic.Bool  // the last batch failed: send clients elsewhere without retrying
+	opts    RenewerOptions
+	batches *batch.Batcher[renewal]
+	running context.Context
+	stop    context.CancelFunc
+	room    *semaphore.Weighted // for the weight of the keep-alives that are under way
+	failing atomic.Bool         // the last batch failed, and that has been logged
 
 	renewed, failed prometheus.Counter
 }
 
+// A Caller says how a client's keep-alives are treated.
+type Caller struct {
+	Pace batch.Pace
+	// Patience is how long they are tried at least, though the replica is partitioned or has no room.
+	Patience time.Duration
+}
+
 type renewal struct {
-	all  []state.KeepAlive
-	done func(ttls []int64, revision int64, err error)
+	// firmUntil is when its caller's patience ends.
+	firmUntil time.Time
+	all       []state.KeepAlive
+	done      func(ttls []int64, revision int64, err error)
 }
 
 func weight(all []state.KeepAlive) (sum int64) {
 	for _, k := range all {
 		sum += 1 + int64(len(k.Credential.Token)+len(k.Credential.CommonName))/usualCredential
 	}
-	return sum
+	return min(sum, maxUnanswered)
 }
 
 // NewRenewer returns a Renewer that works until the context given to Run ends.
@@ -83,6 +90,7 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 	declare := metric.In(opts.Metrics)
 	r := &Renewer{
 		opts:    opts,
+		room:    semaphore.NewWeighted(maxUnanswered),
 		renewed: declare.Counter("swapline_lease_renewals_total", "Keep-alives that this replica put through the log."),
 		failed:  declare.Counter("swapline_lease_renewals_failed_total", "Keep-alives that this replica could not put through the log."),
 	}
@@ -94,28 +102,34 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 // Renew adds keep-alives to the next batch. It calls done exactly once, with each
 // lease's TTL in seconds (0 if the lease is gone, or state.Unsettled) or with
 // ErrCannotRenew. done must not block.
-func (r *Renewer) Renew(pace batch.Pace, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
-	if r.unanswered.Load() >= maxUnanswered || r.running.Err() != nil {
-		r.fail(ErrCannotRenew, renewal{all, done})
+func (r *Renewer) Renew(c Caller, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
+	one := renewal{time.Now().Add(c.Patience), all, done}
+	if r.running.Err() != nil || !r.takeRoom(one) {
+		r.fail(one)
 		return
 	}
-	r.unanswered.Add(weight(all))
-	r.batches.Add(pace, renewal{all, done})
+	r.batches.Add(c.Pace, one)
+}
+
+func (r *Renewer) takeRoom(one renewal) bool {
+	if r.room.TryAcquire(weight(one.all)) {
+		return true
+	}
+	ctx, cancel := context.WithDeadline(r.running, one.firmUntil)
+	defer cancel()
+	return r.room.Acquire(ctx, weight(one.all)) == nil
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
-func (r *Renewer) Await(pace batch.Pace, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
+func (r *Renewer) Await(c Caller, all []state.KeepAlive) (ttls []int64, revision int64, err error) {
 	finished := make(chan struct{})
-	r.Renew(pace, all, func(gotTTLs []int64, gotRevision int64, gotErr error) {
+	r.Renew(c, all, func(gotTTLs []int64, gotRevision int64, gotErr error) {
 		ttls, revision, err = gotTTLs, gotRevision, gotErr
 		close(finished)
 	})
 	<-finished
 	return ttls, revision, err
 }
-
-// Stranded reports whether clients should renew elsewhere at once. A short lease has no time for the usual limits.
-func (r *Renewer) Stranded() bool { return r.opts.CutOff() && !r.opts.SlowElsewhere() }
 
 // Run returns once ctx has ended and every renewal has been answered.
 func (r *Renewer) Run(ctx context.Context) {
@@ -125,59 +139,83 @@ func (r *Renewer) Run(ctx context.Context) {
 }
 
 func (r *Renewer) commit(renewals []renewal, info batch.Info) {
-	var all []state.KeepAlive
+	var (
+		all  []state.KeepAlive
+		room int64
+	)
 	for _, one := range renewals {
-		all = append(all, one.all...)
+		all, room = append(all, one.all...), room+weight(one.all)
 	}
-	defer r.unanswered.Add(-weight(all))
-	result, err := r.commitWithRetries(batch.WithPace(r.running, info.Pace), all)
-	if err != nil {
-		if !r.failing.Swap(true) && r.running.Err() == nil {
-			r.opts.Logger.Warn("cannot renew leases; their clients will try another replica", "error", err)
-		}
-		r.fail(ErrCannotRenew, renewals...)
+	defer r.room.Release(room)
+	ctx, cancel := context.WithTimeout(batch.WithPace(r.running, info.Pace), patientTimeout)
+	defer cancel()
+	began, watched := time.Now(), make(chan struct{})
+	watcher := time.AfterFunc(leastTry, func() {
+		defer close(watched)
+		defer cancel()
+		r.watch(ctx, began, renewals)
+	})
+	result, err := r.opts.Commit(ctx, all)
+	if cancel(); !watcher.Stop() {
+		<-watched
+	}
+	if err = cmp.Or(err, result.Err); err != nil {
+		r.warn(err)
+		r.fail(renewals...)
 		return
 	}
 	r.failing.Store(false)
 	r.renewed.Add(float64(len(all)))
 	for _, one := range renewals {
-		one.done(result.TTLs[:len(one.all)], result.Revision, nil)
+		if one.done != nil {
+			one.done(result.TTLs[:len(one.all)], result.Revision, nil)
+		}
 		result.TTLs = result.TTLs[len(one.all):]
 	}
 }
 
-// commitWithRetries may commit twice, which only lengthens the leases.
-func (r *Renewer) commitWithRetries(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
-	defer cancel()
-	began := time.Now()
-	defer time.AfterFunc(commitTimeout, func() {
-		for ctx.Err() == nil && (r.opts.SlowElsewhere() || time.Since(began) < commitTimeout+r.opts.CommitTime()) {
-			wait.Sleep(ctx, min(retryWindow, retryPause+r.opts.CommitTime()))
+// watch returns when a batch has had its time. Before that it sends away the clients whom the verdict
+// redirects, and clears their done. The batch goes on without them, since its answer would end that verdict.
+func (r *Renewer) watch(ctx context.Context, began time.Time, renewals []renewal) {
+	for {
+		verdict, next := r.opts.Verdict(), began.Add(commitTimeout+r.opts.CommitTime())
+		if verdict.SlowElsewhere {
+			next = began.Add(patientTimeout)
 		}
-		cancel()
-	}).Stop()
-	defer time.AfterFunc(cutOffPoll, func() {
-		for ctx.Err() == nil && !r.Stranded() {
-			wait.Sleep(ctx, cutOffPoll)
+		if time.Until(next) <= 0 {
+			return
 		}
-		cancel()
-	}).Stop()
-	for ; ; time.Sleep(retryPause) {
-		result, err := r.opts.Commit(ctx, all)
-		if err == nil {
-			err = result.Err
+		for i, one := range renewals {
+			switch {
+			case verdict.ForStream(health.Renewal) != health.Redirect:
+			case time.Until(one.firmUntil) <= 0:
+				r.warn(errPartitioned)
+				r.fail(one)
+				renewals[i].done = nil
+			case one.firmUntil.Before(next):
+				next = one.firmUntil
+			}
 		}
-		worthRetrying := r.opts.SlowElsewhere() || !r.failing.Load() && time.Since(began) < retryWindow
-		if err == nil || ctx.Err() != nil || !worthRetrying {
-			return result, err
+		select {
+		case <-verdict.Changed:
+		case <-time.After(time.Until(next)):
+		case <-ctx.Done():
+			return
 		}
 	}
 }
 
-func (r *Renewer) fail(err error, renewals ...renewal) {
+func (r *Renewer) warn(why error) {
+	if !r.failing.Swap(true) && r.running.Err() == nil {
+		r.opts.Logger.Warn("cannot renew leases; their clients will try another replica", "error", why)
+	}
+}
+
+func (r *Renewer) fail(renewals ...renewal) {
 	for _, one := range renewals {
-		r.failed.Add(float64(len(one.all)))
-		one.done(nil, 0, err)
+		if one.done != nil {
+			r.failed.Add(float64(len(one.all)))
+			one.done(nil, 0, ErrCannotRenew)
+		}
 	}
 }

@@ -10,6 +10,7 @@ var ErrDisputed = status.Error(codes.Unavailable, "swapline: this replica's stat
 
 var (
 	errNoVote   = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
+	errRelayed  = status.Error(codes.Unavailable, "swapline: this replica reaches the leader only through a peer")
 	errNoBackup = status.Error(codes.Unavailable,
 		"swapline: this replica cannot prove that its state is current: back up another, or stop this one and copy its storage file")
 )

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -25,59 +26,40 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 	if index, ok := u.tryShortcut(ctx, reads, pace); ok {
 		return index, nil
 	}
-	var (
-		index    uint64
-		patience time.Duration
-	)
-	if u.LeaderlessFor(1) {
-		patience = cutOffPatience
-	}
-	err := u.courier.Run(ctx, route.Errand{
-		Repeatable: true,
-		Patience:   patience,
-		Here: func(ctx context.Context) (err error) {
-			index, err = u.node.ReadIndex(ctx)
-			return err
-		},
-		There: func(ctx context.Context, to peer.Address) (err error) {
-			if u.node != nil {
-				if index, err = u.node.ReadIndex(ctx); !errors.Is(err, raftnode.ErrAskLeader) {
-					return err
-				}
+	query := route.Query[uint64]{Lane: u.lanes.reads, Here: u.node.ReadIndex, There: func(ctx context.Context, to peer.Address) (uint64, error) {
+		if route.Relayed(ctx) {
+			return u.askIndex(ctx, to, 0, u.callHeader(pace))
+		}
+		if u.node != nil {
+			if index, err := u.node.ReadIndex(ctx); !errors.Is(err, raftnode.ErrAskLeader) {
+				return index, err
 			}
-			way, _ := u.routes.Get()
-			if way.Upstream != to {
-				return raftnode.ErrNotLeader
-			}
-			index, err = u.askIndex(ctx, to, way.UpstreamRun, u.callHeader(pace))
-			return err
-		},
-	})
-	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
-		err = route.ErrUnknown
+		}
+		way, _ := u.routes.Get()
+		if way.Upstream != to {
+			return 0, raftnode.ErrNotLeader
+		}
+		return u.askIndex(ctx, to, way.UpstreamRun, u.callHeader(pace))
+	}}
+	if u.Verdict().ForCall(health.ReadIndex) == health.Redirect {
+		query.Patience = cutOffPatience
 	}
-	return index, err
-}
-
-// ReadIndexThrough asks as a read replica does, so that the helper asks the leader. The helper's own round goes straight there.
-func (u upstream) ReadIndexThrough(ctx context.Context, helper peer.Address) (uint64, error) {
-	header := u.callHeader(batch.Prompt)
-	header[0] &^= fromVoter
-	return u.askIndex(ctx, helper, 0, header)
+	return route.Ask(ctx, u.courier, query)
 }
 
 // askIndex is refused by any other run of that replica, unless run is zero.
 func (u upstream) askIndex(ctx context.Context, to peer.Address, run uint64, header []byte) (index uint64, err error) {
 	own := u.store.History()
-	reply, err := u.network.Call(ctx, to, peer.CallReadIndex, binary.BigEndian.AppendUint64(header, run))
+	reply, err := u.callUp(ctx, to, peer.CallReadIndex, binary.BigEndian.AppendUint64(header, run))
 	if err == nil {
 		_, err = binary.Decode(reply, binary.BigEndian, &index)
 	}
 	if err != nil {
 		return 0, err
 	}
-	// The third release names no history.
-	if theirs, err := epoch.Decode(reply[8:]); err == nil && !epoch.Confirms(own, theirs, index) {
+	// The third release names no history. As a relay it is believed only while the leader's appends vouch for this one.
+	theirs, err := epoch.Decode(reply[8:])
+	if err == nil && !epoch.Confirms(own, theirs, index) || err != nil && route.Relayed(ctx) && !u.health.InTouch() {
 		return 0, raftnode.ErrNotLeader
 	}
 	return index, nil

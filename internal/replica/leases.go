@@ -45,13 +45,13 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 	if err != nil {
 		return state.Result{Err: err}
 	}
-	err = r.courier.Run(ctx, route.Errand{
-		Repeatable: true,
-		Patience:   leaderPatience,
-		Here: func(ctx context.Context) error {
+	result, err = route.Ask(ctx, r.courier, route.Query[state.Result]{
+		Lane:     r.lanes.reads,
+		Patience: leaderPatience,
+		Here: func(ctx context.Context) (result state.Result, _ error) {
 			round := r.reads.AwaitRound(batch.Prompt)
 			if !round.Here {
-				return raftnode.ErrNotLeader
+				return result, raftnode.ErrNotLeader
 			}
 			reply, err := r.reads.ReadAfter(ctx, round, c, req)
 			result = state.Result{Index: r.store.Applier.Applied(), Reply: reply, Err: AsStatus(err)}
@@ -60,12 +60,9 @@ func (r *Replica) timeToLive(ctx context.Context, c state.Credential, req *pb.Le
 					reply.TTL = min(reply.TTL, int64(left/time.Second))
 				}
 			}
-			return nil
+			return result, nil
 		},
-		There: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = r.call(ctx, to, peer.CallTimeToLive, append(r.callHeader(batch.Prompt), command...))
-			return err
-		},
+		There: r.sending(peer.CallTimeToLive, batch.Prompt, command),
 	})
 	if err != nil {
 		return state.Result{Err: AsStatus(err)}

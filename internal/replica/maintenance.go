@@ -40,7 +40,7 @@ func (r *Replica) Defragment(ctx context.Context, c state.Credential) error {
 // before the call: a replica that is cut off would hand out old ones unnoticed.
 func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
 	index, err := r.reads.AwaitIndex(batch.Prompt)
-	if err != nil || !r.sound() {
+	if err != nil || !r.Verdict().TrustsFile() {
 		return nil, errNoBackup
 	}
 	if err := r.store.Applier.Await(ctx, index); err != nil {

@@ -13,7 +13,7 @@ func (r *Replica) runFollower(ctx context.Context) error {
 	outpost.Current = func() bool { return r.follower.Position().Current }
 	outpost.Orphaned = func() bool {
 		way, _ := r.routes.Get()
-		return way.Upstream.URL == "" && !r.follower.Leaderless()
+		return way.Upstream.URL == "" && !r.Verdict().SlowElsewhere
 	}
 	var watching sync.WaitGroup
 	defer watching.Wait()

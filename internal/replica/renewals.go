@@ -34,14 +34,9 @@ const (
 type renewals struct{ *Replica }
 
 func (r renewals) wireRenewer() {
-	way := &detour{renewals: r}
 	r.renewer = lease.NewRenewer(lease.RenewerOptions{
-		Commit: func(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
-			return r.carry(ctx, way, all)
-		},
-		Spacing: r.spacing(renewalLingers), SlowElsewhere: r.slowElsewhere, CutOff: r.cutOff,
+		Commit: r.carry, Verdict: r.Verdict, CommitTime: r.commitTime, Spacing: r.spacing(renewalLingers),
 		Logger: r.config.Logger, Metrics: r.config.Metrics,
-		CommitTime: r.commitTime,
 	})
 }
 
@@ -71,27 +66,22 @@ func (r renewals) wireMember() {
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
 // it to the next hop's renewer, so batches merge on the way up.
-func (r renewals) carry(ctx context.Context, way *detour, all []state.KeepAlive) (result state.Result, err error) {
+func (r renewals) carry(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
 	if r.node != nil {
 		defer r.watchLateness()()
+	} else {
+		r.standby.keepOpen()
 	}
-	return way.carry(ctx, state.KeepAlives(all))
-}
-
-func (r renewals) carryStraight(ctx context.Context, command state.Command) (result state.Result, err error) {
-	err = r.courier.Run(ctx, route.Errand{
-		Repeatable: true,
-		Here: func(ctx context.Context) error {
+	command := state.KeepAlives(all)
+	return route.Ask(ctx, r.courier, route.Query[state.Result]{
+		Lane: r.lanes.renewals,
+		Here: func(ctx context.Context) (state.Result, error) {
 			command := command.WithoutTokens(r.store.Version()) // already, since the forecaster knows the entry by its bytes
-			result = r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
-			return result.Err
+			result := r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
+			return result, result.Err
 		},
-		There: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = r.call(ctx, to, peer.CallKeepAlives, append(r.callHeader(batch.PaceOf(ctx)), command...))
-			return err
-		},
+		There: r.sending(peer.CallKeepAlives, batch.PaceOf(ctx), command),
 	})
-	return result, err
 }
 
 func (r renewals) serveKeepAlives(ctx context.Context, body []byte) ([]byte, error) {
@@ -104,7 +94,7 @@ func (r renewals) serveKeepAlives(ctx context.Context, body []byte) ([]byte, err
 
 func (r renewals) relay(ctx context.Context, all []state.KeepAlive) ([]byte, error) {
 	outcome := make(chan state.Result, 1)
-	r.renewer.Renew(batch.PaceOf(ctx), all, func(ttls []int64, revision int64, err error) {
+	r.renewer.Renew(lease.Caller{Pace: batch.PaceOf(ctx)}, all, func(ttls []int64, revision int64, err error) {
 		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
 	})
 	select {
@@ -127,17 +117,6 @@ func (r renewals) logEnd() (index, term uint64) {
 
 func (r renewals) committed(from uint64) ([]*raftpb.Entry, error) {
 	return r.store.Log.Committed(from, backlogPiece)
-}
-
-func (r renewals) slowElsewhere() bool {
-	return r.congested(health.LateRenewals) || r.follower != nil && r.follower.Leaderless()
-}
-
-func (r renewals) cutOff() bool {
-	if r.follower != nil {
-		return r.follower.CutOff()
-	}
-	return r.node.CutOff()
 }
 
 // watchLateness reports a renewal that is slow to end, for other reasons than distance.

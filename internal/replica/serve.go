@@ -30,7 +30,7 @@ func (r *Replica) servePeers() {
 		peer.CallExposure:      r.serveExposure,
 		peer.CallDraw:          r.serveDraw,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
-		peer.CallKeepAlives:    renewals{r}.servingDetours(r.forLeader(renewals{r}.serveKeepAlives)),
+		peer.CallKeepAlives:    r.forLeader(renewals{r}.serveKeepAlives),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.settling(r.writes.Serve)),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
@@ -63,7 +63,7 @@ func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
 
 func (r *Replica) forLeader(handler callHandler) callHandler {
 	return func(ctx context.Context, body []byte) ([]byte, error) {
-		if len(body) == 0 || !r.relays(body[0]&fromVoter != 0) {
+		if len(body) == 0 || !r.takes(body[0]) {
 			return nil, raftnode.ErrNotLeader
 		}
 		if body[0]&relaxed != 0 {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -60,6 +59,9 @@ func (r *Replica) Healthy(consistency read.Consistency) error {
 	if err := r.Current(consistency); err != nil || r.node == nil {
 		return err
 	}
+	if _, _, relayed := r.routes.Relay(); relayed && consistency == read.Linearizable {
+		return errRelayed
+	}
 	members, _, err := r.store.Members()
 	id := r.store.Identity().Member
 	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == id && (!m.Learner || !m.WantsVote) }) {
@@ -75,21 +77,10 @@ func (r *Replica) Identity() (cluster, member, term uint64) {
 	return id.Cluster, id.Member, way.Term
 }
 
-// LeaderlessFor reports whether this replica has known of no leader for so many election timeouts.
-func (r *Replica) LeaderlessFor(timeouts int) bool {
-	return r.routes.LeaderlessFor() > time.Duration(timeouts)*r.config.ElectionTimeout
-}
-
 // Standstill says why a majority that runs elects no leader, or returns nil.
 func (r *Replica) Standstill() error {
 	if r.node == nil {
 		return nil
 	}
 	return r.node.Standstill()
-}
-
-// HasLeader reports whether this replica knows of a leader.
-func (r *Replica) HasLeader() bool {
-	way, _ := r.routes.Get()
-	return way.Leader != 0
 }

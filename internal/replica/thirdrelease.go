@@ -22,17 +22,12 @@ func (r renewals) serveIDs(ctx context.Context, body []byte) ([]byte, error) {
 	} else if size < len(body) {
 		warrant = state.AuthOff
 	}
-	var result state.Result
-	err := r.courier.Run(ctx, route.Errand{
-		Repeatable: true,
-		Here: func(ctx context.Context) error {
-			result = r.writes.Commit(ctx, state.Renew(warrant, ids))
-			return result.Err
+	result, err := route.Ask(ctx, r.courier, route.Query[state.Result]{
+		Here: func(ctx context.Context) (state.Result, error) {
+			result := r.writes.Commit(ctx, state.Renew(warrant, ids))
+			return result, result.Err
 		},
-		There: func(ctx context.Context, to peer.Address) (err error) {
-			result, err = r.call(ctx, to, peer.CallRenew, append(r.callHeader(batch.PaceOf(ctx)), body...))
-			return err
-		},
+		There: r.sending(peer.CallRenew, batch.PaceOf(ctx), body),
 	})
 	if err != nil && !errors.Is(result.Err, state.ErrAuthIsOn) {
 		return nil, err

@@ -37,7 +37,7 @@ func (c watchCluster) lender(from watch.Peer) (peer.Address, bool) {
 		hop = read.MaxHops - 1
 	}
 	helper, ok := upstream{c.Replica}.Helper(from.Turn, hop)
-	return helper, ok && c.sound() // watchers that borrow also read the file
+	return helper, ok && c.Verdict().TrustsFile() // watchers that borrow also read the file
 }
 
 func (c watchCluster) UseLine(ctx context.Context, to watch.Peer, exchange func(watch.Line) error) error {

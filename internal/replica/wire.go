@@ -8,7 +8,7 @@ import (
 const (
 	fromVoter byte = 1 << iota
 	relaxed
-	detoured // keep-alives from a member that cannot reach the leader; earlier versions refuse them
+	relayed // from a replica whose own way to the leader seems broken
 )
 
 // callHeader starts a call that is meant for the leader.

@@ -105,5 +105,5 @@ func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]stat
 func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]byte, error) {
 	body := peer.AppendList(append(peer.Borrow(usualCallBytes), u.callHeader(pace)...), commands)
 	defer peer.Return(body) // the call has copied it
-	return u.network.Call(ctx, to, peer.CallWrite, body)
+	return u.callUp(ctx, to, peer.CallWrite, body)
 }

@@ -44,7 +44,7 @@ func (s Server) tellSystemd(ctx context.Context, r *replica.Replica) {
 func (s Server) awaitJoin(ctx context.Context, r *replica.Replica) (joined bool) {
 	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
 	for led := time.Now(); r.Healthy(read.Linearizable) != nil; {
-		if r.HasLeader() {
+		if r.Verdict().HasLeader {
 			led = time.Now()
 		}
 		if time.Since(led) > patience || !wait.Sleep(ctx, joinPoll) {

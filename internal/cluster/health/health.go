@@ -5,6 +5,7 @@
 // part of it has stalled if it has work, and has gone without progress for far
 // longer than the same part needs on the quickest voter. A replica is fit if it
 // is following and nothing has stalled. Each judges itself, and tells the others.
+// A [Monitor] turns all that into one [Verdict] on what the replica does with its clients' calls.
 //
 // Invariants:
 //  1. A verdict only decides who is asked, and how long to wait. No answer
@@ -39,10 +40,8 @@ const (
 	// lateFor is how long a voter reports a delay after it last met it. It outlasts
 	// a renewal's time limit, and a client's pause before the next attempt.
 	lateFor = 3 * time.Second
-	// A member is alone while it is out of touch, and most voters have missed silentBeats reports.
-	// After aloneLimit of that it is cut off.
+	// A member that has missed silentBeats reports is not heard.
 	silentBeats = 3
-	aloneLimit  = 350 * time.Millisecond
 )
 
 // Work is how far a replica's parts have got. The log's syncs are told by [Judge.Syncing].
@@ -67,6 +66,8 @@ type Options struct {
 type Situation struct {
 	// InTouch is set if it has just heard from its leader or upstream, or as the leader from a majority.
 	InTouch bool
+	// HearsLeader and HearsMajority go by the bytes on a member's links, read or not, so they also know of a slow message or a backlog.
+	HearsLeader, HearsMajority bool
 	// Fetching is set while it needs a file, or replays the log after one.
 	Fetching bool
 	// Self and Voters are members' IDs. A read replica gives neither.
@@ -77,14 +78,17 @@ type Situation struct {
 // A Judge keeps one replica's view of its own health and of its peers'.
 type Judge struct {
 	Options
-	syncs   wait.Steps
-	lateAt  [delays]atomic.Pointer[time.Time]
-	verdict atomic.Pointer[verdict]
+	syncs    wait.Steps
+	lateAt   [delays]atomic.Pointer[time.Time]
+	findings atomic.Pointer[findings]
+	// troubled wakes the Monitor.
+	troubled wait.Signal
+	// leaderless is when a read replica last found most voters without a leader.
+	leaderless atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	meters    [parts]meter
 	sickUntil time.Time
-	alone     time.Duration
 	peers     []*record // in order of ID
 	donor     uint64
 	// newest is how far the cluster has applied.
@@ -96,8 +100,8 @@ type Judge struct {
 
 // New returns a Judge that finds nobody fit until it has reviewed them.
 func New(o Options) *Judge {
-	j := &Judge{Options: o}
-	j.verdict.Store(&verdict{Report: Report{Vitals: Vitals{Measured: true}}, at: time.Now()})
+	j := &Judge{Options: o, troubled: wait.NewSignal()}
+	j.findings.Store(&findings{Report: Report{Vitals: Vitals{Measured: true}}, at: time.Now()})
 	declare := metric.In(o.Metrics)
 	declare.GaugeFunc("swapline_fit", "1 while this replica has caught up and nothing in it has stalled.",
 		func() float64 { return metric.Flag(j.Fit()) })
@@ -131,7 +135,7 @@ func (j *Judge) TimeRenewal(limit time.Duration) (ended func()) {
 	}
 }
 
-// Review looks at this replica's parts, and brings every verdict up to date.
+// Review looks at this replica's parts, and brings the findings up to date.
 func (j *Judge) Review(s Situation) {
 	switch before, now := j.review(s, j.Work()); {
 	case now.sick && !before.sick:
@@ -141,10 +145,10 @@ func (j *Judge) Review(s Situation) {
 	}
 }
 
-func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
+func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	before, v = j.verdict.Load(), &verdict{at: time.Now()}
+	before, v = j.findings.Load(), &findings{at: time.Now()}
 	// A longer gap is a pause of the whole process, which is no part's fault.
 	elapsed := min(v.at.Sub(before.at), 3*j.Interval)
 	// A long write cannot end without a majority, and a peer that returns must not take the outage for the write's time.
@@ -182,16 +186,17 @@ func (j *Judge) review(s Situation, work Work) (before, v *verdict) {
 	}
 	v.summary, v.awaitsDisks, v.canElect = j.summarize(s, v, voters), voters.awaitsDisks(), voters.canElect()
 	leader := j.Leader()
-	v.quorate = s.InTouch && (leader == s.Self || j.find(leader).InTouch)
+	v.quorate = s.InTouch && (s.Self == 0 || leader == s.Self || j.find(leader).InTouch)
 	if v.quorateSince = before.quorateSince; !before.quorate {
 		v.quorateSince = v.at
 	}
-	if j.alone += elapsed; s.InTouch || j.hearsMajority(s, v.at) {
-		j.alone = 0
-	}
-	v.cutOff = j.alone > max(aloneLimit, silentBeats*j.Interval)
+	leaderAdrift := j.find(leader).Measured && !j.find(leader).InTouch
+	v.situation, v.isolated = s, s.Self != 0 && !s.HearsMajority && (!s.HearsLeader || leaderAdrift)
 	v.peerAdrift = slices.ContainsFunc(j.peers, func(p *record) bool { return p.Measured && !p.InTouch })
-	j.verdict.Store(v)
+	j.findings.Store(v)
+	if !v.quorate || v.summary.Late != before.summary.Late {
+		j.troubled.Raise()
+	}
 	return before, v
 }
 
@@ -251,7 +256,7 @@ func (j *Judge) stalledPart(peers Pace) Part {
 	return NoPart
 }
 
-func (j *Judge) summarize(s Situation, own *verdict, voters panel) (sum Summary) {
+func (j *Judge) summarize(s Situation, own *findings, voters panel) (sum Summary) {
 	if s.Self == 0 {
 		if own.at.Sub(j.upstreamHeard) > ReportLifetime {
 			return Summary{}

@@ -382,21 +382,3 @@ func TestOnlyAnUnfitDonorThatSendsNothingIsGivenUp(t *testing.T) {
 		})
 	}
 }
-
-func TestMemberIsCutOffOnlyIfItHearsNoMajority(t *testing.T) {
-	for heard, want := range map[int]bool{0: true, 1: true, 2: false} {
-		play(t, 5, func(w *world) {
-			m := w.members[4]
-			for range 8 {
-				time.Sleep(tick)
-				for _, other := range w.members[:heard] {
-					m.Hear(peer.Address{Member: other.id}, 0, other.Report())
-				}
-				m.Review(Situation{Self: m.id, Voters: w.voters})
-			}
-			if m.CutOff() != want {
-				t.Errorf("with no leader and %d of 4 others heard, cut off is %t", heard, !want)
-			}
-		})
-	}
-}

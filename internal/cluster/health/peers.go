@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -154,21 +155,25 @@ func (j *Judge) justHeard(p *record, now time.Time) bool {
 	return now.Sub(p.heard) < silentBeats*j.Interval+p.roundTrip
 }
 
-// PeerInTouch reports whether another member has just said that it is in touch.
-func (j *Judge) PeerInTouch() bool {
+// justHeardFrom reports whether most voters' reports are arriving, and whether any of them is in touch.
+func (j *Judge) justHeardFrom(s Situation) (majority, peerInTouch bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return slices.ContainsFunc(j.peers, func(p *record) bool { return p.InTouch && j.justHeard(p, time.Now()) })
+	now := time.Now()
+	return j.hearsMajority(s, now), slices.ContainsFunc(j.peers, func(p *record) bool { return p.InTouch && j.justHeard(p, now) })
 }
 
+// HearNoLeader notes that a read replica has just found most voters without a leader.
+func (j *Judge) HearNoLeader() { j.leaderless.Store(new(time.Now())) }
+
 // Relays returns the members that could pass a call on to the leader, with the one that was heard last first.
-func (j *Judge) Relays() (members []peer.Address) {
+func (j *Judge) Relays() (members []route.Relay) {
 	leader := j.Leader()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, p := range slices.SortedFunc(slices.Values(j.peers), func(a, b *record) int { return b.heard.Compare(a.heard) }) {
 		if p.InTouch && p.address.Member != leader && p.address.URL != "" {
-			members = append(members, p.address)
+			members = append(members, route.Relay{Address: p.address, Vouched: true})
 		}
 	}
 	return members

@@ -1,71 +1,115 @@
 package health
 
-import "time"
+// A Reason says how a replica stands towards its cluster.
+type Reason uint8
 
-// verdict is the outcome of one Review.
-type verdict struct {
-	Report
-	// sick is set from a stall until the replica has recovered.
-	sick                           bool
-	summary                        Summary
-	quorate, awaitsDisks, canElect bool
-	cutOff, peerAdrift             bool
-	at, quorateSince               time.Time
+// The reasons.
+const (
+	// Healthy means that it hears a leader that has a majority, or an upstream that does.
+	Healthy Reason = iota
+	// Relayed means that it reaches the leader only through a peer.
+	Relayed
+	// Searching means that it has no way to a leader, and that an election or a move should bring one.
+	Searching
+	// Partitioned means that it hears too few others for any commit, or that nobody answers it while the cluster serves.
+	Partitioned
+	// Retiring means that its file may answer nothing, since it is stopping or an audit has outvoted it.
+	Retiring
+	// Disputed means that its state differs from other voters', and nobody knows which is right.
+	Disputed
+	reasons
+)
+
+func (r Reason) String() string {
+	return [reasons]string{"healthy", "relayed", "searching", "partitioned", "retiring", "disputed"}[r]
 }
 
-// fresh returns the last verdict, or one that vouches for nothing if the reviews have stopped.
-func (j *Judge) fresh() *verdict {
-	if v := j.verdict.Load(); time.Since(v.at) <= j.maxLag() {
-		return v
+// A Class is something that a call needs. One call can be of several.
+type Class uint8
+
+// The classes.
+const (
+	// Data is any call on keys, leases or users.
+	Data Class = iota
+	// ReadIndex is a linearizable read.
+	ReadIndex
+	// Renewal is a keep-alive. Its lease has no time for the usual limits.
+	Renewal
+	// AfterLogin is a stream whose client has just logged in, and so has another endpoint that works.
+	AfterLogin
+	// NeedsLeader is a call that asks for a leader.
+	NeedsLeader
+	// NeedsOwnLeader is a watch that asks for one. A relay brings no entries.
+	NeedsOwnLeader
+	classes
+)
+
+// An Action is what a replica does with a call.
+type Action uint8
+
+// The actions.
+const (
+	Serve    Action = iota
+	Forward         // through a peer
+	Wait            // within the call's own limit
+	Redirect        // refuse, so that the client tries another replica
+
+	// These two are Wait, until the replica has reached no leader for some election timeouts
+	// by any way, or by its own. Then they are Redirect.
+	briefly
+	brieflyOwn
+)
+
+// policy is the one table of what a replica does with a call.
+var policy = [reasons][classes]Action{
+	//           Data, ReadIndex, Renewal, AfterLogin, NeedsLeader, NeedsOwnLeader
+	Healthy:     {Serve, Serve, Serve, Serve, Serve, Serve},
+	Relayed:     {Forward, Forward, Forward, Forward, Forward, brieflyOwn},
+	Searching:   {Wait, briefly, Wait, briefly, briefly, brieflyOwn},
+	Partitioned: {Wait, briefly, Redirect, Redirect, briefly, brieflyOwn},
+	Retiring:    {Forward, briefly, Forward, briefly, briefly, brieflyOwn},
+	Disputed:    {Redirect, briefly, Wait, Redirect, briefly, brieflyOwn},
+}
+
+// A new call waits for a leader for one election timeout, and an open stream for three, as in etcd.
+const (
+	newCallTimeouts    = 1
+	openStreamTimeouts = 3
+)
+
+// A Verdict is a replica's standing at one moment. It never changes.
+type Verdict struct {
+	standing
+	// Changed is closed once a later verdict differs.
+	Changed <-chan struct{}
+}
+
+type standing struct {
+	Reason Reason
+	// HasLeader is set if the replica itself knows of a leader.
+	HasLeader bool
+	// SlowElsewhere is set if a holder of a lease would fare no better at another replica.
+	SlowElsewhere bool
+	// unled and leaderless count the whole election timeouts with no way to a leader, and with none of its own.
+	unled, leaderless int
+}
+
+// ForCall returns what to do with a new call.
+func (v *Verdict) ForCall(c Class) Action { return v.action(c, newCallTimeouts) }
+
+// ForStream returns what to do with a stream that is open.
+func (v *Verdict) ForStream(c Class) Action { return v.action(c, openStreamTimeouts) }
+
+func (v *Verdict) action(c Class, timeouts int) Action {
+	switch action := policy[v.Reason][c]; {
+	case action == briefly && v.unled >= timeouts, action == brieflyOwn && v.leaderless >= timeouts:
+		return Redirect
+	case action > Redirect:
+		return Wait
+	default:
+		return action
 	}
-	return &noVerdict
 }
 
-var noVerdict verdict
-
-// Report returns what this member tells the others. Its Applied is as of the last Review.
-func (j *Judge) Report() Report { return j.verdict.Load().Report }
-
-// Summary returns what this replica passes on to the read replicas that it feeds.
-func (j *Judge) Summary() Summary { return j.verdict.Load().summary }
-
-// Fit reports whether this replica is following, and has had no stall for a while.
-func (j *Judge) Fit() bool { return j.fresh().Fit }
-
-// Following reports whether this replica has caught up, however slow its disk is.
-func (j *Judge) Following() bool { return j.fresh().Following }
-
-// Stalled returns the part of this replica that is stalled now, if any.
-func (j *Judge) Stalled() Part { return j.verdict.Load().Stalled }
-
-// Applying returns this replica's [Report.Applying].
-func (j *Judge) Applying() time.Duration { return j.fresh().Applying }
-
-// InTouch reports whether this replica has just heard from its leader or
-// upstream, or as the leader from a majority.
-func (j *Judge) InTouch() bool { return j.fresh().InTouch }
-
-// CutOff reports whether this member has heard neither a leader nor a majority of the voters
-// for a while. In an election they hear each other.
-func (j *Judge) CutOff() bool { return j.fresh().cutOff }
-
-// PeerAdrift reports whether another member is out of touch. Only a report at every
-// heartbeat then tells it an election or one broken link from being cut off.
-func (j *Judge) PeerAdrift() bool { return j.fresh().peerAdrift }
-
-// Quorate reports whether this member could see a renewal committed just now: it
-// applies entries, and hears a leader that hears a majority.
-func (j *Judge) Quorate() bool { return j.fresh().quorate }
-
-// SyncTime returns how long a majority of the voters has lately needed to sync its
-// logs. It is zero below an Interval, and grows for as long as a majority hangs.
-func (j *Judge) SyncTime() time.Duration { return j.Summary().SyncTime }
-
-// Late returns how far a delay has spread among the voters.
-func (j *Judge) Late(d Delay) Extent { return j.Summary().Late[d] }
-
-// AwaitsDisks reports whether no majority of the voters can answer until a running sync ends.
-func (j *Judge) AwaitsDisks() bool { return j.fresh().awaitsDisks }
-
-// CanElect reports whether a majority of the voters is heard from, and could sync its votes.
-func (j *Judge) CanElect() bool { return j.fresh().canElect }
+// TrustsFile reports whether anything may be answered from the replica's file.
+func (v *Verdict) TrustsFile() bool { return v.Reason < Retiring }

@@ -56,6 +56,11 @@ func (n *Network) CallInto(ctx context.Context, to Address, m Method, body, room
 	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, room, nil)
 }
 
+// Prepare starts to dial the connection that such a call would use, unless it is open. An unused one closes after a minute.
+func (n *Network) Prepare(to Address, m Method) {
+	n.link(linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()})
+}
+
 // ErrUnwanted ends a call whose reply was not admitted.
 var ErrUnwanted = errors.New("peer: the reply is larger than its caller has room for")
 

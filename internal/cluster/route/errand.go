@@ -12,26 +12,20 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
-// retryPause spaces the attempts at a leader that has refused or cannot be reached.
-const retryPause = 10 * time.Millisecond
-
 // ErrUnknown is the answer to work that may or may not take effect. Its code is
 // one on which no client sends a write again.
 var ErrUnknown = rpctypes.ErrGRPCTimeout
 
-// An Errand is work that only the leader can do.
+// An Errand is work that only the leader can do, and that must not be done twice.
 type Errand struct {
 	// Here does it on the leader, and There asks the next hop to.
 	Here  func(context.Context) error
 	There func(context.Context, peer.Address) error
-	// Repeatable work is also tried again when its outcome is unknown, and
-	// is not waited for once there is a better place to ask.
-	Repeatable bool
 	// Patience, if set, limits the search for a leader that takes the work.
 	Patience time.Duration
 }
 
-// A Courier takes errands to whoever leads.
+// A Courier takes errands and queries to whoever leads.
 type Courier struct {
 	Routes *Table
 	// Life ends when the replica stops.
@@ -39,63 +33,68 @@ type Courier struct {
 	ElectionTimeout time.Duration
 }
 
-// Run tries an errand until it is done, fails or ctx ends. It returns
-// ErrGRPCNoLeader only if nothing has happened, or if the work is repeatable
-// and the leader has been gone for longer than an election takes.
+// Run tries an errand until it is done, fails or ctx ends. It takes one way at a time, and
+// the next only after a definite refusal. It returns ErrGRPCNoLeader only if nothing has happened.
 func (c Courier) Run(ctx context.Context, e Errand) error {
-	for began := time.Now(); ; {
-		way, valid := c.Routes.Get()
-		err := rpctypes.ErrGRPCNotLeader
-		switch {
+	began, tries := time.Now(), 0
+	attempt := func(way Route, valid context.Context) (err error) {
+		tries++
+		switch relay, relayed := c.Routes.relayForErrand(way, tries, time.Since(began)); {
 		case way.Leading:
 			err = e.Here(ctx)
+		case relayed:
+			err = c.Routes.through(ctx, relay, func(ctx context.Context) error { return outcome(e.There(ctx, relay)) })
+			if err == nil {
+				c.Routes.adopt(relay)
+			}
 		case way.Upstream.URL != "":
-			err = e.ask(ctx, valid, way.Upstream)
+			err = outcome(e.There(ctx, way.Upstream))
+		default:
+			err = rpctypes.ErrGRPCNotLeader
 		}
-		if !Refused(err) {
-			return err
-		}
-		if !e.Repeatable && way.Leader != 0 && valid.Err() != nil {
+		if way.Leader != 0 && valid.Err() != nil {
 			began = time.Now() // that leader may have kept it waiting, and the search starts only now
 		}
-		if e.Patience > 0 && time.Since(began) > e.Patience {
-			return c.giveUp(e)
+		return err
+	}
+	return c.retry(ctx, attempt, Refused, func() bool { return e.Patience > 0 && time.Since(began) > e.Patience })
+}
+
+// retry is the one loop that sends anything to the leader again. It returns ErrGRPCNoLeader once it gives up.
+func (c Courier) retry(ctx context.Context, attempt func(Route, context.Context) error, again func(error) bool, overdue func() bool) error {
+	for {
+		way, valid := c.Routes.Get()
+		err := attempt(way, valid)
+		if !again(err) {
+			return err
+		}
+		if overdue() {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		pause := failurePause
+		if Refused(err) {
+			pause = retryPause
 		}
 		select {
 		case <-valid.Done():
-		case <-time.After(retryPause):
+		case <-time.After(pause):
 		case <-ctx.Done():
 		}
 		if c.Life.Err() != nil {
 			return rpctypes.ErrGRPCStopped
 		}
 		if ctx.Err() != nil {
-			return c.giveUp(e)
+			return rpctypes.ErrGRPCNoLeader
 		}
 	}
 }
 
-// giveUp returns the error for an errand that no leader took. Clients take "no leader"
-// for an outage, and some rebuild their caches on it, so an election is only a time-out.
-func (c Courier) giveUp(e Errand) error {
-	if e.Repeatable && c.Routes.LeaderlessFor() <= c.ElectionTimeout {
-		return ErrUnknown
-	}
-	return rpctypes.ErrGRPCNoLeader
-}
-
-func (e Errand) ask(ctx, valid context.Context, upstream peer.Address) error {
-	if e.Repeatable {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(valid, cancel)()
-	}
-	err := e.There(ctx, upstream)
+// outcome turns the error of a call into the peer's answer, a refusal or ErrUnknown.
+func outcome(err error) error {
 	if _, answered := status.FromError(err); answered && !interrupted(err) {
 		return err
 	}
-	if e.Repeatable || errors.Is(err, peer.ErrNotSent) {
+	if errors.Is(err, peer.ErrNotSent) {
 		return rpctypes.ErrGRPCNotLeader
 	}
 	return ErrUnknown

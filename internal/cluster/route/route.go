@@ -1,5 +1,6 @@
 // Package route says where a replica sends the requests that it cannot decide
-// itself: to the leader for a voter, and up the tree for a read replica.
+// itself: to the leader for a voter, and up the tree for a read replica. While
+// that way is broken, they go through a relay. Nothing else sends a call to the leader again.
 package route
 
 import (
@@ -28,9 +29,15 @@ type Route struct {
 
 // Table holds the current Route. Create one with NewTable.
 type Table struct {
-	mu       sync.Mutex
-	current  atomic.Pointer[entry]
-	distance atomic.Int64
+	// Relays, if it is set before the table is used, lists the possible relays, the best first.
+	Relays func() []Relay
+
+	mu        sync.Mutex
+	current   atomic.Pointer[entry]
+	distance  atomic.Int64
+	preferred atomic.Pointer[preference]
+	// relaying counts the calls that are out with relays.
+	relaying atomic.Int32
 }
 
 type entry struct {
@@ -74,6 +81,9 @@ func (t *Table) Set(r Route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if old := t.current.Load(); old.route != r {
+		if r.Leading || r.Upstream.URL != "" {
+			t.preferred.Store(nil)
+		}
 		t.store(r)
 		old.expire()
 	}

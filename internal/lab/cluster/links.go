@@ -26,6 +26,8 @@ type Link struct {
 	Delay          time.Duration // one way
 	BytesPerSecond int           // shared by the link's connections; zero means no cap
 	PacketBytes    int           // what gets past that cap at a time; zero means up to 64 KiB
+	// LargestPacket, if set, holds up a connection at its first larger write, as a path with too small an MTU does.
+	LargestPacket int
 }
 
 // SetLink sets one direction between two nodes. It needs Options.Proxy.

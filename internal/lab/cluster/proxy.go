@@ -188,6 +188,9 @@ func (w *wire) deliver(ctx context.Context, c chunk, to *net.TCPConn) error {
 func (w *wire) pass(ctx context.Context, size int) error {
 	for ctx.Err() == nil {
 		link, changed := w.state()
+		if link.Cut == Intact && link.LargestPacket > 0 && size > link.LargestPacket {
+			link.Cut = BlackHole
+		}
 		switch link.Cut {
 		case Reset:
 			return errReset

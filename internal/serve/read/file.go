@@ -5,14 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // file is the replica's own state, and the ways of waiting for it.
 type file struct {
-	store *store.Store
-	sound func() bool
+	store   *store.Store
+	verdict func() *health.Verdict
 	// missed is the last index that the applier did not reach in time.
 	missed atomic.Uint64
 }
@@ -29,7 +30,9 @@ func (f *file) mark() backend.Mark {
 func (f *file) cold() bool { return f.store.Backend.DiskBound() }
 
 // holds reports whether every view pinned from now on may answer at index.
-func (f *file) holds(index uint64) bool { return f.store.Applier.Applied() >= index && f.sound() }
+func (f *file) holds(index uint64) bool {
+	return f.store.Applier.Applied() >= index && f.verdict().TrustsFile()
+}
 
 // await reports whether the file holds index within limit.
 func (f *file) await(ctx context.Context, index uint64, limit time.Duration) bool {
@@ -38,7 +41,7 @@ func (f *file) await(ctx context.Context, index uint64, limit time.Duration) boo
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return f.store.Applier.Await(ctx, index) == nil && f.sound()
+	return f.store.Applier.Await(ctx, index) == nil && f.verdict().TrustsFile()
 }
 
 // mayListMembers reports whether the membership as of index may be reported within limit.

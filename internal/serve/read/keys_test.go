@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -56,7 +57,7 @@ func (calm) Refusal(why error) error              { return why }
 // testReader has no upstream.
 func testReader(t *testing.T, s *store.Store) *Reader {
 	r := New(t.Context(), Options{
-		Store: s, Sound: func() bool { return true }, Network: testNetwork(t), Load: calm{},
+		Store: s, Verdict: func() *health.Verdict { return new(health.Verdict) }, Network: testNetwork(t), Load: calm{},
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}), Metrics: prometheus.NewRegistry(),
 	})
 	t.Cleanup(r.Drain)

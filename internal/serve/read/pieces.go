@@ -86,7 +86,7 @@ func (r *Reader) readPiece(ctx context.Context, p pieceRequest, keys []byte) (pi
 		r.pins.Drop(p.scan)
 		read(r.file.pin())
 	}
-	if err == nil && !r.file.sound() {
+	if err == nil && !r.file.verdict().TrustsFile() {
 		err = ErrBehind
 	}
 	if err != nil || piece.Done {

@@ -58,7 +58,7 @@ func (r *Reader) Revision() int64 { return max(r.present.revision.Load(), r.file
 func (r *Reader) Index() uint64 { return max(r.present.index.Load(), r.file.mark().Index) }
 
 // CaughtUp reports whether the file has been up to date at some time since the start, and is still sound.
-func (r *Reader) CaughtUp() bool { return r.present.found.Load() && r.file.sound() }
+func (r *Reader) CaughtUp() bool { return r.present.found.Load() && r.file.verdict().TrustsFile() }
 
 // holdsPresent reports whether every view pinned from now on may decide a call that has already arrived.
 func (r *Reader) holdsPresent() bool {
@@ -72,7 +72,7 @@ func (r *Reader) pinPresent() (view *backend.View, holds bool) {
 	// The present is read first, since replies from newer views keep raising it.
 	index, revision, found := r.present.index.Load(), r.present.revision.Load(), r.CaughtUp()
 	view = r.file.pin()
-	return view, found && view.Mark().Index >= index && view.Mark().Revision >= revision && r.file.sound()
+	return view, found && view.Mark().Index >= index && view.Mark().Revision >= revision && r.file.verdict().TrustsFile()
 }
 
 // Current returns nil if this replica's own file could answer a read now. It

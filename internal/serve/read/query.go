@@ -47,7 +47,7 @@ func (r *Reader) ReadAfter(ctx context.Context, round Round, c state.Credential,
 
 // Inspect answers a request about this replica's own file, however old that is. It authorises nothing.
 func (r *Reader) Inspect(ctx context.Context, req proto.Message) (proto.Message, error) {
-	if !r.file.sound() {
+	if !r.file.verdict().TrustsFile() {
 		return nil, ErrBehind
 	}
 	result := r.query(ctx, state.Server, req)

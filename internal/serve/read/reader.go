@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
@@ -48,8 +49,6 @@ type Upstream interface {
 	// ReadIndex returns an index that covers every write acknowledged before the
 	// call. A round of so many reads waits for it, until ctx ends.
 	ReadIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error)
-	// ReadIndexThrough is ReadIndex by way of a helper, for a voter whose own link to the leader may be broken.
-	ReadIndexThrough(ctx context.Context, helper peer.Address) (uint64, error)
 	// Helper picks a replica that can answer in this one's place. Successive turns
 	// spread the load, and hop counts those that have failed, below MaxHops.
 	Helper(turn uint64, hop int) (peer.Address, bool)
@@ -78,8 +77,8 @@ type Load interface {
 // Options connects a Reader to its replica.
 type Options struct {
 	Store *store.Store
-	// Sound is false while nothing may be answered from the file, however new it is.
-	Sound    func() bool
+	// Verdict says whether anything may be answered from the file, however new it is.
+	Verdict  func() *health.Verdict
 	Network  *peer.Network
 	Upstream Upstream
 	Load     Load
@@ -131,7 +130,7 @@ type Reader struct {
 func New(life context.Context, o Options) *Reader {
 	declare := metric.In(o.Metrics)
 	r := &Reader{
-		life: life, file: file{store: o.Store, sound: o.Sound},
+		life: life, file: file{store: o.Store, verdict: o.Verdict},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
 		listers: make(crowd, crowdWidth), judged: make(crowd, crowdWidth),

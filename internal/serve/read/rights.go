@@ -14,9 +14,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// judgeLimit bounds the wait for one helper's word on a new watch, which takes three round trips.
-const judgeLimit = 2 * time.Second
-
 // judgePause spaces the attempts to establish a new watcher's rights.
 const judgePause = 100 * time.Millisecond
 
@@ -92,27 +89,11 @@ func (r *Reader) judge(ctx context.Context, c state.Credential, key, end []byte,
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
 	q := &query{reader: r, credential: c, request: &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, isSmall: true}
-	if _, err := r.run(ctx, q, consistency); err != nil && !Provisional(err) {
-		r.judgeThroughHelper(ctx, q)
-	}
+	_, _ = r.run(ctx, q, consistency) // q has the outcome
 	if txn, ok := q.result.Reply.(*pb.TxnResponse); ok {
 		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
 	}
 	return q.result.Err == nil || Provisional(q.result.Err), q.result.Err
-}
-
-// judgeThroughHelper answers q by a linearizable read, if a helper gives both the index and the answer.
-// A voter that has lost only its link to the leader gets no round, but keeps its streams, since peers lend it events.
-func (r *Reader) judgeThroughHelper(ctx context.Context, q *query) {
-	helper, ok := r.upstream.Helper(r.turn.Add(1), 0)
-	if !ok || r.readReplica || !r.file.sound() {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, judgeLimit)
-	defer cancel()
-	if index, err := r.upstream.ReadIndexThrough(ctx, helper); err == nil {
-		q.offer(ctx, helper, max(index, r.Index()))
-	}
 }
 
 func (r *Reader) may(ctx context.Context, c state.Credential, req proto.Message, consistency Consistency) (proto.Message, error) {

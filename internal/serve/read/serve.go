@@ -100,7 +100,7 @@ func (r *Reader) reachIndexIn(ctx context.Context, body []byte) ([]byte, error) 
 // encode passes on only what the state machine answered. After a failure of this
 // replica's own, the asker should try another, if it has not moved on already.
 func (r *Reader) encode(ctx context.Context, result state.Result) ([]byte, error) {
-	if _, answered := status.FromError(result.Err); !answered || ctx.Err() != nil || !r.file.sound() {
+	if _, answered := status.FromError(result.Err); !answered || ctx.Err() != nil || !r.file.verdict().TrustsFile() {
 		return nil, ErrBehind
 	}
 	return result.AppendBinary(nil)

@@ -19,6 +19,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
@@ -125,7 +126,7 @@ func leftBehind(t *testing.T, trip, work time.Duration) (*Reader, *pipedCluster)
 		serving.Go(func() { _ = network.Serve(t.Context(), h) }) // it ends with the test
 	}
 	r := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
-	r.upstream, r.file.sound = c, func() bool { return false }
+	r.upstream, r.file.verdict = c, func() *health.Verdict { v := new(health.Verdict); v.Reason = health.Retiring; return v }
 	r.network = peer.New(peer.Options{
 		Identity: func() peer.Identity { return peer.Identity{Cluster: storetest.Cluster} },
 		Sockets:  pipedSockets{helpers: byAddress, trip: trip},

@@ -1,0 +1,115 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+)
+
+// watched is member 5 of five, with a monitor. Member 1 leads.
+type watched struct {
+	*member
+	*Monitor
+	world  *world
+	routes *route.Table
+	lane   *route.Lane
+}
+
+func watch(t *testing.T, story func(watched)) {
+	play(t, 5, func(w *world) {
+		m := watched{member: w.members[4], world: w, routes: route.NewTable(), lane: route.NewLane(func() time.Duration { return 3 * tick })}
+		m.routes.Set(route.Route{Leader: 1, Upstream: peer.Address{URL: "url", Member: 1}})
+		m.Monitor = NewMonitor(MonitorOptions{
+			Judge: m.Judge, Routes: m.routes, Renewals: m.lane, ElectionTimeout: time.Second,
+			CommitTime: func() time.Duration { return 0 }, Distrust: func() Reason { return Healthy },
+		})
+		go m.Run(w.t.Context())
+		synctest.Wait()
+		story(m)
+	})
+}
+
+// live has the member hear the first so many others, who say whether they are in touch.
+func (m watched) live(d time.Duration, s Situation, heard int, inTouch bool) {
+	s.Self, s.Voters = m.id, m.world.voters
+	for range d / tick {
+		for _, other := range m.world.members[:heard] {
+			m.Hear(peer.Address{Member: other.id}, 0, Report{Vitals: Vitals{Measured: true, InTouch: inTouch}})
+		}
+		m.Review(s)
+		time.Sleep(tick)
+	}
+}
+
+// renewInVain starts a renewal that nobody answers.
+func (m watched) renewInVain() {
+	ctx := m.world.t.Context()
+	never := func(ctx context.Context, _ peer.Address) (int, error) { <-ctx.Done(); return 0, ctx.Err() }
+	go func() {
+		_, _ = route.Ask(ctx, route.Courier{Routes: m.routes, Life: ctx}, route.Query[int]{Lane: m.lane, There: never})
+	}()
+}
+
+func (m watched) expect(when string, want Reason) {
+	m.world.t.Helper()
+	if got := m.Verdict().Reason; got != want {
+		m.world.t.Errorf("%s: the member is %v, want %v", when, got, want)
+	}
+}
+
+func TestMemberIsCutOffOnlyIfItHearsNoMajority(t *testing.T) {
+	for heard, want := range []Reason{Partitioned, Partitioned, Searching} {
+		watch(t, func(m watched) {
+			m.live(8*tick, Situation{}, heard, false)
+			m.expect(fmt.Sprint("with no leader, and others heard: ", heard), want)
+		})
+	}
+}
+
+func TestBytesOnTheLinksCountAsHearingAMajority(t *testing.T) {
+	watch(t, func(m watched) {
+		m.live(8*tick, Situation{HearsMajority: true}, 0, false)
+		m.expect("while long messages arrive", Searching)
+	})
+}
+
+func TestFollowerIsCutOffWithItsLeader(t *testing.T) {
+	watch(t, func(m watched) {
+		before := m.Verdict()
+		m.live(5*tick, Situation{InTouch: true, HearsLeader: true}, 1, false)
+		<-before.Changed
+		m.expect("under a leader with no majority", Partitioned)
+		m.live(tick, Situation{InTouch: true, HearsLeader: true}, 1, true)
+		m.expect("once that has one again", Healthy)
+	})
+}
+
+func TestMemberThatNobodyAnswersIsCutOffOnlyOnceTheClusterServes(t *testing.T) {
+	watch(t, func(m watched) {
+		m.renewInVain()
+		m.live(20*tick, Situation{HearsMajority: true}, 4, false)
+		m.expect("in an election", Searching)
+		led := Situation{InTouch: true, HearsLeader: true, HearsMajority: true}
+		m.live(2*tick, led, 4, true)
+		m.expect("just after it", Healthy)
+		m.live(3*tick, led, 4, true)
+		m.expect("later", Partitioned)
+	})
+}
+
+func TestOpenStreamsWaitLongerForALeaderThanNewCalls(t *testing.T) {
+	watch(t, func(m watched) {
+		m.routes.Set(route.Route{})
+		for _, want := range [][2]Action{{Wait, Wait}, {Redirect, Wait}, {Redirect, Wait}, {Redirect, Redirect}} {
+			m.live(9*tick, Situation{}, 0, false)
+			if got := [2]Action{m.Verdict().ForCall(NeedsLeader), m.Verdict().ForStream(NeedsLeader)}; got != want {
+				t.Errorf("after %v without a leader, a call and a stream get %v, want %v", m.routes.LeaderlessFor(), got, want)
+			}
+		}
+	})
+}

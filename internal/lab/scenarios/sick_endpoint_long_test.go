@@ -1,0 +1,69 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+// Five voters. The holders begin at the sick one, and have a well one too.
+func TestShortLeaseOutlivesASickFirstEndpoint(t *testing.T) {
+	t.Parallel()
+	mute := func(s *stage, sick, _ *node) {
+		s.SetLinks([]*node{sick}, s.Nodes(), cluster.Link{Cut: cluster.BlackHole})
+	}
+	smallPackets := func(s *stage, sick, _ *node) {
+		s.SetLinks([]*node{sick}, s.Nodes(), cluster.Link{LargestPacket: 1000})
+		s.SetLinks(s.Nodes(), []*node{sick}, cluster.Link{LargestPacket: 1000})
+	}
+	for name, c := range map[string]struct {
+		leads bool
+		// Many leases on a stream make large batches, and large values make large entries.
+		leases, valueBytes int
+		fault              func(s *stage, sick, leader *node)
+	}{
+		"cut off alone":                   {leases: 1, fault: func(s *stage, sick, _ *node) { s.Partition(cluster.BlackHole, sick) }},
+		"cut off with the leader":         {leases: 1, fault: func(s *stage, sick, leader *node) { s.Partition(cluster.BlackHole, sick, leader) }},
+		"deposed, and hears its peers":    {leases: 1, leads: true, fault: mute},
+		"a follower that only hears":      {leases: 1, fault: mute},
+		"small packets, large entries":    {leases: 1, valueBytes: 4000, fault: smallPackets},
+		"small packets, large batches":    {leases: 300, fault: smallPackets},
+		"small packets at the leader":     {leases: 1, valueBytes: 4000, leads: true, fault: smallPackets},
+		"small packets, leader's batches": {leases: 300, leads: true, fault: smallPackets},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const holders, ttl = 12, 3
+			s := start(t, 5)
+			leader, followers := s.roles()
+			sick, well := followers[0], followers[1]
+			if c.leads {
+				sick = leader
+			}
+			lost := make(chan clientv3.LeaseID, holders)
+			for range holders {
+				h := &holder{Client: clustertest.Client(t, clientv3.Config{Endpoints: []string{sick.ClientURL}}), stage: s, lost: lost}
+				h.hold(c.leases, ttl)
+				time.Sleep(125 * time.Millisecond) // spreads the holders over the phases of their renewals
+				h.SetEndpoints(sick.ClientURL, well.ClientURL)
+			}
+			c.fault(s, sick, leader)
+			value := make([]byte, c.valueBytes)
+			for end := time.Now().Add(3 * ttl * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				if rand.Read(value); len(value) > 0 {
+					_, _ = pb.NewKVClient(well.Conn()).Put(s.within(200*time.Millisecond), &pb.PutRequest{Key: []byte("large"), Value: value}) // only the traffic matters
+				}
+			}
+			if len(lost) > 0 {
+				t.Errorf("%d leases or more were given up, though their holders' other endpoint was well", len(lost))
+			}
+		})
+	}
+}
