@@ -1,8 +1,12 @@
-# Settings for `swapline serve`. As it stands, this is one replica on loopback.
+# Settings for `swapline serve`. With a store ID, this is one replica on loopback.
 # Check changes with: swapline serve --config-file swapline.yaml --check
 name: default
 data-dir: /var/lib/swapline
 listen-client-urls: http://localhost:2379
+initial-cluster: default=http://localhost:2380
+
+# The same on every replica. For a new store, `swapline init` prints it: run that once, on one voter.
+store-id:
 
 # These suit 8 GB of data and 6,000 writes a second. docs/operations.md has the rule, under "Space".
 # Leave the retention out if the clients compact, as Kubernetes does.
@@ -10,7 +14,7 @@ quota-backend-bytes: 25769803776 # 24 GiB
 auto-compaction-mode: periodic
 auto-compaction-retention: 5m
 
-# For a cluster, use this machine's address and https in the URL above, and add:
+# For a cluster, use this machine's address and https in the client URL above, replace initial-cluster, and add the rest:
 #
 # listen-peer-urls: https://10.0.0.1:2380
 # initial-cluster: a=https://10.0.0.1:2380,b=https://10.0.0.2:2380,c=https://10.0.0.3:2380

@@ -7,22 +7,31 @@ import (
 	"os"
 
 	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 type acceptCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"The stopped member's data directory."`
 	revisionChoice
+	WaitFor            config.URLs `placeholder:"URLS" help:"Peer URLs of read replicas that the founders must hear, besides those that the disk lists."`
+	GiveUp             []string    `placeholder:"NAME" help:"Members and read replicas to go on without, with any writes that only they have."`
+	GiveUpReadReplicas bool        `help:"Give up every read replica that the disk lists."`
 }
 
 func (c acceptCommand) Help() string {
 	return `Use this only when a majority of the members' disks are lost or in doubt. Stop every member, run it on each
 one's directory, and start them with the same --initial-cluster. They found a new cluster from the most advanced
-disk, if all are of one cluster. Writes that were only on the lost disks are gone.`
+disk, if all are of one cluster. They first wait for every member and read replica that the disks list, unless it is
+given up. Writes that were only on the lost disks are gone.`
 }
 
 func (c acceptCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	disk, err := join.Accept(ctx, c.DataDir, c.KeepRevision, logger)
+	disk, err := join.Accept(ctx, c.DataDir, join.AcceptOptions{
+		KeepRevision: c.KeepRevision,
+		Absentees:    datadir.Absentees{WaitFor: c.WaitFor.Strings(), GiveUp: c.GiveUp, GiveUpReadReplicas: c.GiveUpReadReplicas},
+	}, logger)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/testbed"
+	"github.com/swapline/swapline/internal/state"
 )
 
 const devStartTimeout = time.Minute
@@ -30,11 +32,15 @@ func (d *devCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c, err := cluster.New(cluster.Options{Command: command, Dir: dir, Size: d.Replicas, Flags: d.Flags})
+	store := state.NewStoreID()
+	c, err := cluster.New(cluster.Options{Command: command, Dir: dir, Size: d.Replicas, Flags: append(d.Flags, "--store-id="+store.String())})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	if err := join.Init(c.Node(0).DataDir, store); err != nil {
+		return err
+	}
 	if err := d.start(ctx, c); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ const lastWords = 3 * time.Second
 // commandLine lists the subcommands.
 type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
+	Init     initCommand     `cmd:"" help:"Prepare one voter to found a new store, and print the store's ID."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backup"
 )
 
@@ -44,7 +45,8 @@ type snapshotRestoreCommand struct {
 	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 	AheadOfClock  bool   `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
 
-	AllowMissingWrites bool `help:"Accept a storage file that was copied without its log, and so may lack the last writes."`
+	AllowMissingWrites bool          `help:"Accept a storage file that was copied without its log, and so may lack the last writes."`
+	StoreID            state.StoreID `placeholder:"ID" help:"Make the data another store's, under this ID (default: the ID in the backup)."`
 }
 
 func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
@@ -56,7 +58,7 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{
-		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, Founders: founders,
+		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, Founders: founders, Store: c.StoreID,
 		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision,
 	})
 	if err != nil {

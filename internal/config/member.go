@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/swapline/swapline/internal/state"
 )
 
 // Member says who this replica is and where it can be reached.
@@ -29,6 +31,8 @@ type Member struct {
 
 // Membership says which cluster this replica belongs to.
 type Membership struct {
+	StoreID state.StoreID `placeholder:"ID" help:"The store that it belongs to, from swapline init. An empty disk then joins only that store, and founds none."`
+
 	InitialCluster      string `placeholder:"NAME=URL,..." help:"Every voter's name and peer URL (default: this replica alone)."`
 	InitialClusterState string `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
 	InitialClusterToken string `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`

@@ -92,6 +92,9 @@ func (s *Settings) AfterApply(named mentions) error {
 	blank("client-crl-file", s.ClientCRLFile, s.TrustedCAFile != "")
 	blank("peer-trusted-ca-file", s.PeerTrustedCAFile, s.PeerCertFile != "")
 	blank("peer-crl-file", s.PeerCRLFile, s.PeerTrustedCAFile != "")
+	if named["store-id"] && s.StoreID == 0 { // an empty disk would found a store
+		mistakes = append(mistakes, errors.New("--store-id is blank: give the ID that `swapline init` prints for a new store, or `swapline status` for one that runs"))
+	}
 	return errors.Join(mistakes...)
 }
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/swapline/swapline/internal/state"
 )
 
 // Voters is the number of voters in each cluster.
@@ -25,6 +27,8 @@ type Layout struct {
 	BasePort int
 	// Scheme is http or https, for clients and peers alike.
 	Scheme string
+	// FirstStore is the first cluster's store ID. If it is zero, empty voters found their cluster by themselves.
+	FirstStore state.StoreID
 }
 
 // Replica is one process in a layout.
@@ -104,6 +108,9 @@ func (l Layout) flags(r Replica, all []Replica, listen string) []string {
 		"--name=" + r.Name,
 		"--listen-client-urls=" + l.url(listen, r.port), "--advertise-client-urls=" + r.ClientURL,
 		"--listen-peer-urls=" + l.url(listen, r.port+1), "--initial-advertise-peer-urls=" + r.PeerURL,
+	}
+	if l.FirstStore != 0 {
+		flags = append(flags, "--store-id="+l.storeOf(r).String())
 	}
 	if r.ReadReplica {
 		return append(flags, "--follow="+strings.Join(urls, ","))

@@ -43,21 +43,8 @@ type Share struct {
 
 // Run keeps this host's replicas running until ctx ends, and then stops them.
 func (s Share) Run(ctx context.Context) error {
-	all, err := s.Replicas()
+	all, err := s.prepare()
 	if err != nil {
-		return err
-	}
-	if s.Index < 0 || s.Index >= len(s.Hosts) {
-		return fmt.Errorf("--index is %d, and must be from 0 to %d", s.Index, len(s.Hosts)-1)
-	}
-	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
-		return err
-	}
-	if stray, _ := datadir.LiveIn(s.Dir).Identity(); stray.Seed != nil { // there is usually no such disk
-		return fmt.Errorf("%[1]s itself was restored or accepted, and no replica here would use it: "+
-			"move %[2]s away, and give that command each voter's own directory, %[1]s/NAME", s.Dir, datadir.LiveIn(s.Dir))
-	}
-	if err := s.holdPlaces(all); err != nil {
 		return err
 	}
 	here := slices.DeleteFunc(slices.Clone(all), func(r Replica) bool { return r.Host != s.Index })
@@ -69,6 +56,25 @@ func (s Share) Run(ctx context.Context) error {
 	<-ctx.Done()
 	running.Wait()
 	return nil
+}
+
+// prepare checks this host's directory against the layout, and returns every host's replicas.
+func (s Share) prepare() ([]Replica, error) {
+	all, err := s.Replicas()
+	if err != nil {
+		return nil, err
+	}
+	if s.Index < 0 || s.Index >= len(s.Hosts) {
+		return nil, fmt.Errorf("--index is %d, and must be from 0 to %d", s.Index, len(s.Hosts)-1)
+	}
+	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if stray, _ := datadir.LiveIn(s.Dir).Identity(); stray.Seed != nil { // there is usually no such disk
+		return nil, fmt.Errorf("%[1]s itself was restored or accepted, and no replica here would use it: "+
+			"move %[2]s away, and give that command each voter's own directory, %[1]s/NAME", s.Dir, datadir.LiveIn(s.Dir))
+	}
+	return all, s.holdPlaces(all)
 }
 
 func (s Share) supervise(ctx context.Context, r Replica, flags, env []string) {

@@ -43,6 +43,11 @@ func (r *Replica) wireUpkeep() {
 	r.upgrade = upkeep.NewUpgrade(upgrader, r.Survey, c.HoldVersion)
 	r.chores = []chore{
 		r.publish, r.upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
+		upgrader.NameStore,
+	}
+	if len(c.Follow) > 0 {
+		commit := func(ctx context.Context, command state.Command) state.Result { return r.writes.Commit(ctx, command) }
+		r.chores = append(r.chores, upkeep.Enrolment{Replica: self, Name: c.Name, URL: c.PeerURLs[0], Commit: commit}.Tend)
 	}
 }
 

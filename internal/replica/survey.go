@@ -29,6 +29,9 @@ func (r *Replica) Survey(ctx context.Context) status.Cluster {
 	if id := r.store.Identity().Cluster; id != 0 {
 		cluster.ID = strconv.FormatUint(id, 16)
 	}
+	if id := r.store.FileStoreID(); id != 0 {
+		cluster.Store = id.String()
+	}
 	for _, a := range r.askOthers(ctx, peer.CallReport) {
 		var report status.Replica
 		if a.err != nil || json.Unmarshal(a.reply, &report) != nil {

@@ -148,6 +148,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		ListenPeerURLs:        set.ListenPeerURLs.Strings(),
 		PeerURLs:              set.InitialAdvertisePeerURLs.Strings(),
 		ClientURLs:            set.AdvertiseClientURLs.Strings(),
+		StoreID:               set.StoreID,
 		InitialCluster:        set.Voters,
 		Existing:              set.InitialClusterState == "existing",
 		Unlisted:              set.InitialCluster == "",

@@ -135,6 +135,10 @@ func (u *update) apply(cmd Command, result *Result) error {
 		result.TTLs, err = u.keepSessions(e)
 	case kindSpendRevision:
 		err = u.spendRevision(e.body)
+	case kindNameStore:
+		err = u.nameStore(e.body)
+	case kindEnrol:
+		err = u.enrol(e.body)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:

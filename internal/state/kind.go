@@ -42,6 +42,8 @@ const (
 	kindSpendRevision kind = 56
 
 	// Any higher kind needs cluster version 4.
+	kindNameStore   kind = 64
+	kindEnrol       kind = 65
 	kindHoldVersion kind = 57
 	kindStep        kind = 66
 	kindOpenEpoch   kind = 61
@@ -99,6 +101,8 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindOpenSession:    {},
 	kindExtendSessions: {},
 	kindSpendRevision:  {},
+	kindNameStore:      {},
+	kindEnrol:          {},
 	kindHoldVersion:    {},
 	kindStep:           {},
 	kindOpenEpoch:      {},

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
@@ -73,6 +74,7 @@ func Fetch(ctx context.Context, client *http.Client, endpoints []string) (Cluste
 			failures[i] = fmt.Errorf("%s is in cluster %s, not %s", endpoints[i], printable(answer.ID), printable(merged.ID))
 			continue
 		}
+		merged.Store = cmp.Or(merged.Store, answer.Store)
 		merged.Add(answer.Replicas...)
 	}
 	return merged, errors.Join(failures...)

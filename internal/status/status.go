@@ -17,8 +17,10 @@ const Format = 1
 
 // Cluster is what one replica could learn about all of them.
 type Cluster struct {
-	Format   int       `json:"format"`
-	ID       string    `json:"id"` // hexadecimal, as are the replicas' IDs
+	Format int    `json:"format"`
+	ID     string `json:"id"` // hexadecimal, as are the replicas' IDs
+	// Store is the ID that outlasts restores. It is empty before cluster version 4.
+	Store    string    `json:"store,omitempty"`
 	Time     time.Time `json:"time"`
 	Replicas []Replica `json:"replicas"`
 }

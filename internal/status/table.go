@@ -30,6 +30,9 @@ func (c Cluster) WriteTable(w io.Writer) error {
 		}
 	}
 	c.describeHolds(&problems)
+	if c.Store != "" {
+		fmt.Fprintf(table, "\nStore ID: %s\n", printable(c.Store))
+	}
 	if problems.Len() > 0 {
 		fmt.Fprint(table, "\n", problems.String())
 	}

@@ -32,14 +32,20 @@ type Accepted struct {
 	Kept []string
 }
 
+// AcceptOptions are an operator's choices, which must be the same for every founder.
+type AcceptOptions struct {
+	// KeepRevision is for disks that have every write. Otherwise the new cluster starts above the old one's revisions.
+	KeepRevision bool
+	datadir.Absentees
+}
+
 // Accept turns a stopped member's newest disk, doubted or not, into the seed of a
 // new cluster. When the founders meet, the most advanced seed wins. An empty disk,
 // or one whose storage file is damaged, becomes a blank seed.
 //
 // The whole log is applied, since the disk may not have noted how much of it
-// was committed. A write whose outcome was unknown can so take effect. Unless
-// keepRevision is set, the new cluster starts above the old one's revisions.
-func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Logger) (Accepted, error) {
+// was committed. A write whose outcome was unknown can so take effect.
+func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.Logger) (Accepted, error) {
 	dir, err := datadir.Open(path)
 	if err != nil {
 		return Accepted{}, err
@@ -60,7 +66,7 @@ func Accept(ctx context.Context, path string, keepRevision bool, logger *slog.Lo
 		return Accepted{}, err
 	}
 
-	err = makeSeed(ctx, dir, datadir.Seed{Raise: !keepRevision, Accepted: true}, logger)
+	err = makeSeed(ctx, dir, datadir.Seed{Raise: !opts.KeepRevision, Accepted: true, Absentees: opts.Absentees}, logger)
 	if store.Doubted(err) {
 		logger.Warn("the storage file is damaged, so this member will take the others' data", "error", err, "keptAt", dir.Doubted())
 		err = dir.Replace(datadir.Identity{Seed: new(datadir.Seed)})
@@ -97,7 +103,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if errors.Is(err, vfs.ErrVersion) {
 		return err
 	}
-	cluster, outline, err := live.Outline()
+	cluster, history, err := live.History()
 	if err != nil {
 		return err
 	}
@@ -109,7 +115,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	}
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
-	disowned := datadir.Identity{Members: old.Members, Outline: &outline, Version: old.Version, Dispute: old.Dispute}
+	disowned := datadir.Identity{Members: old.Members, Accepted: history, Version: old.Version, Dispute: old.Dispute}
 	if err := applyLog(ctx, live, disowned, logger); err != nil {
 		return err
 	}
@@ -131,13 +137,16 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if err != nil {
 		return err
 	}
+	if old.Seed != nil && applied > 0 { // a restore may have given it another
+		seed.Store = old.Seed.Store
+	}
 	if old.Dispute != nil {
 		logger.Warn("this disk's state was in dispute, and may be the wrong one")
 	}
 	if err := backend.Seal(live.State()); err != nil {
 		return err
 	}
-	return live.SaveIdentity(datadir.Identity{Seed: &seed, Outline: &outline, Dispute: old.Dispute})
+	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Dispute: old.Dispute})
 }
 
 // applyLog gives the disk an identity, and applies what follows the storage file in the log.

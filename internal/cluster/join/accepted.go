@@ -1,43 +1,83 @@
 package join
 
 // What must hold among accepted disks before a cluster is founded from one of them.
+// Whichever replica may have more is heard first, or an operator gives it up by name.
 
 import (
-	"context"
 	"slices"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 )
 
-// outline returns the entries behind an accepted disk's contents. An earlier release does not say.
-func (s Standing) outline() raftlog.Outline {
-	if s.Outline != nil {
-		return *s.Outline
+// history returns the entries behind an accepted disk's contents. An earlier release does not say.
+func (s Standing) history() epoch.History {
+	if s.History.Last != 0 {
+		return s.History
 	}
-	return raftlog.Outline{Committed: raftlog.Position{Index: s.Contents.Index, Term: s.Contents.Term}}
+	last := epoch.Entry(s.Contents.Index, s.Contents.Term, 0)
+	last.Committed = 0
+	return last
 }
 
-// supersedes reports whether the disk has every saved write that another of its
-// cluster, with other contents, may have.
-func (s Standing) supersedes(other Standing) bool {
-	ours, theirs := s.outline(), other.outline()
-	return ours.Last() != theirs.Last() && ours.Covers(theirs) && !ours.ForksFrom(theirs)
+// rank is [epoch.Compare]. Where the two histories are too far apart to show a fork, as those
+// from before the fourth version often are, it goes by raft's rule: no entry of an earlier term commits after a later one.
+func rank(own, other epoch.History) epoch.Relation {
+	is := epoch.Compare(own, other)
+	if is == epoch.Unknown && other.Newest().Term < own.At(own.Committed).Term {
+		return epoch.Behind
+	}
+	return is
 }
 
-// requireFellows refuses to leave out a member whose disk was accepted too, as a
-// list of founders from before the cluster grew would.
-func (j *Joiner) requireFellows(ctx context.Context, self Standing) error {
-	members, _, err := j.store.Members()
-	if err != nil || !self.Accepted {
-		return err
+// leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
+func (s situation) leftOut() (missing []string) {
+	if !s.disk.Seed.Accepted || len(s.file.members) == 1 {
+		return nil
 	}
-	founders := names(j.founders())
-	leftOut := slices.DeleteFunc(members, func(m state.Member) bool { return slices.Contains(founders, m.Name) })
-	for _, a := range j.survey(ctx, j.othersURLs(nil, leftOut)) {
-		if a.Accepted && a.hasData() && a.Origin == self.Origin && !slices.Contains(founders, a.Name) {
-			return notYetf("the founders' flags differ: the disk of %q was accepted too, and --initial-cluster does not list it here. "+
-				"List it, or stop it to go on without its data", a.Name)
+	urls := slices.Concat(s.othersURLs(s.founders()), s.PeerURLs)
+	for _, m := range s.file.members {
+		_, listed := s.founders()[m.Name]
+		if hasServed := m.Name != ""; hasServed && !listed && !peer.Overlap(m.PeerURLs, urls) && !slices.Contains(s.disk.Seed.GiveUp, m.Name) {
+			missing = append(missing, m.Name)
+		}
+	}
+	slices.Sort(missing)
+	return missing
+}
+
+// unheard returns the read replicas that a disk which founds from data has yet to hear.
+// An accepted disk waits for them. A restored one only asks.
+func (s situation) unheard() (readers []state.ReadReplica) {
+	if !s.recovering() {
+		return nil
+	}
+	seed := s.disk.Seed
+	if !seed.GiveUpReadReplicas {
+		readers = slices.DeleteFunc(slices.Clone(s.file.readReplicas), func(r state.ReadReplica) bool {
+			return slices.Contains(seed.GiveUp, r.Name) || slices.Contains(seed.GiveUp, r.URL)
+		})
+	}
+	for _, url := range seed.WaitFor {
+		readers = append(readers, state.ReadReplica{URL: url})
+	}
+	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool {
+		_, heard := s.claims[r.URL]
+		return heard
+	})
+}
+
+// requireAllHeard refuses to found from the best of the accepted disks while a replica that may have more is missing.
+func requireAllHeard(best Standing, founders []Standing) error {
+	if len(best.LeftOut) > 0 {
+		return notYetf("the members %q may have writes that %q lacks, and its --initial-cluster does not list them. "+
+			"List each whose disk was accepted too. To go on without one, accept again with --give-up NAME", best.LeftOut, best.Name)
+	}
+	for _, s := range founders {
+		if s.Unheard > 0 {
+			return notYetf("%q has not heard from %d of the read replicas, such as %s, and they may have writes that every founder lacks. "+
+				"Start them, or accept again with --give-up NAME or --give-up-read-replicas", s.Name, s.Unheard, s.FirstUnheard)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package join
 // Addresses pass from one store to another, and a cluster keeps dialling a member
 // that is gone. So that a cluster answers, or invites, does not make it this
 // disk's. The disk's settings, or the disk that it has set aside, must describe it.
+// A store ID does so outright. The rest then only chooses between two clusters of one store.
 
 import (
 	"fmt"
@@ -31,6 +32,8 @@ const (
 	noEvidence evidence = iota
 	// listsItsPeers is not enough: it may have lost those members, and their addresses with this one.
 	listsItsPeers
+	// hasItsStore: it has the store ID that the settings state.
+	hasItsStore
 	// hasItsPlace: it has a place under this replica's name, or one that nobody has held.
 	hasItsPlace
 	// hasItsPeers: another member has the name and address that the settings give it, and answers or shares the token.
@@ -40,10 +43,10 @@ const (
 )
 
 // ownCluster returns the answers of the one cluster that this disk may join.
-func (j *Joiner) ownCluster(members []answer) ([]answer, error) {
+func (s situation) ownCluster(members []answer) ([]answer, error) {
 	best, strongest := members[0], noEvidence
 	for _, a := range members {
-		if e := j.evidenceFor(a, members); e > strongest {
+		if e := s.evidenceFor(a, members); e > strongest {
 			best, strongest = a, e
 		}
 	}
@@ -57,7 +60,7 @@ func (j *Joiner) ownCluster(members []answer) ([]answer, error) {
 			"to join it, list its current members there; if it is another store, remove their addresses from its members", best.Cluster, best.Name, best.url)}
 	}
 	for _, a := range members {
-		if a.Cluster != best.Cluster && j.evidenceFor(a, members) == strongest {
+		if a.Cluster != best.Cluster && s.evidenceFor(a, members) == strongest {
 			return nil, notYetf("%q belongs to cluster %x and %q to cluster %x, and --initial-cluster fits both: stop the one that you do not want",
 				best.Name, best.Cluster, a.Name, a.Cluster)
 		}
@@ -66,25 +69,27 @@ func (j *Joiner) ownCluster(members []answer) ([]answer, error) {
 }
 
 func answersOf(cluster uint64, answers []answer) []answer {
-	return slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.Cluster != cluster })
+	return those(answers, func(a answer) bool { return a.Cluster == cluster })
 }
 
 // evidenceFor weighs one of the answers of a survey.
-func (j *Joiner) evidenceFor(a answer, survey []answer) evidence {
-	listed := func(m state.Member) bool { return m.Name != j.Name && peer.Overlap(j.founders()[m.Name], m.PeerURLs) }
+func (s situation) evidenceFor(a answer, survey []answer) evidence {
+	listed := func(m state.Member) bool { return m.Name != s.Name && peer.Overlap(s.founders()[m.Name], m.PeerURLs) }
 	isPeer := listed(state.Member{Name: a.Name, PeerURLs: []string{a.url}}) || slices.ContainsFunc(Roster{Members: a.Members}.only(a.ID), listed)
 	listsPeers := slices.ContainsFunc(a.Members, listed)
 	switch {
-	case a.Cluster == j.former.Cluster:
+	case a.Cluster == s.former.Cluster:
 		return hadItsDisk
-	case isPeer && j.Existing: // only founders have ever had to agree on a token
+	case isPeer && s.joinsOnly(): // only founders have ever had to agree on a token
 		return hasItsPeers
-	case tokensDiffer(a.Token, j.Token):
+	case tokensDiffer(a.Token, s.Token) && s.stated == 0:
 		return noEvidence
-	case isPeer || listsPeers && tokensAgree(a.Token, j.Token):
+	case isPeer || listsPeers && tokensAgree(a.Token, s.Token):
 		return hasItsPeers
-	case j.settingsLeadTo(a) && slices.ContainsFunc(j.placesIn(a, survey), j.fits):
+	case s.settingsLeadTo(a) && slices.ContainsFunc(s.placesIn(a, survey), s.fits):
 		return hasItsPlace
+	case s.stated != 0: // no other store's answer comes here
+		return hasItsStore
 	case listsPeers:
 		return listsItsPeers
 	}
@@ -93,8 +98,8 @@ func (j *Joiner) evidenceFor(a answer, survey []answer) evidence {
 
 // placesIn returns the member that a cluster lists at this replica's address. As it
 // may know the address by another name, those are otherwise all that have not answered.
-func (j *Joiner) placesIn(a answer, survey []answer) []state.Member {
-	if i := slices.IndexFunc(a.Members, func(m state.Member) bool { return peer.Overlap(m.PeerURLs, j.PeerURLs) }); i >= 0 {
+func (s situation) placesIn(a answer, survey []answer) []state.Member {
+	if i := slices.IndexFunc(a.Members, func(m state.Member) bool { return peer.Overlap(m.PeerURLs, s.PeerURLs) }); i >= 0 {
 		return a.Members[i : i+1]
 	}
 	return slices.DeleteFunc(slices.Clone(a.Members), func(m state.Member) bool {
@@ -103,13 +108,13 @@ func (j *Joiner) placesIn(a answer, survey []answer) []state.Member {
 }
 
 // fits reports whether a place can be meant for this replica. One with no name was added, and has yet to serve.
-func (j *Joiner) fits(place state.Member) bool {
-	return place.Name == "" && j.Existing || place.Name == j.Name && j.former.Cluster == 0
+func (s situation) fits(place state.Member) bool {
+	return place.Name == "" && s.Existing || place.Name == s.Name && s.former.Cluster == 0
 }
 
 // settingsLeadTo reports whether the settings point to the cluster that gave this answer, and to
 // no other, although they name none of its members. Stores often use the same names.
-func (j *Joiner) settingsLeadTo(a answer) bool {
-	others := j.othersURLs(j.founders())
-	return tokensAgree(a.Token, j.Token) || j.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
+func (s situation) settingsLeadTo(a answer) bool {
+	others := s.othersURLs(s.founders())
+	return tokensAgree(a.Token, s.Token) || s.Existing && (len(others) == 0 || peer.Overlap(others, []string{a.url}))
 }

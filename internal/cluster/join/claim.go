@@ -1,87 +1,132 @@
 package join
 
-// A read replica founds nothing, but its disk can have writes that every voter which is left
-// lacks. If an operator has accepted it too, it tells the founders, and they do not go on without those.
+// A read replica founds nothing, but its disk can have writes that every voter which is left lacks.
+// Founders ask those that their data lists. One that an operator has accepted also calls them by itself.
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/swapline/swapline/internal/storage/raftlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
 )
 
-// Claim is an accepted read replica's word that its file ends with the committed entry Last, at Revision.
+const (
+	// claimPause lies between two rounds of asking silent read replicas, of which askedAtOnce are dialled at a time.
+	claimPause  = time.Second
+	askedAtOnce = 256
+)
+
+// Claim is a read replica's word that it has applied its Cluster's History, up to Revision.
+// The third release sends only Last, Revision and Replica, and only to disks of its own cluster.
 type Claim struct {
-	Last     raftlog.Position
+	Last     struct{ Index, Term uint64 }
 	Revision int64
 	Replica  string
+	URL      string        `json:",omitempty"`
+	Store    state.StoreID `json:",omitempty"`
+	Cluster  uint64        `json:",omitempty"`
+	History  epoch.History `json:",omitzero"`
 }
 
-// claims keeps the most advanced that a founder has heard.
-type claims struct {
-	mu   sync.Mutex
-	best *Claim
-}
-
-// hear reports whether the claim is the first.
-func (c *claims) hear(claim *Claim) (first bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if first = c.best == nil; first || claim.Last.Compare(c.best.Last) > 0 {
-		c.best = claim
+func (c Claim) history() epoch.History {
+	if c.History.Last != 0 {
+		return c.History
 	}
-	return first
+	return epoch.Entry(c.Last.Index, c.Last.Term, 0)
 }
 
-func (c *claims) foremost() *Claim {
+func (c Claim) compare(other Claim) int {
+	return cmp.Or(cmp.Compare(c.Last.Term, other.Last.Term), cmp.Compare(c.Last.Index, other.Last.Index), cmp.Compare(c.Replica, other.Replica))
+}
+
+// claims keeps those that a founder has heard.
+type claims struct {
+	asked time.Time // by the one goroutine that collects
+	// called is set once a read replica has made its claim unasked.
+	called atomic.Bool
+
+	mu    sync.Mutex
+	heard map[string]Claim
+}
+
+func (c *claims) hear(url string, claim Claim) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.best
+	if c.heard == nil {
+		c.heard = map[string]Claim{}
+	}
+	c.heard[url] = claim
 }
 
-// standsAsAccepted reports whether this read replica was accepted, and has applied nothing since.
-func (j *Joiner) standsAsAccepted() bool {
-	return j.store.Identity().AcceptedAt == j.store.Applier.Applied()
+func (c *claims) all() map[string]Claim {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.heard)
 }
 
-// claim tells the accepted disks of this read replica's cluster what it has, unless it has gone on since it was accepted.
-func (j *Joiner) claim(ctx context.Context, answers []answer) {
-	id, mark := j.store.Identity(), j.store.Backend.Flushed()
-	if !j.standsAsAccepted() {
+// collect asks these read replicas, unless it has just done so.
+func (c *claims) collect(ctx context.Context, through surveyor, readers []state.ReadReplica) {
+	if time.Since(c.asked) < claimPause {
 		return
 	}
-	own := &Claim{Last: raftlog.Position{Index: mark.Index, Term: mark.Term}, Revision: mark.Revision, Replica: j.title()}
-	notices := map[string]contest{}
-	for _, a := range answers {
-		if a.Accepted && a.hasData() && a.Origin == id.Cluster {
-			notices[a.url] = contest{Disk: a.ID, Claim: own}
-		}
+	var asking errgroup.Group
+	asking.SetLimit(askedAtOnce)
+	for _, r := range readers {
+		asking.Go(func() error {
+			claim, err := ask[Claim](ctx, through, r.URL, peer.CallClaim)
+			if err == nil {
+				c.hear(r.URL, claim)
+			}
+			return err
+		})
 	}
-	j.tell(ctx, notices)
+	_ = asking.Wait() // the silent are asked again
+	c.asked = time.Now()
 }
 
-// requireClaimsMet refuses the best of the founders' disks if it lacks what a read replica has claimed.
-func requireClaimsMet(best Standing, founders []Standing) error {
-	var unmet []*Claim
-	for _, s := range founders {
-		if s.Claim == nil {
-			continue
-		}
-		switch claimed := (raftlog.Outline{Committed: s.Claim.Last}); {
-		case best.outline().ForksFrom(claimed):
-			return notYetf("the read replica %s was accepted too, at revision %d, and a rollback has parted its history from that of %q at revision %d: "+
-				"to keep only the read replica's, restore its storage file on every founder; to keep only the founder's, stop each accepted read replica and restart the founders",
-				s.Claim.Replica, s.Claim.Revision, best.Name, best.Revision)
-		case !best.outline().Covers(claimed):
-			unmet = append(unmet, s.Claim)
-		}
-	}
-	if len(unmet) == 0 {
-		return nil
-	}
-	ahead := slices.MaxFunc(unmet, func(a, b *Claim) int { return a.Last.Compare(b.Last) })
-	return notYetf("the read replica %s was accepted too, at revision %d, and has entries that %q lacks at revision %d: "+
-		"restore its storage file on every founder; to go on without them, stop each accepted read replica and restart the founders",
-		ahead.Replica, ahead.Revision, best.Name, best.Revision)
+// claimsOnFile returns the claims to the cluster that wrote the file, the most advanced last.
+func (s situation) claimsOnFile() []Claim {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Values(s.claims), Claim.compare), func(c Claim) bool {
+		return c.Last.Index == 0 || c.Cluster != 0 && c.Cluster != s.file.cluster
+	})
 }
+
+// highestClaimed returns the highest revision of a read replica of this store, in whichever of its clusters.
+func (s situation) highestClaimed() (revision int64) {
+	for _, c := range s.claims {
+		if c.Store == s.storeID() || c.Cluster == s.file.cluster {
+			revision = max(revision, c.Revision)
+		}
+	}
+	return revision
+}
+
+// requireClaimsMet refuses the best of the accepted disks if it lacks what a read replica has claimed.
+func requireClaimsMet(best Standing, claims []Claim) error {
+	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
+		switch rank(best.history(), c.history()) {
+		case epoch.Equal, epoch.Behind:
+		case epoch.Forked:
+			return notYetf("the read replica %s is at revision %d, and a rollback has parted its history from that of %q at revision %d: "+
+				"to keep only the read replica's, %s; to keep only the founder's, %s", c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)
+		default:
+			return notYetf("the read replica %s, at revision %d, has entries that %q may lack at revision %d: to keep them, %s; to go on without them, %s",
+				c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)
+		}
+	}
+	return nil
+}
+
+const (
+	keepClaim = "restore its storage file on every founder, once its disk was accepted too"
+	dropClaim = "stop it, and accept the founders again with --give-up NAME"
+)

@@ -4,21 +4,23 @@ package join
 // since nothing tells that from a first start. A replica that has the data finds
 // out when it dials them, and contests their cluster. That then refuses clients,
 // and leaves the choice between the two to an operator. Nothing is deleted.
+// A replica whose settings state its store heeds only a survivor of that store.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const contestAdvice = "To go back to the earlier cluster, stop the empty one, move its data directories away and start its replicas again. " +
@@ -32,89 +34,90 @@ type contest struct {
 	Cluster  uint64
 	Disk     uint64 `json:",omitempty"`
 	Survivor string
+	Store    state.StoreID `json:",omitempty"`
 	// Claim takes the place of Survivor, for a disk that was accepted.
 	Claim *Claim `json:",omitempty"`
 }
 
+// A sentry is a disk with data, towards those that it finds in its members' places.
+type sentry struct {
+	surveyor
+	// contested is the last cluster that this replica has contested.
+	contested atomic.Uint64
+	// heard is the last membership that it has weighed a contest by.
+	heard    atomic.Pointer[Roster]
+	contests rate.Sometimes
+}
+
+func newSentry(on surveyor) *sentry {
+	return &sentry{surveyor: on, contests: rate.Sometimes{Interval: complaintInterval}}
+}
+
 // Contest looks at the other cluster that has a member's peer URLs. If that was
 // founded empty in place of this one, it tells each of its members.
-func (j *Joiner) Contest(ctx context.Context, member uint64) {
-	known, _ := j.roster() // the store is told of a failed read
-	spared := func(a answer) bool { return !j.survives(a, known) }
-	answers := slices.DeleteFunc(j.survey(ctx, j.othersURLs(nil, known.only(member))), spared)
+func (s *sentry) Contest(ctx context.Context, member uint64) {
+	known, _ := s.roster() // the store is told of a failed read
+	spared := func(a answer) bool { return !s.survives(a, known) }
+	answers := slices.DeleteFunc(s.survey(ctx, s.othersURLs(nil, known.only(member))), spared)
 	// The member may have left, and its machine gone to another store. The log or a peer would know.
 	// Later calls do not wait for those, since a contested cluster listens only briefly.
-	if len(answers) > 0 && answers[0].Cluster != j.contested.Load() {
-		if change, err := j.unappliedChange(); change != 0 || err != nil {
+	if len(answers) > 0 && answers[0].Cluster != s.contested.Load() {
+		if change, err := s.unappliedChange(); change != 0 || err != nil {
 			return // the next failed dial repeats it
 		}
-		known = j.latest(j.survey(ctx, j.othersURLs(j.Founders, known.Members)))
+		known = s.latest(s.survey(ctx, s.othersURLs(s.Founders, known.Members)))
 		if answers = slices.DeleteFunc(answers, spared); len(answers) > 0 {
-			j.contested.Store(answers[0].Cluster)
+			s.contested.Store(answers[0].Cluster)
 		}
 	}
-	j.contest(ctx, answers)
+	s.contest(ctx, answers)
 }
 
 // latest returns the newest membership of this disk's, these answers' and earlier ones': a peer that told of one may fall silent.
-func (j *Joiner) latest(answers []answer) Roster {
-	known, _ := j.roster() // the store is told of a failed read
-	if heard := j.heard.Load(); heard != nil && heard.Index > known.Index {
+func (s *sentry) latest(answers []answer) Roster {
+	known, _ := s.roster() // the store is told of a failed read
+	if heard := s.heard.Load(); heard != nil && heard.Index > known.Index {
 		known = *heard
 	}
-	known = j.newest(known, answers)
-	j.heard.Store(&known)
+	known = s.newest(known, answers)
+	s.heard.Store(&known)
 	return known
 }
 
 // contest tells those that answered, and the members of their clusters, that this replica has data.
-func (j *Joiner) contest(ctx context.Context, answers []answer) {
-	survivor, notices := j.title(), map[string]contest{}
+func (s *sentry) contest(ctx context.Context, answers []answer) {
+	survivor, notices := s.title(), map[string]contest{}
 	for _, a := range answers {
 		if !a.inCluster() {
 			notices[a.url] = contest{Disk: a.ID, Survivor: survivor}
 			continue
 		}
-		j.contests.Do(func() {
-			j.logger.Error("another cluster was founded empty in place of this one, whose data this disk has. "+contestAdvice,
+		s.contests.Do(func() {
+			s.logger.Error("another cluster was founded empty in place of this one, whose data this disk has. "+contestAdvice,
 				"other", hexID(a.Cluster), "at", a.url)
 		})
-		for _, url := range append(j.othersURLs(nil, a.Members), a.url) {
+		for _, url := range append(s.othersURLs(nil, a.Members), a.url) {
 			notices[url] = contest{Cluster: a.Cluster, Survivor: survivor}
 		}
 	}
-	j.tell(ctx, notices)
-}
-
-// title names this replica in others' logs.
-func (j *Joiner) title() string { return fmt.Sprintf("%q at %s", j.Name, j.PeerURLs[0]) }
-
-// tell sends each notice to its URL.
-func (j *Joiner) tell(ctx context.Context, notices map[string]contest) {
-	var telling sync.WaitGroup
-	for url, notice := range notices {
-		telling.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
-			defer cancel()
-			body, _ := json.Marshal(notice)                         // strings and numbers cannot fail
-			_, _ = j.network.Tell(ctx, url, peer.CallContest, body) // it is repeated for as long as they answer
-		})
-	}
-	telling.Wait()
+	s.tell(ctx, notices)
 }
 
 // survives reports whether this member has data, and was overlooked by the empty founders of the cluster that answered.
-func (j *Joiner) survives(a answer, known Roster) bool {
-	id := j.store.Identity()
-	if !a.foundedEmptyBeside(id.Cluster) || j.store.Applier.Applied() == 0 || tokensDiffer(a.Token, j.Token) {
+func (s *sentry) survives(a answer, known Roster) bool {
+	id := s.store.Identity()
+	if !a.foundedEmptyBeside(id.Cluster) || s.store.Applier.Applied() == 0 || tokensDiffer(a.Token, s.Token) || a.disowns(s.store.StoreID()) {
 		return false
 	}
 	// A disk that turns up at one of their own addresses is only a stranger to them.
-	own := slices.Concat(j.PeerURLs, j.othersURLs(nil, known.only(id.Member)))
+	own := slices.Concat(s.PeerURLs, s.othersURLs(nil, known.only(id.Member)))
 	atOwnAddress := func(m state.Member) bool { return peer.Overlap(m.PeerURLs, own) }
 	taken := a.placesOf(a.Founding.Members, known.Members)
 	return len(taken) > 0 && !slices.ContainsFunc(slices.Concat(a.Founding.Members, a.Members), atOwnAddress)
 }
+
+// disowns reports whether the replica's settings state another store than this.
+func (s Standing) disowns(store state.StoreID) bool { return s.Stated && s.Store != store }
 
 // foundedEmptyBeside reports whether a founder of another cluster answered, which began with no data.
 // One that an earlier release founded is left alone, or an upgrade could stop it.
@@ -141,44 +144,30 @@ func (a answer) predates(event time.Time) bool {
 }
 
 // HearContest takes a survivor's call. It returns ErrContested if the replica must stop serving.
-func (j *Joiner) HearContest(body []byte) error {
+func (s *starter) HearContest(body []byte) error {
 	var got contest
-	id := j.store.Identity()
+	id := s.store.Identity()
 	if err := json.Unmarshal(body, &got); err != nil || got.Cluster != id.Cluster || got.Cluster == 0 && got.Disk != id.Member {
 		return err
 	}
 	if got.Claim != nil {
-		if j.claims.hear(got.Claim) {
-			j.logger.Info("an accepted read replica has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
+		s.claims.hear(cmp.Or(got.Claim.URL, got.Claim.Replica), *got.Claim)
+		if !s.claims.called.Swap(true) {
+			s.logger.Info("an accepted read replica has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
 		}
 		return nil
 	}
-	if j.survivor.Swap(&got.Survivor) == nil && id.Cluster == 0 {
-		j.logger.Warn("a read replica has the data of a store in whose place this empty disk is", "replica", got.Survivor)
+	if s.situation().standing().disowns(got.Store) { // the third release calls regardless
+		return nil
+	}
+	if s.survivor.Swap(&got.Survivor) == nil && id.Cluster == 0 {
+		s.logger.Warn("a read replica has the data of a store in whose place this empty disk is", "replica", got.Survivor)
 	}
 	if id.Cluster == 0 || id.Contested {
-		return nil // found or awaitUncontested has it
+		return nil // the next decision has it
 	}
-	if err := j.store.UpdateIdentity(func(id *datadir.Identity) { id.Contested = true }); err != nil {
+	if err := s.store.UpdateIdentity(func(id *datadir.Identity) { id.Contested = true }); err != nil {
 		return err
 	}
 	return ErrContested
-}
-
-// awaitUncontested holds back a disk whose cluster has been contested, while it listens for
-// the survivor. If that calls, it holds it for good: a later silence may be only a restart.
-func (j *Joiner) awaitUncontested(ctx context.Context) error {
-	if !j.store.Identity().Contested {
-		return nil
-	}
-	complaints := newComplaints(j.logger, "refusing clients")
-	for j.listener.listening() || j.survivor.Load() != nil {
-		if survivor := j.survivor.Load(); survivor != nil {
-			complaints.make(notYetf("this cluster was founded empty, and %s has the data of an earlier one. %s", *survivor, contestAdvice))
-		}
-		if !wait.Sleep(ctx, surveyPause) {
-			return context.Cause(ctx)
-		}
-	}
-	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Contested = false })
 }

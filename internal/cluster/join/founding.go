@@ -1,81 +1,119 @@
 package join
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // found starts a cluster if every founder is free to, and this is the one to
 // decide: the first by name of those with the most advanced contents.
-func (j *Joiner) found(ctx context.Context, answers []answer) error {
-	self, err := j.standing()
-	if err != nil {
-		return err
+func (s situation) found() decision {
+	self := s.standing()
+	if !self.MayFound && !self.AwaitsInit {
+		return waitFor(s.whyNotFounding())
 	}
-	if !self.MayFound {
-		return j.whyNotFounding(self)
-	}
-	members := asMembers(j.founders())
-	founders, err := gather(self, names(j.founders()), answers)
-	if err != nil {
-		return err
-	}
-	for _, s := range founders {
-		if knows, needed := s.Newest, j.store.Version(); knows < needed { // it would never hear of the founding
-			return notYetf("the build of %q knows cluster versions up to %d, and this disk is from version %d: upgrade it", s.Name, knows, needed)
-		}
-	}
-	if err := j.requireFellows(ctx, self); err != nil {
-		return err
-	}
-	best, err := choose(founders)
-	outdone := func(s Standing) bool { return s.hasData() && s.Contents != best.Contents }
+	founders, best, err := s.agree(self)
+	outdone := func(f Standing) bool { return f.hasData() && f.Contents != best.Contents }
 	switch {
 	case err != nil:
-		return err
+		return waitFor(err)
 	case outdone(self):
-		blank := &datadir.Identity{Seed: &datadir.Seed{Peers: j.store.Identity().Seed.Peers}}
-		return &store.Doubt{Reason: fmt.Sprintf("founder %q has newer data", best.Name), Successor: blank}
+		return decision{step: stepYield, why: fmt.Errorf("founder %q has newer data", best.Name)}
 	case best.ID != self.ID || slices.ContainsFunc(founders, outdone):
-		return notYetf("waiting for %q to found the cluster", best.Name)
+		return waitFor(notYetf("waiting for %q to found the cluster", best.Name))
 	}
-	founding := &datadir.Founding{Members: members, Contents: best.Contents, Version: compat.Newest, At: middleClock(founders)}
-	for i, s := range founders {
-		members[i].ID, members[i].Claim, members[i].ClientURLs = s.ID, s.ID, s.ClientURLs
-		founding.Version = min(founding.Version, s.Newest)
+	founding, err := s.draft(self, founders)
+	if err != nil {
+		return waitFor(err)
 	}
-	if self.Raise && self.hasData() {
-		if err := requireNoClockBehind(founders, founding.At); err != nil {
-			return err
-		}
-		seed := j.store.Identity().Seed
-		if founding.Revision, err = (raise{kept: self.Revision, bump: seed.Bump, ahead: seed.Ahead}).firstRevision(founding.At); err != nil {
-			return err
-		}
-	}
-	return j.becomeFounder(datadir.NewID(), founding)
+	return decision{step: stepFound, cluster: s.newCluster, founding: founding}
 }
 
-func (j *Joiner) whyNotFounding(self Standing) notYet {
-	if j.lacksFounders() {
+// agree returns every founder's standing, and that of the one whose contents the cluster starts from.
+func (s situation) agree(self Standing) (founders []Standing, best Standing, err error) {
+	if self.AwaitsInit && !slices.ContainsFunc(s.relevant(), func(a answer) bool { return a.Init }) {
+		return nil, best, s.whyNotFounding()
+	}
+	if founders, err = gather(self, names(s.founders()), s.answers); err != nil {
+		return nil, best, err
+	}
+	if best, err = choose(founders); err != nil {
+		return nil, best, err
+	}
+	var claims []Claim
+	if self.Accepted && self.Origin == best.Origin {
+		claims = s.claimsOnFile()
+	}
+	for _, f := range founders {
+		if knows, needed := f.Newest.OrFirst(), s.disk.Version; knows < needed { // it would never hear of the founding
+			return nil, best, notYetf("the build of %q knows cluster versions up to %d, and this disk is from version %d: upgrade it", f.Name, knows, needed)
+		}
+		if store := storeOf(founders); f.Store != 0 && f.Store != store {
+			return nil, best, notYetf("%q is meant for the store %v, and another founder for %v: give them one --store-id, and the same data", f.Name, f.Store, store)
+		}
+		if f.Claim != nil {
+			claims = append(claims, *f.Claim)
+		}
+	}
+	return founders, best, cmp.Or(requireClaimsMet(best, claims), requireAllHeard(best, founders))
+}
+
+// storeOf returns the first store ID that a founder has.
+func storeOf(founders []Standing) (id state.StoreID) {
+	for _, f := range founders {
+		id = cmp.Or(id, f.Store)
+	}
+	return id
+}
+
+// draft returns the founding of a cluster from this disk's contents.
+func (s situation) draft(self Standing, founders []Standing) (_ *datadir.Founding, err error) {
+	members := asMembers(s.founders())
+	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders)}
+	for i, f := range founders {
+		members[i].ID, members[i].Claim, members[i].ClientURLs = f.ID, f.ID, f.ClientURLs
+		founding.Version = min(founding.Version, f.Newest.OrFirst())
+	}
+	if founding.Version >= compat.Fourth {
+		founding.Store, founding.NewStore = cmp.Or(storeOf(founders), s.newStore), storeOf(founders) == 0
+	}
+	if !self.Raise || !self.hasData() {
+		return founding, nil
+	}
+	if err := requireNoClockBehind(founders, founding.At); err != nil {
+		return nil, err
+	}
+	founding.Revision, err = raise{kept: self.Revision, bump: s.disk.Seed.Bump, ahead: s.disk.Seed.Ahead, seen: s.highestClaimed()}.firstRevision(founding.At)
+	return founding, err
+}
+
+func (s situation) whyNotFounding() notYet {
+	if s.lacksFounders() {
 		return notYetf("this disk was restored or accepted, and nothing says with whom it founds a cluster: list every voter in --initial-cluster")
 	}
-	obstacle := notYet{reason: "no peer that answers belongs to a cluster, and this replica may not found one", majorityLost: self.HasDoubted}
-	if len(j.store.Identity().Members) > 0 && !self.HasDoubted {
+	obstacle := notYet{reason: "no peer that answers belongs to a cluster, and this replica may not found one", majorityLost: !s.untouched()}
+	switch strangers := those(s.answers, s.foreign); {
+	case len(strangers) > 0:
+		obstacle.reason = fmt.Sprintf("%s is not of the store %v, and no peer that answers is: check --store-id and --initial-cluster", title(strangers[0].Name, strangers[0].url), s.stated)
+	case s.stated != 0:
+		obstacle.reason = fmt.Sprintf("no peer that answers has the store %v, and an empty disk does not found it again: "+
+			"mount this replica's volume, start the other voters, or restore a backup. A new store needs `swapline init` on one voter", s.stated)
+	case !s.untouched() && !s.hasDoubted:
 		obstacle.reason += ", since a member of one has called it or answered it: to start with no data, move its data directory away"
-		obstacle.majorityLost = true
 	}
 	return obstacle
 }
 
 // gather returns the standing of each founder, if all are free to found on the same terms.
 func gather(self Standing, names []string, answers []answer) (founders []Standing, err error) {
-	answers = append(answers, answer{Standing: self})
+	answers = append(slices.Clip(answers), answer{Standing: self})
+	initialized := slices.ContainsFunc(answers, func(a answer) bool { return a.Init && slices.Contains(names, a.Name) })
 	for _, name := range names {
 		i := slices.IndexFunc(answers, func(a answer) bool { return a.Name == name })
 		switch {
@@ -83,7 +121,11 @@ func gather(self Standing, names []string, answers []answer) (founders []Standin
 			return nil, notYetf("founding needs every member, and %q has not answered", name)
 		case answers[i].Listening:
 			return nil, notYetf("%q has only just started", name)
-		case !answers[i].MayFound:
+		case answers[i].AwaitsInit && !initialized:
+			return nil, notYetf("%q has an empty disk and a --store-id: restore or accept its directory too", name)
+		case initialized && (!answers[i].Stated || answers[i].Store != self.Store):
+			return nil, notYetf("a store is being founded by `swapline init`, and %q lacks its --store-id", name)
+		case !answers[i].MayFound && !answers[i].AwaitsInit:
 			return nil, notYetf("%q has been in a cluster, or was started with --initial-cluster-state existing", name)
 		case answers[i].Charter != self.Charter:
 			return nil, notYetf("the founders' flags differ: %q has %s, and this replica %s", name, answers[i].Charter, self.Charter)
@@ -124,49 +166,10 @@ func choose(founders []Standing) (Standing, error) {
 		case s.Disputed || best.Disputed: // the longer log may be on the wrong state
 			return best, notYetf("%q and %q have different data, and their cluster was in dispute, so either may be wrong: "+
 				"keep the most advanced disk of the right side, move the other data directories away, and accept empty ones in their place", best.Name, s.Name)
-		case !best.supersedes(s):
+		case rank(best.history(), s.history()) != epoch.Behind:
 			return best, notYetf("%q at revision %d and %q at revision %d may each have writes that the other lacks: "+
 				"move away the data directory that you do not want, and accept an empty one in its place", best.Name, best.Revision, s.Name, s.Revision)
 		}
 	}
-	return best, requireClaimsMet(best, founders)
-}
-
-// becomeFounder records the founding. A founder without the founding contents
-// stays blank: it cannot be elected, and its first leader sends it a file.
-func (j *Joiner) becomeFounder(cluster uint64, founding *datadir.Founding) error {
-	j.logger.Info("founding a cluster", "cluster", hexID(cluster), "member", hexID(j.store.Identity().Member), "members", len(founding.Members))
-	return j.store.UpdateIdentity(func(id *datadir.Identity) {
-		var contents datadir.Contents
-		if id.Seed != nil {
-			contents = id.Seed.Contents
-		}
-		*id = datadir.Identity{
-			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1,
-			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents,
-		}
-	})
-}
-
-// writeGenesis puts a recorded founding into the storage file. A crash at any
-// point leaves it to be done again.
-func (j *Joiner) writeGenesis(ctx context.Context) error {
-	id := j.store.Identity()
-	if !id.Genesis {
-		return nil
-	}
-	cluster, err := j.store.FileCluster()
-	if err == nil && cluster != id.Cluster {
-		err = j.store.Applier.Found(id.Cluster, id.Founding.Members, id.Founding.Revision, id.Founding.Version)
-	}
-	if err == nil {
-		err = j.store.Backend.Flush(ctx)
-	}
-	if err == nil {
-		err = j.store.AlignLog()
-	}
-	if err != nil {
-		return fmt.Errorf("write the founding: %w", err)
-	}
-	return j.store.UpdateIdentity(func(id *datadir.Identity) { id.Genesis = false })
+	return best, nil
 }

@@ -35,27 +35,27 @@ func onNetwork(peerURL string) bool {
 }
 
 // invitation tells a replica whom to ask for the place at its address.
-type invitation struct{ Members []state.Member }
-
-// Invite tells whoever has taken a member's peer URLs about this cluster.
-func (j *Joiner) Invite(ctx context.Context, member uint64) {
-	known, _ := j.roster() // the store is told of a failed read
-	body, _ := json.Marshal(invitation{known.Members})
-	for _, url := range j.othersURLs(nil, known.only(member)) {
-		ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
-		_, _ = j.network.Call(ctx, peer.Address{URL: url}, peer.CallInvite, body) // the next failed dial repeats it
-		cancel()
-	}
+type invitation struct {
+	Members []state.Member
+	Store   state.StoreID `json:",omitempty"`
 }
 
-// only returns the member with this ID, if it is listed.
-func (r Roster) only(id uint64) []state.Member {
-	return slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.ID != id })
+// Invite tells whoever has taken a member's peer URLs about this cluster.
+func (s *sentry) Invite(ctx context.Context, member uint64) {
+	known, _ := s.roster() // the store is told of a failed read
+	body, _ := json.Marshal(invitation{known.Members, s.store.StoreID()})
+	for _, url := range s.othersURLs(nil, known.only(member)) {
+		ctx, cancel := context.WithTimeout(ctx, s.callTimeout(url))
+		_, _ = s.network.Call(ctx, peer.Address{URL: url}, peer.CallInvite, body) // the next failed dial repeats it
+		cancel()
+	}
 }
 
 // listener takes invitations.
 type listener struct {
 	period time.Duration
+	// store, unless it is zero, is the only one whose invitations count.
+	store state.StoreID
 
 	mu      sync.Mutex
 	since   time.Time // zero until the listening has begun
@@ -87,7 +87,7 @@ func (l *listener) invitation() (members []state.Member, recent bool) {
 
 func (l *listener) serve(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
 	var got invitation
-	if err := json.Unmarshal(body, &got); err != nil || from.Cluster == 0 {
+	if err := json.Unmarshal(body, &got); err != nil || from.Cluster == 0 || l.store != 0 && got.Store != l.store {
 		return nil, err
 	}
 	l.mu.Lock()

@@ -18,14 +18,15 @@ import (
 
 // VetGrowth refuses a change that adds a voter, if that leaves members who could
 // found a cluster by themselves without a majority. It asks every member.
-func (j *Joiner) VetGrowth(ctx context.Context, change state.MemberChange) error {
+func (s *starter) VetGrowth(ctx context.Context, change state.MemberChange) error {
 	if change.Kind != state.MemberAdd && change.Kind != state.MemberPromote {
 		return nil
 	}
-	members, err := j.namedMembers()
+	self, err := s.standing()
 	if err != nil {
 		return err
 	}
+	members := renamed(self.Members, self.ID, self.Name)
 	after := slices.Clone(members)
 	if i := slices.IndexFunc(after, func(m state.Member) bool { return m.ID == change.ID }); i >= 0 {
 		after[i].Learner = false
@@ -35,10 +36,7 @@ func (j *Joiner) VetGrowth(ctx context.Context, change state.MemberChange) error
 	if len(futureVoters(after)) == len(futureVoters(members)) {
 		return nil
 	}
-	told, err := j.settingsOf(ctx, members)
-	if err != nil {
-		return err
-	}
+	told := settingsIn(self, s.survey(ctx, s.othersURLs(nil, members)))
 	for _, founders := range told {
 		// A founder that does not answer may have the same settings.
 		agrees := func(name string) bool {
@@ -52,41 +50,52 @@ func (j *Joiner) VetGrowth(ctx context.Context, change state.MemberChange) error
 	return nil
 }
 
-// vetSettings fails if this replica is one of a minority that is seen to be able to found.
-func (j *Joiner) vetSettings(ctx context.Context) error {
-	founders, id := names(j.Founders), j.store.Identity()
-	members, err := j.namedMembers()
-	if len(id.Members) > len(members) { // the file was last flushed before they joined
-		members = slices.Clone(id.Members)
-	}
-	switch restoredWith := names(j.founders()); {
-	case id.Seed != nil && isMinority(restoredWith, asMembers(j.Founders)) && !j.Unlisted:
+// requireNoMinority fails if this replica is one of a minority that is seen to be able to found.
+func (s situation) requireNoMinority() error {
+	founders := names(s.Founders)
+	switch restoredWith := names(s.founders()); {
+	case isMinority(restoredWith, asMembers(s.Founders)) && !s.Unlisted:
 		return fmt.Errorf("this disk was restored to found a cluster of %s, and the other voters of --initial-cluster could found a second beside it: "+
 			"restore again with all of %s, or start with the restore's --initial-cluster", strings.Join(restoredWith, " and "), strings.Join(founders, ", "))
-	case err != nil || j.Existing:
-		return err
-	case id.Seed != nil:
-		if isMinority(founders, asMembers(j.founders())) {
+	case !s.joinsOnly() && isMinority(founders, asMembers(s.founders())):
+		return unsafeSettings(founders)
+	case s.resumesAsMinority():
+		told := settingsIn(s.standing(), s.answers)
+		if all(founders, func(name string) bool { return slices.Equal(told[name], founders) }) {
 			return unsafeSettings(founders)
 		}
-	case id.Cluster != 0 && isMinority(founders, members):
-		told, err := j.settingsOf(ctx, slices.DeleteFunc(members, func(m state.Member) bool { return !slices.Contains(founders, m.Name) }))
-		if err == nil && all(founders, func(name string) bool { return slices.Equal(told[name], founders) }) {
-			return unsafeSettings(founders)
-		}
-		return err
 	}
 	return nil
 }
 
-// namedMembers returns the members, with this replica under the name that it has now.
-func (j *Joiner) namedMembers() ([]state.Member, error) {
-	known, err := j.roster()
-	members := slices.Clone(known.Members)
-	if i := slices.IndexFunc(members, func(m state.Member) bool { return m.ID == j.store.Identity().Member }); i >= 0 {
-		members[i].Name = j.Name
+// resumesAsMinority reports whether a member's settings would let it found with a minority of its cluster.
+func (s situation) resumesAsMinority() bool {
+	return s.resumed && !s.joinsOnly() && isMinority(names(s.Founders), s.members())
+}
+
+// minorityFellows returns the members of that minority.
+func (s situation) minorityFellows() []state.Member {
+	if !s.resumesAsMinority() {
+		return nil
 	}
-	return members, err
+	return slices.DeleteFunc(s.members(), func(m state.Member) bool { return s.Founders[m.Name] == nil })
+}
+
+// members returns the last that the disk knew of.
+func (s situation) members() []state.Member {
+	if len(s.disk.Members) > len(s.file.members) { // the file was last flushed before they joined
+		return renamed(s.disk.Members, s.disk.Member, s.Name)
+	}
+	return renamed(s.file.members, s.disk.Member, s.Name)
+}
+
+// renamed returns a copy of the members, in which one has the name that it runs under now.
+func renamed(members []state.Member, id uint64, name string) []state.Member {
+	members = slices.Clone(members)
+	if i := slices.IndexFunc(members, func(m state.Member) bool { return m.ID == id }); i >= 0 {
+		members[i].Name = name
+	}
+	return members
 }
 
 func unsafeSettings(founders []string) error {
@@ -94,17 +103,15 @@ func unsafeSettings(founders []string) error {
 		"start with --initial-cluster-state existing there, or with every voter in --initial-cluster", strings.Join(founders, " and "))
 }
 
-// settingsOf maps the name of this replica, and of each member that says, to those with whom it would found.
-func (j *Joiner) settingsOf(ctx context.Context, members []state.Member) (map[string][]string, error) {
-	self, err := j.standing()
+// settingsIn maps the name of this replica, and of each member that says, to those with whom it would found.
+func settingsIn(self Standing, answers []answer) map[string][]string {
 	told := map[string][]string{}
-	answers := j.survey(ctx, j.othersURLs(nil, members))
-	for _, a := range append(answers, answer{Standing: self}) {
+	for _, a := range append(slices.Clip(answers), answer{Standing: self}) {
 		if !a.inCluster() || a.Cluster == self.Cluster {
 			told[a.Name] = a.WouldFoundWith
 		}
 	}
-	return told, err
+	return told
 }
 
 // isMinority reports whether there are founders, and the other voters are at least as many.

@@ -11,10 +11,10 @@ import (
 // membership that this replica knows. If they cannot dial it, it has no other way to hear of them.
 // If the one that answers is a known member, that is a sighting too: all may have changed places.
 // This member's own listed URLs are asked too, if it runs elsewhere: after an exchange of two, the other is there.
-func (j *Joiner) Newcomers(ctx context.Context, member uint64) (sightings []peer.Sighting) {
-	known, _ := j.roster() // the store is told of a failed read
-	id := j.store.Identity()
-	for _, a := range j.survey(ctx, j.othersURLs(nil, known.only(member), known.only(id.Member))) {
+func (s *sentry) Newcomers(ctx context.Context, member uint64) (sightings []peer.Sighting) {
+	known, _ := s.roster() // the store is told of a failed read
+	id := s.store.Identity()
+	for _, a := range s.survey(ctx, s.othersURLs(nil, known.only(member), known.only(id.Member))) {
 		theirs := Roster{a.Members, a.AsOf}
 		if a.Cluster == id.Cluster && state.Lists(known.Members, a.ID) {
 			sightings = append(sightings, peer.Sighting{Member: a.ID, PeerURLs: []string{a.url}})

@@ -1,13 +1,14 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"slices"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -15,11 +16,11 @@ import (
 type candidate struct {
 	disk    datadir.Disk
 	cluster uint64
-	raftlog.Outline
+	epoch.History
 }
 
 func (c candidate) String() string {
-	return fmt.Sprintf("%s (cluster %x, term %d, index %d)", c.disk, c.cluster, c.Last().Term, c.Last().Index)
+	return fmt.Sprintf("%s (cluster %x, term %d, index %d)", c.disk, c.cluster, c.Newest().Term, c.Last)
 }
 
 // newestDisk returns the sound disk of a directory that has every saved write
@@ -29,7 +30,9 @@ func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (dat
 	if err != nil || len(all) == 0 {
 		return dir.Live(), err
 	}
-	slices.SortStableFunc(all, func(a, b candidate) int { return b.Last().Compare(a.Last()) })
+	slices.SortStableFunc(all, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.Newest().Term, a.Newest().Term), cmp.Compare(b.Last, a.Last))
+	})
 	for ; len(all) > 1; all = all[1:] { // Accept verifies the one that is left
 		if err := all[0].disk.Verify(ctx); err == nil {
 			break
@@ -40,7 +43,7 @@ func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (dat
 		}
 	}
 	for _, other := range all[1:] {
-		if other.cluster != all[0].cluster || !all[0].Covers(other.Outline) || all[0].ForksFrom(other.Outline) {
+		if is := rank(all[0].History, other.History); other.cluster != all[0].cluster || is != epoch.Equal && is != epoch.Behind {
 			return "", fmt.Errorf("%v and %v may each have writes that the other lacks: "+
 				"move the one that you do not want out of %s, and accept again", all[0], other, dir.Path())
 		}
@@ -54,7 +57,7 @@ func candidates(dir *datadir.Dir, logger *slog.Logger) (all []candidate, err err
 	clusters := map[uint64]bool{}
 	add := func(disk datadir.Disk) error {
 		id, _ := disk.Identity() // it may be missing or damaged
-		cluster, outline, err := disk.Outline()
+		cluster, history, err := disk.History()
 		clusters[id.Cluster], clusters[cluster] = true, true
 		switch {
 		case store.Doubted(err):
@@ -63,8 +66,8 @@ func candidates(dir *datadir.Dir, logger *slog.Logger) (all []candidate, err err
 			return err
 		case id.Keep && disk != dir.Live():
 			logger.Warn("a disk differed from the majority of its cluster, so it is not used: to go on from it, put it in the place of "+string(dir.Live()), "disk", disk)
-		case outline.Last().Index > 0:
-			all = append(all, candidate{disk, cluster, outline})
+		case history.Last > 0:
+			all = append(all, candidate{disk, cluster, history})
 		}
 		return nil
 	}

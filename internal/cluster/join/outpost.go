@@ -5,6 +5,7 @@ package join
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"time"
 
@@ -28,13 +29,15 @@ type Outpost struct {
 	// Current reports whether it follows its cluster, and Orphaned whether it finds no trace of that.
 	Current, Orphaned func() bool
 
-	joiner *Joiner
-	seeds  []string
+	*sentry
+	seeds []string
 }
 
-// NewOutpost returns an Outpost whose functions must be set before Run. It serves no calls.
+// NewOutpost returns an Outpost whose functions must be set before Run, and registers its call with the network.
 func NewOutpost(name string, peerURLs, seeds []string, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
-	return &Outpost{joiner: newJoiner(Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger), seeds: seeds}
+	o := &Outpost{sentry: newSentry(surveyor{Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger}), seeds: seeds}
+	network.HandleCall(peer.CallClaim, o.serveClaim)
+	return o
 }
 
 // Run watches the voters' places until ctx ends.
@@ -46,10 +49,10 @@ func (o *Outpost) Run(ctx context.Context) {
 	for pause := outpostRest; wait.Sleep(ctx, pause); {
 		pause = outpostRest
 		switch {
-		case o.joiner.store.Applier.Applied() == 0:
-		case o.Orphaned(), o.joiner.standsAsAccepted() && !o.Current(): // accepted disks look like voters without a leader
+		case o.store.Applier.Applied() == 0:
+		case o.Orphaned(), o.standsAsAccepted() && !o.Current(): // accepted disks look like voters without a leader
 			o.object(ctx)
-			pause = listeningPeriod(o.joiner.othersURLs(nil, o.voters())) / callsPerListening
+			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
 		case !met && time.Since(tried) > meetingPause && o.Current():
 			tried, met = time.Now(), o.meet(ctx)
 		}
@@ -57,17 +60,16 @@ func (o *Outpost) Run(ctx context.Context) {
 }
 
 func (o *Outpost) voters() []state.Member {
-	known, _ := o.joiner.roster() // the store is told of a failed read
+	known, _ := o.roster() // the store is told of a failed read
 	return known.voters()
 }
 
 // meet notes the store's token, and that the cluster was alive. An added member needs no token, so it may ask several.
 func (o *Outpost) meet(ctx context.Context) (met bool) {
-	j := o.joiner
-	meeting := datadir.Meeting{At: time.Now(), Token: j.store.Identity().Met.Token}
-	for _, url := range j.othersURLs(nil, o.voters()) {
-		s, err := j.ask(ctx, url)
-		if err != nil || s.Cluster != j.store.Identity().Cluster {
+	meeting := datadir.Meeting{At: time.Now(), Token: o.store.Identity().Met.Token}
+	for _, url := range o.othersURLs(nil, o.voters()) {
+		s, err := ask[Standing](ctx, o.surveyor, url, peer.CallStanding)
+		if err != nil || s.Cluster != o.store.Identity().Cluster {
 			continue
 		}
 		if met = true; given(s.Token) || s.Founding != nil {
@@ -75,23 +77,22 @@ func (o *Outpost) meet(ctx context.Context) (met bool) {
 			break
 		}
 	}
-	return met && j.store.UpdateIdentity(func(id *datadir.Identity) { id.Met = meeting }) == nil
+	return met && o.store.UpdateIdentity(func(id *datadir.Identity) { id.Met = meeting }) == nil
 }
 
 // object tells the voters' namesakes that the store has data, if they are empty and have at least half of the places.
 // It goes by the newest membership, since voters may have left while it was away.
 func (o *Outpost) object(ctx context.Context) {
-	j := o.joiner
-	id := j.store.Identity()
-	answers := j.survey(ctx, j.othersURLs(nil, j.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
-	j.claim(ctx, answers)
-	voters := j.latest(answers).voters()
+	id := o.store.Identity()
+	answers := o.survey(ctx, o.othersURLs(nil, o.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
+	o.claim(ctx, answers)
+	voters := o.latest(answers).voters()
 	var (
 		usurpers []answer
 		places   = map[string]bool{}
 	)
 	for _, a := range answers {
-		if sameToken := tokensAgree(a.Token, id.Met.Token) || !given(a.Token) && !given(id.Met.Token); !sameToken {
+		if sameToken := tokensAgree(a.Token, id.Met.Token) || !given(a.Token) && !given(id.Met.Token); !sameToken || a.disowns(o.store.StoreID()) {
 			continue
 		}
 		var taken []state.Member
@@ -109,6 +110,45 @@ func (o *Outpost) object(ctx context.Context) {
 		}
 	}
 	if 2*len(places) >= len(voters) {
-		j.contest(ctx, usurpers)
+		o.contest(ctx, usurpers)
 	}
+}
+
+// standsAsAccepted reports whether this read replica was accepted, and has applied nothing since.
+func (o *Outpost) standsAsAccepted() bool {
+	return o.store.Identity().AcceptedAt == o.store.Applier.Applied()
+}
+
+// claim tells the accepted disks of this read replica's cluster what it has, unless it has gone on since it was accepted.
+func (o *Outpost) claim(ctx context.Context, answers []answer) {
+	if !o.standsAsAccepted() {
+		return
+	}
+	own, notices := o.ownClaim(), map[string]contest{}
+	for _, a := range answers {
+		if a.Accepted && a.hasData() && a.Origin == own.Cluster {
+			notices[a.url] = contest{Disk: a.ID, Claim: &own}
+		}
+	}
+	o.tell(ctx, notices)
+}
+
+// serveClaim answers a founder, once all of the log is applied.
+func (o *Outpost) serveClaim(ctx context.Context, _ peer.Identity, _ []byte) ([]byte, error) {
+	if err := o.store.Applier.Await(ctx, o.store.LastIndex()); err != nil {
+		return nil, err
+	}
+	return json.Marshal(o.ownClaim())
+}
+
+func (o *Outpost) ownClaim() Claim {
+	view := o.store.Backend.Pin()
+	defer view.Release()
+	mark := view.Mark()
+	own := Claim{
+		Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0],
+		Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster, History: o.store.History().Through(mark.Index),
+	}
+	own.Last.Index, own.Last.Term, own.History.Committed = mark.Index, mark.Term, own.History.Last
+	return own
 }

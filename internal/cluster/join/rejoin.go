@@ -42,63 +42,51 @@ type Admission struct {
 	Restored               bool `json:",omitempty"` // see datadir.Identity
 }
 
-// rejoin applies for a place in this disk's cluster, if that is among those that answered at the URLs asked.
-func (j *Joiner) rejoin(ctx context.Context, asked []string, members []answer) error {
-	if seed := j.store.Identity().Seed; seed != nil && seed.Contents != (datadir.Contents{}) {
-		return notYetf("this disk was restored or accepted, but %q still runs in cluster %x: to found a new cluster, "+
-			"stop it and do the same to its disk; to join that one, move this data directory away", members[0].Name, members[0].Cluster)
-	}
-	own, err := j.ownCluster(members)
-	if err != nil {
-		return err
-	}
-	cluster := own[0].Cluster
-	if err := j.remember(own[0].Members); err != nil {
-		return err
-	}
-	consent, refusal := j.apply(ctx, cluster, j.addressesOf(ctx, own, asked))
+// rejoin applies for a place in the cluster that was decided on.
+func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
+	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()))
 	switch {
 	case refusal != "":
 		return notYet{reason: refusal}
 	case consent.Cluster == 0:
-		return notYet{reason: "the cluster has no leader", majorityLost: j.former.Cluster == cluster || j.former.Cluster == 0}
+		return notYet{reason: "the cluster has no leader", majorityLost: now.former.Cluster == d.cluster || now.former.Cluster == 0}
 	}
-	j.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
-	return j.store.UpdateIdentity(func(id *datadir.Identity) {
+	s.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
+	return s.store.UpdateIdentity(func(id *datadir.Identity) {
 		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Restored: consent.Restored}
 	})
 }
 
 // addressesOf returns the URLs at which a cluster answers. The others that it lists may lead to another store.
-func (j *Joiner) addressesOf(ctx context.Context, cluster []answer, asked []string) (urls []string) {
+func (s *starter) addressesOf(ctx context.Context, cluster []answer, asked []string) (urls []string) {
 	var listed []state.Member
 	for _, a := range cluster {
 		listed = append(listed, a.Members...)
 	}
-	unasked := slices.DeleteFunc(j.othersURLs(nil, listed), func(url string) bool { return slices.Contains(asked, url) })
-	for _, a := range slices.Concat(cluster, answersOf(cluster[0].Cluster, j.survey(ctx, unasked))) {
+	unasked := slices.DeleteFunc(s.othersURLs(nil, listed), func(url string) bool { return slices.Contains(asked, url) })
+	for _, a := range slices.Concat(cluster, answersOf(cluster[0].Cluster, s.survey(ctx, unasked))) {
 		urls = append(urls, a.url)
 	}
 	return urls
 }
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
-func (j *Joiner) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
-	application := Application{Disk: j.store.Identity().Member, PeerURLs: j.PeerURLs, Concedes: j.store.Dir.Concedes()}
-	if j.former.Cluster == cluster {
-		application.Victor = j.former.Victor
+func (s *starter) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
+	application := Application{Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs, Concedes: s.store.Dir.Concedes()}
+	if former := s.opened.former; former.Cluster == cluster {
+		application.Victor = former.Victor
 	}
 	body, _ := json.Marshal(application) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte
 		err   error
 	}
-	ctx, cancel := context.WithTimeout(ctx, j.network.Stretch(peer.Address{URL: urls[0]}, admissionTimeout, admissionTrips))
+	ctx, cancel := context.WithTimeout(ctx, s.network.Stretch(peer.Address{URL: urls[0]}, admissionTimeout, admissionTrips))
 	defer cancel()
 	outcomes := make(chan outcome, len(urls))
 	for _, url := range urls {
 		go func() {
-			reply, err := j.network.Call(ctx, peer.Address{URL: url}, peer.CallAdmit, body)
+			reply, err := s.network.Call(ctx, peer.Address{URL: url}, peer.CallAdmit, body)
 			outcomes <- outcome{reply, err}
 		}()
 	}

@@ -1,23 +1,15 @@
 package join
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 )
-
-const standingTimeout = 500 * time.Millisecond
 
 // Standing is a replica's account of its disk and its settings.
 type Standing struct {
@@ -48,9 +40,9 @@ type Standing struct {
 	Origin   uint64 `json:",omitempty"`
 	Revision int64  `json:",omitempty"`
 	Accepted bool   `json:",omitempty"` // see datadir.Seed
-	// Outline has the entries that an accepted disk's Contents came from.
-	Outline  *raftlog.Outline `json:",omitempty"`
-	Restored bool             `json:",omitempty"` // see datadir.Identity
+	// History has the entries that an accepted disk's Contents came from.
+	History  epoch.History `json:",omitzero"`
+	Restored bool          `json:",omitempty"` // see datadir.Identity
 	// Disputed is set if an accepted disk's state was in dispute.
 	Disputed bool `json:",omitempty"`
 	// Listening is set while it waits to hear from a surviving member.
@@ -59,7 +51,7 @@ type Standing struct {
 	Stranded bool `json:",omitempty"`
 	// Survivor names a read replica that has called it, and has the data of a store in whose place it is.
 	Survivor string `json:",omitempty"`
-	// Claim is the most advanced that an accepted read replica has made to it.
+	// Claim is the most advanced that a read replica has made to an accepted disk.
 	Claim *Claim `json:",omitempty"`
 	// Token is its --initial-cluster-token.
 	Token string `json:",omitempty"`
@@ -67,6 +59,17 @@ type Standing struct {
 	WouldFoundWith []string `json:",omitempty"`
 	// Clock is its wall clock.
 	Clock time.Time `json:",omitzero"`
+
+	// Store is the store that it has or is meant for, if that is known. Stated is set if its settings say so.
+	Store  state.StoreID `json:",omitempty"`
+	Stated bool          `json:",omitempty"`
+	// Init is set on the disk that [Init] has prepared. AwaitsInit is set by an empty disk that founds only with such a one.
+	Init, AwaitsInit bool `json:",omitempty"`
+	// LeftOut names the members that an accepted disk would go on without, unbidden.
+	LeftOut []string `json:",omitempty"`
+	// Unheard counts the read replicas that an accepted disk waits for, and FirstUnheard names one.
+	Unheard      int    `json:",omitempty"`
+	FirstUnheard string `json:",omitempty"`
 }
 
 func (s Standing) inCluster() bool { return s.Cluster != 0 }
@@ -74,110 +77,42 @@ func (s Standing) inCluster() bool { return s.Cluster != 0 }
 // hasData reports whether the replica waits to found a cluster from its file.
 func (s Standing) hasData() bool { return s.Contents.Index > 0 }
 
-func (j *Joiner) standing() (Standing, error) {
-	id := j.store.Identity()
-	s := Standing{Name: j.Name, ID: id.Member, ClientURLs: j.ClientURLs, Cluster: id.Cluster, Founding: id.Founding, Newest: compat.Newest, Token: j.Token}
-	s.Clock = time.Now()
-	if !j.Existing {
-		s.WouldFoundWith = names(j.Founders)
+// standing returns the disk's own. That of a member lacks Members and AsOf, which change as it runs.
+func (s situation) standing() Standing {
+	own := Standing{
+		Name: s.Name, ID: s.disk.Member, ClientURLs: s.ClientURLs, Cluster: s.disk.Cluster, Founding: s.disk.Founding, Restored: s.disk.Restored,
+		Newest: compat.Newest, Token: s.Token, Clock: s.now, Store: s.storeID(), Stated: s.stated != 0,
 	}
-	if id.Cluster != 0 {
-		known, err := j.roster()
-		s.Members, s.AsOf, s.Restored = known.Members, known.Index, id.Restored
-		return s, err
+	if !s.joinsOnly() {
+		own.WouldFoundWith = names(s.Founders)
 	}
-	_, invited := j.listener.invitation()
-	s.HasDoubted, s.Listening, s.Stranded = j.store.Dir.Doubted().Exists(), j.listener.listening(), j.stranded.Load()
-	s.MayFound = !s.Listening && !invited && !j.chosen.Load() && !j.lacksFounders() &&
-		(id.Seed != nil || !j.Existing && !s.HasDoubted && len(id.Members) == 0)
-	if survivor := j.survivor.Load(); survivor != nil {
-		s.Survivor = *survivor
+	if own.inCluster() {
+		return own
 	}
-	s.Charter = fmt.Sprintf("token %q, members %s", j.Token, strings.Join(names(j.founders()), ","))
-	if id.Seed == nil {
-		return s, nil
+	own.HasDoubted, own.Listening, own.Survivor, own.Init = s.hasDoubted, s.listening, s.survivor, s.initialized()
+	own.Charter = fmt.Sprintf("token %q, members %s", s.Token, strings.Join(names(s.founders()), ","))
+	switch {
+	case s.listening || s.invited != nil:
+	case s.recovering():
+		own.MayFound = !s.lacksFounders()
+	case s.untouched():
+		own.MayFound = s.initialized() || !s.joinsOnly()
+		own.AwaitsInit = own.Stated && !own.Init
 	}
-	s.Contents, s.Raise, s.Accepted, s.Revision = id.Seed.Contents, id.Seed.Raise, id.Seed.Accepted, j.store.Backend.Flushed().Revision
-	s.Outline, s.Disputed, s.Claim = id.Outline, id.Dispute != nil, j.claims.foremost()
-	var err error
-	s.Origin, err = j.store.FileCluster()
-	return s, err
-}
-
-func (j *Joiner) serveStanding(context.Context, peer.Identity, []byte) ([]byte, error) {
-	s, err := j.standing()
-	if err != nil {
-		return nil, err
+	if !s.recovering() {
+		return own
 	}
-	return json.Marshal(s)
-}
-
-// ask returns the standing of the replica at a peer URL, whatever its cluster.
-func (j *Joiner) ask(ctx context.Context, url string) (s Standing, err error) {
-	ctx, cancel := context.WithTimeout(ctx, j.callTimeout(url))
-	defer cancel()
-	reply, err := j.network.Inquire(ctx, url, peer.CallStanding)
-	if err != nil {
-		return s, err
+	seed := s.disk.Seed
+	own.Contents, own.Raise, own.Accepted, own.Origin, own.Revision = seed.Contents, seed.Raise, seed.Accepted, s.file.cluster, s.file.revision
+	if !own.Accepted {
+		return own
 	}
-	return s, json.Unmarshal(reply, &s)
-}
-
-// callTimeout bounds a call that is answered at once, on a new connection.
-func (j *Joiner) callTimeout(url string) time.Duration {
-	const trips = 4
-	return j.network.Stretch(peer.Address{URL: url}, standingTimeout, trips)
-}
-
-// answer is a standing, and where and when it was asked for.
-type answer struct {
-	Standing
-	url   string
-	asked time.Time
-}
-
-// survey returns the answers at these URLs.
-func (j *Joiner) survey(ctx context.Context, urls []string) []answer {
-	answers := make([]answer, len(urls))
-	var asking sync.WaitGroup
-	for i, url := range urls {
-		answers[i].url, answers[i].asked = url, time.Now()
-		asking.Go(func() { answers[i].Standing, _ = j.ask(ctx, url) })
+	own.History, own.Disputed, own.LeftOut = s.disk.Accepted, s.disk.Dispute != nil, s.leftOut()
+	if claims := s.claimsOnFile(); len(claims) > 0 {
+		own.Claim = &claims[len(claims)-1]
 	}
-	asking.Wait()
-	return slices.DeleteFunc(answers, func(a answer) bool { return a.ID == 0 })
-}
-
-// othersURLs returns the peer URLs of these founders and members, less this replica's.
-func (j *Joiner) othersURLs(founders map[string][]string, members ...[]state.Member) (urls []string) {
-	for _, m := range slices.Concat(append(members, asMembers(founders))...) {
-		urls = append(urls, m.PeerURLs...)
+	if unheard := s.unheard(); len(unheard) > 0 {
+		own.Unheard, own.FirstUnheard = len(unheard), title(unheard[0].Name, unheard[0].URL)
 	}
-	slices.Sort(urls)
-	return slices.DeleteFunc(slices.Compact(urls), func(url string) bool { return peer.Overlap(j.PeerURLs, []string{url}) })
-}
-
-// founders returns those with whom this disk would found a cluster.
-func (j *Joiner) founders() map[string][]string {
-	if seed := j.store.Identity().Seed; seed != nil && len(seed.Peers) > 0 {
-		return seed.Peers
-	}
-	return j.Founders
-}
-
-// lacksFounders reports whether this is a seed that has been told that there are
-// other voters, and not who they are. Each of them would found a cluster alone.
-func (j *Joiner) lacksFounders() bool {
-	seed := j.store.Identity().Seed
-	return seed != nil && len(seed.Peers) == 0 && j.Existing && j.Unlisted
-}
-
-func names(founders map[string][]string) []string { return slices.Sorted(maps.Keys(founders)) }
-
-// asMembers returns founders in order of name, as voters with no ID yet.
-func asMembers(founders map[string][]string) (members []state.Member) {
-	for _, name := range names(founders) {
-		members = append(members, state.Member{Name: name, PeerURLs: founders[name]})
-	}
-	return members
+	return own
 }

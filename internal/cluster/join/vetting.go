@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -24,26 +22,6 @@ const (
 	// inquiryInterval is how often one that lacks a majority looks for the reason.
 	inquiryInterval = 500 * time.Millisecond
 )
-
-// Roster is the membership as of one log index.
-type Roster struct {
-	Members []state.Member
-	Index   uint64
-}
-
-// roster returns the applied membership, or the identity's if the file is from
-// before this replica joined. Index is then zero.
-func (j *Joiner) roster() (Roster, error) {
-	members, index, err := j.store.Members()
-	if id := j.store.Identity(); index < id.Since {
-		return Roster{Members: id.Members}, err
-	}
-	return Roster{members, index}, err
-}
-
-func (r Roster) voters() []state.Member {
-	return slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
-}
 
 // quorum returns how many others a member needs for a majority, and the other voters.
 func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
@@ -139,17 +117,6 @@ func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link fun
 	return j.newest(known, answers), answers, nil
 }
 
-// newest returns the latest membership of this cluster, of one that is known and those in the answers.
-func (j *Joiner) newest(known Roster, answers []answer) Roster {
-	id := j.store.Identity()
-	for _, a := range answers {
-		if a.Cluster == id.Cluster && a.AsOf >= id.Since && a.AsOf > known.Index {
-			known = Roster{a.Members, a.AsOf}
-		}
-	}
-	return known
-}
-
 // askPassers returns the answers of the peers that have passed this disk, and list it. They
 // may have joined or moved since the membership that it knows, and be all that is running of a majority.
 func (j *Joiner) askPassers(ctx context.Context, w *Witness) []answer {
@@ -192,20 +159,4 @@ func (j *Joiner) applyMemberChanges(ctx context.Context) (bool, error) {
 	}
 	applier := j.store.Applier
 	return lastChange != 0, replay(ctx, applier, between(j.store.Log, applier.Applied(), lastChange))
-}
-
-// unappliedChange returns the index of the last committed change of members, or zero if the file has it.
-func (j *Joiner) unappliedChange() (lastChange uint64, _ error) {
-	log := j.store.Log
-	for entries, err := range between(log, j.store.Applier.Applied(), log.HardState().GetCommit()) {
-		if err != nil {
-			return 0, err
-		}
-		for _, e := range entries {
-			if e.GetType() == raftpb.EntryConfChange {
-				lastChange = e.GetIndex()
-			}
-		}
-	}
-	return lastChange, nil
 }

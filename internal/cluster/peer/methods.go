@@ -26,6 +26,7 @@ const (
 	CallScan          Method = 70 // one piece of a range in key order
 	CallEndScan       Method = 71 // no more pieces will be asked for
 	CallDraw          Method = 80 // a token from your reserve, for a login that I have checked; from cluster version 3
+	CallClaim         Method = 99 // how far does your disk go? for a read replica
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

@@ -1,12 +1,10 @@
 package scenarios
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // loseMajorityBesideAReadReplica leaves the write of "late" on the read replica's disk alone, and accepts every disk.
@@ -48,6 +46,7 @@ func TestFoundersDoNotGoOnWithoutTheWritesOfAnAcceptedReadReplica(t *testing.T) 
 	s.must(reader.Terminate(s.within(patience)))
 	for _, n := range voters {
 		n.Kill()
+		s.operate(n, "accept", "--give-up", reader.Name)
 	}
 	s.run(voters...)
 	s.expect("saved", "yes", voters...)
@@ -69,22 +68,31 @@ func TestAcceptedReadReplicaThatIsNotAheadHoldsUpNoFounding(t *testing.T) {
 	s.expect("late", "yes", s.Nodes()...)
 }
 
-// No founder knows that there is a read replica.
 func TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas(t *testing.T) {
 	s := start(t, 3)
-	voters, _ := s.loseMajorityBesideAReadReplica()
+	voters, reader := s.loseMajorityBesideAReadReplica()
 	s.run(voters...)
-	s.expect("saved", "yes", voters...)
-	var got string
-	s.eventually("an answer", func() (err error) {
-		got, err = s.tryGet(voters[0], "late", false)
-		return err
-	})
-	var fault error
-	if got != "yes" {
-		fault = fmt.Errorf("the new cluster has %q for an acknowledged write that was on an accepted disk", got)
-	}
-	knownbug.Fails(t, fault)
+	s.awaitLogNotService(voters[0], "has not heard from 1 of the read replicas")
+	s.serveNothing(voters...)
+	s.run(reader)
+	s.awaitLogNotService(voters[0], "restore its storage file")
+}
+
+func TestAcceptWaitsForAReadReplicaThatOnlyTheOperatorKnowsOf(t *testing.T) {
+	s := start(t, 3)
+	voters := s.Voters()
+	s.put(voters[0], "saved", "yes")
+	voters[0].Kill()
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.put(voters[1], "late", "yes")
+	s.converged(voters[1], reader)
+	s.KillAll()
+	s.operate(voters[0], "accept", "--wait-for", reader.PeerURL, "--give-up", voters[1].Name+","+voters[2].Name)
+	s.runWith(foundersFlag(voters[0]), voters[0])
+	s.awaitLogNotService(voters[0], "has not heard from")
+	s.run(reader) // which was not accepted, and so only answers
+	s.awaitLogNotService(voters[0], "restore its storage file")
 }
 
 func TestFileOfAReadReplicaThatIsAheadRestoresItsWrites(t *testing.T) {

@@ -36,3 +36,19 @@ func TestBumpStartsNoClusterAheadOfTheClock(t *testing.T) {
 		t.Errorf("the revision went from %d to %d with the bump, and then to %d", saved, seen, next)
 	}
 }
+
+// The backup has no trace of the cluster that started years ahead.
+func TestRestoreStartsAboveWhatAReadReplicaHas(t *testing.T) {
+	s := start(t, 1)
+	n, reader := s.Node(0), s.addOutpost()
+	backup := s.saveBackup(n)
+	s.restore(n, backup, "--bump-revision=4000000000000000", "--mark-compacted", "--ahead-of-clock")
+	s.run(n)
+	seen := s.put(n, "lock", "taken")
+	s.converged(n, reader)
+	s.restore(n, backup)
+	s.run(n)
+	if next := s.put(n, "lock", "taken"); next <= seen {
+		t.Errorf("a client saw revision %d, and after the next restore another got %d", seen, next)
+	}
+}

@@ -26,11 +26,19 @@ type hostProcess struct {
 	stop    func()
 }
 
+func hostCommand(t *testing.T, dir string, hosts []string, index int, flags ...string) *exec.Cmd {
+	layout := []string{"host", "--hosts", strings.Join(hosts, ","), "--index", strconv.Itoa(index), "--data-dir", dir, "--base-port", "2479"}
+	return exec.Command(clustertest.Binary(t), append(layout, flags...)...)
+}
+
 func startHost(t *testing.T, hosts []string, index int, serveFlags []string) hostProcess {
 	t.Helper()
-	dir := t.TempDir()
-	flags := []string{"host", "--hosts", strings.Join(hosts, ","), "--index", strconv.Itoa(index), "--data-dir", dir, "--base-port", "2479", "--"}
-	cmd := exec.Command(clustertest.Binary(t), append(flags, serveFlags...)...)
+	return startHostIn(t, t.TempDir(), hosts, index, append([]string{"--"}, serveFlags...)...)
+}
+
+func startHostIn(t *testing.T, dir string, hosts []string, index int, flags ...string) hostProcess {
+	t.Helper()
+	cmd := hostCommand(t, dir, hosts, index, flags...)
 	exited, err := cluster.StartChild(cmd, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -92,5 +100,26 @@ func TestEmptyHostJoinsOnlyItsOwnStore(t *testing.T) {
 			t.Errorf("with the hosts %v and the flags %v, no line has %q:\n%s", c.hosts, c.flags, c.want, log)
 		}
 		h.stop()
+	}
+}
+
+func TestHostsFoundTheirStoreOnlyByInit(t *testing.T) {
+	t.Parallel()
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	hosts, dir := []string{subnet + "1", subnet + "2", subnet + "3", subnet + "4", subnet + "5"}, t.TempDir()
+	printed, err := hostCommand(t, dir, hosts, 0, "--init").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	id := "--store-id=" + strings.TrimSpace(string(printed))
+	var store []hostProcess
+	for i := range hosts {
+		store = append(store, startHostIn(t, t.TempDir(), hosts, i, id))
+	}
+	store[0].awaitLog(t, "an empty disk does not found it again")
+	store[0].stop()
+	store[0] = startHostIn(t, dir, hosts, 0, id)
+	for _, h := range store {
+		h.awaitLog(t, "caught up and serving")
 	}
 }

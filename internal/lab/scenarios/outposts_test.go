@@ -45,6 +45,7 @@ func (s *stage) addOutpost() *node {
 	s.awaitMetric(reader, installs, 1)
 	s.expect("saved", "yes", reader)
 	s.awaitIdentity(reader, func(id datadir.Identity) bool { return !id.Met.At.IsZero() })
+	s.awaitLog(reader, "enrolled")
 	return reader
 }
 

@@ -168,7 +168,7 @@ func TestAcceptedDisksWhoseLogsForkedFoundNothing(t *testing.T) {
 	s.must(errors.Join(log.Sync(), log.Close()))
 	for _, n := range pair {
 		s.operate(n, "accept")
-		s.operate(n, "accept") // which finds no log, and must remember what it had
+		s.operate(n, "accept", "--give-up", s.Node(2).Name) // which finds no log, and must remember what it had
 	}
 	s.runWith(foundersFlag(pair...), pair...)
 	s.awaitLogAndNoAnswer(s.Node(0), "may each have writes that the other lacks")

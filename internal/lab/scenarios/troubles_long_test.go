@@ -31,7 +31,6 @@ import (
 var troubleHooks = []struct{ file, text, hooked string }{
 	{"internal/storage/apply/applier.go", "a.turn.Step()", `a.turn.Step(); troubles.Hang("applier")`},
 	{"internal/replica/tokens.go", "time.Now", "troubles.Wall"},
-	{"internal/cluster/join/standing.go", "time.Now()", "time.Time(troubles.Wall())"},
 }
 
 // troubleOverlay writes the edited files. Their place is fixed for a checkout, so that its runs share one binary.

@@ -36,6 +36,8 @@ type Options struct {
 	// Founders maps each voter's name to its peer URLs. If it is empty, the
 	// flags of `swapline serve` say.
 	Founders map[string][]string
+	// Store, unless it is zero, replaces the store ID in the file.
+	Store state.StoreID
 }
 
 const (
@@ -117,7 +119,7 @@ func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Option
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}
-	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision)}
+	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision), Store: opts.Store}
 	if seed.Contents, err = work.Contents(ctx); err != nil {
 		return mark, err
 	}

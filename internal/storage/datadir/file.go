@@ -9,7 +9,6 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 )
 
 // Origin returns the cluster that wrote the storage file, and how far that goes.
@@ -24,33 +23,6 @@ func (d Disk) Origin() (cluster uint64, mark backend.Mark, err error) {
 		err = nil
 	}
 	return cluster, mark, err
-}
-
-// Outline returns the cluster that wrote the storage file, and the entries that the
-// file and its log have between them. Both are zero if the file is blank or missing.
-func (d Disk) Outline() (cluster uint64, outline raftlog.Outline, err error) {
-	cluster, mark, err := d.Origin()
-	if err != nil || mark.Index == 0 {
-		return 0, outline, err
-	}
-	id, _ := d.Identity() // it may be missing or damaged
-	outline.Committed = raftlog.Position{Index: mark.Index, Term: mark.Term}
-	if !id.OtherThan(cluster) {
-		if outline, err = raftlog.Survey(d.Log(), outline.Committed); err != nil {
-			return cluster, outline, err
-		}
-		outline.Landmarks, err = raftlog.Landmarks(d.Log())
-		for _, l := range id.Landmarks {
-			outline.Landmarks = append(outline.Landmarks, raftlog.Position(l))
-		}
-	}
-	if err == nil {
-		_, outline.History, err = d.History()
-	}
-	if id.Outline != nil && id.Outline.Last() == outline.Last() {
-		outline = *id.Outline
-	}
-	return cluster, outline, err
 }
 
 // blank reports whether the disk has no data, and has been in no cluster.

@@ -70,9 +70,24 @@ func (d Disk) withLog(h epoch.History) (epoch.History, error) {
 	}
 	h.Committed = outline.Committed.Index
 	logged, err := raftlog.Landmarks(d.Log())
-	landmarks := make([]epoch.Landmark, len(logged))
-	for i, p := range logged {
-		landmarks[i] = epoch.Landmark(p)
+	return h.Recall(asLandmarks(logged)), err
+}
+
+func asLandmarks(positions []raftlog.Position) (landmarks []epoch.Landmark) {
+	for _, p := range positions {
+		landmarks = append(landmarks, epoch.Landmark(p))
 	}
-	return h.Recall(landmarks), err
+	return landmarks
+}
+
+// outlined returns the history of a disk that the third release has accepted.
+func outlined(o raftlog.Outline) epoch.History {
+	h := epoch.Entry(o.Committed.Index, o.Committed.Term, 0).Recall(asLandmarks(o.Landmarks))
+	for _, end := range o.Ends {
+		if end.Term != h.Newest().Term {
+			h = h.Open(epoch.Epoch{First: h.Last + 1, Term: end.Term})
+		}
+		h.Last = end.Index
+	}
+	return h
 }

@@ -1,0 +1,61 @@
+package join
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Roster is the membership as of one log index.
+type Roster struct {
+	Members []state.Member
+	Index   uint64
+}
+
+// roster returns the applied membership, or the identity's if the file is from
+// before this replica joined. Index is then zero.
+func (s surveyor) roster() (Roster, error) {
+	members, index, err := s.store.Members()
+	if id := s.store.Identity(); index < id.Since {
+		return Roster{Members: id.Members}, err
+	}
+	return Roster{members, index}, err
+}
+
+func (r Roster) voters() []state.Member {
+	return slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.Learner })
+}
+
+// newest returns the latest membership of this cluster, of one that is known and those in the answers.
+func (s surveyor) newest(known Roster, answers []answer) Roster {
+	id := s.store.Identity()
+	for _, a := range answers {
+		if a.Cluster == id.Cluster && a.AsOf >= id.Since && a.AsOf > known.Index {
+			known = Roster{a.Members, a.AsOf}
+		}
+	}
+	return known
+}
+
+// only returns the member with this ID, if it is listed.
+func (r Roster) only(id uint64) []state.Member {
+	return slices.DeleteFunc(slices.Clone(r.Members), func(m state.Member) bool { return m.ID != id })
+}
+
+// unappliedChange returns the index of the last committed change of members, or zero if the file has it.
+func (s surveyor) unappliedChange() (lastChange uint64, _ error) {
+	log := s.store.Log
+	for entries, err := range between(log, s.store.Applier.Applied(), log.HardState().GetCommit()) {
+		if err != nil {
+			return 0, err
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryConfChange {
+				lastChange = e.GetIndex()
+			}
+		}
+	}
+	return lastChange, nil
+}

@@ -1,0 +1,233 @@
+package join
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/trouble"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	surveyPause = 50 * time.Millisecond
+	// farewellSurveys is how long a stranded replica still answers, so that the others learn of it too.
+	farewellSurveys = 3
+)
+
+// A starter gathers a disk's situation, and does what [decide] says.
+type starter struct {
+	surveyor
+	// opened is the part of the situation that no start changes, unless it was unreadable.
+	opened     situation
+	unreadable error
+
+	listener listener
+	claims   claims
+	survivor atomic.Pointer[string] // see calls
+	stranded atomic.Bool
+	// chosen is set once the disk has found itself in a founding, before that is recorded.
+	chosen atomic.Bool
+}
+
+func newStarter(on surveyor) *starter {
+	s := &starter{surveyor: on, opened: situation{Settings: on.Settings, stated: on.store.ExpectedID(), resumed: on.store.Identity().Cluster != 0}}
+	s.opened.former, _ = on.store.Dir.Doubted().Identity()
+	s.opened.hasDoubted = on.store.Dir.Doubted().Exists()
+	s.opened.file, s.unreadable = summarize(on.store)
+	s.listener.store = s.opened.stated
+	// A survivor waits out each URL that is silent, in its dial and again in its calls.
+	s.listener.period = on.network.Stretch(peer.Address{}, listeningPeriod(on.PeerURLs), 0) * time.Duration(max(1, len(on.PeerURLs)))
+	on.network.HandleCall(peer.CallStanding, s.serveStanding)
+	on.network.HandleCall(peer.CallInvite, s.listener.serve)
+	on.network.OnIncompatible(s.listener.hearIncompatible)
+	return s
+}
+
+func summarize(disk *store.Store) (fileSummary, error) {
+	view := disk.Backend.Pin()
+	defer view.Release()
+	f := fileSummary{revision: view.Mark().Revision}
+	var errs [4]error
+	f.cluster, errs[0] = state.ClusterID(view)
+	f.store, errs[1] = state.StoreOf(view)
+	f.members, errs[2] = state.Members(view)
+	f.readReplicas, errs[3] = state.ReadReplicas(view)
+	return f, errors.Join(errs[:]...)
+}
+
+// situation returns all of it but the answers.
+func (s *starter) situation() situation {
+	now := s.opened
+	now.disk, now.now, now.newCluster, now.newStore = *s.store.Identity(), trouble.Wall(), datadir.NewID(), state.NewStoreID()
+	now.listening, now.claims = s.listener.listening(), s.claims.all()
+	var recent bool
+	if now.inviters, recent = s.listener.invitation(); recent {
+		now.invited = s.listener.obstacle()
+	}
+	if survivor := s.survivor.Load(); survivor != nil {
+		now.survivor = *survivor
+	}
+	return now
+}
+
+// Join returns once the disk belongs to a cluster.
+func (s *starter) Join(ctx context.Context) error {
+	if err := errors.Join(s.unreadable, s.drawOwnID()); err != nil {
+		return err
+	}
+	s.listener.start()
+	outside, contested := newComplaints(s.logger, "not in a cluster yet"), newComplaints(s.logger, "refusing clients")
+	for {
+		now, err := s.observe(ctx)
+		if err != nil {
+			return err
+		}
+		next := decide(now)
+		if next.step == stepRun {
+			return s.finish(ctx)
+		}
+		err = s.carryOut(ctx, next, now)
+		switch obstacle, retry := errors.AsType[notYet](err); {
+		case retry && now.disk.Cluster == 0:
+			outside.make(obstacle)
+		case retry:
+			contested.make(obstacle)
+		case err != nil:
+			return err
+		}
+		if (err != nil || next.step == stepWait) && !wait.Sleep(ctx, surveyPause) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// drawOwnID gives a disk with no cluster a new ID, unless it drew its own under this
+// name and address. Every machine from one image has the ID of the image's first start.
+func (s *starter) drawOwnID() error {
+	holder := s.Name + "=" + strings.Join(s.PeerURLs, ",")
+	if id := s.store.Identity(); id.Cluster != 0 || id.Holder == holder {
+		return nil
+	}
+	return s.store.UpdateIdentity(func(id *datadir.Identity) { id.Member, id.Holder = datadir.NewID(), holder })
+}
+
+// observe surveys the peers once. Calls that come meanwhile count too.
+func (s *starter) observe(ctx context.Context) (situation, error) {
+	before := s.situation()
+	if err := s.remember(before, before.inviters); err != nil {
+		return before, err
+	}
+	s.claims.collect(ctx, s.surveyor, before.unheard())
+	answers := s.survey(ctx, before.toAsk())
+	after := s.situation()
+	after.answers = answers
+	return after, nil
+}
+
+func (s *starter) carryOut(ctx context.Context, d decision, now situation) error {
+	switch d.step {
+	case stepFound:
+		return s.becomeFounder(d.cluster, d.founding)
+	case stepApply:
+		if err := s.remember(now, d.members[0].Members); err != nil {
+			return err
+		}
+		return s.rejoin(ctx, d, now)
+	case stepYield:
+		return &store.Doubt{Reason: d.why.Error(), Successor: &datadir.Identity{Seed: &datadir.Seed{Peers: now.disk.Seed.Peers}}}
+	case stepStrand:
+		if s.stranded.Store(true); len(now.answers) > 0 {
+			wait.Sleep(ctx, farewellSurveys*s.callTimeout(now.answers[0].url))
+		}
+	}
+	return d.why
+}
+
+// remember notes on a blank disk that it has been invited or has met its cluster, so
+// that it founds nothing after a restart either. Restoring or accepting overrules that.
+func (s *starter) remember(now situation, members []state.Member) error {
+	if len(members) == 0 || now.recovering() || len(now.disk.Members) > 0 {
+		return nil
+	}
+	return s.store.UpdateIdentity(func(id *datadir.Identity) { id.Members = members })
+}
+
+// becomeFounder records the founding. A founder without the founding contents
+// stays blank: it cannot be elected, and its first leader sends it a file.
+func (s *starter) becomeFounder(cluster uint64, founding *datadir.Founding) error {
+	s.chosen.Store(true)
+	s.logger.Info("founding a cluster", "cluster", hexID(cluster), "store", founding.Store, "member", hexID(s.store.Identity().Member), "members", len(founding.Members))
+	return s.store.UpdateIdentity(func(id *datadir.Identity) {
+		var contents datadir.Contents
+		if id.Seed != nil {
+			contents = id.Seed.Contents
+		}
+		*id = datadir.Identity{
+			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1,
+			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents,
+		}
+	})
+}
+
+// finish readies a disk that may run in its cluster.
+func (s *starter) finish(ctx context.Context) error {
+	id := s.store.Identity()
+	if !id.Genesis && !id.Contested {
+		return nil
+	}
+	if id.Genesis {
+		if err := s.writeGenesis(ctx, id.Cluster, id.Founding); err != nil {
+			return fmt.Errorf("write the founding: %w", err)
+		}
+	}
+	return s.store.UpdateIdentity(func(id *datadir.Identity) { id.Genesis, id.Contested = false, id.Contested && s.survivor.Load() != nil })
+}
+
+// writeGenesis puts a recorded founding into the storage file. A crash at any
+// point leaves it to be done again.
+func (s *starter) writeGenesis(ctx context.Context, cluster uint64, founding *datadir.Founding) error {
+	written, err := s.store.FileCluster()
+	if err == nil && written != cluster {
+		if founding.Store != 0 {
+			s.store.WriteStoreID(founding.Store)
+		}
+		err = s.store.Applier.Found(cluster, founding.Members, founding.Revision, founding.Version)
+	}
+	if err == nil {
+		err = s.store.Backend.Flush(ctx)
+	}
+	if err == nil {
+		err = s.store.AlignLog()
+	}
+	return err
+}
+
+func (s *starter) standing() (Standing, error) {
+	standing := s.situation().standing()
+	if standing.inCluster() {
+		known, err := s.roster()
+		standing.Members, standing.AsOf, standing.Store = known.Members, known.Index, s.store.StoreID()
+		return standing, err
+	}
+	if standing.Stranded = s.stranded.Load(); s.chosen.Load() {
+		standing.MayFound, standing.AwaitsInit = false, false
+	}
+	return standing, nil
+}
+
+func (s *starter) serveStanding(context.Context, peer.Identity, []byte) ([]byte, error) {
+	standing, err := s.standing()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(standing)
+}

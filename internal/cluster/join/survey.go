@@ -1,0 +1,78 @@
+package join
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+const standingTimeout = 500 * time.Millisecond
+
+// A surveyor asks other replicas about themselves, on behalf of one disk. It keeps no state.
+type surveyor struct {
+	Settings
+	store   *store.Store
+	network *peer.Network
+	logger  *slog.Logger
+}
+
+// answer is a standing, and where and when it was asked for.
+type answer struct {
+	Standing
+	url   string
+	asked time.Time
+}
+
+// survey returns the answers at these URLs, whatever their clusters.
+func (s surveyor) survey(ctx context.Context, urls []string) []answer {
+	answers := make([]answer, len(urls))
+	var asking sync.WaitGroup
+	for i, url := range urls {
+		answers[i].url, answers[i].asked = url, time.Now()
+		asking.Go(func() { answers[i].Standing, _ = ask[Standing](ctx, s, url, peer.CallStanding) })
+	}
+	asking.Wait()
+	return slices.DeleteFunc(answers, func(a answer) bool { return a.ID == 0 })
+}
+
+func ask[Reply Standing | Claim](ctx context.Context, s surveyor, url string, method peer.Method) (reply Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.callTimeout(url))
+	defer cancel()
+	body, err := s.network.Inquire(ctx, url, method)
+	if err != nil {
+		return reply, err
+	}
+	return reply, json.Unmarshal(body, &reply)
+}
+
+// tell sends each notice to its URL.
+func (s surveyor) tell(ctx context.Context, notices map[string]contest) {
+	var telling sync.WaitGroup
+	for url, notice := range notices {
+		telling.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, s.callTimeout(url))
+			defer cancel()
+			notice.Store = s.store.StoreID()
+			body, _ := json.Marshal(notice)                         // strings and numbers cannot fail
+			_, _ = s.network.Tell(ctx, url, peer.CallContest, body) // it is repeated for as long as they answer
+		})
+	}
+	telling.Wait()
+}
+
+// callTimeout bounds a call that is answered at once, on a new connection.
+func (s surveyor) callTimeout(url string) time.Duration {
+	const trips = 4
+	return s.network.Stretch(peer.Address{URL: url}, standingTimeout, trips)
+}
+
+// those returns the answers for which holds is true.
+func those(answers []answer, holds func(answer) bool) []answer {
+	return slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return !holds(a) })
+}

@@ -1,0 +1,44 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// NameStore gives an ID to a store that was founded before cluster version 4: the one in the leader's settings, or a new one.
+func (r Replica) NameStore(ctx context.Context) error {
+	if !r.Leading() || r.Store.Version() < compat.Fourth || r.Store.FileStoreID() != 0 {
+		return nil
+	}
+	return r.Propose(ctx, state.NameStore(cmp.Or(r.Store.ExpectedID(), state.NewStoreID())))
+}
+
+// An Enrolment keeps a read replica listed in its store's state.
+type Enrolment struct {
+	Replica
+	Name, URL string
+	// Commit takes a command to the leader.
+	Commit func(context.Context, state.Command) state.Result
+}
+
+// Tend enrols the replica if it is not listed, or a third of its listing's life has passed.
+func (e Enrolment) Tend(ctx context.Context) error {
+	if e.Store.Version() < compat.Fourth {
+		return nil
+	}
+	view := e.Store.Backend.Pin()
+	last, err := state.Enrolled(view, e.URL)
+	view.Release()
+	if err != nil || time.Since(last) < state.ListingLife/3 {
+		return err
+	}
+	if err := e.Commit(ctx, state.Enrol(state.ReadReplica{Name: e.Name, URL: e.URL, Enrolled: time.Now()})).Err; err != nil {
+		return err
+	}
+	e.Logger.Info("enrolled in the store's list of read replicas")
+	return nil
+}
