@@ -1,5 +1,8 @@
 package watch
 
+// When a cluster goes on with another history, a client that resumes a watch there would skip the events at the
+// revisions that it has had. Such watchers end as compacted, which makes every client read afresh.
+
 import (
 	"time"
 
@@ -9,13 +12,16 @@ import (
 // disownGrace is how long a client has to take the news that its watches are over.
 const disownGrace = time.Second
 
-// disown ends every watcher as compacted, since the cluster has gone on with another history. A client
-// that resumed there would skip the events at the revisions that it has had. This makes it read afresh.
-func (h *Hub) disown() {
+func (w *watcher) disown() {
+	response := newResponse(w.id, w.stream.hub.head)
+	response.CompactRevision = 1 // a client that starts again from this misses nothing
+	w.cancel(response)
+}
+
+// disownAll runs when the hub's own history proves to be the lost one.
+func (h *Hub) disownAll() {
 	for w := range h.all {
-		response := newResponse(w.id, h.head)
-		response.CompactRevision = 1 // a client that starts again from this misses nothing
-		w.cancel(response)
+		w.disown()
 	}
 	for s := range h.streams {
 		s.endAfter(disownGrace, rpctypes.ErrGRPCCompacted)
@@ -23,4 +29,11 @@ func (h *Hub) disown() {
 	for s := range h.streams {
 		s.out.queue.Wait()
 	}
+}
+
+// resumesLostHistory reports whether a new watcher starts where only a client of that history would:
+// at one of its revisions that the present has yet to reach, or just after its last.
+func (w *watcher) resumesLostHistory(now int64) bool {
+	lost := w.stream.hub.opts.LostRevision
+	return lost != 0 && w.next != now+1 && (w.next == lost+1 || now < w.next && w.next <= lost)
 }

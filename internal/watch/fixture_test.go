@@ -33,6 +33,7 @@ type fixture struct {
 	*statetest.Store
 	t        testing.TB
 	hub      *Hub
+	stop     context.CancelCauseFunc
 	lender   *Hub // if not nil, a peer with the whole store
 	notReady atomic.Bool
 	shown    atomic.Int64 // a revision that a peer has given a client
@@ -56,12 +57,13 @@ func newFixture(t testing.TB, progressInterval time.Duration) *fixture {
 			f.hub.Publish(view, fx)
 		}
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
+	f.stop = stop
 	var running sync.WaitGroup
 	running.Go(func() { f.hub.Run(ctx) })
 	t.Cleanup(func() {
 		f.swap()
-		stop()
+		stop(nil)
 		running.Wait()
 	})
 	return f

@@ -59,6 +59,8 @@ type Options struct {
 	// If fresh is set, it first brings the present up to date.
 	// It waits until it can decide, or ctx ends.
 	MayRead func(ctx context.Context, c state.Credential, key, end []byte, fresh bool) error
+	// LostRevision, unless it is zero, is the last of a history that this replica has served and the cluster has not gone on from.
+	LostRevision int64
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
 	Memory           *memory.Pool
@@ -175,7 +177,7 @@ func (h *Hub) stop(cause error) {
 	h.inbox.close()
 	h.do(h.inbox.take())
 	if errors.Is(cause, epoch.ErrForked) {
-		h.disown()
+		h.disownAll()
 	}
 	for s := range h.streams {
 		h.evict(s, rpctypes.ErrGRPCStopped)

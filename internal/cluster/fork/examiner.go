@@ -83,7 +83,7 @@ func (e *Examiner) side() (side, error) {
 
 // Bars reports whether a member that greets this one must exchange sides with it, in place of opening a link.
 func (e *Examiner) Bars(member, since uint64, history epoch.History) bool {
-	if len(e.Store.Identity().Rivals) > 0 {
+	if e.InStandoff() {
 		return true
 	}
 	if relation := epoch.Compare(e.Store.History(), history); relation != epoch.Unknown { // which reads no disk
@@ -157,8 +157,11 @@ func (e *Examiner) weigh(own, other side) bool {
 	return true
 }
 
+// InStandoff reports whether this member waits for an operator to choose a side.
+func (e *Examiner) InStandoff() bool { return len(e.Store.Identity().Rivals) > 0 }
+
 func (e *Examiner) beginStandoff(other side) {
-	if len(e.Store.Identity().Rivals) > 0 {
+	if e.InStandoff() {
 		return
 	}
 	var rivals []string

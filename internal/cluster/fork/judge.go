@@ -81,7 +81,7 @@ func (s side) yieldsTo(other side) bool {
 // neverKnew reports whether the other member joined only in its own history.
 func (s side) neverKnew(other side) bool {
 	at := epoch.ForkPoint(s.History, other.History)
-	return s.hasNoTraceOf(other) || at != 0 && other.Since >= at
+	return s.hasNoTraceOf(other) || at != 0 && other.Since >= at && !s.removed(other)
 }
 
 func (s side) removed(other side) bool { return slices.Contains(s.Former.IDs, other.Member) }

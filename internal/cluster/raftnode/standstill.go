@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -34,6 +35,9 @@ type standstill struct {
 
 // Standstill says why a majority that runs elects no leader, or returns nil.
 func (n *Node) Standstill() error {
+	if n.forks.InStandoff() {
+		return fork.ErrStandoff
+	}
 	way, _ := n.Routes.Get()
 	if reason := n.standstill.reason.Load(); reason != nil && way.Leader == raft.None {
 		return *reason

@@ -62,3 +62,48 @@ func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogStandsOff(t *testing.T) {
 	m.awaitLog(first, standoff)
 	m.serveNothing(first)
 }
+
+const (
+	standoff  = "nothing shows which is the original"
+	holdThird = "--hold-cluster-version=3"
+)
+
+// startHeld returns a sole voter at the third version. It and all later nodes have this build.
+func startHeld(t *testing.T) *stage {
+	m := startReleased(t, 1)
+	for index := range 5 {
+		m.builds.Store(index, m.current)
+	}
+	m.runWith(holdThird, m.Node(0))
+	return m.stage
+}
+
+func TestWatchersOfAReadReplicaMissNothingInSilenceAtTheThirdVersion(t *testing.T) {
+	startHeld(t).watchThroughARollback(holdThird)
+}
+
+// Epochs have no time at the third version.
+func TestTwoMajoritiesOfUnknownAgeStandOffUntilAnOperatorChooses(t *testing.T) {
+	s := startHeld(t)
+	first, disk := s.growPictured(holdThird)
+	added := s.regrow(first, disk, holdThird)
+	chosen, others := []*node{s.Node(1), s.Node(2)}, append(added, first)
+	s.Heal()
+	s.awaitPage(first, "/readyz?verbose", standoff)
+	for _, n := range s.Nodes() {
+		s.awaitLog(n, standoff)
+	}
+	s.serveNothing(s.Nodes()...)
+
+	s.KillAll()
+	s.run(chosen...)
+	s.serveNothing(chosen...) // the other side's silence is no choice
+	for _, n := range chosen {
+		s.resume(n)
+	}
+	for _, n := range others {
+		s.must(n.Wipe())
+	}
+	s.startWith(first, joinOnly, s.everyVoter())
+	s.expect("saved", "together", append(chosen, first)...)
+}

@@ -6,22 +6,27 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // regrownStore returns a first voter that was reverted out of its peers' reach, and the two voters that it was then given.
 func regrownStore(t *testing.T) (s *stage, first *node, added []*node) {
 	s, first, disk := grownStore(t)
+	return s, first, s.regrow(first, disk)
+}
+
+func (s *stage) regrow(first *node, disk *torture.Disk, flags ...string) (added []*node) {
 	first.Kill()
 	added = []*node{s.nextNode(), s.nextNode()}
 	s.Partition(cluster.Reset, append(added, first)...)
 	s.must(disk.RollBack())
-	s.startWith(first, joinOnly, s.everyVoter())
+	s.startWith(first, append(flags, joinOnly, s.everyVoter())...)
 	for _, n := range added {
 		s.must(s.tryToGrow(n))
 	}
 	s.expect("saved", "alone", added...)
 	s.expect("saved", "together", s.Node(1), s.Node(2))
-	return s, first, added
+	return added
 }
 
 // awaitGivingWay waits until a reverted voter answers from its peers' history.
@@ -92,5 +97,3 @@ func TestVotersThatMissARevertedOnesGivingWayDoNotGoOn(t *testing.T) {
 	}
 	knownbug.Fails(t, fault)
 }
-
-const standoff = "nothing shows which is the original"

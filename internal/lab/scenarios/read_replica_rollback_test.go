@@ -121,3 +121,7 @@ func TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback(t *testing.
 	reading.Wait()
 	s.must(errors.Join(faults...))
 }
+
+func TestWatchersOfAReadReplicaMissNothingInSilenceAfterARollback(t *testing.T) {
+	start(t, 1).watchThroughARollback()
+}

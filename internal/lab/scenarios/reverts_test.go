@@ -13,18 +13,23 @@ import (
 // grownStore returns three voters, the first of them, and a picture of its disk from when it was alone.
 func grownStore(t *testing.T) (*stage, *node, *torture.Disk) {
 	s := start(t, 1)
+	first, disk := s.growPictured()
+	return s, first, disk
+}
+
+func (s *stage) growPictured(flags ...string) (*node, *torture.Disk) {
 	first := s.Node(0)
 	s.put(first, "saved", "alone")
 	first.Kill()
 	disk, err := torture.SaveDisk(first.DataDir)
 	s.must(err)
-	s.runWith(joinOnly, first)
+	s.startWith(first, append(flags, joinOnly)...)
 	for range 2 {
 		s.must(s.tryToGrow(s.nextNode()))
 	}
 	s.lead(s.Node(1))
 	s.put(first, "saved", "together")
-	return s, first, disk
+	return first, disk
 }
 
 // everyVoter returns a flag that lists them all.

@@ -91,3 +91,12 @@ func outlined(o raftlog.Outline) epoch.History {
 	}
 	return h
 }
+
+// LostRevision returns the last revision of the disk that was set aside, if that may hold writes which the cluster lacks.
+func (d *Dir) LostRevision() int64 {
+	if id, _ := d.Doubted().Identity(); !id.Keep { // there is usually no such disk
+		return 0
+	}
+	_, mark, _ := d.Doubted().Origin() // or it is damaged
+	return mark.Revision
+}

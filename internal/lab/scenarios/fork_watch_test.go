@@ -1,0 +1,69 @@
+//go:build faults || external
+
+package scenarios
+
+import (
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+// watchThroughARollback has a reader first reach only a neighbour, whose file is past its index and short of its revision.
+func (s *stage) watchThroughARollback(flags ...string) {
+	t, voter := s.t, s.Node(0)
+	s.whole(voter)
+	disk := s.stopAndSave(voter)[0]
+	s.startWith(voter, flags...)
+	neighbour := s.startReader()
+	reader, err := s.AddReadReplica(voter, neighbour)
+	s.must(err)
+	s.fill(voter, "lost/", lostWrites, 1)
+	s.put(voter, "saved", "before the rollback")
+	s.expect("saved", "before the rollback", reader)
+	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{reader.ClientURL}})
+	watch := func() clientv3.WatchChan {
+		events := client.Watch(s.within(patience), "saved", clientv3.WithCreatedNotify())
+		<-events
+		return events
+	}
+	before := watch()
+
+	s.Partition(cluster.Reset, reader)
+	s.must(neighbour.Wipe())
+	voter.Kill()
+	s.must(disk.RollBack())
+	for range 2 { // so that the new history has the later term
+		voter.Kill()
+		s.startWith(voter, flags...)
+		s.put(voter, "saved", "after the rollback")
+	}
+	for range 2 * lostWrites {
+		_, err := pb.NewLeaseClient(voter.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{TTL: 600})
+		s.must(err)
+	}
+	s.run(neighbour)
+	s.expect("saved", "after the rollback", neighbour)
+	s.SetLinks([]*node{reader, neighbour}, []*node{reader, neighbour}, cluster.Link{})
+	s.serveNothing(reader)
+	s.Heal()
+
+	response := <-before
+	for response.IsProgressNotify() {
+		response = <-before
+	}
+	if !errors.Is(response.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a watch from the lost history got %+v, want to hear that it must read afresh", response)
+	}
+	s.expect("saved", "after the rollback", reader)
+	s.kept(reader, "*")
+	after := watch()
+	s.put(voter, "saved", "once more")
+	if response := <-after; len(response.Events) != 1 {
+		t.Errorf("a new watch got %+v, want the next write", response)
+	}
+}
