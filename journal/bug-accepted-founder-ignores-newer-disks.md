@@ -14,3 +14,5 @@ Only such an answer counts, so a running cluster does not block a trial on a cop
 **Cost.** One more round of questions, at most 500 ms, for each try at founding with fewer.
 
 **Test.** `TestAcceptedVoterFoundsNothingWithoutItsAcceptedFellows` failed without the fix.
+
+**Replaced** by [a wait for every member](waiting-for-absentees.md) that is not given up by name, which also closes what was left.

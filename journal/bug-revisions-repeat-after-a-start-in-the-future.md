@@ -42,3 +42,12 @@ Most clocks behind, with one right, looks exactly like one clock ahead. Waiting 
 For equal clocks and for a bump, the proof holds.
 
 A model-run test of that wait ran its scenario six times, and saw it fail without the wait. By reading, it holds up no founding that keeps the revision or has no data.
+
+## Keeping bumps out of the future
+
+A bump of 2^50 is below the clock, yet started a cluster seven years ahead: half the time "since the backup's revision" was added, and that revision had never been a time.
+
+Two of the ideas above are now built. A bumped cluster starts at the clock, and waits for it if need be. Only the backup of a store that was itself restored in the last 1,000 s makes etcd's usual bump wait, and the restore says so.
+A longer wait is refused. Cutting the bump down to the clock would have needed no wait, but would break "at least N" for the operator who knows of a cluster in the future. `--ahead-of-clock` keeps the old rule for that operator.
+
+And founders now [have a list of read replicas](waiting-for-absentees.md), and start above any that answers. The proof still holds where none does.

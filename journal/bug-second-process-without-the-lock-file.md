@@ -10,9 +10,10 @@ Likewise, `snapshot restore` wrote into the directory of a replica that was stil
 
 **Fix.** `vfs.Lock` also locks the directory itself. The file stays, for earlier releases and for other clients of an NFS server. A file system that cannot lock a directory has only the file, as before.
 
-**What is left.** If the whole directory is renamed under a running replica, a new one at its path is not locked.
+**A renamed directory.** If the whole directory was renamed under a running replica, a new one at its path was not locked, and the replica, which finds its files by path, would write into that.
+The name is now locked too, as one byte of the parent directory. An abstract socket would have done that only within one network namespace, and a file in the parent needs the right to write there. A parent that cannot be read leaves the name unlocked.
 
-**Cost.** One descriptor.
+**Cost.** Two descriptors.
 
 **Test.** `TestRunningReplicaHoldsItsDirectoryWithoutItsLockFile` failed for both commands without the fix.
 
