@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 func TestAClaimFromTheOtherSideOfARollbackIsNotTakenForMet(t *testing.T) {
@@ -19,6 +22,32 @@ func TestAClaimFromTheOtherSideOfARollbackIsNotTakenForMet(t *testing.T) {
 	} {
 		if got := fmt.Sprint(requireClaimsMet(Standing{History: history}, []Claim{{Last: last}})); !strings.Contains(got, want) {
 			t.Errorf("a claim of %+v gave %q, want %q", last, got, want)
+		}
+	}
+}
+
+func TestALogCoversAnotherOnlyIfItHasAllThatMayHaveCommitted(t *testing.T) {
+	logOf := func(commit uint64, terms ...uint64) (h epoch.History) {
+		for i, term := range terms {
+			h = datadir.Extend(h, []*raftpb.Entry{{Index: new(uint64(i + 1)), Term: new(term)}})
+		}
+		h.Committed = commit
+		return h
+	}
+	other := logOf(2, 1, 2, 2, 2)
+	for name, c := range map[string]struct {
+		own  epoch.History
+		want epoch.Relation
+	}{
+		"the same":                       {other, epoch.Equal},
+		"longer":                         {logOf(2, 1, 2, 2, 2, 2), epoch.Behind},
+		"longer, in a later term":        {logOf(2, 1, 2, 2, 2, 3), epoch.Behind},
+		"shorter":                        {logOf(3, 1, 2, 2), epoch.Ahead},
+		"forked, and the fork committed": {logOf(3, 1, 2, 3), epoch.Behind},
+		"forked, with neither committed": {logOf(2, 1, 2, 2, 3, 3), epoch.Contending},
+	} {
+		if got := rank(c.own, other); got != c.want {
+			t.Errorf("%s: the other is %v", name, got)
 		}
 	}
 }

@@ -241,3 +241,13 @@ func TestRestoreStartsAboveAReadReplicaThatIsAheadOfTheClock(t *testing.T) {
 		t.Errorf("it decided %+v, after revision %d was seen", got, seen)
 	}
 }
+
+func TestAnyFoundersHoldKeepsTheVersionOfItsData(t *testing.T) {
+	held := func(s *situation) { s.HoldVersion = compat.Third }
+	for _, version := range []compat.Version{compat.Third, compat.Fourth} {
+		backup := both(restored(0, 9), func(s *situation) { s.disk.Version = version })
+		if got := decide(among(backup, backup, both(backup, held))).founding; got.Version != version {
+			t.Errorf("data of version %d founds a cluster of version %d", version, got.Version)
+		}
+	}
+}

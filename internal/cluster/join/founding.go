@@ -78,7 +78,7 @@ func (s situation) draft(self Standing, founders []Standing) (_ *datadir.Foundin
 	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders)}
 	for i, f := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = f.ID, f.ID, f.ClientURLs
-		founding.Version = min(founding.Version, f.Newest.OrFirst())
+		founding.Version = min(founding.Version, f.Newest.OrFirst(), max(cmp.Or(f.HoldVersion, compat.Newest), s.disk.Version))
 	}
 	if founding.Version >= compat.Fourth {
 		founding.Store, founding.NewStore = cmp.Or(storeOf(founders), s.newStore), storeOf(founders) == 0

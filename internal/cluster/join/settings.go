@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -19,6 +20,8 @@ type Settings struct {
 	// Unlisted is set if nobody has listed the founders, which are then this replica alone.
 	Unlisted bool
 	Token    string
+	// HoldVersion, unless it is zero, is the highest version to found a cluster at, if its data allows.
+	HoldVersion compat.Version
 }
 
 // title names this replica in others' logs.

@@ -33,7 +33,8 @@ type Standing struct {
 	HasDoubted bool
 
 	// Newest is the highest cluster version that its build knows.
-	Newest compat.Version
+	Newest      compat.Version
+	HoldVersion compat.Version `json:",omitempty"` // see Settings
 	// AsOf is a log index at which Members held.
 	AsOf uint64 `json:",omitempty"`
 	// Origin is the cluster that wrote Contents, and Revision their last.
@@ -81,7 +82,7 @@ func (s Standing) hasData() bool { return s.Contents.Index > 0 }
 func (s situation) standing() Standing {
 	own := Standing{
 		Name: s.Name, ID: s.disk.Member, ClientURLs: s.ClientURLs, Cluster: s.disk.Cluster, Founding: s.disk.Founding, Restored: s.disk.Restored,
-		Newest: compat.Newest, Token: s.Token, Clock: s.now, Store: s.storeID(), Stated: s.stated != 0,
+		Newest: compat.Newest, HoldVersion: s.HoldVersion, Token: s.Token, Clock: s.now, Store: s.storeID(), Stated: s.stated != 0,
 	}
 	if !s.joinsOnly() {
 		own.WouldFoundWith = names(s.Founders)

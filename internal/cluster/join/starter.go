@@ -93,7 +93,7 @@ func (s *starter) Join(ctx context.Context) error {
 		}
 		next := decide(now)
 		if next.step == stepRun {
-			return s.finish(ctx)
+			return s.finish(ctx, now.disk)
 		}
 		err = s.carryOut(ctx, next, now)
 		switch obstacle, retry := errors.AsType[notYet](err); {
@@ -179,8 +179,7 @@ func (s *starter) becomeFounder(cluster uint64, founding *datadir.Founding) erro
 }
 
 // finish readies a disk that may run in its cluster.
-func (s *starter) finish(ctx context.Context) error {
-	id := s.store.Identity()
+func (s *starter) finish(ctx context.Context, id datadir.Identity) error {
 	if !id.Genesis && !id.Contested {
 		return nil
 	}
@@ -189,7 +188,9 @@ func (s *starter) finish(ctx context.Context) error {
 			return fmt.Errorf("write the founding: %w", err)
 		}
 	}
-	return s.store.UpdateIdentity(func(id *datadir.Identity) { id.Genesis, id.Contested = false, id.Contested && s.survivor.Load() != nil })
+	return s.store.UpdateIdentity(func(next *datadir.Identity) {
+		next.Genesis, next.Contested = false, next.Contested && !id.Contested // a contest since the decision stands
+	})
 }
 
 // writeGenesis puts a recorded founding into the storage file. A crash at any

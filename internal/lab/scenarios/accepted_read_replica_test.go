@@ -1,10 +1,12 @@
 package scenarios
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // loseMajorityBesideAReadReplica leaves the write of "late" on the read replica's disk alone, and accepts every disk.
@@ -78,21 +80,49 @@ func TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas(t *testing.T) {
 	s.awaitLogNotService(voters[0], "restore its storage file")
 }
 
-func TestAcceptWaitsForAReadReplicaThatOnlyTheOperatorKnowsOf(t *testing.T) {
-	s := start(t, 3)
-	voters := s.Voters()
-	s.put(voters[0], "saved", "yes")
-	voters[0].Kill()
+// acceptAVoterThatMissedAReadReplica runs a voter alone that was down before the read replica first started.
+func (s *stage) acceptAVoterThatMissedAReadReplica(named bool) (voter, reader *node) {
+	s.t.Helper()
+	voter, others := s.Node(0), s.Nodes()[1:]
+	s.put(voter, "saved", "yes")
+	s.must(voter.Terminate(s.within(patience)))
 	reader, err := s.AddReadReplica()
 	s.must(err)
-	s.put(voters[1], "late", "yes")
-	s.converged(voters[1], reader)
+	s.put(others[0], "late", "yes")
+	s.converged(others[0], reader)
+	s.must(reader.Terminate(s.within(patience)))
 	s.KillAll()
-	s.operate(voters[0], "accept", "--wait-for", reader.PeerURL, "--give-up", voters[1].Name+","+voters[2].Name)
-	s.runWith(foundersFlag(voters[0]), voters[0])
-	s.awaitLogNotService(voters[0], "has not heard from")
+	args := []string{"accept", "--give-up", others[0].Name + "," + others[1].Name}
+	if named {
+		args = append(args, "--wait-for", reader.PeerURL)
+	}
+	s.operate(voter, args...)
+	s.runWith(foundersFlag(voter), voter)
+	return voter, reader
+}
+
+func TestAcceptWaitsForAReadReplicaThatOnlyTheOperatorKnowsOf(t *testing.T) {
+	s := start(t, 3)
+	voter, reader := s.acceptAVoterThatMissedAReadReplica(true)
+	s.awaitLogNotService(voter, "has not heard from")
 	s.run(reader) // which was not accepted, and so only answers
-	s.awaitLogNotService(voters[0], "restore its storage file")
+	s.awaitLogNotService(voter, "restore its storage file")
+}
+
+// The founder's disk and all that it hears are the same as if there were no read replica.
+func TestAcceptKeepsAWriteOfAReadReplicaThatNobodyKnowsOf(t *testing.T) {
+	s := start(t, 3)
+	voter, _ := s.acceptAVoterThatMissedAReadReplica(false)
+	var got string
+	s.eventually("an answer", func() (err error) {
+		got, err = s.tryGet(voter, "late", false)
+		return err
+	})
+	var fault error
+	if got != "yes" {
+		fault = fmt.Errorf("the new cluster has %q for an acknowledged write that a read replica still has", got)
+	}
+	knownbug.Fails(t, fault)
 }
 
 func TestFileOfAReadReplicaThatIsAheadRestoresItsWrites(t *testing.T) {

@@ -1,26 +1,13 @@
 package raftlog
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/swapline/swapline/internal/epoch"
 )
 
 // Position names an entry.
 type Position struct{ Index, Term uint64 }
 
-// Compare orders the ends of logs as raft does, the most advanced last.
-func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
-}
-
-// Contradicts reports whether no log can have both entries. Terms never fall along one.
-func (p Position) Contradicts(other Position) bool {
-	return p.Index <= other.Index && p.Term > other.Term || p.Index >= other.Index && p.Term < other.Term
-}
-
-// An Outline says which entries a log has, so that two of one cluster can be compared.
+// An Outline says which entries a log has.
 type Outline struct {
 	// Committed is the last entry that is known to be committed.
 	Committed Position
@@ -67,29 +54,4 @@ func Landmarks(dir string) (found []Position, err error) {
 		}
 	}
 	return found, err
-}
-
-// Last returns the log's last entry.
-func (o Outline) Last() Position {
-	if len(o.Ends) == 0 {
-		return o.Committed
-	}
-	return o.Ends[len(o.Ends)-1]
-}
-
-// ForksFrom reports whether the two logs are known to have committed different entries, as after a rollback.
-func (o Outline) ForksFrom(other Outline) bool {
-	theirs := append(slices.Clone(other.Landmarks), other.Committed)
-	contradicted := func(p Position) bool { return slices.ContainsFunc(theirs, p.Contradicts) }
-	return epoch.Compare(o.History, other.History) == epoch.Forked || contradicted(o.Committed) || slices.ContainsFunc(o.Landmarks, contradicted)
-}
-
-// Covers reports whether the log has every entry of the other that may have been
-// committed. A later last term shows that only among a majority of the logs: the
-// leader of that term may have been followed by nobody.
-func (o Outline) Covers(other Outline) bool {
-	last := other.Last()
-	holdsLast := func(end Position) bool { return end.Term == last.Term && end.Index >= last.Index }
-	// What differs from a committed entry, or follows it with an earlier term, can never commit.
-	return last.Index <= o.Committed.Index || last.Term < o.Committed.Term || slices.ContainsFunc(o.Ends, holdsLast)
 }

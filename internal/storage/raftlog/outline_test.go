@@ -40,22 +40,3 @@ func TestSurveyNamesTheCommitAndTheEndOfEachLaterTerm(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
-
-func TestALogCoversAnotherOnlyIfItHasAllThatMayHaveCommitted(t *testing.T) {
-	other := outlineOf(t, 2, 1, 2, 2, 2)
-	for name, c := range map[string]struct {
-		Outline
-		covers bool
-	}{
-		"the same":                       {other, true},
-		"longer":                         {outlineOf(t, 2, 1, 2, 2, 2, 2), true},
-		"longer, in a later term":        {outlineOf(t, 2, 1, 2, 2, 2, 3), true},
-		"shorter":                        {outlineOf(t, 3, 1, 2, 2), false},
-		"forked, and the fork committed": {outlineOf(t, 3, 1, 2, 3), true},
-		"forked, with neither committed": {outlineOf(t, 2, 1, 2, 2, 3, 3), false},
-	} {
-		if got := c.Covers(other); got != c.covers {
-			t.Errorf("%s: got %v", name, got)
-		}
-	}
-}
