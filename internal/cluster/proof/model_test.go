@@ -66,11 +66,11 @@ type world struct {
 type flaw string
 
 const (
-	anyMajorityElects  flaw = "any majority elects"
-	anyLeaderIsHelped  flaw = "any leader is helped"
-	commitIndexWillDo  flaw = "catching up ends at the commit index"
-	grantsOutliveLinks flaw = "a grant stays proven after its voter has gone"
-	votesAreRepeated   flaw = "a candidate gets one vote twice"
+	anyMajorityElects   flaw = "any majority elects"
+	anyLeaderIsHelped   flaw = "any leader is helped"
+	commitIndexWillDo   flaw = "catching up ends at the commit index"
+	grantsOutliveVoters flaw = "a grant stays proven after its voter has gone"
+	votesAreRepeated    flaw = "a candidate gets one vote twice"
 )
 
 type model struct {
@@ -165,7 +165,7 @@ func (m model) revert(w world) world {
 	w.voters[victim], w.picture = voter{disk: w.picture}, disk{}
 	w.restarted, w.unproven, w.unconfirmed = true, true, m.flaw != anyLeaderIsHelped
 	for i := range w.voters {
-		if grant := &w.voters[i].grants[victim]; m.flaw != grantsOutliveLinks {
+		if grant := &w.voters[i].grants[victim]; m.flaw != grantsOutliveVoters {
 			*grant = min(*grant, Unproven)
 		}
 	}
@@ -227,7 +227,7 @@ func (m model) grant(w world, i, j int) world {
 	}
 	v.vote, candidate.grants[j] = uint8(i+1), w.voice(j)
 	voice := func(id uint64) Voice { return candidate.grants[id] }
-	if !Suffices(numbered(m.size), voice) && (m.flaw != anyMajorityElects || !Waits(numbered(m.size), voice)) {
+	if present, _ := count(numbered(m.size), voice); !Suffices(numbered(m.size), voice) && (m.flaw != anyMajorityElects || present <= m.size/2) {
 		return w
 	}
 	*candidate = voter{disk: candidate.disk, leads: true}
@@ -315,11 +315,11 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		candidacies uint8
 		want        string
 	}{
-		anyMajorityElects:  {3, 1, "lacks a committed entry"},
-		anyLeaderIsHelped:  {3, 1, "lacks a committed entry"},
-		commitIndexWillDo:  {5, 1, "lacks a committed entry"},
-		grantsOutliveLinks: {5, 1, "lacks a committed entry"},
-		votesAreRepeated:   {3, 2, "won twice"},
+		anyMajorityElects:   {3, 1, "lacks a committed entry"},
+		anyLeaderIsHelped:   {3, 1, "lacks a committed entry"},
+		commitIndexWillDo:   {5, 1, "lacks a committed entry"},
+		grantsOutliveVoters: {5, 1, "lacks a committed entry"},
+		votesAreRepeated:    {3, 2, "won twice"},
 	} {
 		t.Run(string(flaw), func(t *testing.T) {
 			t.Parallel()

@@ -40,18 +40,19 @@ const (
 // proven majority, or else four of five, three of four, or all of a smaller cluster.
 func Suffices(voters []uint64, voice func(id uint64) Voice) bool {
 	present, proven := count(voters, voice)
-	return proven >= majority(len(voters)) || present >= Needed(len(voters))
+	return proven >= majority(len(voters)) || present >= needed(len(voters))
 }
 
-// Waits reports whether the voters that take part are a majority, and yet do not suffice.
-func Waits(voters []uint64, voice func(id uint64) Voice) bool {
-	present, _ := count(voters, voice)
-	return present >= majority(len(voters)) && !Suffices(voters, voice)
+// SufficesAcrossAChange is Suffices, also for what was saved after one voter had joined
+// or left. Those majorities can take in one less of an even number of voters.
+func SufficesAcrossAChange(voters []uint64, voice func(id uint64) Voice) bool {
+	present, proven := count(voters, voice)
+	return proven >= majority(len(voters)) || present >= needed(len(voters))+1-len(voters)%2
 }
 
-// Needed returns how many of so many voters suffice whatever their disks: enough to
+// needed returns how many of so many voters suffice whatever their disks: enough to
 // share two with every majority. A sole voter has nobody to wait for.
-func Needed(voters int) int {
+func needed(voters int) int {
 	if voters <= 1 {
 		return 1
 	}

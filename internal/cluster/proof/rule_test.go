@@ -12,12 +12,12 @@ func numbered(n int) (voters []uint64) {
 	return voters
 }
 
-// remembersAll is the rule's purpose, by brute force: whichever majority saved a write,
-// and whichever unproven disk forgot it, a voter that is present has it. The sets are bit masks.
-func remembersAll(n int, present, unproven uint) bool {
-	for savers := range uint(1 << n) {
+// remembersAll is the rule's purpose, by brute force: whichever majority of the voters saved a
+// write, and whichever unproven disk forgot it, one that is present has it. The sets are bit masks.
+func remembersAll(voters, present, unproven uint) bool {
+	for savers := voters; savers > 0; savers = (savers - 1) & voters {
 		holders := savers & present
-		if bits.OnesCount(savers) > n/2 && (holders == 0 || bits.OnesCount(holders) == 1 && holders&unproven != 0) {
+		if bits.OnesCount(savers) > bits.OnesCount(voters)/2 && (holders == 0 || bits.OnesCount(holders) == 1 && holders&unproven != 0) {
 			return false
 		}
 	}
@@ -27,18 +27,21 @@ func remembersAll(n int, present, unproven uint) bool {
 func TestSufficesExactlyWhenNoWriteCanBeForgotten(t *testing.T) {
 	t.Parallel()
 	for n := 2; n <= 7; n++ {
-		for present := range uint(1 << n) {
-			for unproven := range uint(1 << n) {
+		voters := uint(1<<n - 1)
+		for present := range voters + 1 {
+			for unproven := range voters + 1 {
 				voice := func(id uint64) Voice {
 					return []Voice{Absent, Absent, Proven, Unproven}[present>>id&1<<1|unproven>>id&1]
 				}
-				majority := bits.OnesCount(present) > n/2
-				want := majority && remembersAll(n, present, unproven)
+				want := bits.OnesCount(present) > n/2 && remembersAll(voters, present, unproven)
 				if got := Suffices(numbered(n), voice); got != want {
-					t.Fatalf("%d voters, present %b, unproven %b: suffices is %v", n, present, unproven, got)
+					t.Fatalf("%d voters, present %b, unproven %b: got %v", n, present, unproven, got)
 				}
-				if got := Waits(numbered(n), voice); got != (majority && !want) {
-					t.Fatalf("%d voters, present %b, unproven %b: waits is %v", n, present, unproven, got)
+				for changed := range n + 1 {
+					want = want && remembersAll(voters^1<<changed, present, unproven)
+				}
+				if got := SufficesAcrossAChange(numbered(n), voice); got != want {
+					t.Fatalf("%d voters, present %b, unproven %b: got %v across a change", n, present, unproven, got)
 				}
 			}
 		}

@@ -190,6 +190,7 @@ func (n *Node) hearAnswer(from uint64, t testimony) {
 	}
 	t.at = time.Now()
 	n.polls.heard[from] = t
+	n.tally.decide()
 	status := n.raft.BasicStatus()
 	for number, confirmed := range n.polls.waiting {
 		if index, ok := n.polls.decide(number, status.Lead, n.id, n.prover.latestTerm(status)); ok {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/state"
 )
 
 func (r *rig) expectState(want raft.StateType) {
@@ -48,6 +49,54 @@ func TestAnUnprovenCandidateNeedsEveryVoterOfThree(t *testing.T) {
 	if r.sync(); !r.counter().Proves(r.Store.Log.Counter()) {
 		t.Error("the winner has no counter")
 	}
+}
+
+// The first voter may since have been reverted, and have heard from the second that nobody was standing.
+func TestABareMajorityOfFiveElectsOnlyIfItsFirstVoteStillStands(t *testing.T) {
+	r := newRig(t)
+	r.drive(func() { r.reconfigure(append(r.trio, state.Member{ID: 4}, state.Member{ID: 5}), r.membersIndex+1) })
+	r.hear(raftpb.MsgTimeoutNow, 4, 1, &raftpb.Message{})
+	r.sync()
+	term := r.Store.Log.HardState().GetTerm()
+	answer := func() {
+		r.drive(func() { r.hearAnswer(2, testimony{question: question{r.polls.boot, r.polls.last}, Term: term}) })
+	}
+	r.hear(raftpb.MsgVoteResp, 2, term, &raftpb.Message{})
+	answer()
+	r.hear(raftpb.MsgVoteResp, 3, term, &raftpb.Message{})
+	r.expectState(raft.StateCandidate)
+	answer()
+	r.expectState(raft.StateLeader)
+}
+
+// The learner may have been promoted, and have saved writes with the unproven voter alone.
+func TestUnprovenVotersWaitForALearnerWhosePromotionMayHaveCommitted(t *testing.T) {
+	r := newRig(t)
+	r.trio[2].Learner = true
+	change := entriesAfter(1, 1, 2, 1, 1)
+	change.Entries[0].Type = raftpb.EntryConfChange.Enum()
+	r.drive(func() { r.members, r.voters = r.trio, []uint64{1, 2} })
+	expect := func(when string, want bool) {
+		t.Helper()
+		r.drive(func() {
+			if r.suffices(func(id uint64) proof.Voice { return voiceOf(id == 2) }) != want {
+				t.Errorf("%s, both voters suffice: %v", when, !want)
+			}
+		})
+	}
+	expect("with no change", true)
+	r.hear(raftpb.MsgApp, 2, 2, change)
+	expect("with the learner absent", false)
+	r.inlets.newest.Store(uint64(3), new(inlet))
+	defer r.inlets.newest.Delete(uint64(3))
+	r.peers.record(3, report{Committed: position{2, 2}})
+	expect("if the learner knows of the commit", false)
+	r.peers.record(3, report{Committed: position{1, 1}})
+	expect("if the learner knows of none", false) // nor has the other voter said so
+	r.inlets.newest.Store(uint64(2), new(inlet))
+	defer r.inlets.newest.Delete(uint64(2))
+	r.peers.record(2, report{})
+	expect("if nobody knows of one", true)
 }
 
 func TestACandidateThatHasForgottenATermGetsNoSecondVoteInIt(t *testing.T) {

@@ -122,13 +122,14 @@ func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 		voices[id] = voiceOf(r.Unproven)
 	}
 	voice := func(id uint64) proof.Voice { return voices[id] }
+	present := func(id uint64) bool { return voices[id] != proof.Absent }
 	n.drive(func() {
-		if n.raft.BasicStatus().Lead != raft.None || !proof.Waits(n.voters, voice) {
+		if n.raft.BasicStatus().Lead != raft.None || !hasMajority(n.voters, present) || n.suffices(voice) {
 			return
 		}
 		voters = map[proof.Voice][]state.Member{}
 		for _, m := range n.members {
-			if !m.Learner {
+			if !m.Learner || proof.Suffices(n.voters, voice) { // it may then have been promoted
 				voters[voice(m.ID)] = append(voters[voice(m.ID)], m)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // Raft leaves RejectHint unused in the messages of an election, and the third release passes over it there.
@@ -26,14 +27,15 @@ type tally struct {
 	node *Node
 	// grants are those of the present round, by voter.
 	grants map[uint64]grant
+	// latest gave the last of them, and question numbers the first poll since.
+	latest, question uint64
 	// logs is where each peer's log ended when it last stood, since there was a leader.
 	logs map[uint64]position
 }
 
 type grant struct {
 	message *raftpb.Message
-	// link is the one on which it came. Once that has ended, its sender may have forgotten the vote.
-	link *inlet
+	link    *inlet // on which it came
 }
 
 func newTally(n *Node) *tally {
@@ -58,7 +60,7 @@ func (t *tally) mark(m *raftpb.Message) {
 	}
 }
 
-// count takes a grant, and hands raft all those of its round once they suffice.
+// count takes a grant.
 func (t *tally) count(m *raftpb.Message) {
 	n, status := t.node, t.node.raft.BasicStatus()
 	switch {
@@ -69,13 +71,29 @@ func (t *tally) count(m *raftpb.Message) {
 	}
 	maps.DeleteFunc(t.grants, func(_ uint64, g grant) bool { return !sameRound(g.message, m) })
 	t.grants[m.GetFrom()] = grant{m, n.inlet(m.GetFrom())}
-	if !proof.Suffices(n.voters, t.voice) && !n.standstill.waived() {
+	n.polls.last++
+	t.latest, t.question = m.GetFrom(), n.polls.last
+	if t.decide(); m.GetType() == raftpb.MsgVoteResp && hasMajority(n.voters, t.granted) {
+		n.ask(true) // the answers may show that the earlier grants still stand
+	}
+}
+
+// decide hands raft the grants, if they now suffice.
+func (t *tally) decide() {
+	n := t.node
+	if len(t.grants) > 0 && n.raft.BasicStatus().RaftState == raft.StateFollower {
+		clear(t.grants)
+	}
+	if !hasMajority(n.voters, t.granted) || !n.suffices(t.voice) && !n.standstill.waived() {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.grants)) {
-		_ = n.raft.Step(t.grants[id].message) // it counts each voter once
+		_ = n.raft.Step(t.grants[id].message) // it drops those of a round that is over
 	}
+	clear(t.grants)
 }
+
+func (t *tally) granted(id uint64) bool { return t.grants[id].message != nil }
 
 // sameRound reports whether a grant answers the same request as a later one. Rounds
 // of pre-votes share a term, and each begins with the candidate's own grant.
@@ -86,12 +104,31 @@ func sameRound(earlier, later *raftpb.Message) bool {
 	return earlier.GetType() == raftpb.MsgVoteResp && earlier.GetTerm() == later.GetTerm()
 }
 
+// voice takes a vote for proven only if the process that gave it still ran when the latest was
+// given. Otherwise its voter may have forgotten it, and since confirmed an older leader with that later voter's help.
 func (t *tally) voice(id uint64) proof.Voice {
-	g, granted := t.grants[id]
-	if !granted {
+	n, g := t.node, t.grants[id]
+	if !t.granted(id) {
 		return proof.Absent
 	}
-	return voiceOf(g.message.GetRejectHint() == hintUnproven || g.link != t.node.inlet(id))
+	stands := id == n.id || id == t.latest || g.link == n.inlet(id) && n.polls.heard[id].Number >= t.question
+	return voiceOf(g.message.GetRejectHint() == hintUnproven || g.message.GetType() == raftpb.MsgVoteResp && !stands)
+}
+
+// suffices reports whether these voices may elect. The log may end in a change of voters that has
+// committed unknown to this node, unless every member, a learner too, says that it knows of no such commit.
+func (n *Node) suffices(voice func(id uint64) proof.Voice) bool {
+	if proof.SufficesAcrossAChange(n.voters, voice) {
+		return true
+	}
+	if !proof.Suffices(n.voters, voice) {
+		return false
+	}
+	change, heard := n.Store.UnmarkedChange(n.Store.LastIndex()), n.standstill.heard()
+	return change <= n.membersIndex || !slices.ContainsFunc(n.members, func(m state.Member) bool {
+		r, ok := heard[m.ID]
+		return m.ID != n.id && (!ok || r.Committed.Index >= change)
+	})
 }
 
 // admits reports whether raft may answer a request for votes.

@@ -28,6 +28,7 @@ func TestFailedSyncThenRestartThenPowerCutLosesNothing(t *testing.T) {
 
 			r.dieAfter("flush.root", r.start)
 			r.set(fault.Plan{})
+			r.victim.LoseCounter()
 			r.must(r.disk().PowerCut())
 			r.restarts = 1
 			r.converge()

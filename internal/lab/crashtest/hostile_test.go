@@ -223,6 +223,7 @@ func (r *rig) setAll(plan fault.Plan) {
 
 // Syncs are slow, so one that an acknowledgement had not waited for would still
 // be running at the cut. Then only a majority comes back, without the leader.
+// The counters stay, so one that ran ahead of its log would cost that majority a disk.
 func TestPowerCutAtAcknowledgement(t *testing.T) {
 	t.Parallel()
 	for _, voters := range []int{1, 3, 5} {

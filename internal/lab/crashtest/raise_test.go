@@ -35,7 +35,8 @@ func TestPowerCutWhileTheRevisionIsRaised(t *testing.T) {
 				r.awaitExit()
 				r.KillAll()
 				r.set(fault.Plan{})
-				for _, d := range r.disks {
+				for i, d := range r.disks {
+					r.Node(i).LoseCounter()
 					r.must(d.PowerCut())
 				}
 				r.must(r.StartAll())

@@ -71,7 +71,7 @@ func (c *Counter) Read(key proof.Key) (best proof.Reading) {
 	return best
 }
 
-// Write implements proof.Counter. After the first, it costs one unsynced write for each place.
+// Write implements proof.Counter. After the first, it costs one store to shared memory for each place.
 func (c *Counter) Write(key proof.Key, value uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -82,7 +82,7 @@ func (c *Counter) Write(key proof.Key, value uint64) error {
 		if first {
 			p.open(key, record{value, c.boot})
 		} else {
-			p.write(key, record{value, c.boot})
+			p.write(key, value)
 		}
 		err, kept = p.err, kept || p.err == nil
 	}
@@ -117,7 +117,7 @@ func (c *Counter) refresh() {
 	}
 	for _, p := range c.places {
 		if p.intact(c.key) {
-			p.write(c.key, record{c.value, c.boot})
+			p.check(c.key, record{c.value, c.boot}.writeTo(p.file.File))
 		} else {
 			p.open(c.key, record{c.value, c.boot})
 		}

@@ -79,7 +79,7 @@ func TestCounterOnASecondDeviceOutlastsACleanRebootOnly(t *testing.T) {
 	expect(t, open(t, third.rebooted(), dir), proof.Reading{Value: 7})
 }
 
-func TestDamagedCounterSaysNothing(t *testing.T) {
+func TestDamagedCounterProvesNothing(t *testing.T) {
 	c := open(t, machine{runtimeDir: t.TempDir()}, "")
 	must(t, c.Write(key, 7))
 	path := c.places[0].path(key)
@@ -89,8 +89,11 @@ func TestDamagedCounterSaysNothing(t *testing.T) {
 		must(t, os.WriteFile(path, whole[:i], 0o600))
 		expect(t, c, proof.Reading{})
 		whole[i] ^= 1
-		must(t, os.WriteFile(path, whole, 0o600))
-		expect(t, c, proof.Reading{})
+		if must(t, os.WriteFile(path, whole, 0o600)); i < wordSize {
+			expect(t, c, proof.Reading{})
+		} else {
+			expect(t, c, proof.Reading{Value: 7})
+		}
 		whole[i] ^= 1
 	}
 }
@@ -145,7 +148,7 @@ func TestEitherOfTwoPlacesIsEnoughAndACleanedOneIsFilledAgain(t *testing.T) {
 func TestCounterThatMissedAWriteIsRemoved(t *testing.T) {
 	c := open(t, machine{runtimeDir: t.TempDir()}, "")
 	must(t, c.Write(key, 7))
-	must(t, c.places[0].file.Close())
+	must(t, c.places[0].file.Truncate(0))
 	if c.Write(key, 8) == nil || c.Write(key, 9) == nil {
 		t.Fatal("a failed write was not reported")
 	}

@@ -1,10 +1,8 @@
 package counterfile
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 
@@ -13,42 +11,13 @@ import (
 
 const suffix = ".counter"
 
-// bootID is the kernel's random name for one boot, as text.
-type bootID [36]byte
-
-// sealed stands in for the boot in a record that was synced after its last write.
-var sealed = bootID{'s', 'e', 'a', 'l', 'e', 'd'}
-
-// record is the whole of a file, before a CRC-32 of it. Writes are not synced,
-// so the value is exact only during the boot that wrote it.
-type record struct {
-	value uint64
-	boot  bootID
-}
-
-const recordSize = 8 + len(bootID{})
-
-func (r record) writeTo(f *os.File) error {
-	data := append(binary.LittleEndian.AppendUint64(make([]byte, 0, recordSize+crc32.Size), r.value), r.boot[:]...)
-	_, err := f.WriteAt(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0)
-	return err
-}
-
-func readRecord(f *os.File) (r record, ok bool) {
-	var data [recordSize + crc32.Size]byte
-	if _, err := f.ReadAt(data[:], 0); err != nil || binary.LittleEndian.Uint32(data[recordSize:]) != crc32.ChecksumIEEE(data[:recordSize]) {
-		return r, false
-	}
-	return record{binary.LittleEndian.Uint64(data[:]), bootID(data[8:])}, true
-}
-
 // place is a directory of counters, and the one file in it that this process writes.
 type place struct {
 	dir string
 	// lasting is set on a second device, where a sealed counter outlasts the boot.
 	lasting bool
 
-	file *os.File
+	file *mappedFile
 	err  error // why there is no file
 }
 
@@ -78,18 +47,15 @@ func (p *place) open(key proof.Key, r record) {
 	}
 	sweep(p.dir, p.path(key))
 	var err error
-	if p.file, err = os.OpenFile(p.path(key), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
-		err = r.writeTo(p.file)
-	}
-	if err == nil && p.lasting {
+	if p.file, err = createMapped(p.path(key), r); err == nil && p.lasting {
 		err = p.file.Sync() // or a power cut could bring a seal back
 	}
 	p.check(key, err)
 }
 
-func (p *place) write(key proof.Key, r record) {
+func (p *place) write(key proof.Key, value uint64) {
 	if p.file != nil {
-		p.check(key, r.writeTo(p.file))
+		p.check(key, p.file.setValue(value))
 	}
 }
 
@@ -122,12 +88,12 @@ func (p *place) seal(value uint64) error {
 	if p.file == nil || !p.lasting {
 		return nil
 	}
-	return errors.Join(record{value, sealed}.writeTo(p.file), p.file.Sync())
+	return errors.Join(record{value, sealed}.writeTo(p.file.File), p.file.Sync())
 }
 
 func (p *place) close() {
 	if p.file != nil {
-		_ = p.file.Close() // nothing rests on it
+		_ = p.file.close() // nothing rests on it
 		p.file = nil
 	}
 }

@@ -1,0 +1,82 @@
+package counterfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+)
+
+// bootID is the kernel's random name for one boot, as text.
+type bootID [36]byte
+
+// sealed stands in for the boot in a record that was synced after its last write.
+var sealed = bootID{'s', 'e', 'a', 'l', 'e', 'd'}
+
+// record is the whole of a file. Writes are not synced, so the value is exact only during the boot that wrote it.
+type record struct {
+	value uint64
+	boot  bootID
+}
+
+// The value shares one word with its checksum, so that no kill can part the two.
+const wordSize, checksumBits = 8, 16
+
+func pack(value uint64) uint64 {
+	return value<<checksumBits | uint64(uint16(crc32.ChecksumIEEE(binary.LittleEndian.AppendUint64(nil, value))))
+}
+
+func (r record) writeTo(f *os.File) error {
+	_, err := f.WriteAt(append(binary.NativeEndian.AppendUint64(nil, pack(r.value)), r.boot[:]...), 0)
+	return err
+}
+
+func readRecord(f *os.File) (_ record, ok bool) {
+	var data [wordSize + len(bootID{})]byte
+	_, err := f.ReadAt(data[:], 0)
+	word := binary.NativeEndian.Uint64(data[:])
+	if err != nil || word != pack(word>>checksumBits) {
+		return record{}, false
+	}
+	return record{word >> checksumBits, bootID(data[wordSize:])}, true
+}
+
+// mappedFile holds a record whose value is set without a system call.
+type mappedFile struct {
+	*os.File
+	word []byte
+}
+
+func createMapped(path string, r record) (*mappedFile, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	m := &mappedFile{File: f}
+	if err = r.writeTo(f); err == nil {
+		m.word, err = syscall.Mmap(int(f.Fd()), 0, wordSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), f.Close())
+	}
+	return m, nil
+}
+
+// setValue fails if the file was cut short, or its device is full or broken.
+func (m *mappedFile) setValue(value uint64) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = fmt.Errorf("write %s: %v", m.Name(), fault)
+		}
+	}()
+	atomic.StoreUint64((*uint64)(unsafe.Pointer(&m.word[0])), pack(value))
+	return nil
+}
+
+func (m *mappedFile) close() error { return errors.Join(syscall.Munmap(m.word), m.Close()) }
