@@ -1,5 +1,7 @@
 # A reverted volume helps a majority to forget a saved write
 
+Since fixed: see [proving-a-disk](proving-a-disk.md), which also corrects what this entry says cannot be fixed.
+
 **Found by** a model-run test of membership. The documents already admitted it. A model's review of the code added that the witness's return was mishandled.
 
 **How it showed.** A write was saved on two of three voters. Both were killed, and one disk went back to before the write with its inodes intact.

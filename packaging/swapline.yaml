@@ -2,6 +2,9 @@
 # Check changes with: swapline serve --config-file swapline.yaml --check
 name: default
 data-dir: /var/lib/swapline
+# The unit's runtime directory holds a counter that exposes a reverted volume. To keep it through a reboot, name
+# a directory on a device that is never reverted with the data, and add that to the unit's ReadWritePaths.
+# counter-dir: /mnt/second/swapline
 listen-client-urls: http://localhost:2379
 initial-cluster: default=http://localhost:2380
 
