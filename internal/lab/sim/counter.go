@@ -44,6 +44,12 @@ func (c *counters) reboot(dice *dice) {
 	}
 }
 
+func (c *counters) empty() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.latest)
+}
+
 // counterOf implements [proof.Counter] for one process. A dead one changes nothing.
 type counterOf struct {
 	*counters

@@ -20,6 +20,12 @@ func (o operator) revert(p picture) {
 	o.must(p.RollBackVolume())
 }
 
+// revertUnseen is revert on a new host, where no counter can expose the disk.
+func (o operator) revertUnseen(p picture) {
+	o.revert(p)
+	p.target.counters.empty()
+}
+
 // moment is from less than a heartbeat, in which no peer hears how far a disk has come, to a few flushes.
 func (o operator) moment() {
 	o.pause(pick(o.random, []time.Duration{time.Millisecond, 100 * time.Millisecond, 3 * time.Second}))
@@ -176,7 +182,7 @@ func (o operator) revertFirstVoter() {
 	strays := []*machine{o.newMachine("stray0"), o.newMachine("stray1")}[:o.random.IntN(3)]
 	side := append(slices.Clone(strays), first)
 	o.connect(side, except(o.machines, first), cluster.Link{Cut: cluster.BlackHole})
-	o.revert(alone)
+	o.revertUnseen(alone)
 	o.start(first)
 	for _, m := range strays {
 		m.config.InitialCluster = foundersOf(side...)
@@ -197,6 +203,33 @@ func (o operator) revertFirstVoter() {
 	o.awaitProven(first)
 }
 
+// revertMajority takes most voters back under their counters. Nobody may answer without what they forgot, which `swapline accept` finds.
+func (o operator) revertMajority() {
+	if o.Counters == Nowhere {
+		return
+	}
+	voters := o.shuffled(o.voters())
+	o.awaitProven(voters...)
+	pictures := picturesOf(voters[1 : o.Voters/2+2])
+	saved := o.writeSome(voters[0])
+	time.Sleep(time.Second) // for every disk to have it
+	o.crash(voters...)
+	for _, p := range pictures {
+		o.must(p.RollBackVolume())
+	}
+	o.startInTurn(voters...)
+	o.watchFor(foundingTime, saved, o.machines...)
+	o.accept(voters...)
+	o.refound(saved, saved)
+}
+
+func picturesOf(machines []*machine) (pictures []picture) {
+	for _, m := range machines {
+		pictures = append(pictures, m.picture())
+	}
+	return pictures
+}
+
 // revertAllVoters takes every voter back to one moment, which none of them can notice. The read replicas
 // have what was lost. Each must keep that, and yet answer only from the new history, whichever neighbour it meets first.
 func (o operator) revertAllVoters() {
@@ -206,10 +239,7 @@ func (o operator) revertAllVoters() {
 	o.start(ahead)
 	o.awaitVoters(o.voters()...)
 	o.read(o.write(o.machines[0]), readers...)
-	var pictures []picture
-	for _, m := range o.voters() {
-		pictures = append(pictures, m.picture())
-	}
+	pictures := picturesOf(o.voters())
 	for range 10 { // so that the new history is usually the shorter in revisions
 		o.write(o.machines[0])
 	}
@@ -217,9 +247,8 @@ func (o operator) revertAllVoters() {
 	o.read(lost, readers...)
 	time.Sleep(5 * time.Second) // for their disks to have it
 
-	o.reboot(o.voters()...)
 	for _, p := range pictures {
-		o.revert(p)
+		o.revertUnseen(p)
 	}
 	o.connect([]*machine{ahead}, o.voters(), cluster.Link{Cut: cluster.Reset})
 	if o.random.IntN(3) == 0 {

@@ -85,7 +85,7 @@ func (c *chain) scan(s *segment, take func(*segment, *frame)) error {
 			return err
 		}
 		if f, ok := s.decodeFrame(data, at); ok {
-			take(s, &f)
+			take(s, new(f)) // or every byte that is tried would allocate
 			at = f.end
 		} else {
 			at++
