@@ -23,7 +23,7 @@ The ID is in the storage file, so a backup has it. An older store gets one by a 
 ## One decision
 
 `decide` takes the disk, the settings, the calls heard and the answers, and returns one of seven steps. Even its random IDs and the time are inputs. A replica's answer to its peers is a function of the same value,
-so the table in `TestWhatAStartDoes` builds three replicas from a few traits and lets two answer the third. Its 60 rows take a few milliseconds, where a scenario takes seconds.
+so the table in `TestWhatAStartDoes` builds three replicas from a few traits and lets two answer the third. Its 65 rows take under 10 ms, where a scenario takes seconds.
 
 ## What could not be deleted
 

@@ -22,11 +22,10 @@ func (s *source) requireComplete() error {
 	if err != nil {
 		return err
 	}
-	defer image.Close()
-	if image.Sealed || endsItsLog(s.file.Name(), image.Mark()) {
-		return nil
+	if !image.Sealed && !endsItsLog(s.file.Name(), image.Mark()) {
+		err = errIncomplete
 	}
-	return errIncomplete
+	return errors.Join(err, image.Close())
 }
 
 // endsItsLog reports whether the file is still in its data directory, where the log has nothing after it.
