@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -39,21 +40,17 @@ type Counter struct {
 // Open chooses where to keep the counter of the log in logDir: in dir, or if that is
 // empty in the best place that the machine has. Only a dir that cannot be used is an error.
 func Open(dir, logDir string) (*Counter, error) {
-	m, err := thisMachine()
-	if err != nil && dir != "" {
-		return nil, err
-	} else if err != nil {
-		return &Counter{nowhere: err}, nil
-	}
-	return m.open(dir, logDir)
+	return thisMachine().open(dir, logDir)
 }
 
 func (m machine) open(dir, logDir string) (*Counter, error) {
 	c := &Counter{boot: m.boot}
-	switch {
+	switch _, missing := os.Stat(dir); {
 	case dir == "":
 		c.places, c.nowhere = m.defaultPlaces(logDir)
 		return c, nil
+	case missing != nil || m.noBoot != nil:
+		return nil, errors.Join(missing, m.noBoot)
 	case sameVolume(dir, logDir):
 		return nil, fmt.Errorf("%s is on the data's volume, and would be reverted with it: give a directory on another device", dir)
 	}

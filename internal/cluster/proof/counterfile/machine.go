@@ -15,13 +15,15 @@ import (
 // machine is what the choice of places depends on.
 type machine struct {
 	boot bootID
+	// noBoot says why the boot is unknown. A counter could then not tell that it had been through a power cut.
+	noBoot error
 	// runtimeDir is the directory that a service manager has given this process, if any.
 	runtimeDir string
 	// shared are the directories that any machine may have. The first group with a usable one is taken.
 	shared [][]string
 }
 
-func thisMachine() (machine, error) {
+func thisMachine() machine {
 	// Only root can use /run, which in a container outlasts a restart. Of the other two, a
 	// container's restart empties the first, and that of a service with a private /tmp the second.
 	m := machine{shared: [][]string{{"/run"}, {"/dev/shm", "/tmp"}}}
@@ -30,11 +32,15 @@ func thisMachine() (machine, error) {
 	if err == nil && copy(m.boot[:], boot) < len(m.boot) {
 		err = errors.New("the kernel gives no boot ID")
 	}
-	return m, err
+	m.noBoot = err
+	return m
 }
 
 // defaultPlaces returns the best places that last for this boot, or why there are none.
 func (m machine) defaultPlaces(logDir string) ([]*place, error) {
+	if m.noBoot != nil {
+		return nil, m.noBoot
+	}
 	var reasons []string
 	for _, group := range slices.Concat([][]string{{m.runtimeDir}}, m.shared) {
 		var places []*place
