@@ -177,7 +177,7 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
 	call := rpc.StreamOf(ctx)
-	reply, err := s.replica.Write(batch.WithPace(ctx, paceOf(call)), s.credential(ctx), request)
+	reply, err := s.replica.Write(memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim()), s.credential(ctx), request)
 	if fromNode(call) {
 		if state.ReplyWasDropped(err) {
 			return none, errDoNotResend

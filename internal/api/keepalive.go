@@ -28,8 +28,8 @@ const (
 	keepAliveBytes = 128
 	// renewalRounds failed read rounds outlast an election, which must not end every stream.
 	renewalRounds = 5
-	// checkedTogether keep-alives share a read round, where each needs a read.
-	checkedTogether = 256
+	// renewalPause is the time between two tries of one keep-alive.
+	renewalPause = 100 * time.Millisecond
 	// leastPatience is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
 	// Only etcd's Go client is told sooner. It hides the error, and pauses for half a second before it moves.
 	leastPatience = time.Second
@@ -46,18 +46,15 @@ const (
 )
 
 // A keepAliveStream sends each keep-alive to the log as it arrives, so that none
-// waits for another's answer. It gives the answers in order. Only for etcd's Go
-// client, which matches them by ID and cannot see their order, does it set any aside.
+// waits for another's answer. It gives the answers in order.
 type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
 	call     *rpc.Stream
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
-	aside    aside
 
-	sending sync.Mutex
-	gone    map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
+	gone map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
 }
 
 // A keepAlive is one request. The rest is set once done is.
@@ -83,8 +80,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 			}
 		}
 	})
-	k.aside.leases.Init(func(ids []int64) { k.endOn(k.answerAside(ids)) })
-	return s.streams.park(k.call, k.receive, k.drain)
+	return s.streams.park(k.call, k.receive, k.asked.Wait)
 }
 
 func (k *keepAliveStream) endOn(err error) {
@@ -93,15 +89,10 @@ func (k *keepAliveStream) endOn(err error) {
 	}
 }
 
-func (k *keepAliveStream) drain() {
-	k.asked.Wait()
-	k.aside.leases.Wait()
-}
-
 func (k *keepAliveStream) receive() error {
 	request, err := k.stream.Recv()
 	if errors.Is(err, io.EOF) {
-		k.drain()
+		k.asked.Wait()
 		k.call.End(nil)
 		return nil
 	}
@@ -175,24 +166,17 @@ func (k *keepAliveStream) firstImpression(id int64) standing {
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
 	for ; len(asked) > 0; asked = asked[1:] {
 		next := asked[0]
-		if next.done.Wait(); next.err == nil && k.aside.join(next.id) {
-			continue
-		}
+		next.done.Wait()
 		if next.ttl > 0 && k.saidGoneSince(next) { // its answer may be the older of the two
 			next.ttl, next.retried = state.Unsettled, false
 		}
-		if next.err == nil && next.ttl == state.Unsettled && !next.retried {
+		for next.err == nil && next.ttl == state.Unsettled {
 			next.err = k.settle(asked)
-		}
-		for next.err == nil && next.ttl == state.Unsettled && !fromGoClient(k.call) {
-			next.err = k.retryInPlace(asked)
 		}
 		if next.err != nil {
 			return next.err
 		}
-		if next.ttl == state.Unsettled {
-			k.aside.add(next.id)
-		} else if err := k.send(next.id, next.ttl, next.revision); err != nil {
+		if err := k.send(next.id, next.ttl, next.revision); err != nil {
 			return err
 		}
 	}
@@ -201,21 +185,15 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 
 // saidGoneSince reports whether the stream has sent a TTL of 0 for a keep-alive's lease since that keep-alive came.
 func (k *keepAliveStream) saidGoneSince(one *keepAlive) bool {
-	k.sending.Lock()
-	defer k.sending.Unlock()
 	return one.came.Before(k.gone[one.id])
 }
 
 func (k *keepAliveStream) forgetGoneBefore(oldest time.Time) {
-	k.sending.Lock()
-	defer k.sending.Unlock()
 	maps.DeleteFunc(k.gone, func(_ int64, at time.Time) bool { return at.Before(oldest) })
 }
 
 // send gives an answer that the log gave at a revision.
 func (k *keepAliveStream) send(id, ttl, revision int64) error {
-	k.sending.Lock()
-	defer k.sending.Unlock()
 	// The log's revision may put this replica behind what it has shown. Only the end of a lease is
 	// worth that, or a start, after which it does not know what it has shown.
 	known := k.reads.CaughtUp()
@@ -231,42 +209,21 @@ func (k *keepAliveStream) send(id, ttl, revision int64) error {
 	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})
 }
 
-// settle renews the first keep-alive again, or says why not. It renews the unsettled ones after it too, as far as it can.
+// settle renews the first keep-alive again, or says why not. It renews the unsettled ones after it too.
 func (k *keepAliveStream) settle(asked []*keepAlive) error {
-	if err := k.stream.Context().Err(); err != nil {
-		return err
+	// A leader of the third release leaves one unsettled for as long as its fate hangs on a long command.
+	if ctx := k.stream.Context(); ctx.Err() != nil || asked[0].retried && !wait.Sleep(ctx, renewalPause) {
+		return ctx.Err()
 	}
-	asked = unsettledOf(asked)
 	credential := k.credentialOf(k.call)
-	switch k.check(credential, asked[:1]); {
-	case asked[0].err == nil:
+	switch err := k.check(credential, asked[0].id); {
+	case err == nil:
 		k.standing.Store(vouched)
-	case errors.Is(asked[0].err, lease.ErrCannotRenew) && k.standing.Load() != doubted:
-		asked[0].err = nil // the read may have waited behind a long command, and the log has the last word
+	case errors.Is(err, lease.ErrCannotRenew) && k.standing.Load() != doubted: // the log has the last word
 	default:
-		return asked[0].err
-	}
-	return k.renew(credential, asked)
-}
-
-// retryInPlace renews the unsettled keep-alives after a pause. A read that is refused meanwhile does not end the stream.
-func (k *keepAliveStream) retryInPlace(asked []*keepAlive) error {
-	if !wait.Sleep(k.stream.Context(), asidePause) {
-		return k.stream.Context().Err()
-	}
-	credential := k.credentialOf(k.call)
-	if err := k.renew(credential, unsettledOf(asked)); err != nil || asked[0].ttl != state.Unsettled {
 		return err
 	}
-	if err := k.firstDenial(credential, []*keepAlive{{id: asked[0].id}}); err != nil {
-		return err
-	}
-	// A read can find the lease gone while the leader, which is slower than its followers, is still ending it.
-	reply, err := k.reads.ReadAfter(k.stream.Context(), k.reads.AwaitRound(paceOf(k.call)), credential, &pb.LeaseTimeToLiveRequest{ID: asked[0].id})
-	if found, ok := reply.(*pb.LeaseTimeToLiveResponse); err == nil && ok && found.TTL < 0 {
-		asked[0].ttl, asked[0].revision = 0, found.GetHeader().GetRevision()
-	}
-	return nil
+	return k.renew(credential, unsettledOf(asked))
 }
 
 func unsettledOf(asked []*keepAlive) []*keepAlive {
@@ -291,20 +248,16 @@ func (k *keepAliveStream) renew(credential state.Credential, asked []*keepAlive)
 	return nil
 }
 
-// check sets the error of each keep-alive that the client may not make. It is a
+// check returns why the client may not renew a lease, or nil. It is a
 // linearizable read, since this replica's file may lack a grant or a revocation.
-func (k *keepAliveStream) check(credential state.Credential, asked []*keepAlive) {
+func (k *keepAliveStream) check(credential state.Credential, id int64) error {
 	round := k.reads.AwaitRound(paceOf(k.call))
 	for tries := 1; round.Err != nil && tries < renewalRounds; tries++ {
 		round = k.reads.AwaitRound(paceOf(k.call))
 	}
-	var reads sync.WaitGroup
-	for _, one := range asked {
-		reads.Go(func() {
-			if _, one.err = k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: one.id}); refused(one.err) {
-				one.err = lease.ErrCannotRenew
-			}
-		})
+	_, err := k.reads.ReadAfter(k.stream.Context(), round, credential, &pb.LeaseKeepAliveRequest{ID: id})
+	if refused(err) {
+		return lease.ErrCannotRenew
 	}
-	reads.Wait()
+	return err
 }

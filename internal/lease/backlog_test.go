@@ -16,23 +16,6 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-func TestOnlyTheFirstForecastWaitsForALateApplier(t *testing.T) {
-	withStuckLeader(t, func(t *testing.T, l *stuckLeader) {
-		keepAlive := state.KeepAlives([]state.KeepAlive{{ID: 1}})
-		for i := range 5 {
-			began := time.Now()
-			l.Commit(keepAlive, func() state.Result {
-				l.commit(1, keepAlive)
-				<-t.Context().Done()
-				return state.Result{}
-			})
-			if took := time.Since(began); i > 0 && took > applyPatience/10 {
-				t.Errorf("forecast %d took %v", i, took)
-			}
-		}
-	})
-}
-
 // The applier keeps moving, ten seconds behind the log. Lease 1 is renewed in time, and lease 2 is abandoned.
 func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 	const ttl, lag = 3, 10 * time.Second

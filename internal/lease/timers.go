@@ -144,18 +144,6 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 	}
 }
 
-// Prolong takes a renewal that is committed and answered but not yet applied, so
-// that Remaining shows it. The applier may be ahead by now, so this makes no timer,
-// shortens none, and leaves the stamp alone.
-func (t *Timers) Prolong(id, ttl int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := t.clock.now()
-	if running, ok := t.byID[id]; ok && running.deadline < deadline(ttl, now) {
-		t.restart(state.LeaseChange{LeaseStamp: running.LeaseStamp, TTL: ttl}, now)
-	}
-}
-
 // Rebuild forgets every timer and has Run start one, at full TTL, for each lease
 // in the file. The applier calls it after a start or a swap; it returns at once.
 func (t *Timers) Rebuild() {

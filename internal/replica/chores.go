@@ -9,7 +9,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
-	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/upkeep"
@@ -26,7 +25,7 @@ type chore func(context.Context) error
 
 func (r *Replica) wireUpkeep() {
 	c := r.config
-	self := upkeep.Replica{Store: r.store, Leading: r.leading, Propose: r.proposeAhead, Logger: c.Logger, Metrics: c.Metrics}
+	self := upkeep.Replica{Store: r.store, Leading: r.leading, Propose: r.proposeChore, Logger: c.Logger, Metrics: c.Metrics}
 	r.quota = upkeep.NewQuota(self, c.Quota, c.KeepAllHistory)
 	r.audit = upkeep.NewAudit(self, upkeep.AuditOptions{
 		Interval: c.AuditInterval, Build: r.build, Resign: r.resign, Withdraw: func() { r.watches.MoveAll(ErrDisputed) },
@@ -37,13 +36,10 @@ func (r *Replica) wireUpkeep() {
 	})
 	metric.In(c.Metrics).GaugeFunc("swapline_kept_directories", "Directories under kept/, which only an operator may delete.",
 		func() float64 { return float64(len(r.store.Dir.Kept())) })
-	// No keep-alive can be answered past a change of version, so that must not wait in the log.
-	upgrader := self
-	upgrader.Propose = r.proposeInTurn
-	r.upgrade = upkeep.NewUpgrade(upgrader, r.Survey, c.HoldVersion)
+	r.upgrade = upkeep.NewUpgrade(self, r.Survey, c.HoldVersion)
 	r.chores = []chore{
 		r.publish, r.upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
-		upgrader.NameStore,
+		self.NameStore,
 	}
 	if len(c.Follow) > 0 {
 		commit := func(ctx context.Context, command state.Command) state.Result { return r.writes.Commit(ctx, command) }
@@ -63,16 +59,8 @@ func (r *Replica) resign(doubt *store.Doubt) {
 	r.stop(doubt)
 }
 
-// proposeAhead commits a command of the leader's own. It does not queue with
-// clients' writes, which may be waiting for just this.
-func (r *Replica) proposeAhead(ctx context.Context, command state.Command) error {
-	ctx, cancel := context.WithTimeout(ctx, write.Limit(r.config.ElectionTimeout))
-	defer cancel()
-	results, err := r.node.Propose(ctx, []state.Command{command})
-	if err != nil {
-		return err
-	}
-	return results[0].Err
+func (r *Replica) proposeChore(ctx context.Context, command state.Command) error {
+	return r.writes.ProposeChore(ctx, command)
 }
 
 func (r *Replica) keepHouse(ctx context.Context) {

@@ -23,7 +23,7 @@ func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 		return err
 	}
 	for _, command := range commands {
-		if err := r.proposeInTurn(ctx, command); err != nil {
+		if err := r.writes.Propose(ctx, command); err != nil {
 			return err
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -26,8 +24,6 @@ const (
 	// blindBeats heartbeats pass before a follower knows that its leader has lost its
 	// majority: the leader misses three, reports it, and may be missed for three itself.
 	blindBeats = 7
-	// backlogPiece is how much of the log a forecast reads at a time.
-	backlogPiece = 1 << 20
 )
 
 // renewals connects package lease to the rest of the replica.
@@ -58,10 +54,6 @@ func (r renewals) wireMember() {
 		Expire:        r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 	r.timers.Rebuild()
-	r.forecaster = lease.NewForecaster(lease.ForecastOptions{
-		Pin: r.PinLocal, LogEnd: r.logEnd, Committed: r.committed, Renewed: r.timers.Prolong,
-		Withheld: func() uint64 { return r.node.Barrier.Withheld() },
-	})
 }
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
@@ -76,8 +68,7 @@ func (r renewals) carry(ctx context.Context, all []state.KeepAlive) (state.Resul
 	return route.Ask(ctx, r.courier, route.Query[state.Result]{
 		Lane: r.lanes.renewals,
 		Here: func(ctx context.Context) (state.Result, error) {
-			command := command.WithoutTokens(r.store.Version()) // already, since the forecaster knows the entry by its bytes
-			result := r.forecaster.Commit(command, func() state.Result { return r.writes.Commit(ctx, command) })
+			result := r.writes.Renew(ctx, all)
 			return result, result.Err
 		},
 		There: r.sending(peer.CallKeepAlives, batch.PaceOf(ctx), command),
@@ -106,17 +97,6 @@ func (r renewals) relay(ctx context.Context, all []state.KeepAlive) ([]byte, err
 	case <-ctx.Done():
 		return nil, route.ErrUnknown
 	}
-}
-
-func (r renewals) logEnd() (index, term uint64) {
-	if way, _ := r.routes.Get(); way.Leading {
-		term = way.Term
-	}
-	return r.store.LastIndex(), term
-}
-
-func (r renewals) committed(from uint64) ([]*raftpb.Entry, error) {
-	return r.store.Log.Committed(from, backlogPiece)
 }
 
 // watchLateness reports a renewal that is slow to end, for other reasons than distance.

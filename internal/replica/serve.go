@@ -10,7 +10,6 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/snapshot"
 )
@@ -20,15 +19,14 @@ type callHandler func(ctx context.Context, body []byte) ([]byte, error)
 
 // servePeers registers what this replica does for others.
 func (r *Replica) servePeers() {
-	relay := read.NewRelay(r.reads)
 	for method, handler := range map[peer.Method]callHandler{
 		peer.CallRead:          r.reads.ServeRead,
 		peer.CallReadKeys:      r.reads.ServeKeyReads,
 		peer.CallScan:          r.reads.ServeScan,
 		peer.CallEndScan:       r.reads.ServeEndScan,
+		peer.CallReply:         r.writes.ServeReply,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
-		peer.CallDraw:          r.serveDraw,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
 		peer.CallKeepAlives:    r.forLeader(renewals{r}.serveKeepAlives),
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
@@ -40,7 +38,7 @@ func (r *Replica) servePeers() {
 			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
 				return nil, raftnode.ErrNotLeader
 			}
-			return relay.Serve(ctx, from.Member, method, body, handler)
+			return handler(ctx, body)
 		})
 	}
 	r.donor = snapshot.NewDonor(snapshot.DonorOptions{

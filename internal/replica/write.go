@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -23,9 +24,22 @@ const usualCallBytes = 16 << 10
 func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
-		Weigh: func(command state.Command) (int, error) { return weigh(command, r.store) },
-		Work:  r.work, Show: r.reads.ShowIndex, Applier: r.store.Applier, Forwarded: r.metrics.forwardedWrites,
+		File: writtenFile{r.store}, SmallJobs: r.config.SmallJobs, Show: r.reads.ShowIndex, Forwarded: r.metrics.forwardedWrites,
 	})
+	metric.In(r.config.Metrics).GaugeFunc("swapline_job_running", "1 while a large write is being applied in steps, and other writes of keys wait.",
+		func() float64 { return metric.Flag(r.writes.Job() != 0) })
+	r.noteJob()
+}
+
+// noteJob tells the write path of the job in the published view.
+func (r *Replica) noteJob() {
+	view := r.PinLocal()
+	defer view.Release()
+	id, err := state.JobIn(view)
+	if err != nil {
+		r.stop(err)
+	}
+	r.writes.NoteJob(id)
 }
 
 // lingers are the spacings of relaxed batches, as multiples of [cores.Linger]: none at
@@ -81,18 +95,8 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 	return result.Reply, result.Err
 }
 
-// proposeInTurn commits a command of the leader's own, once the window admits it.
-func (r *Replica) proposeInTurn(ctx context.Context, command state.Command) error {
-	leave, err := r.writes.Admit(ctx, command)
-	if err != nil {
-		return err
-	}
-	defer leave()
-	return r.proposeAhead(ctx, command)
-}
-
 func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
-	if u.store.Disputed() { // the replies would come from this state
+	if u.store.Disputed() && !commands[0].IsAudit() && !commands[0].IsStep() { // the replies would come from this state
 		return nil, raftnode.ErrNotLeader
 	}
 	logged, version := make([]state.Command, len(commands)), u.store.Version()
@@ -106,4 +110,8 @@ func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace,
 	body := peer.AppendList(append(peer.Borrow(usualCallBytes), u.callHeader(pace)...), commands)
 	defer peer.Return(body) // the call has copied it
 	return u.callUp(ctx, to, peer.CallWrite, body)
+}
+
+func (u upstream) FetchReply(ctx context.Context, from peer.Address, body []byte) ([]byte, error) {
+	return u.network.Call(ctx, from, peer.CallReply, body)
 }

@@ -154,6 +154,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Unlisted:              set.InitialCluster == "",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
+		SmallJobs:             smallJobs(),
 		FanOut:                int(set.FanOut),
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,23 +21,18 @@ var Server = auth.Server
 // OpenSession encodes a login: see [auth.NewSession].
 func OpenSession(now auth.ClockReading, claim, proof string, life time.Duration) (_ Command, token func(index uint64) string) {
 	login, token := auth.NewSession(now, claim, proof, life)
-	return loginCommand(login), token
-}
-
-// ReserveSession encodes a login of nobody yet: see [auth.NewReserved].
-func ReserveSession(now auth.ClockReading, life time.Duration) (_ Command, session func(index uint64) auth.Reserved) {
-	login, session := auth.NewReserved(now, life)
-	return loginCommand(login), session
-}
-
-func loginCommand(login []byte) Command {
-	return append(envelope{kind: kindOpenSession, credential: Server}.seal(len(login)), login...)
+	return append(envelope{kind: kindOpenSession, credential: Server}.seal(len(login)), login...), token
 }
 
 // ExtendSessions encodes a report: see [auth.NewReport].
 func ExtendSessions(now auth.ClockReading, tokens []string) Command {
 	report := auth.NewReport(now, tokens)
 	return append(envelope{kind: kindExtendSessions, credential: Server}.seal(len(report)), report...)
+}
+
+// Renews reports whether the command renews leases, or opens or extends sessions.
+func (c Command) Renews() bool {
+	return len(c) >= commandPrefix && slices.Contains([]kind{kindKeepAlives, kindRenew, kindOpenSession, kindExtendSessions}, kind(c[1]))
 }
 
 // VoteLead returns, from the result of [ExtendSessions], how far its member's vote is ahead of the token clock.

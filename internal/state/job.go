@@ -101,6 +101,7 @@ func (u *update) takeStep(s step) error {
 	}
 	// The leader has chosen the end. The count is for a step that it has misjudged, or that follows a lost one.
 	j.until, j.most = s.until, 2*min(max(s.work, 1), LongWork/2)
+	u.limit = 0 // a step is never long, whatever is left of its job
 	var result Result
 	switch err := u.resume(j, &result); {
 	case errors.Is(err, errPaused):

@@ -54,20 +54,6 @@ func (c Command) KeepAlives() ([]KeepAlive, error) {
 	return decodeKeepAlives(e.body)
 }
 
-// Renewals returns the keep-alives in a command made by [KeepAlives] or [Renew], and whether its result may hold [Unsettled].
-func (c Command) Renewals() (all []KeepAlive, mayBeUnsettled bool, _ error) {
-	e, err := c.open()
-	if err != nil || e.kind != kindRenew {
-		all, err = c.KeepAlives()
-		return all, true, err
-	}
-	ids, err := decodeInts(e.body)
-	for _, id := range ids {
-		all = append(all, KeepAlive{id, e.credential})
-	}
-	return all, false, err
-}
-
 func decodeKeepAlives(body []byte) (all []KeepAlive, err error) {
 	var credentials []Credential
 	for d := (schema.Decoder{Rest: body}); len(d.Rest) > 0; {

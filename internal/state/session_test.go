@@ -200,22 +200,3 @@ func TestCertificateOfNoUserOpensNothing(t *testing.T) {
 		wantError(t, n.queryError(deleted, &pb.AuthUserGetRequest{Name: name}), rpctypes.ErrGRPCUserNotFound)
 	}
 }
-
-func TestKeepAliveIsForeseenPastTicksThatSpareItsToken(t *testing.T) {
-	n := withAlice(newUpgradedNode(t))
-	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 9})
-	renewals := []KeepAlive{{ID: 1, Credential: n.login("alice")}, {ID: 1, Credential: Credential{CommonName: "alice"}}}
-	for _, step := range []struct {
-		reading auth.ClockReading
-		want    []int64
-	}{
-		{auth.ClockReading{Now: 59 * time.Minute}, []int64{9, 9}},
-		{auth.ClockReading{Now: time.Hour}, []int64{Unsettled, 9}},
-		{auth.ClockReading{Restarted: true}, []int64{Unsettled, 9}},
-		{auth.ClockReading{Heard: true}, []int64{Unsettled, 9}},
-	} {
-		var backlog Backlog
-		backlog.Add(n.mark().Index+1, ExtendSessions(step.reading, nil))
-		same(t, "TTLs", read(n, func(r backend.Reader) ([]int64, error) { return backlog.Foresee(r, renewals) }), step.want)
-	}
-}

@@ -36,7 +36,7 @@ const (
 	retryPause = 250 * time.Millisecond
 	// wakePause is the least time between reports that are made before they are due.
 	wakePause = 50 * time.Millisecond
-	// openWait is how long a login waits for a new session, if another will do. The log may be busy with a long write.
+	// openWait is how long a login waits for a new session, if another will do.
 	openWait = 300 * time.Millisecond
 
 	// tokensInCommand keeps the applier for a few milliseconds.
@@ -54,24 +54,17 @@ type Options struct {
 	Member func() uint64
 	// CaughtUp reports whether the file has been up to date since the start.
 	CaughtUp func() bool
-	// Current reports whether the file is up to date now. It takes a read round.
-	Current func() bool
-	// Applying returns how long the cluster has been applying the entry that the file lacks next.
-	Applying func() time.Duration
 	Commit   func(context.Context, state.Command) state.Result
-	// Borrow returns what [Keeper.Lend] gives at some other member.
-	Borrow func(ctx context.Context, claim, password string) (token string, found bool)
 	// Wall is the wall clock.
 	Wall func() time.Time
 }
 
 // A Keeper is one replica's part in keeping sessions. It is safe for concurrent use.
 type Keeper struct {
-	opts    Options
-	period  time.Duration
-	uses    uses
-	reserve reserve
-	wake    wait.Signal
+	opts   Options
+	period time.Duration
+	uses   uses
+	wake   wait.Signal
 	// settled is set once the token clock has made up for any time that this replica was stopped.
 	settled atomic.Bool
 	// asked is set once a token has been held back for that.
@@ -96,14 +89,13 @@ type logins struct {
 func NewKeeper(opts Options) *Keeper {
 	return &Keeper{
 		opts: opts, period: opts.TTL / periods, uses: uses{seed: maphash.MakeSeed()}, wake: wait.NewSignal(), logins: map[string]logins{},
-		reserve: reserve{wake: wait.NewSignal(), drawn: map[string]drawn{}},
 	}
 }
 
 // Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
 func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, error) {
 	if auth.NeedsSession(answer) {
-		return k.openPromptly(ctx, answer, password)
+		return k.open(ctx, answer, k.prove(answer, password))
 	}
 	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
 		claim := auth.ClaimIn(answer)
@@ -169,28 +161,17 @@ func (k *Keeper) Unsure(token string) bool {
 	caughtUp := k.opts.CaughtUp()
 	_, t := k.read()
 	if !caughtUp { // the file may not even know of the token clock
-		return !t.Compared || !k.outlastsOutage(c.Token, t, 0)
+		return !t.Compared || !k.outlastsOutage(c.Token, t)
 	}
-	return !k.settleBehindWrite(t) && k.doubts(t) && !k.outlastsOutage(c.Token, t, k.opts.Applying())
+	return k.doubts(t) && !k.outlastsOutage(c.Token, t)
 }
 
-// outlastsOutage reports whether a token lives however the vote goes, which a long write may hold up.
-// held is the time that was no outage. An old file will do, since no session is ever shortened.
-func (k *Keeper) outlastsOutage(token string, t auth.TokenTime, held time.Duration) bool {
+// outlastsOutage reports whether a token lives however the vote goes.
+// An old file will do, since no session is ever shortened.
+func (k *Keeper) outlastsOutage(token string, t auth.TokenTime) bool {
 	view := k.opts.Pin()
 	defer view.Release()
-	return auth.Outlasts(view, token, max(t.ByWall-held, t.Vote, t.Agreed)+slackPeriods*k.period)
-}
-
-// settleBehindWrite settles if a long write has held the token clock back, and no outage. This voter's
-// vote waits for that write, and its clients' leases cannot. t is from a file that has caught up.
-func (k *Keeper) settleBehindWrite(t auth.TokenTime) bool {
-	held := k.opts.Applying()
-	if t.ByWall -= held; held == 0 || k.doubts(t) {
-		return false
-	}
-	k.settled.Store(true)
-	return true
+	return auth.Outlasts(view, token, max(t.ByWall, t.Vote, t.Agreed)+slackPeriods*k.period)
 }
 
 // doubts reports whether this voter's wall clock, or those of a majority, are well ahead of the token clock.
@@ -221,9 +202,6 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 
 // Run reports until ctx ends. What fails to be committed goes into the next report.
 func (k *Keeper) Run(ctx context.Context) {
-	var reserving sync.WaitGroup
-	defer reserving.Wait()
-	reserving.Go(func() { k.keepReserve(ctx) })
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
 	for next := min(pause, startPause); k.rest(ctx, next); {
@@ -240,7 +218,6 @@ func (k *Keeper) Run(ctx context.Context) {
 			usesTaken = time.Time{}
 		}
 		if k.settled.Load() {
-			k.reserve.wake.Raise()
 			if next = pause; !reported || !k.agreedAt.IsZero() {
 				next = min(pause, retryPause)
 			}
@@ -286,9 +263,6 @@ func (k *Keeper) beginPeriod() {
 func (k *Keeper) report(ctx context.Context, used []string) bool {
 	caughtUp := k.opts.CaughtUp()
 	reading, t := k.read()
-	if caughtUp && !k.settled.Load() {
-		k.settleBehindWrite(t)
-	}
 	switch {
 	case !reading.Restarted:
 		if caughtUp && !k.doubts(t) || time.Since(k.reported) >= auth.VoteWait && t.Agreed <= t.Now { // only this goroutine changes reported
@@ -359,3 +333,6 @@ func (k *Keeper) noteReported() {
 func (k *Keeper) tickDue(reading auth.ClockReading, t auth.TokenTime) bool {
 	return !t.Compared || reading.Now-t.Now >= k.period || (t.ByWall-reading.Now).Abs() >= k.period
 }
+
+// life is how long a session lasts without being extended.
+func (k *Keeper) life() time.Duration { return k.opts.TTL + slackPeriods*k.period }

@@ -19,7 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/statetest"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // A trio is the state of three voters, whose keepers all apply their commands to it directly.
@@ -31,10 +30,6 @@ type trio struct {
 	closed atomic.Bool
 	// behind is set while no file has caught up.
 	behind atomic.Bool
-	// held has commands wait, as behind a long write.
-	held atomic.Bool
-	// applying is how long a write has been running.
-	applying atomic.Int64
 }
 
 func newTrio(t *testing.T, ttl time.Duration) *trio { return newTrioAt(t, ttl, compat.Newest) }
@@ -66,16 +61,8 @@ func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
-		Current:  func() bool { return !c.closed.Load() },
-		Applying: func() time.Duration { return time.Duration(c.applying.Load()) },
-		Wall:     func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
-		Borrow:   func(context.Context, string, string) (string, bool) { return "", false },
+		Wall: func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
 		Commit: func(ctx context.Context, command state.Command) state.Result {
-			for c.held.Load() {
-				if !wait.Sleep(ctx, time.Millisecond) {
-					return state.Result{Err: ctx.Err()}
-				}
-			}
 			if c.closed.Load() {
 				return state.Result{Err: rpctypes.ErrGRPCNoLeader}
 			}
@@ -145,27 +132,6 @@ func TestTimeWithoutAMajorityEndsNoTokenThatIsTried(t *testing.T) {
 	}
 }
 
-func TestALongWriteExcusesOnlyItsOwnTimeAfterARestart(t *testing.T) {
-	const ttl = time.Hour
-	c := newTrio(t, ttl)
-	var ahead atomic.Int64
-	k, stop := c.run(1, &ahead)
-	token := c.login(k).Token
-	stop()
-	c.closed.Store(true)
-	ahead.Store(int64(2 * ttl))
-	k, _ = c.run(1, &ahead)
-	for _, step := range []struct {
-		when     string
-		applying time.Duration
-		unsure   bool
-	}{{"with no write", 0, true}, {"in a write that began after an outage", ttl, true}, {"in a write as long as the gap", 2 * ttl, false}, {"after that write", 0, false}} {
-		if c.applying.Store(int64(step.applying)); k.Unsure(token) != step.unsure {
-			t.Errorf("%s: want unsure to be %t", step.when, step.unsure)
-		}
-	}
-}
-
 func TestAFloodOfLoginsOpensFewSessions(t *testing.T) {
 	c := newTrio(t, time.Hour)
 	k, _ := c.run(1, new(atomic.Int64))
@@ -206,7 +172,6 @@ func BenchmarkUse(b *testing.B) {
 	}
 }
 
-// The vote may wait behind a long write, whose time no peer can vouch for.
 func TestAfterARestartOnlyATokenThatMayHaveEndedWaitsForTheVote(t *testing.T) {
 	const ttl = time.Hour
 	c := newTrio(t, ttl)

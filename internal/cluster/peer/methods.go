@@ -20,13 +20,14 @@ const (
 	CallContest       Method = 33 // you were founded empty, and I have the data
 	CallSides         Method = 95 // my side of a fork, for yours
 	CallKeepAlives    Method = 40
-	CallLiftBarrier   Method = 50 // I am about to publish this long command
-	CallMarkBarrier   Method = 51 // I have finished this long command; from cluster version 3
-	CallBeat          Method = 60 // the beat that you would send a downstream now
-	CallScan          Method = 70 // one piece of a range in key order
-	CallEndScan       Method = 71 // no more pieces will be asked for
-	CallDraw          Method = 80 // a token from your reserve, for a login that I have checked; from cluster version 3
-	CallClaim         Method = 99 // how far does your disk go? for a read replica
+	CallLiftBarrier   Method = 50  // I am about to publish this long command
+	CallMarkBarrier   Method = 51  // I have finished this long command; from cluster version 3
+	CallBeat          Method = 60  // the beat that you would send a downstream now
+	CallScan          Method = 70  // one piece of a range in key order
+	CallEndScan       Method = 71  // no more pieces will be asked for
+	_                 Method = 80  // the third release asks for a token, and goes on without one
+	CallClaim         Method = 99  // how far does your disk go? for a read replica
+	CallReply         Method = 103 // the result that you hold for my write; from cluster version 4
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

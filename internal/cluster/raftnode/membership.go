@@ -78,11 +78,6 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 	if err := n.joiner.VetGrowth(ctx, change); err != nil {
 		return state.Result{}, err
 	}
-	leave, err := n.Admit(ctx, command)
-	if err != nil {
-		return state.Result{}, err
-	}
-	defer leave()
 	changesVoters, err := c.confirmMajority(ctx, change)
 	if err != nil {
 		return state.Result{}, err
@@ -94,9 +89,6 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 	}
 	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error {
 		err := c.vet(change, status)
-		if err == nil {
-			n.Barrier.liftTo(n.Store.LastIndex())
-		}
 		if err == nil && changesVoters {
 			c.index, c.term = n.Store.LastIndex()+1, status.GetTerm()
 		}

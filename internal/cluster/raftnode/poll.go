@@ -43,7 +43,7 @@ type question struct{ Boot, Number uint64 }
 type testimony struct {
 	question
 	Term uint64
-	// Commit is zero unless the member leads and has committed in its term. A Barrier may lower it.
+	// Commit is zero unless the member leads and has committed in its term.
 	Commit uint64
 	// Epoch is the ID of the epoch that it leads, if that has one.
 	Epoch uint64
@@ -178,7 +178,7 @@ func (n *Node) testify(q question) testimony {
 		return t
 	}
 	if t.voters = n.voters; status.GetCommit() >= n.termStart {
-		t.Commit = n.Barrier.readIndex(t.Term, status.GetCommit())
+		t.Commit = status.GetCommit()
 	}
 	return t
 }

@@ -3,7 +3,6 @@ package raftnode
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
@@ -29,6 +28,7 @@ type proposal struct {
 
 // Propose replicates commands in one batch, and returns their results once
 // they are applied here. Both the error and a result's can be ErrNotLeader.
+// The caller must finish or discard each result.
 func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
 	entries := make([]*raftpb.Entry, len(commands))
 	for i, command := range commands {
@@ -39,13 +39,7 @@ func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.R
 
 // propose lets vet refuse the entries, in the very state in which the leader would take them.
 func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
-	var (
-		results  = make([]state.Result, len(entries))
-		finished = make(chan struct{})
-		missing  atomic.Int64
-		refusal  = ErrNotLeader
-	)
-	missing.Store(int64(len(entries)))
+	results, refusal := newResults(len(entries)), ErrNotLeader
 	n.drive(func() {
 		status, first := n.raft.BasicStatus(), n.Store.LastIndex()+1
 		if status.RaftState != raft.StateLeader {
@@ -59,23 +53,19 @@ func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(ra
 			return
 		}
 		for i := range entries {
-			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) {
-				results[i] = r
-				if missing.Add(-1) == 0 {
-					close(finished)
-				}
-			}})
+			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) { results.set(i, r) }})
 		}
 	})
 	if refusal != nil {
 		return nil, refusal
 	}
 	select {
-	case <-finished:
-		return results, nil
+	case <-results.complete:
+		return results.all, nil
 	case <-ctx.Done():
 	case <-n.ctx.Done():
 	}
+	results.abandon()
 	n.metrics.proposalsFailed.Add(float64(len(entries)))
 	return nil, errUnknown
 }

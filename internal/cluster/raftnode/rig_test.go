@@ -58,7 +58,6 @@ func startRigAt(t *testing.T, version compat.Version, proven bool) *rig {
 	var err error
 	r.Node, err = New(Options{
 		HeartbeatInterval: time.Minute, ElectionTimeout: 10 * time.Minute, Hold: func() uint64 { return store.NoHold },
-		Admit: func(context.Context, state.Command) (func(), error) { return func() {}, nil },
 		Store: r.disk.Store, Network: newNetwork(t, 1), Routes: routes, Health: healthtest.Judge(func() uint64 { way, _ := routes.Get(); return way.Leader }),
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})

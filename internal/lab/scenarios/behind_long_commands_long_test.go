@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// oldestOfCrowd is work for the leader alone, which builds the reply. So its followers finish such a write first.
+// oldestOfCrowd is work for the leader alone, which builds the reply.
 var oldestOfCrowd = &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
 	Key: deleteCrowd.Key, RangeEnd: deleteCrowd.RangeEnd, Limit: 1, SortTarget: pb.RangeRequest_CREATE,
 }}}
@@ -150,41 +150,21 @@ func TestNoLeaseIsLostToWhatIsSentDuringALongCommand(t *testing.T) {
 	h.keeps(time.Second)
 }
 
-// awaitLongCommand returns once the node has stood before one committed entry for a while.
+// awaitLongCommand returns once the node has begun a job.
 func (s *stage) awaitLongCommand(n *node) {
 	s.t.Helper()
-	s.eventually("a long command begins", func() error { return s.standsBeforeAnEntry(n) })
+	s.awaitMetric(n, jobRunning, 1)
 }
 
-func (s *stage) standsBeforeAnEntry(n *node) error {
-	const applied, committed = "etcd_server_proposals_applied_total", "etcd_server_proposals_committed_total"
-	next := s.metric(n, committed)
-	if time.Sleep(100 * time.Millisecond); s.metric(n, applied) >= next {
-		return errors.New("the applier keeps up")
-	}
-	return nil
-}
-
-// The expiry is itself the long command, so its lease's keep-alives cannot be answered until it ends.
-func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnItsStream(t *testing.T) {
-	answers := renewBehindAHugeExpiry(t, *crowdSize, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
-	ttls := map[int64][]int64{}
-	for _, a := range answers {
-		ttls[a.id] = append(ttls[a.id], a.ttl)
-	}
-	if got, want := fmt.Sprint(ttls[crowdLease], ttls[bystanderLease]), "[0 0] [600 600]"; got != want {
-		t.Errorf("the TTLs are %s, want %s", got, want)
-	}
-	if answers[0].id != bystanderLease {
-		t.Errorf("the other lease's answers waited: %v", answers)
-	}
-}
-
-// Any client but etcd's Go client may match answers to requests by their place.
+// A client may match answers to requests by their place.
 func TestKeepAlivesAreAnsweredInOrderBehindAHugeExpiry(t *testing.T) {
 	want := []leaseAnswer{{crowdLease, 0}, {bystanderLease, 600}, {crowdLease, 0}, {bystanderLease, 600}}
-	if got := renewBehindAHugeExpiry(t, 100_000); !slices.Equal(got, want) {
-		t.Errorf("the answers are %v, want %v", got, want)
+	for client, headers := range map[string][]string{"Go": {rpctypes.MetadataClientAPIVersionKey, version.APIVersion}, "other": nil} {
+		t.Run(client, func(t *testing.T) {
+			if got := renewBehindAHugeExpiry(t, 100_000, headers...); !slices.Equal(got, want) {
+				t.Errorf("the answers are %v, want %v", got, want)
+			}
+		})
 	}
 }
 
@@ -209,7 +189,6 @@ func renewBehindAHugeExpiry(t *testing.T, keys int64, headers ...string) (answer
 	return answers
 }
 
-// The leader forecasts the answer from a file that lacks the write.
 func TestKeepAliveForAnEndedLeaseIsNotBelowWhatItsReplicaHasShown(t *testing.T) {
 	s, leader, followers := startCrowded(t, 50_000)
 	before := s.put(leader, "mark", "")

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The token's last use starts the write, and the token clock's ticks wait behind that.
@@ -24,5 +22,5 @@ func TestIdleTokenEndsDuringALongWrite(t *testing.T) {
 			break
 		}
 	}
-	knownbug.FailsAtTimes(t, fault)
+	w.must(fault)
 }

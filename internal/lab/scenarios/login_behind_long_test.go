@@ -12,14 +12,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
-
-	"github.com/swapline/swapline/internal/token"
 )
 
-const (
-	holderTTL        = 2 * time.Second
-	reservedSessions = "swapline_sessions_reserved"
-)
+const holderTTL = 2 * time.Second
 
 // logInHolder returns a context with a new token, if that takes under a TTL.
 func (s *stage) logInHolder(n *node) (context.Context, error) {
@@ -42,7 +37,6 @@ func TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite(t *testing.T) {
 	admin, ended := s.holderAt(leader, "root"), make(chan error, 1)
 	granted, err := admin.Grant(s.within(patience), 600)
 	s.must(err)
-	s.awaitMetric(followers[0], reservedSessions, token.ReserveSize)
 	go func() { _, err := clientv3.RetryKVClient(admin.Client).Txn(s.within(3*patience), long); ended <- err }()
 	s.awaitLongCommand(leader)
 	holder, err := s.logInHolder(followers[0])
@@ -55,7 +49,6 @@ func TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite(t *testing.T) {
 	s.must(err)
 }
 
-// Such a replica has no reserve of sessions, and can open none until the write has ended.
 func TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite(t *testing.T) {
 	s, leader, followers := startCrowded(t, 50_000)
 	long := s.longWrite(leader, 6*holderTTL) // the test does not wait for its end
@@ -63,7 +56,6 @@ func TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite(t *testing
 	admin := s.holderAt(leader, "root")
 	granted, err := admin.Grant(s.within(patience), 600)
 	s.must(err)
-	s.awaitMetric(leader, reservedSessions, token.ReserveSize)
 	go func() { _, _ = clientv3.RetryKVClient(admin.Client).Txn(s.within(3*patience), long) }()
 	s.awaitLongCommand(leader)
 	s.must(followers[0].Restart())

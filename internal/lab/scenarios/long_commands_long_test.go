@@ -22,6 +22,7 @@ var crowdSize = flag.Int64("crowd", 500_000, "how many keys the tests of long co
 
 const (
 	crowdLease, bystanderLease = 1, 2
+	jobRunning                 = "swapline_job_running"
 	longestReadGap             = time.Second
 )
 
@@ -240,7 +241,7 @@ func TestCrashOfEveryReplicaInsideAHugeDeletionLosesNothing(t *testing.T) {
 	s, leader, _ := startCrowded(t, *crowdSize)
 	kv, before := pb.NewKVClient(leader.Conn()), s.put(leader, "mark", "")
 	s.begin(func(ctx context.Context) { _, _ = kv.DeleteRange(ctx, deleteCrowd) }, s.Nodes()...)
-	time.Sleep(400 * time.Millisecond) // for some of it to spill
+	time.Sleep(400 * time.Millisecond) // for some of it to be flushed
 	for _, n := range s.Nodes() {
 		n.Kill()
 	}

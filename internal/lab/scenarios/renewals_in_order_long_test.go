@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -11,8 +12,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // startHugeExpiry returns once the expiry of a lease with that many keys is committed. The bystander's lease lives on.
@@ -37,9 +36,9 @@ func startHugeExpiry(t *testing.T, keys int64) (s *stage, leader, follower *node
 	})
 	s.eventually("its expiry begins", func() error {
 		if s.metric(leader, currentRevision) > before {
-			return nil // and has ended, on a machine that kept this test waiting
+			return nil // an expiry shows from its first entry on
 		}
-		return s.standsBeforeAnEntry(leader)
+		return errors.New("not yet")
 	})
 	return s, leader, followers[0]
 }
@@ -91,7 +90,7 @@ func TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder(t *testing.T
 
 func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder(t *testing.T) {
 	s, _, follower := startHugeExpiry(t, 100_000)
-	knownbug.FailsAtTimes(t, s.renewByTurns(follower))
+	s.must(s.renewByTurns(follower))
 }
 
 // The leader runs for a third of the time, so it is still applying the revocation when a follower has shown it.

@@ -13,8 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
-	"github.com/swapline/swapline/internal/token"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -89,7 +87,7 @@ func startRenewedWrite(t *testing.T, tokenTTL time.Duration) renewedWrite {
 	granted, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{TTL: 600})
 	s.must(err)
 	s.enableRootLogin(leader)
-	s.awaitEveryVoter(reservedSessions, token.ReserveSize) // so each has reported its wall clock
+	time.Sleep(tokenTTL / 10) // every voter reports its wall clock
 	w := renewedWrite{s, leader, s.rootToken(leader), s.rootToken(leader), granted.ID}
 	go func() { _, _ = pb.NewKVClient(leader.Conn()).Txn(w.token, long) }()
 	s.awaitLongCommand(leader)
@@ -147,5 +145,5 @@ func TestTokenInUseOutlastsARestartOfAllVotersInAWriteLongerThanItsTTL(t *testin
 	}
 	w.KillAll()
 	w.run(w.Nodes()...)
-	knownbug.FailsAtTimes(t, errors.Join(fault, w.renewedEverywhere(ttl/2)))
+	w.must(errors.Join(fault, w.renewedEverywhere(ttl/2)))
 }

@@ -5,8 +5,6 @@ package scenarios
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -27,37 +25,6 @@ import (
 	"github.com/swapline/swapline/internal/trouble"
 )
 
-// troubleHooks are the edits that make a server obey testdata/troubles.
-var troubleHooks = []struct{ file, text, hooked string }{
-	{"internal/storage/apply/applier.go", "a.turn.Step()", `a.turn.Step(); troubles.Hang("applier")`},
-	{"internal/replica/tokens.go", "time.Now", "troubles.Wall"},
-}
-
-// troubleOverlay writes the edited files. Their place is fixed for a checkout, so that its runs share one binary.
-var troubleOverlay = sync.OnceValues(func() (string, error) {
-	root, err := filepath.Abs("../../..")
-	dir := filepath.Join(os.TempDir(), fmt.Sprintf("swapline-troubles-%.8x", sha256.Sum256(fmt.Append(nil, os.Getuid(), root))))
-	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
-		return "", err
-	}
-	replace := map[string]string{}
-	for i, hook := range troubleHooks {
-		source, err := os.ReadFile(filepath.Join(root, hook.file))
-		if err != nil || !bytes.Contains(source, []byte(hook.text)) {
-			return "", errors.Join(err, fmt.Errorf("%s no longer has %q", hook.file, hook.text))
-		}
-		const imports = "\nimport troubles \"github.com/swapline/swapline/internal/trouble\"\nimport "
-		replace[hook.file] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		edited := strings.NewReplacer("\nimport ", imports, hook.text, hook.hooked).Replace(string(source))
-		if err := os.WriteFile(replace[hook.file], []byte(edited), 0o600); err != nil {
-			return "", err
-		}
-	}
-	path := filepath.Join(dir, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
-})
-
 // troubled is a cluster whose servers have the hooks.
 type troubled struct {
 	*stage
@@ -65,12 +32,8 @@ type troubled struct {
 }
 
 func newTroubled(t *testing.T, options cluster.Options) troubled {
-	overlay, err := troubleOverlay()
-	if err != nil {
-		t.Fatal(err)
-	}
 	dir := t.TempDir()
-	options.Command = []string{clustertest.Binary(t, "-tags=troubles", "-overlay="+overlay), "serve"}
+	options.Command = []string{clustertest.Binary(t, "-tags=troubles"), "serve"}
 	options.NodeEnv = func(index int) []string { return []string{"TROUBLES=" + filepath.Join(dir, fmt.Sprint(index))} }
 	return troubled{newStage(t, options), dir}
 }

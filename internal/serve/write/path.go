@@ -5,12 +5,13 @@
 // Invariants:
 //  1. A write is only sent again after a definite refusal.
 //  2. Every write that is taken gets exactly one result.
-//  3. Keep-alives wait for no room that other writes hold. Nor do expiries, unless they are long.
-//  4. No other write enters the log behind a command that is known or expected to be long.
+//  3. Keep-alives and logins wait for no room that other writes hold, and for no job.
+//  4. The work that a leader has proposed and not applied is bounded, for every kind of command.
 package write
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -20,32 +21,45 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
-	// baseLimit, plus two election timeouts, is when a write's outcome becomes unknown.
-	baseLimit = 5 * time.Second
-	// longLimit is how far long commands can put that off.
-	longLimit = time.Minute
 	// overhead is about what a waiting write holds besides its bytes.
 	overhead = 2 << 10
 	// smallWeight is the most that a small write weighs. It has about 7 KiB.
 	smallWeight = 16 << 10
 )
 
-// Limit returns how long a command may take before its outcome counts as unknown.
-func Limit(electionTimeout time.Duration) time.Duration { return baseLimit + 2*electionTimeout }
-
 // Upstream is where a batch goes from here.
 type Upstream interface {
 	// Propose commits commands on the leader.
 	Propose(ctx context.Context, commands []state.Command) ([]state.Result, error)
-	// LastWide returns the index of the last wide command in the log that is not applied, or zero.
-	LastWide() uint64
 	// Forward has the next hop call [Path.Serve] with an encoded list of the commands.
 	Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) (reply []byte, err error)
+	// FetchReply has a hop call [Path.ServeReply].
+	FetchReply(ctx context.Context, from peer.Address, body []byte) ([]byte, error)
+}
+
+// File is this replica's state, by which commands are judged before they enter the log.
+type File interface {
+	Version() compat.Version
+	// Weigh returns about the memory that applying a command takes, up to
+	// MaxBatchCost more than its own, or why it must not enter the log.
+	Weigh(state.Command) (size int, err error)
+	// Work is [state.Command.Work].
+	Work(state.Command) int64
+	// TooLong reports whether a command needs a job, in a cluster that has none yet.
+	TooLong(state.Command) bool
+	// LastLong returns when the applier was last at a long command in such a cluster.
+	LastLong() time.Time
+	// Fits reports whether the applier can write so many bytes more without waiting for the flusher.
+	Fits(bytes int64) bool
+	// Steps plans the job's next steps, of about that much work each, once the overlay is under half full.
+	Steps(ctx context.Context, count int, work int64) ([]state.Command, error)
 }
 
 // Quota says whether the file has room for more.
@@ -63,12 +77,9 @@ type Options struct {
 	Quota    Quota
 	Memory   *memory.Pool
 	Spacing  batch.Spacing
-	// Weigh returns about the memory that applying a command takes, up to
-	// MaxBatchCost more than its own, or why it must not enter the log.
-	Weigh func(state.Command) (size int, err error)
-	// Work is [state.Command.Work], going by this replica's file.
-	Work    func(state.Command) int64
-	Applier LongCommands
+	File     File
+	// SmallJobs is for tests. One command in so many becomes a job, whatever its size, and steps start at one key.
+	SmallJobs int
 	// Show is told an index before any client of this replica hears of it.
 	Show      func(index uint64)
 	Forwarded prometheus.Counter
@@ -81,25 +92,27 @@ type Path struct {
 	// These hold the weight of the writes that are not yet answered.
 	// They are two, so that large writes cannot spend the share of small ones.
 	small, large *memory.Account
-	window       *window
+	window       window
+	job          jobWatch
+	held         heldReplies
+	// owed counts the replies that are being held or sent.
+	owed atomic.Int64
 }
 
 // write is one command on its way to the log.
 type write struct {
 	command state.Command
 	size    int // as weighed
+	lane    lane
+	drawn   bool // for a job: see Options.SmallJobs
 	request *request
-	// result is the write's place among the request's results.
-	result *state.Result
+	// outcome is the write's place among the request's.
+	outcome *outcome
 }
 
 func (w write) grows() bool { return w.command.Grows() }
 
-func (w write) keepsLeases() bool { return w.command.KeepsLeases() }
-
-func (w write) ordinary() bool { return !w.keepsLeases() }
-
-func (w write) wide() bool { return w.command.Wide() }
+func (w write) renews() bool { return w.lane == renewals }
 
 // weight counts the command twice, since the message that carries it on is a copy.
 func (w write) weight() int64 { return int64(w.size+len(w.command)) + overhead }
@@ -107,30 +120,57 @@ func (w write) weight() int64 { return int64(w.size+len(w.command)) + overhead }
 // A request is the writes that one caller waits for.
 type request struct {
 	ctx context.Context
-	// relayed is set for another replica's writes, whose clients will not read here.
-	relayed bool
-	missing atomic.Int32
-	done    chan struct{}
+	// relayed is set for another replica's writes, and own for the leader's. Neither has a client that will read here.
+	relayed, own bool
+	outcomes     []outcome
+	missing      atomic.Int32
+	done         chan struct{}
+}
+
+func newRequest(ctx context.Context, writes int) *request {
+	r := &request{ctx: ctx, outcomes: make([]outcome, writes), done: make(chan struct{})}
+	if r.missing.Store(int32(writes)); writes == 0 {
+		close(r.done)
+	}
+	return r
+}
+
+// await reports whether the outcomes came before the caller gave up. If not, they are discarded.
+func (r *request) await() bool {
+	select {
+	case <-r.done:
+		return true
+	case <-r.ctx.Done():
+	}
+	go func() {
+		<-r.done
+		for _, o := range r.outcomes {
+			o.Discard()
+		}
+	}()
+	return false
 }
 
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
-	applier := &heir{LongCommands: opts.Applier, routes: opts.Courier.Routes, lastWide: opts.Upstream.LastWide}
-	p := &Path{opts: opts, small: opts.Memory.NewAccount(), large: opts.Memory.NewAccount(), window: newWindow(applier)}
+	p := &Path{opts: opts, small: opts.Memory.NewAccount(), large: opts.Memory.NewAccount()}
+	p.window.inJob, p.window.fits = p.job.running, opts.File.Fits
+	p.job.begun, p.held.byIndex = wait.NewSignal(), map[uint64]*heldReply{}
 	p.batches = batch.New(opts.Spacing, p.run)
 	return p
 }
 
-// Commit puts one command through the log, at the pace that ctx has.
+// Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
 func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
-	r, results := &request{ctx: ctx}, make([]state.Result, 1)
-	p.submit(r, []state.Command{command}, results)
-	select {
-	case <-r.done:
-		return results[0]
-	case <-ctx.Done():
+	r := newRequest(ctx, 1)
+	if p.submit(r, []state.Command{command}); !r.await() {
 		return state.Result{Err: route.ErrUnknown}
 	}
+	result := p.complete(ctx, r.outcomes[0])
+	if result.Index > r.outcomes[0].Index { // that of a job's last step
+		p.opts.Show(result.Index)
+	}
+	return result
 }
 
 // Serve commits the commands that another replica has forwarded, and returns their results.
@@ -139,59 +179,44 @@ func (p *Path) Serve(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil || len(commands) == 0 {
 		return nil, err
 	}
-	r, results := &request{ctx: ctx, relayed: true}, make([]state.Result, len(commands))
-	p.submit(r, commands, results)
+	r := newRequest(ctx, len(commands))
+	r.relayed = true
+	p.submit(r, commands)
 	<-r.done
-	return encodeResults(results)
-}
-
-// Admit waits until the leader may propose a command that does not come this way.
-// The caller leaves once that is applied.
-func (p *Path) Admit(ctx context.Context, command state.Command) (leave func(), err error) {
-	w := write{command: command, size: len(command)}
-	_, cost := nextPiece([]write{w}, p.opts.Work)
-	if w.keepsLeases() && cost < windowBytes {
-		return func() {}, nil
-	}
-	_, valid := p.opts.Courier.Routes.Get()
-	leading, cancel := context.WithCancel(valid)
-	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
-	if err := p.window.enter(leading, cost, time.Now()); err != nil {
-		return nil, err
-	}
-	return func() { p.window.leave(cost) }, nil
+	return p.encodeOutcomes(ctx, r.outcomes), nil
 }
 
 // Drain returns once every write has its result. It is for shutting down.
 func (p *Path) Drain() { p.batches.Wait() }
 
-// submit queues writes. It refuses those that not every replica could apply, and
-// those that find the queue's share of memory spent. Keep-alives and expiries never
-// do: their own batching bounds them.
-func (p *Path) submit(r *request, commands []state.Command, results []state.Result) {
-	r.done = make(chan struct{})
-	r.missing.Store(int32(len(commands)))
-	queued := make([]write, 0, 1) // on the stack, for a client's one command
+func (p *Path) submit(r *request, commands []state.Command) {
+	if taken := p.take(r, commands); len(taken) > 0 {
+		p.batches.Add(batch.PaceOf(r.ctx), taken...)
+	}
+}
+
+// take makes writes of commands. It refuses those that not every replica could apply, and those that
+// find the queue's share of memory spent. Keep-alives and the leader's own never do: their own batching bounds them.
+func (p *Path) take(r *request, commands []state.Command) []write {
+	taken := make([]write, 0, len(commands))
 	for i, command := range commands {
-		size, err := p.opts.Weigh(command)
-		w := write{command: command, size: size, request: r, result: &results[i]}
+		size, err := p.opts.File.Weigh(command)
+		w := write{command: command, size: size, lane: laneOf(command), request: r, outcome: &r.outcomes[i]}
+		w.drawn = p.opts.SmallJobs > 0 && rand.IntN(p.opts.SmallJobs) == 0
 		switch {
 		case err != nil:
-		case w.keepsLeases():
+		case command.KeepsLeases() || r.own:
 			p.account(w).Add(w.weight())
 		case !p.account(w).Try(w.weight()):
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		if err != nil {
-			w.answer(state.Result{Err: err})
+			w.answer(failed(err))
 		} else {
-			queued = append(queued, w)
+			taken = append(taken, w)
 		}
 	}
-	if len(queued) > 0 {
-		p.batches.Add(batch.PaceOf(r.ctx), queued...)
-	}
+	return taken
 }
 
 func (p *Path) account(w write) *memory.Account {
@@ -201,13 +226,13 @@ func (p *Path) account(w write) *memory.Account {
 	return p.large
 }
 
-func (p *Path) finish(w write, result state.Result) {
+func (p *Path) finish(w write, o outcome) {
 	p.account(w).Add(-w.weight())
-	w.answer(result)
+	w.answer(o)
 }
 
-func (w write) answer(result state.Result) {
-	*w.result = result
+func (w write) answer(o outcome) {
+	*w.outcome = o
 	if w.request.missing.Add(-1) == 0 {
 		close(w.request.done)
 	}

@@ -28,8 +28,7 @@ type hop struct {
 	propose func(state.Command) state.Result
 	next    *Path
 	shown   uint64
-	wide    uint64
-	applier
+	file
 }
 
 func (h *hop) Propose(_ context.Context, commands []state.Command) (results []state.Result, _ error) {
@@ -40,10 +39,16 @@ func (h *hop) Propose(_ context.Context, commands []state.Command) (results []st
 }
 
 func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, commands []state.Command) ([]byte, error) {
-	return h.next.Serve(ctx, peer.AppendList(nil, commands))
+	call, sent := context.WithCancel(ctx)
+	defer sent()
+	return h.next.Serve(call, peer.AppendList(nil, commands))
 }
 
-func (h *hop) LastWide() uint64 { return h.wide }
+func (h *hop) FetchReply(ctx context.Context, _ peer.Address, body []byte) ([]byte, error) {
+	call, sent := context.WithCancel(ctx)
+	defer sent()
+	return h.next.ServeReply(call, body)
+}
 
 func (*hop) Undecided() bool                    { return false }
 func (*hop) AwaitDecision(context.Context) bool { return true }
@@ -54,9 +59,8 @@ func (h *hop) path(t *testing.T) *Path {
 	p := New(Options{
 		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
-		Weigh: func(command state.Command) (int, error) { return len(command), nil },
-		Show:  func(index uint64) { h.shown = max(h.shown, index) },
-		Work:  work, Applier: &h.applier,
+		Show:      func(index uint64) { h.shown = max(h.shown, index) },
+		File:      &h.file,
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})
 	t.Cleanup(p.Drain)

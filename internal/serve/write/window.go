@@ -2,99 +2,113 @@ package write
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
-
-	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// windowBytes is about a tenth of a second of applying. A write costs the
-	// applier as much as windowOverhead bytes more.
-	windowBytes    = 16 << 20
-	windowOverhead = 4 << 10
-	// MaxBatchCost lets any two batches in together, unless one is a long command.
-	MaxBatchCost = windowBytes / 2
-	// windowPatience leaves a write that gets in over half of its time to commit.
-	windowPatience = 3 * time.Second
-)
-
-// LongCommands tells of this replica's applier.
-type LongCommands interface {
-	// LastLong returns when it was last applying a long command.
-	LastLong() time.Time
-	// InLong reports whether it is applying one now, and AwaitLong waits for that one.
-	InLong() bool
-	AwaitLong(ctx context.Context) error
-	Applied() uint64
-	Await(ctx context.Context, index uint64) error
-}
-
-// window bounds the writes that a leader has in its log but has not applied.
-// Past that they wait outside the log, where they can still be refused for
-// certain, and where no read or keep-alive has to wait for them.
-//
-// Reads and keep-alives can pass one long command, but not all that might follow
-// it. So a write that looks long takes the whole window, and one that proves long shuts it.
+// window bounds the work that a leader has in its log but has not applied, whatever the kind
+// of command. Past that, commands wait outside the log, where they can still be refused for
+// certain, and where no read has to wait for them. The oldest that may enter goes first.
 type window struct {
-	room    *semaphore.Weighted
-	applier LongCommands
+	// inJob reports whether the state has a job, and fits whether the applier
+	// can write so many bytes more without waiting for the flusher.
+	inJob func() bool
+	fits  func(bytes int64) bool
+
+	mu   sync.Mutex
+	held cost
+	// beginning is set while a command that will begin a job is in the log.
+	beginning bool
+	waiting   []*waiter // by age
+	polling   bool
 }
 
-func newWindow(applier LongCommands) *window {
-	return &window{room: semaphore.NewWeighted(windowBytes), applier: applier}
-}
-
-// nextPiece returns how many of the writes enter the window together, and their cost.
-func nextPiece(writes []write, workOf func(state.Command) int64) (count int, cost int64) {
-	var work int64
-	for _, w := range writes {
-		if w.wide() {
-			more := workOf(w.command)
-			if count == 0 && more > state.LongWork {
-				return 1, windowBytes
-			}
-			if work += more; work > state.LongWork {
-				break
-			}
-			cost += more * MaxBatchCost / state.LongWork
-		}
-		count, cost = count+1, cost+int64(w.size)+windowOverhead
-	}
-	return count, min(cost, MaxBatchCost)
+type waiter struct {
+	piece
+	since   time.Time
+	entered chan struct{}
 }
 
 // tryEnter takes room if that needs no wait.
-func (w *window) tryEnter(cost int64) bool { return !w.applier.InLong() && w.room.TryAcquire(cost) }
+func (w *window) tryEnter(p piece) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.waiting) > 0 || w.shutTo(p) || !w.hasRoom(p.cost) {
+		return false
+	}
+	w.take(p)
+	return true
+}
 
-// enter waits for room for a batch that was opened at that time, for as long as leading lasts.
-func (w *window) enter(leading context.Context, cost int64, opened time.Time) error {
-	return w.awaitOutsideLog(leading, opened, func(ctx context.Context) bool {
-		if w.room.Acquire(ctx, cost) != nil {
-			return false
+// enter waits for room behind all that have waited since an earlier time. It reports false if ctx ends first.
+func (w *window) enter(ctx context.Context, p piece, since time.Time) bool {
+	mine := &waiter{p, since, make(chan struct{})}
+	w.change(func() {
+		place := len(w.waiting)
+		for place > 0 && w.waiting[place-1].since.After(since) {
+			place--
 		}
-		if w.applier.AwaitLong(ctx) != nil || leading.Err() != nil {
-			w.leave(cost)
-			return false
-		}
+		w.waiting = slices.Insert(w.waiting, place, mine)
+	})
+	select {
+	case <-mine.entered:
 		return true
+	case <-ctx.Done():
+	}
+	entered := true
+	w.change(func() {
+		if i := slices.Index(w.waiting, mine); i >= 0 {
+			w.waiting, entered = slices.Delete(w.waiting, i, i+1), false
+		}
+	})
+	return entered
+}
+
+// leave gives back the room of a piece that has been applied.
+func (w *window) leave(p piece) {
+	w.change(func() {
+		w.held.renewals -= p.renewals
+		w.held.writes -= p.writes
+		w.beginning = w.beginning && !p.beginsJob
 	})
 }
 
-func (w *window) leave(cost int64) { w.room.Release(cost) }
+// review lets in those that waited for something outside the window.
+func (w *window) review() { w.change(func() {}) }
 
-// awaitOutsideLog gives await what is left of a batch's patience, and returns the refusal if it does not succeed.
-func (w *window) awaitOutsideLog(leading context.Context, opened time.Time, await func(context.Context) bool) error {
-	ctx, cancel := withLimit(leading, opened, windowPatience, w.applier.LastLong)
-	defer cancel()
-	switch {
-	case await(ctx):
-		return nil
-	case leading.Err() != nil:
-		return raftnode.ErrNotLeader
+// change makes a change under the lock, and then lets in all who may enter.
+func (w *window) change(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+	var short cost // of those that found no room, whom no later one may pass
+	w.waiting = slices.DeleteFunc(w.waiting, func(next *waiter) bool {
+		if w.shutTo(next.piece) || next.competesWith(short) {
+			return false
+		}
+		if !w.hasRoom(next.cost) {
+			short = short.plus(next.cost)
+			return false
+		}
+		w.take(next.piece)
+		close(next.entered)
+		return true
+	})
+	if short.writes > 0 && !w.polling {
+		w.polling = true
+		time.AfterFunc(flushPoll, func() { w.change(func() { w.polling = false }) })
 	}
-	return rpctypes.ErrGRPCRequestTooManyRequests
+}
+
+func (w *window) shutTo(p piece) bool { return p.waitsForJob && (w.beginning || w.inJob()) }
+
+// hasRoom keeps writes from filling the overlay, since the applier would then stop for keep-alives too.
+func (w *window) hasRoom(c cost) bool {
+	after := w.held.plus(c)
+	return after.renewals <= windowBytes && after.writes <= windowBytes && (c.writes == 0 || w.fits(after.writes+renewalReserve))
+}
+
+func (w *window) take(p piece) {
+	w.held, w.beginning = w.held.plus(p.cost), w.beginning || p.beginsJob
 }

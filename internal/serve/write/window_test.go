@@ -1,36 +1,90 @@
 package write
 
 import (
-	"context"
+	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
-func TestAFullWindowHoldsBackOnlyOrdinaryWrites(t *testing.T) {
+func TestKeepAlivesPassWritesThatFindNoRoom(t *testing.T) {
+	for name, setFull := range map[string]func(*hop, *Path, bool){
+		"in the overlay": func(h *hop, _ *Path, full bool) { h.full.Store(full) },
+		"in the window": func(_ *hop, p *Path, full bool) {
+			if all := (piece{cost: cost{writes: windowBytes}}); full {
+				p.window.tryEnter(all)
+			} else {
+				p.window.leave(all)
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &hop{propose: succeed}
+			p := h.path(t)
+			setFull(h, p, true)
+			storetest.Equal(t, "a write with no room "+name, p.Commit(t.Context(), storetest.Put(1)).Err, rpctypes.ErrGRPCRequestTooManyRequests)
+			storetest.Must(t, p.Commit(t.Context(), state.KeepAlives(nil)).Err)
+			storetest.Must(t, p.ProposeChore(t.Context(), state.Audit()))
+			time.AfterFunc(time.Second, func() { setFull(h, p, false) })
+			storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err)
+		})
+	}
+}
+
+func TestKeepAlivesEnterTheLogInShortEntriesAndBoundedNumbers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := (&hop{propose: func(state.Command) state.Result { return state.Result{} }}).path(t)
-		w, longAgo := p.window, time.Now().Add(-windowPatience)
-		huge := slices.Repeat([]write{{command: storetest.Put(1)}}, windowBytes/windowOverhead)
-		_, cost := nextPiece(huge, work)
-		storetest.Must(t, w.enter(t.Context(), cost, longAgo.Add(time.Second)))
-		storetest.Equal(t, "a second batch fits", w.tryEnter(cost), true)
-		storetest.Equal(t, "a write more fits", w.tryEnter(windowOverhead), false)
-
-		storetest.Equal(t, "a write that has waited too long", w.enter(t.Context(), windowOverhead, longAgo), rpctypes.ErrGRPCRequestTooManyRequests)
-		deposed, cancel := context.WithCancel(t.Context())
-		cancel()
-		storetest.Equal(t, "a write on a deposed leader", w.enter(deposed, windowOverhead, time.Now()), raftnode.ErrNotLeader)
-		storetest.Must(t, p.Commit(t.Context(), state.Expire(nil)).Err)
-
-		go w.leave(cost)
-		storetest.Must(t, w.enter(t.Context(), windowOverhead, time.Now().Add(time.Minute)))
+		var unapplied atomic.Int64
+		p := unshown((&hop{propose: func(command state.Command) state.Result {
+			all, err := command.KeepAlives()
+			if n := unapplied.Add(int64(len(all))); len(all) > keepAlivesInEntry || n > 20_000 {
+				t.Errorf("an entry has %d keep-alives, and %d are not applied", len(all), n)
+			}
+			time.Sleep(10 * time.Millisecond)
+			unapplied.Add(-int64(len(all)))
+			result := state.Result{Err: err}
+			for _, k := range all {
+				result.TTLs = append(result.TTLs, k.ID)
+			}
+			return result
+		}}).path(t))
+		all, want := make([]state.KeepAlive, 5000), make([]int64, 5000)
+		for i := range all {
+			all[i].ID, want[i] = int64(i), int64(i)
+		}
+		var replicas sync.WaitGroup
+		for range 40 {
+			replicas.Go(func() {
+				if result := p.Renew(t.Context(), all); !slices.Equal(result.TTLs, want) {
+					t.Errorf("%d answers are missing or out of order: %v", len(result.TTLs), result.Err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		replicas.Wait()
 	})
+}
+
+func TestABatchEntersTheWindowInPiecesOfBoundedWork(t *testing.T) {
+	const part, long = state.LongWork * 3 / 10, state.LongWork + 1
+	var writes []write
+	for _, work := range []int64{0, long, long, part, part, 0, part, part} {
+		writes = append(writes, write{command: revocation(work), lane: ordinary})
+	}
+	var counts, jobs []int
+	for len(writes) > 0 {
+		next := nextPiece(writes, new(file).Work)
+		if next.beginsJob {
+			jobs = append(jobs, len(counts))
+		}
+		counts, writes = append(counts, next.count), writes[next.count:]
+	}
+	storetest.Equal(t, "the pieces' sizes, and those that are jobs", fmt.Sprint(counts, jobs), "[1 1 1 4 1] [1 2]")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/trouble"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -36,9 +37,7 @@ type Observer interface {
 	Swapped()
 	// Audited is given the view at exactly the index of an audit marker.
 	Audited(view *backend.View)
-	// BeginsLong names a long command, once all before it are published. It is
-	// published when MayPublish has returned nil.
-	BeginsLong(Long)
+	// MayPublish returns nil once a long command from before cluster version 4 may be published.
 	MayPublish(context.Context, Long) error
 }
 
@@ -220,6 +219,7 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 			break
 		}
 		a.turn.Step()
+		trouble.Hang(trouble.HungApplier)
 		if err := out.add(b, e, state.ApplyShort); errors.Is(err, state.ErrLong) {
 			return t.provedLong(b, i) // the next batch starts again
 		} else if err != nil {
@@ -235,7 +235,7 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 // provedLong makes the task's entry i begin a job. One from before there were jobs is applied by itself.
 func (t *task) provedLong(r backend.Reader, i int) error {
 	version, err := state.ClusterVersion(r)
-	if e := &t.entries[i]; version >= state.JobsSince && overrunsBecomeJobs {
+	if e := &t.entries[i]; version >= state.JobsSince {
 		e.Command = e.Command.AsJob()
 	} else {
 		t.long = e.Index
@@ -284,9 +284,6 @@ func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Obse
 	a.handover.Published(view, &effects, results)
 	for _, e := range entries {
 		if e.Done != nil {
-			if !callersFinishResults && !results[0].BeganJob() {
-				results[0] = results[0].Finish(context.Background())
-			}
 			e.Done(results[0])
 			results = results[1:]
 		}

@@ -1,6 +1,6 @@
 package apply
 
-// A long command (see state/long.go) is applied by itself, after all the entries
+// Below cluster version 4, a long command (see state/long.go) is applied by itself, after all the entries
 // before it are published. Its batch may spill, so it needs little memory, and
 // reads stay on the view before it until the observer lets it be published.
 
@@ -20,15 +20,9 @@ type Long struct {
 	Version     compat.Version
 }
 
-// InLong reports whether the applier is at work on a long command.
-func (a *Applier) InLong() bool { return a.long.Load() != 0 }
-
-// AwaitLong returns once the long command that the applier is at work on, if any, is applied.
-func (a *Applier) AwaitLong(ctx context.Context) error { return a.Await(ctx, a.long.Load()) }
-
 // LastLong returns when the applier was last at work on a long command, or the zero time.
 func (a *Applier) LastLong() time.Time {
-	if a.InLong() {
+	if a.long.Load() != 0 {
 		return time.Now()
 	}
 	if ended := a.longEnded.Load(); ended != nil {
@@ -68,17 +62,12 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 	if err != nil {
 		return err
 	}
-	long := Long{e.Index, e.Term, version}
-	announced := version > compat.First // a replica of the first release would not wait
-	if announced {
-		observer.BeginsLong(long)
-	}
 	var out outcome
 	if err := out.add(b, e, state.Apply); err != nil {
 		return err
 	}
-	if announced {
-		if err := observer.MayPublish(ctx, long); err != nil {
+	if version > compat.First { // no leader of the first release held reads back
+		if err := observer.MayPublish(ctx, Long{e.Index, e.Term, version}); err != nil {
 			return err
 		}
 	}

@@ -9,11 +9,9 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// The follower forgets what it has shown, and the leader forecasts from a file that still lacks the write.
+// The follower forgets what it has shown.
 func TestKeepAliveAfterARestartInALongWriteIsNotBelowWhatItsReplicaHadShown(t *testing.T) {
 	s, leader, followers := startCrowded(t, 100_000)
 	restarted := followers[0]
@@ -31,5 +29,5 @@ func TestKeepAliveAfterARestartInALongWriteIsNotBelowWhatItsReplicaHadShown(t *t
 	if reply := s.firstRenewal(restarted, granted.ID); reply.Header.Revision < shown {
 		fault = fmt.Errorf("%s renewed a lease at revision %d, after it had answered a read at %d", restarted.Name, reply.Header.Revision, shown)
 	}
-	knownbug.FailsAtTimes(t, fault)
+	s.must(fault)
 }

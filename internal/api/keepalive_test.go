@@ -39,8 +39,8 @@ func soleVoter(t *testing.T) *server {
 	return newServer(Options{Replica: r, TokenTTL: DefaultTokenTTL, Logger: logger})
 }
 
-// overtaken answers two keep-alives for a lease that has been revoked. The first was set aside. The second
-// entered the log before the revocation, and waits behind another lease's until the first has its 0.
+// overtaken answers two keep-alives for a lease that has been revoked. The second overtook
+// the first, and entered the log before the revocation.
 type overtaken struct {
 	pb.UnimplementedLeaseServer
 	server *server
@@ -49,15 +49,10 @@ type overtaken struct {
 func (o overtaken) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	const revoked = 7
 	k := &keepAliveStream{server: o.server, stream: stream, call: rpc.StreamOf(stream.Context())}
-	k.aside.owed = map[int64]int{revoked: 1}
-	second := &keepAlive{id: revoked, came: time.Now(), ttl: 600}
-	if err := k.answerAside([]int64{revoked}); err != nil {
-		return err
-	}
-	return k.answer([]*keepAlive{second})
+	return k.answer([]*keepAlive{{id: revoked, came: time.Now()}, {id: revoked, came: time.Now(), ttl: 600}})
 }
 
-func TestNoTTLFollowsTheZeroOfALeaseThatWasSetAside(t *testing.T) {
+func TestNoTTLFollowsTheZeroOfALease(t *testing.T) {
 	voter := soleVoter(t)
 	front, err := rpc.NewServer(rpc.Options{Logger: voter.log, Metrics: prometheus.NewRegistry()})
 	storetest.Must(t, err)

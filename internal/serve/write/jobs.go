@@ -1,0 +1,94 @@
+package write
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// jobWatch is what the applier has last said of the state's job.
+type jobWatch struct {
+	id atomic.Uint64 // zero if there is none
+	// seen is when the applier last moved in a job, or ended one.
+	seen  atomic.Pointer[time.Time]
+	begun wait.Signal
+}
+
+func (j *jobWatch) running() bool { return j.id.Load() != 0 }
+
+// NoteJob takes the ID of the state's job, or zero. The applier calls it with each view, before any result.
+func (p *Path) NoteJob(id uint64) {
+	before := p.job.id.Load()
+	if id != 0 || before != 0 {
+		p.job.seen.Store(new(time.Now()))
+	}
+	if id != before {
+		p.job.id.Store(id)
+		p.job.begun.Raise()
+		p.window.review()
+	}
+}
+
+// Job returns what [Path.NoteJob] was last given.
+func (p *Path) Job() uint64 { return p.job.id.Load() }
+
+// lastJob returns when a job last kept writes waiting. One that has no leader does not count.
+func (p *Path) lastJob() time.Time {
+	if way, _ := p.opts.Courier.Routes.Get(); p.job.running() && way.Leader != 0 {
+		return time.Now()
+	}
+	if seen := p.job.seen.Load(); seen != nil {
+		return *seen
+	}
+	return p.opts.File.LastLong()
+}
+
+// RunJobs proposes the steps of the state's job whenever this replica leads, until ctx ends.
+// It keeps nothing between two rounds, so it finishes another leader's job as it does its own.
+func (p *Path) RunJobs(ctx context.Context) {
+	for ctx.Err() == nil {
+		way, leading := p.opts.Courier.Routes.Get()
+		if id := p.Job(); id != 0 && way.Leading {
+			term, stop := during(ctx, leading)
+			p.runJob(term, id)
+			stop()
+			continue
+		}
+		select {
+		case <-p.job.begun:
+		case <-leading.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *Path) runJob(ctx context.Context, id uint64) {
+	work := int64(state.StepWork)
+	if p.opts.SmallJobs > 0 {
+		work = 1
+	}
+	for ; ctx.Err() == nil && p.Job() == id; work = min(2*work, state.StepWork) {
+		if !p.step(ctx, work) {
+			wait.Sleep(ctx, stepPause)
+		}
+	}
+}
+
+// step commits one round of steps. That fails if the lead is moving, or the file has failed and stops the replica.
+func (p *Path) step(ctx context.Context, work int64) (ok bool) {
+	steps, err := p.opts.File.Steps(ctx, stepsInRound, work)
+	return err == nil && len(steps) > 0 && p.Propose(ctx, steps...) == nil
+}
+
+// during returns a context that ends with either of two.
+func during(ctx, other context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	forget := context.AfterFunc(other, cancel)
+	return ctx, func() {
+		forget()
+		cancel()
+	}
+}

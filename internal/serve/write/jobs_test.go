@@ -1,0 +1,151 @@
+package write
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// jobTime is well past a write's patience and its time limit.
+const jobTime = 20 * time.Second
+
+// A file takes a revocation's work to be its lease's ID.
+type file struct {
+	full   atomic.Bool
+	rounds atomic.Int64
+}
+
+func (*file) Version() compat.Version                  { return compat.Fourth }
+func (*file) Weigh(command state.Command) (int, error) { return len(command), nil }
+func (*file) TooLong(state.Command) bool               { return false }
+func (*file) LastLong() time.Time                      { return time.Time{} }
+func (f *file) Fits(int64) bool                        { return !f.full.Load() }
+
+func (*file) Work(command state.Command) int64 {
+	if !command.Wide() {
+		return command.Work(nil, state.LongWork)
+	}
+	_, req, _ := command.Decode()
+	revoke, _ := req.(*pb.LeaseRevokeRequest)
+	return revoke.GetID()
+}
+
+func (f *file) Steps(context.Context, int, int64) ([]state.Command, error) {
+	f.rounds.Add(1)
+	return nil, nil
+}
+
+func revocation(work int64) state.Command {
+	command, _ := state.Internal(&pb.LeaseRevokeRequest{ID: work})
+	return command
+}
+
+func succeed(state.Command) state.Result { return state.Result{} }
+
+func unshown(p *Path) *Path {
+	p.opts.Show = func(uint64) {}
+	return p
+}
+
+func (p *Path) beginJob() {
+	p.NoteJob(1)
+	time.AfterFunc(jobTime, func() { p.NoteJob(0) })
+}
+
+func TestOnlyWritesOfKeysWaitForAJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := (&hop{propose: succeed}).path(t)
+		follower, began := unshown((&hop{next: unshown(leader)}).path(t)), time.Now()
+		leader.beginJob()
+		follower.beginJob()
+		grant, _ := state.Internal(&pb.LeaseGrantRequest{TTL: 5})
+		login, _ := state.OpenSession(auth.ClockReading{}, "claim", "", time.Hour)
+		var clients sync.WaitGroup
+		for i, command := range []state.Command{storetest.Put(1), state.KeepAlives(nil), grant, login} {
+			clients.Go(func() {
+				storetest.Must(t, follower.Commit(t.Context(), command).Err)
+				storetest.Equal(t, fmt.Sprintf("command %d has waited", i), time.Since(began) >= jobTime, i == 0)
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestAWriteThatSlippedBehindAJobIsProposedAgainAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, began := new(hop), time.Now()
+		p := h.path(t)
+		var proposed []time.Duration
+		h.propose = func(state.Command) state.Result {
+			if proposed = append(proposed, time.Since(began)); len(proposed) > 1 {
+				return state.Result{}
+			}
+			p.beginJob()
+			return state.Result{Err: state.ErrBehindJob}
+		}
+		storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err)
+		storetest.Equal(t, "the times of its proposals", fmt.Sprint(proposed), fmt.Sprint([]time.Duration{0, jobTime}))
+	})
+}
+
+func TestAnExpiryGetsInBetweenTwoJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, began := new(hop), time.Now()
+		p := unshown(h.path(t))
+		h.propose = func(command state.Command) state.Result {
+			if time.Sleep(time.Millisecond); !command.KeepsLeases() {
+				storetest.Equal(t, "the job before it", p.Job(), 0)
+				p.beginJob()
+			}
+			return state.Result{}
+		}
+		var clients sync.WaitGroup
+		for range 3 {
+			clients.Go(func() { storetest.Must(t, p.Commit(t.Context(), revocation(state.LongWork+1)).Err) })
+			time.Sleep(time.Second)
+		}
+		storetest.Must(t, p.Propose(t.Context(), state.Expire(nil)))
+		storetest.Equal(t, "the jobs that it waited for", time.Since(began)/jobTime, 1)
+		clients.Wait()
+	})
+}
+
+func TestAWriteThatWaitedForAJobFindsTheNextLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := (&hop{propose: succeed}).path(t)
+		p.beginJob()
+		routes := p.opts.Courier.Routes
+		time.AfterFunc(jobTime/2, func() { routes.Set(route.Route{Term: 2}) })
+		time.AfterFunc(jobTime/2+time.Second, func() { routes.Set(route.Route{Leader: 1, Term: 2, Leading: true}) })
+		storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err)
+	})
+}
+
+func TestWhoeverLeadsProposesTheSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &hop{propose: succeed}
+		p := h.path(t)
+		p.opts.Courier.Routes.Set(route.Route{Leader: 2, Term: 1})
+		go p.RunJobs(t.Context())
+		p.NoteJob(1)
+		for term, leading := range []bool{false, true, false, true} {
+			p.opts.Courier.Routes.Set(route.Route{Leader: 1, Term: uint64(term), Leading: leading})
+			synctest.Wait()
+			h.rounds.Store(0)
+			time.Sleep(time.Second)
+			storetest.Equal(t, "it plans steps", h.rounds.Load() > 0, leading)
+		}
+	})
+}

@@ -1,0 +1,160 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// ErrNeedsJobs refuses a command that would hold the applier for long enough to lose short leases.
+var ErrNeedsJobs = status.Error(codes.FailedPrecondition,
+	"swapline: this write touches too many keys for a cluster below version 4; finish the upgrade, or write it in parts")
+
+// Propose commits commands of the leader's own, and returns once they are applied and any job that
+// they began has ended. They are never forwarded, and enter the window ahead of clients' writes.
+func (p *Path) Propose(ctx context.Context, commands ...state.Command) error {
+	return p.proposeOwn(ctx, first, commands)
+}
+
+// ProposeChore is Propose for a short command that needs no room, since the writes that hold
+// the room may be waiting for just this one. The caller must not send many at once.
+func (p *Path) ProposeChore(ctx context.Context, command state.Command) error {
+	return p.proposeOwn(ctx, roomless, []state.Command{command})
+}
+
+// A rank says how a delivery waits for the window.
+type rank int
+
+const (
+	byAge rank = iota
+	first
+	roomless
+)
+
+func (p *Path) proposeOwn(ctx context.Context, rank rank, commands []state.Command) (err error) {
+	r, opened := newRequest(ctx, len(commands)), time.Now()
+	r.own = true
+	d := delivery{Path: p, Info: batch.Info{Opened: opened}, rank: rank, writes: p.take(r, commands)}
+	d.run(ctx)
+	for _, o := range r.outcomes {
+		err = cmp.Or(err, p.complete(ctx, o).Err)
+	}
+	return err
+}
+
+// Renew commits keep-alives, however many, in entries that are short. The result has a TTL for each.
+func (p *Path) Renew(ctx context.Context, all []state.KeepAlive) (result state.Result) {
+	var commands []state.Command
+	for some := range slices.Chunk(all, keepAlivesInEntry) {
+		commands = append(commands, state.KeepAlives(some))
+	}
+	r := newRequest(ctx, len(commands))
+	if p.submit(r, commands); !r.await() {
+		return state.Result{Err: route.ErrUnknown}
+	}
+	for _, o := range r.outcomes {
+		if o.Err != nil {
+			return o.Result
+		}
+		result = state.Result{Index: max(result.Index, o.Index), Revision: max(result.Revision, o.Revision), TTLs: append(result.TTLs, o.TTLs...)}
+	}
+	return result
+}
+
+// propose commits the batch, in several pieces if it is too much work for one.
+func (d *delivery) propose(ctx context.Context) error {
+	way, leading := d.opts.Courier.Routes.Get()
+	if !way.Leading {
+		return rpctypes.ErrGRPCNotLeader
+	}
+	for len(d.writes) > 0 {
+		next := nextPiece(d.writes, d.opts.File.Work)
+		if d.rank == roomless {
+			next.cost = cost{}
+		}
+		if (next.count < len(d.writes) || d.opts.Quota.Undecided()) && d.part() {
+			continue
+		}
+		if next.beginsJob && d.opts.File.TooLong(d.writes[0].command) {
+			d.finish(d.writes[0], failed(ErrNeedsJobs))
+			d.writes = d.writes[1:]
+			continue
+		}
+		if !d.window.tryEnter(next) {
+			if d.part() {
+				continue
+			}
+			if err := d.enter(ctx, leading, next); err != nil {
+				return err
+			}
+		}
+		rest := d.writes[next.count:]
+		d.writes = d.writes[:next.count]
+		err := d.proposeAll(ctx, leading, next.beginsJob)
+		d.window.leave(next)
+		if d.writes = append(d.writes, rest...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *delivery) enter(ctx, leading context.Context, next piece) error {
+	var since time.Time
+	if d.rank == byAge {
+		since = d.Opened
+	}
+	return d.awaitOutsideLog(ctx, leading, func(ctx context.Context) bool { return d.window.enter(ctx, next, since) })
+}
+
+func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) error {
+	if err := d.awaitQuota(ctx, leading); err != nil {
+		return err
+	}
+	commands := d.wanted()
+	if len(commands) == 0 {
+		return nil
+	}
+	if asJob {
+		commands[0] = commands[0].AsJob()
+	}
+	results, err := d.opts.Upstream.Propose(ctx, commands)
+	if err != nil {
+		return err
+	}
+	return d.settle(results, nil)
+}
+
+// awaitQuota holds back a batch that would add to a full file, until compaction has made room or the alarm is raised.
+// Neither happens during a job, and the grants that pass one add little.
+func (d *delivery) awaitQuota(ctx, leading context.Context) error {
+	quota := d.opts.Quota
+	if !quota.Undecided() || d.job.running() || !slices.ContainsFunc(d.writes, write.grows) || slices.ContainsFunc(d.writes, write.renews) {
+		return nil
+	}
+	return d.awaitOutsideLog(ctx, leading, quota.AwaitDecision)
+}
+
+// awaitOutsideLog gives await what is left of the batch's patience, and returns the refusal if it does not succeed.
+func (d *delivery) awaitOutsideLog(ctx, leading context.Context, await func(context.Context) bool) error {
+	ctx, stop := during(ctx, leading)
+	defer stop()
+	ctx, cancel := withLimit(ctx, d.Opened, windowPatience, d.lastJob)
+	defer cancel()
+	switch {
+	case await(ctx):
+		return nil
+	case leading.Err() != nil:
+		return rpctypes.ErrGRPCNotLeader
+	}
+	return rpctypes.ErrGRPCRequestTooManyRequests
+}

@@ -1,0 +1,62 @@
+package write
+
+import (
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// baseLimit, plus two election timeouts, is when a write's outcome becomes unknown.
+	baseLimit = 5 * time.Second
+	// windowPatience leaves a write that gets into the window over half of that time to commit.
+	windowPatience = 3 * time.Second
+	// jobsLimit is how far jobs can put either off. It is enough to delete every key of a full store.
+	jobsLimit = 10 * time.Minute
+	// replyPatience is how long the results of a forwarded batch wait for one whose reply is being read.
+	replyPatience = 20 * time.Millisecond
+	// flushPoll is how often writes that wait for the flusher look again.
+	flushPoll = 2 * time.Millisecond
+	// stepPause follows a round of steps that failed.
+	stepPause = 20 * time.Millisecond
+)
+
+const (
+	// windowBytes is about a tenth of a second of applying. A command costs the
+	// applier at least as much as windowOverhead bytes more.
+	windowBytes    = 16 << 20
+	windowOverhead = 4 << 10
+	// MaxBatchCost lets any two pieces into the window together.
+	MaxBatchCost = windowBytes / 2
+	// renewalReserve is the part of the overlay that writes leave to renewals. It holds
+	// a large fleet's for as long as a leader whose flusher hangs takes to hand over.
+	renewalReserve = 6 << 20
+	// keepAlivesInEntry keep the applier for about 10 ms.
+	keepAlivesInEntry = 1024
+	// stepsInRound share a sync. A read or a keep-alive waits for one round at most.
+	stepsInRound = 4
+)
+
+// Limit returns how long a command may take before its outcome counts as unknown.
+func Limit(electionTimeout time.Duration) time.Duration { return baseLimit + 2*electionTimeout }
+
+func (p *Path) limit() time.Duration { return Limit(p.opts.Courier.ElectionTimeout) }
+
+// withLimit returns a context that ends once a batch has waited for limit. Time
+// counts anew after a job, which is the batch's own or keeps it waiting.
+func withLimit(parent context.Context, opened time.Time, limit time.Duration, lastJob func() time.Time) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithDeadline(parent, opened.Add(limit+jobsLimit))
+	timer := time.AfterFunc(time.Until(opened.Add(limit)), func() {
+		defer cancel()
+		for {
+			if left := time.Until(lastJob().Add(limit)); left <= 0 || !wait.Sleep(ctx, left) {
+				return
+			}
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}

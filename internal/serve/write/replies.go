@@ -1,0 +1,233 @@
+package write
+
+// A forwarded batch gets its results in one message. A reply that is large, or that waits for a job
+// or for memory, stays behind: the hop holds it, and the asker fetches it once its client has room.
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// smallReplyBytes is the most that a reply may have and still travel without being asked for.
+	smallReplyBytes = 64 << 10
+	// replyCopies of a fetched reply are held: as it came, decoded, and encoded again.
+	replyCopies = 3
+)
+
+// errReplyHeld stands between replicas for a result that is to be fetched. No client sees it.
+var errReplyHeld = status.Error(codes.Unavailable, "swapline: the reply is held")
+
+// An outcome is a write's result as the log or the next hop gave it. It needs [Path.complete] or Discard.
+type outcome struct {
+	state.Result
+	// holder, if set, has the result.
+	holder *peer.Address
+}
+
+func failed(err error) outcome { return outcome{Result: state.Result{Err: err}} }
+
+func (o outcome) incomplete() bool { return o.holder != nil || o.Unfinished() }
+
+// complete waits for the write's job, if it began one, and gets its reply. That is charged to the claim of ctx.
+func (p *Path) complete(ctx context.Context, o outcome) state.Result {
+	if !o.incomplete() {
+		return o.Result
+	}
+	ctx, stop := during(ctx, p.opts.Courier.Life)
+	defer stop()
+	ctx, cancel := withLimit(ctx, time.Now(), p.limit(), p.lastJob)
+	defer cancel()
+	if o.holder == nil {
+		return o.Finish(ctx)
+	}
+	result, err := p.fetch(ctx, *o.holder, o.Index)
+	if err != nil {
+		return state.Result{Err: route.ErrUnknown}
+	}
+	return result
+}
+
+// A replyRequest is the body of [peer.CallReply]. The answer is the encoded result if that
+// has at most Room bytes. Otherwise it is a zero, which begins no result, and the size in 8 bytes.
+type replyRequest struct{ Index, Room uint64 }
+
+func (p *Path) fetch(ctx context.Context, holder peer.Address, index uint64) (result state.Result, _ error) {
+	for ask := (replyRequest{index, smallReplyBytes}); ; {
+		body, _ := binary.Append(nil, binary.BigEndian, ask) // it has a fixed size
+		answer, err := p.opts.Upstream.FetchReply(ctx, holder, body)
+		if err != nil {
+			return result, err
+		}
+		if len(answer) != 1+8 || answer[0] != 0 {
+			err := result.UnmarshalBinary(answer)
+			return result, err
+		}
+		ask.Room = binary.BigEndian.Uint64(answer[1:])
+		if claim := memory.ClaimOf(ctx); claim != nil {
+			if err := claim.Await(ctx, replyCopies*int64(ask.Room)); err != nil {
+				return result, err
+			}
+		}
+	}
+}
+
+// A heldReply is a result that is being completed for another replica.
+type heldReply struct {
+	ready   chan struct{}
+	encoded []byte // set once it is ready
+	// drop ends the work on it, and gives its memory back.
+	drop context.CancelFunc
+	// idle drops one that nobody asks for.
+	idle *time.Timer
+}
+
+// heldReplies are those that wait to be fetched, by their entry's index.
+type heldReplies struct {
+	mu      sync.Mutex
+	byIndex map[uint64]*heldReply
+}
+
+func (h *heldReplies) put(index uint64, reply *heldReply, idle time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.byIndex[index] = reply
+	reply.idle = time.AfterFunc(idle, func() {
+		if h.take(index) != nil {
+			reply.drop()
+		}
+	})
+}
+
+func (h *heldReplies) take(index uint64) *heldReply {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	reply := h.byIndex[index]
+	if reply != nil {
+		reply.idle.Stop()
+		delete(h.byIndex, index)
+	}
+	return reply
+}
+
+// prepare begins to complete an outcome for another replica.
+func (p *Path) prepare(o outcome, account *memory.Account) *heldReply {
+	ctx, drop := context.WithCancel(p.opts.Courier.Life)
+	reply := &heldReply{ready: make(chan struct{}), drop: drop}
+	p.owed.Add(1)
+	go func() {
+		defer p.owed.Add(-1)
+		claim := account.Claim()
+		defer claim.Release()
+		reply.encoded = encodeResult(p.complete(memory.WithClaim(ctx, &claim), o))
+		claim.Settle(int64(cap(reply.encoded)))
+		close(reply.ready)
+		<-ctx.Done()
+	}()
+	return reply
+}
+
+// AwaitFetched returns once no reply is being held for another replica, or ctx has ended.
+func (p *Path) AwaitFetched(ctx context.Context) {
+	for p.owed.Load() > 0 && wait.Sleep(ctx, replyPatience) {
+	}
+}
+
+// encodeOutcomes returns the answer to a forwarded batch. The call's context ends once that has been sent.
+func (p *Path) encodeOutcomes(call context.Context, outcomes []outcome) []byte {
+	encoded, replies := make([][]byte, len(outcomes)), map[int]*heldReply{}
+	account := p.opts.Memory.NewAccount()
+	for i, o := range outcomes {
+		if o.incomplete() {
+			replies[i] = p.prepare(o, account)
+		} else {
+			encoded[i] = encodeResult(o.Result)
+		}
+	}
+	patient, fetches := call, len(replies) > 0 && p.opts.File.Version() >= compat.Fourth // the third release fetches none
+	if fetches {
+		var cancel context.CancelFunc
+		patient, cancel = context.WithTimeout(call, replyPatience)
+		defer cancel()
+	}
+	for i, reply := range replies {
+		if reply.await(patient) && (len(reply.encoded) <= smallReplyBytes || !fetches) {
+			encoded[i] = reply.encoded
+			context.AfterFunc(call, reply.drop)
+		} else {
+			encoded[i] = encodeResult(state.Result{Index: outcomes[i].Index, Err: errReplyHeld})
+			p.held.put(outcomes[i].Index, reply, p.limit())
+		}
+	}
+	return peer.AppendList(nil, encoded)
+}
+
+func (r *heldReply) await(ctx context.Context) (ready bool) {
+	select {
+	case <-r.ready:
+	case <-ctx.Done():
+	}
+	select {
+	case <-r.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// ServeReply answers [peer.CallReply].
+func (p *Path) ServeReply(call context.Context, body []byte) ([]byte, error) {
+	var ask replyRequest
+	if _, err := binary.Decode(body, binary.BigEndian, &ask); err != nil {
+		return nil, err
+	}
+	reply := p.held.take(ask.Index)
+	if reply == nil {
+		return nil, route.ErrUnknown
+	}
+	if !reply.await(call) {
+		reply.drop()
+		return nil, route.ErrUnknown
+	}
+	size := uint64(len(reply.encoded))
+	if size > ask.Room {
+		p.held.put(ask.Index, reply, p.limit())
+		return binary.BigEndian.AppendUint64([]byte{0}, size), nil
+	}
+	context.AfterFunc(call, reply.drop)
+	return reply.encoded, nil
+}
+
+func encodeResult(result state.Result) []byte {
+	encoded, err := result.AppendBinary(nil)
+	if err != nil {
+		encoded, _ = state.Result{Err: route.ErrUnknown}.AppendBinary(nil) // only a reply can fail to encode
+	}
+	return encoded
+}
+
+func decodeResults(reply []byte, count int) ([]state.Result, error) {
+	encoded, err := peer.SplitList[[]byte](reply)
+	if err != nil || len(encoded) != count {
+		return nil, route.ErrUnknown
+	}
+	results := make([]state.Result, count)
+	for i := range results {
+		if results[i].UnmarshalBinary(encoded[i]) != nil {
+			return nil, route.ErrUnknown
+		}
+	}
+	return results, nil
+}

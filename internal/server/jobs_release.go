@@ -1,0 +1,5 @@
+//go:build !crashpoints
+
+package server
+
+func smallJobs() int { return 0 }
