@@ -17,8 +17,8 @@ import (
 )
 
 // clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs
-// to the cluster that answers there, and to any that lists it as a member.
-func clusterOfSeeds(ctx context.Context, s *search, seeds []string) (uint64, error) {
+// to the cluster that answers there, and to any that lists it as a member. It must be of this store, if that is given.
+func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.StoreID) (uint64, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -40,6 +40,10 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string) (uint64, err
 			continue
 		}
 		_ = o.feed.conn.Close()
+		if theirs := o.feed.answer.Store; store != 0 && theirs != store {
+			s.noteFailure(fmt.Errorf("%s has store %v, and --store-id is %v", o.feed.address.URL, theirs, store))
+			continue
+		}
 		cluster := o.feed.conn.Remote.Cluster
 		places[cluster] = slices.Concat(places[cluster], o.feed.answer.Beside, []string{o.feed.address.URL})
 		own := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return !peer.Overlap(places[cluster], []string{seed}) })
@@ -52,9 +56,8 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string) (uint64, err
 
 // successor returns the cluster that has taken the place of the one with these
 // members, or zero. It has if it answers at most of the voters' addresses under
-// those voters' names, and was founded with data, as after a restore. One that was
-// founded empty is another store, or has lost what this replica still has.
-func successor(ctx context.Context, network *peer.Network, own uint64, members []state.Member) uint64 {
+// those voters' names, and may be a restore of the same store. A trial restore elsewhere has the store's ID too.
+func successor(ctx context.Context, network *peer.Network, own lineage, members []state.Member) uint64 {
 	voters := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Learner })
 	found := make([]namesake, len(voters))
 	var asking sync.WaitGroup
@@ -67,7 +70,7 @@ func successor(ctx context.Context, network *peer.Network, own uint64, members [
 		places[n.Cluster]++
 	}
 	for _, n := range found {
-		if n.Cluster != own && n.foundedWithData() && 2*places[n.Cluster] > len(voters) {
+		if n.mayHaveReplaced(own) && 2*places[n.Cluster] > len(voters) {
 			return n.Cluster
 		}
 	}
@@ -78,12 +81,24 @@ func successor(ctx context.Context, network *peer.Network, own uint64, members [
 type namesake struct {
 	Name     string
 	Cluster  uint64
+	Store    state.StoreID `json:",omitempty"`
 	Founding *datadir.Founding
 	Restored bool
 }
 
-func (n namesake) foundedWithData() bool {
-	return datadir.Identity{Founding: n.Founding, Restored: n.Restored}.FoundedWithData()
+// lineage is what a read replica's file belongs to. pinned is set if its settings name the store.
+type lineage struct {
+	cluster uint64
+	store   state.StoreID
+	pinned  bool
+}
+
+// mayHaveReplaced is false for a cluster that was founded empty, which is another store or has lost what this replica
+// still has. A backup from before the fourth version names no store, so one that was restored from such a backup may be any.
+func (n namesake) mayHaveReplaced(own lineage) bool {
+	unnamed := own.store == 0 || n.Store == 0 || n.Founding != nil && n.Founding.NewStore
+	return n.Cluster != own.cluster && (n.Store == own.store || unnamed && !own.pinned) &&
+		datadir.Identity{Founding: n.Founding, Restored: n.Restored}.FoundedWithData()
 }
 
 // namesakeOf returns the zero namesake if none answers.

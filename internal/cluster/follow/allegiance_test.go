@@ -53,7 +53,7 @@ func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
 			for i, o := range c.occupants {
 				voters = append(voters, state.Member{Name: "abc"[i : i+1], PeerURLs: []string{o.url(t)}})
 			}
-			if got := successor(t.Context(), networkOf(t, own), own, voters); got != c.want {
+			if got := successor(t.Context(), networkOf(t, own), lineage{cluster: own}, voters); got != c.want {
 				t.Errorf("the successor is %d, want %d", got, c.want)
 			}
 		})
@@ -66,8 +66,32 @@ func TestABlankReplicaGoesByMostOfItsSeeds(t *testing.T) {
 	voter := answering(t, own, func(url string) answer { return answer{Beside: []string{url, down, alsoDown}} })
 	stranger := answering(t, other, func(url string) answer { return answer{Beside: []string{url}} })
 	for want, seeds := range map[uint64][]string{own: {stranger, voter, down}, 0: {stranger, down, alsoDown}, other: {stranger}} {
-		if got, err := clusterOfSeeds(t.Context(), &search{network: networkOf(t, 0)}, seeds); got != want {
+		if got, err := clusterOfSeeds(t.Context(), &search{network: networkOf(t, 0)}, seeds, 0); got != want {
 			t.Errorf("it chose cluster %d, want %d: %v", got, want, err)
+		}
+	}
+}
+
+func TestAReadReplicaKeepsToItsStore(t *testing.T) {
+	const own, other = 5, 6
+	seed := answering(t, 1, func(url string) answer { return answer{Store: own, Beside: []string{url}} })
+	for store, want := range map[state.StoreID]uint64{0: 1, own: 1, other: 0} {
+		if got, err := clusterOfSeeds(t.Context(), &search{network: networkOf(t, 0)}, []string{seed}, store); got != want {
+			t.Errorf("with store %v it chose cluster %d, want %d: %v", store, got, want, err)
+		}
+	}
+	for name, c := range map[string]struct {
+		store               state.StoreID
+		drawn, pinned, want bool
+	}{
+		"its own store":                    {own, false, true, true},
+		"another store":                    {other, false, false, false},
+		"a backup that names none":         {other, true, false, true},
+		"the same, against its --store-id": {other, true, true, false},
+	} {
+		restored := namesake{Cluster: 2, Store: c.store, Restored: true, Founding: &datadir.Founding{NewStore: c.drawn}}
+		if got := restored.mayHaveReplaced(lineage{1, own, c.pinned}); got != c.want {
+			t.Errorf("a restore of %s is followed: %v", name, got)
 		}
 	}
 }

@@ -24,6 +24,15 @@ func (r request) history() epoch.History {
 	return r.History
 }
 
+// forksFrom compares a downstream's history with this replica's. A leader also knows where its own epoch ends,
+// and only one that was reverted with its memory, and so goes on in that epoch, can meet a replica that has more of it.
+func (s *Server) forksFrom(theirs epoch.History) bool {
+	way, _ := s.Routes.Get()
+	own := s.Store.History()
+	relation := epoch.Compare(own, theirs)
+	return relation == epoch.Forked || relation == epoch.Ahead && way.Leading && theirs.Newest().Term == way.Term
+}
+
 // expects reports whether a disk whose leader is in this term has the last entry of a
 // history that has not forked from its own, or can count on getting it from that leader.
 func expects(disk *store.Store, term uint64, theirs epoch.History) bool {

@@ -1,11 +1,14 @@
 package follow
 
 import (
+	"errors"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -67,4 +70,20 @@ func TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow(t *testing.T) {
 	d.Trim(30, store.NoHold)
 	storetest.Equal(t, "first index", d.FirstIndex(), 29)
 	check("after trimming")
+}
+
+// The leader has lost the entries after 9, and goes on in the same epoch. A read replica has those up to 20.
+func TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites(t *testing.T) {
+	d, routes := storetest.Found(t, store.Retention{}, state.Member{ID: 1}), route.NewTable()
+	routes.Set(route.Route{Leader: 1, Term: 2, Leading: true})
+	leader, reader := &Server{ServerOptions: ServerOptions{Store: d.Store, Routes: routes}}, epoch.Entry(20, 2, 0)
+	commitPuts(d, 2, 9, 2)
+	storetest.Equal(t, "a fork while the replica is ahead", leader.forksFrom(reader), true)
+	storetest.Equal(t, "a fork from a later leader's replica", leader.forksFrom(epoch.Entry(20, 3, 0)), false)
+	commitPuts(d, 10, 30, 2)
+	var fault error
+	if !leader.forksFrom(reader) {
+		fault = errors.New("once it has passed the replica's index, it takes that for one that lags")
+	}
+	knownbug.Fails(t, fault)
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
 )
 
 const (
@@ -72,6 +73,7 @@ type request struct {
 // answer accepts a request, or says where else to ask.
 type answer struct {
 	Accepted bool
+	Store    state.StoreID `json:",omitempty"`
 	// NeedsFile, if not zero, is the index of the oldest file that would do. The
 	// entries then start once an ack has said which file was swapped in.
 	NeedsFile uint64

@@ -198,7 +198,7 @@ func turnAwayOutdated(conn *peer.Conn) {
 
 // consider answers a request, and returns the new downstream if it is accepted.
 func (s *Server) consider(id uint64, req request) (*downstream, answer) {
-	reply := answer{Beat: s.beat()}
+	reply := answer{Store: s.Store.StoreID(), Beat: s.beat()}
 	voter := !s.Store.Identity().ReadReplica
 	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, packs: req.Unpacks}.fanOut())
 	if voter {
@@ -209,7 +209,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	}
 	theirs := req.history()
 	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
-	if reply.Forked = epoch.Compare(s.Store.History(), theirs) == epoch.Forked; reply.Forked {
+	if reply.Forked = s.forksFrom(theirs); reply.Forked {
 		return nil, reply
 	}
 	reply.Beat.Current = reply.Beat.Current && expected // or it neither feeds the replica nor passes on its requests
