@@ -23,6 +23,8 @@ const (
 	// An exchange of sides is answered at once, perhaps on a new connection.
 	exchangeTimeout = 500 * time.Millisecond
 	exchangeTrips   = 4
+	// patrolInterval is how often the addresses that only the settings name are examined.
+	patrolInterval = 5 * time.Second
 	// reminderInterval is how often the log names a fork that lasts.
 	reminderInterval = 10 * time.Second
 	// resumePoll is how often a member in a standoff looks for an operator's word.
@@ -50,6 +52,8 @@ type Options struct {
 // An Examiner exchanges sides with other members, and acts for its own.
 type Examiner struct {
 	Options
+	// former is the identity of the disk that was set aside, if there is one.
+	former    datadir.Identity
 	reminders rate.Sometimes
 	// sawFork makes it worth searching the log for removals.
 	sawFork  atomic.Bool
@@ -59,6 +63,7 @@ type Examiner struct {
 // NewExaminer registers its call with the network.
 func NewExaminer(o Options) *Examiner {
 	e := &Examiner{Options: o, reminders: rate.Sometimes{Interval: reminderInterval}}
+	e.former, _ = o.Store.Dir.Doubted().Identity()
 	o.Network.HandleCall(peer.CallSides, e.serve)
 	return e
 }
@@ -95,17 +100,32 @@ func (e *Examiner) Bars(member, since uint64, history epoch.History) bool {
 
 // Examine exchanges sides with whichever member is at an address, and with that one's rivals.
 func (e *Examiner) Examine(ctx context.Context, to peer.Address) {
-	for _, url := range e.exchange(ctx, to) {
-		e.exchange(ctx, peer.Address{URL: url})
+	fellow := e.exchange(ctx, to, false)
+	for _, url := range fellow.Rivals {
+		e.exchange(ctx, peer.Address{URL: url}, fellow.Working)
 	}
 }
 
-// exchange returns the rivals of a member that is on this one's side. One that fails is repeated by the next dial.
-func (e *Examiner) exchange(ctx context.Context, to peer.Address) (rivals []string) {
+// Patrol examines the addresses in the settings at which no member is listed, until ctx ends. Two sides may have no other way to each other.
+func (e *Examiner) Patrol(ctx context.Context, configured map[string][]string) {
+	for len(configured) > 1 && wait.Beat(ctx, patrolInterval) {
+		listed := side{Members: e.Store.Identity().Members}.urls()
+		for name, urls := range configured {
+			if name != e.Name && len(urls) > 0 && !peer.Overlap(listed, urls) {
+				e.Examine(ctx, peer.Address{URL: urls[0]})
+			}
+		}
+	}
+}
+
+// exchange returns the other member's side if it has not forked. One that fails is repeated by the next dial.
+// worked says that this side had a majority, which its standoff may have ended.
+func (e *Examiner) exchange(ctx context.Context, to peer.Address, worked bool) (fellow side) {
 	own, err := e.side()
 	if err != nil || to.Member == 0 && !e.Trusts(to.URL) {
-		return nil
+		return side{}
 	}
+	own.Working = own.Working || worked
 	ctx, cancel := context.WithTimeout(ctx, e.Network.Stretch(to, exchangeTimeout, exchangeTrips))
 	defer cancel()
 	body, _ := json.Marshal(own) // strings and numbers cannot fail
@@ -114,14 +134,17 @@ func (e *Examiner) exchange(ctx context.Context, to peer.Address) (rivals []stri
 	switch {
 	case err != nil || json.Unmarshal(reply, &other) != nil:
 	case !e.weigh(own, other):
-		return other.Rivals
+		return other
 	case !own.Searched: // both have seen the fork now
-		return e.exchange(ctx, to)
+		return e.exchange(ctx, to, worked)
 	}
-	return nil
+	return side{}
 }
 
 func (e *Examiner) serve(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
+	if e.Store.Identity().Cluster == 0 && len(e.former.Rivals) > 0 && from.Cluster == e.former.Cluster {
+		return json.Marshal(side{Rivals: e.former.Rivals}) // the other side may have no place for this disk, and nobody else knows both
+	}
 	if from.Cluster == 0 || from.Cluster != e.Store.Identity().Cluster {
 		return nil, peer.ErrNoService
 	}
@@ -144,8 +167,10 @@ func (e *Examiner) weigh(own, other side) bool {
 	}
 	switch judge(own, other) {
 	case giveWay:
-		e.Stop(store.Forked(fmt.Sprintf("%q has another history, so a voter was rolled back: "+
-			"the cluster goes on with that history, and has lost acknowledged writes that this disk may still hold", other.Name), other.History))
+		doubt := store.Forked(fmt.Sprintf("%q has another history, so a voter was rolled back: "+
+			"the cluster goes on with that history, and has lost acknowledged writes that this disk may still hold", other.Name), other.History)
+		doubt.Rivals = other.urls()
+		e.Stop(doubt)
 	case standOff:
 		e.beginStandoff(other)
 	case stay:
@@ -164,11 +189,7 @@ func (e *Examiner) beginStandoff(other side) {
 	if e.InStandoff() {
 		return
 	}
-	var rivals []string
-	for _, m := range other.Members {
-		rivals = append(rivals, m.PeerURLs...)
-	}
-	if err := e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals = rivals }); err != nil {
+	if err := e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals = other.urls() }); err != nil {
 		e.Stop(fmt.Errorf("note that %q has another history: %w", other.Name, err))
 	}
 	e.Stop(ErrStandoff)

@@ -86,6 +86,13 @@ func (s side) neverKnew(other side) bool {
 
 func (s side) removed(other side) bool { return slices.Contains(s.Former.IDs, other.Member) }
 
+func (s side) urls() (all []string) {
+	for _, m := range s.Members {
+		all = append(all, m.PeerURLs...)
+	}
+	return all
+}
+
 func (s side) voters() []state.Member {
 	return slices.DeleteFunc(slices.Clone(s.Members), func(m state.Member) bool { return m.Learner })
 }

@@ -36,3 +36,23 @@ func TestUndoneRevertStopsOnlyTheFalseHistory(t *testing.T) {
 		t.Error("the right volume was set aside")
 	}
 }
+
+// Neither side lists an address of the other, so only the settings lead there.
+func TestRevertedVoterThatWasRemovedAndGivenMembersGivesWay(t *testing.T) {
+	s, first, early := grownStore(t)
+	s.dropMember(s.Node(1), first)
+	s.awaitRefusal(first, "has been removed")
+	added := s.regrow(first, early)
+	for _, n := range added { // only the first voter's settings name the others
+		n.Kill()
+		s.startWith(n, joinOnly, "--initial-cluster="+n.Name+"="+n.PeerURL)
+	}
+	stopping := append(added, first)
+	s.expect("saved", "alone", stopping...)
+	s.Heal()
+	for _, n := range stopping {
+		s.awaitLog(n, "setting it aside")
+	}
+	s.serveNothing(stopping...)
+	s.allServe(s.Node(1), s.Node(2))
+}

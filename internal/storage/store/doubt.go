@@ -16,6 +16,8 @@ type Doubt struct {
 	Keep bool
 	// Successor, if set, is the identity that the next disk starts with.
 	Successor *datadir.Identity
+	// Rivals are the peer URLs of the side of a fork that the disk gives way to.
+	Rivals []string
 
 	forked bool
 	victor epoch.History
@@ -42,7 +44,7 @@ func Doubted(err error) bool {
 func SetAside(dir *datadir.Dir, cause error) error {
 	doubt, ok := errors.AsType[*Doubt](cause)
 	if ok && doubt.Keep {
-		if err := markKept(dir.Live(), doubt.victor); err != nil {
+		if err := markKept(dir.Live(), doubt); err != nil {
 			return err
 		}
 	}
@@ -52,11 +54,11 @@ func SetAside(dir *datadir.Dir, cause error) error {
 	return dir.SetAside()
 }
 
-func markKept(disk datadir.Disk, victor epoch.History) error {
+func markKept(disk datadir.Disk, doubt *Doubt) error {
 	id, err := disk.Identity()
 	if err != nil {
 		return err
 	}
-	id.Keep, id.Victor = true, victor
+	id.Keep, id.Victor, id.Rivals = true, doubt.victor, doubt.Rivals
 	return disk.SaveIdentity(id)
 }
