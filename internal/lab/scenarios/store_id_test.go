@@ -134,3 +134,13 @@ func TestStoreFoundedByInitHeedsNoOtherStore(t *testing.T) {
 	s.expect("saved", "second", n)
 	s.expect("saved", "first", s.Others(n)...)
 }
+
+func TestEmptyReadReplicaFollowsNoStoreButItsOwn(t *testing.T) {
+	s, _ := startByInit(t, 1)
+	reader := s.addOutpost()
+	s.wipe(reader)
+	s.runWith(fmt.Sprint("--store-id=", state.NewStoreID()), reader)
+	s.serveNothing(reader)
+	s.must(reader.Restart())
+	s.expect("saved", "yes", reader)
+}
