@@ -16,7 +16,7 @@ Making a voter's disk of it would need a name and an address that no founder's s
 **Cost.** One field in the identity, and one in two messages. A read replica that is ahead only by entries that change no key holds up the founding too, since leases and users have no revision.
 
 **Left.** A read replica that is not heard while the founders listen. Nothing on their disks names it, so they cannot tell its silence from there being none. The manual starts read replicas first.
-`TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas` is expected to fail.
+Founders have since been given [a list of read replicas](waiting-for-absentees.md), and wait for each.
 
 **Tests.** `TestFoundersDoNotGoOnWithoutTheWritesOfAnAcceptedReadReplica` failed with the founders' check taken out. `TestAcceptedReadReplicaThatIsNotAheadHoldsUpNoFounding` and `TestFileOfAReadReplicaThatIsAheadRestoresItsWrites` hold the ways on.
 
