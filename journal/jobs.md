@@ -68,6 +68,9 @@ Half of the rest is finding and inserting scattered keys in the index, which is 
 `TestStepsEqualOneEntry` applies random commands whole and as jobs, with steps of any size that are lost and repeated, and with restarts, swaps and defragmentations between them.
 Ten faults were planted to try it: the five readers, the two rules for a step's end, an expiry's events, a deleted role's holders, and a key that is attached and detached in one job. It found each within 36 cases.
 
+It missed one bug, because it applies steps without the applier's limit on work. Under that limit a step counted all that was left of its deletion, proved long, and was tried
+again for ever. The first run on real replicas showed it. `TestCommandThatProvesLongBecomesAJob` now takes a job through the applier itself.
+
 ## What is bounded only by configuration
 
 | Work in one entry | Bound |

@@ -46,7 +46,6 @@ func TestAWritesReplyIsNotDroppedInAFloodOfItsLike(t *testing.T) {
 	n.do(compact(n.do(del("key", ""), put("other", "")).Revision))
 	n.awaitSweep()
 	for i, result := range results {
-		same(t, "unfinished within a few bytes", result.FinishWithin(t.Context(), 100).Unfinished(), true)
 		claim := pool.NewAccount().Claim()
 		result = result.Finish(memory.WithClaim(t.Context(), &claim))
 		n.check(result.Err)

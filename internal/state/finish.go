@@ -70,19 +70,6 @@ func (r Result) Finish(ctx context.Context) Result {
 	}
 }
 
-// FinishWithin is Finish for a reply that takes at most so many bytes, which it charges to nobody.
-// It returns any other result unfinished.
-func (r Result) FinishWithin(ctx context.Context, bytes int) Result {
-	if r.unread == nil {
-		return r
-	}
-	reply, err := r.unread.read(query{ctx: ctx, replyLimit: max(bytes, 1)})
-	if errors.Is(err, errReplyTooLarge) {
-		return r
-	}
-	return r.with(reply, err)
-}
-
 func (r Result) with(reply proto.Message, err error) Result {
 	r.Discard()
 	if r.Reply, r.unread = reply, nil; errors.Is(err, errReplyTooLarge) || errors.Is(err, errReplyWouldNotFit) {

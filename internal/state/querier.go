@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -56,7 +55,7 @@ func (qr *Querier) QueryBy(ctx context.Context, deadline time.Time, refusal erro
 
 // hold accounts for a read that is about to hold that many bytes.
 func (q *query) hold(bytes int) error {
-	if bytes > cmp.Or(q.replyLimit, maxReplyBytes) {
+	if bytes > maxReplyBytes {
 		return errReplyTooLarge
 	}
 	encoded := 2 * int64(bytes) // the reply is held twice while it is encoded

@@ -37,7 +37,6 @@ type query struct {
 	ctx        context.Context
 	steps      int
 	replyBytes int
-	replyLimit int           // zero means maxReplyBytes
 	lists      *listMemory   // nil if nothing is remembered between requests
 	claim      *memory.Claim // nil if the reply is not for a client
 }
