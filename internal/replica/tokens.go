@@ -10,7 +10,7 @@ import (
 // NewTokenKeeper returns a keeper that reports through this replica. The caller runs it.
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	keeper := token.NewKeeper(token.Options{
-		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: trouble.Wall,
+		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: r.wall,
 		Member: func() uint64 { return r.store.Identity().Member },
 	})
 	r.tokens.Store(keeper)
@@ -31,4 +31,11 @@ func (r *Replica) HoldsUpRenewals() (ended func()) {
 		return func() {}
 	}
 	return renewals{r}.watchLateness()
+}
+
+func (r *Replica) wall() time.Time {
+	if r.config.ClockError != nil {
+		return trouble.Wall().Add(r.config.ClockError())
+	}
+	return trouble.Wall()
 }

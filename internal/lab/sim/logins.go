@@ -103,3 +103,8 @@ func (o operator) outlastToken() {
 	}
 	o.requireEnded(idle, "that has been idle for twice its TTL")
 }
+
+// setClock makes one voter's wall clock jump, and leaves it so.
+func (s scene) setClock() {
+	s.clockError.Store(int64(pick(s.random, []time.Duration{0, -tokenTTL, tokenTTL, -2 * time.Hour, 2 * time.Hour})))
+}

@@ -104,6 +104,7 @@ func (s scene) revertVolume() {
 // revertBesideDeposedLeader has the victim help to replace a leader that is cut off, and to save a write. It
 // then forgets both, and reaches only that leader's side, with which it makes a majority.
 func (s scene) revertBesideDeposedLeader() {
+	s.awaitProven(s.voters()...)
 	deposed, successors := s.spareVoters()
 	victim, cut := []*machine{s.victim}, cluster.Link{Cut: cluster.Reset}
 	s.makeLeader(deposed[0], s.voters())
