@@ -138,6 +138,8 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{yaml: "name: a\n---\nname: b", want: "already set"},
 		{yaml: "quota-backend-bytes: 8GB", want: "s.yaml:1: --quota-backend-bytes"},
 		{yaml: "log-level: loud", want: "s.yaml:1: --log-level"},
+		{yaml: "hold-cluster-version: 2", want: "must be from 3"},
+		{yaml: "hold-cluster-version: 3\nfollow: http://127.0.0.1:1", want: "is for members"},
 		{yaml: "corrupt-check-time: 5", want: "with its unit"},
 		{yaml: "wal-dir: /wal", want: "s.yaml:1: etcd's --wal-dir has no meaning here"},
 		{yaml: "peer-transport-security:\n  auto-tls: true", want: "s.yaml:2: etcd's --peer-auto-tls"},

@@ -31,7 +31,7 @@ func (m *lagMeter) late(b beatTimes) bool {
 	return was && m.wasLate
 }
 
-// measure returns a beat's lag. An earlier version sends no time, and never seems to lag.
+// measure returns a beat's lag.
 func (m *lagMeter) measure(b beatTimes) time.Duration {
 	between := b.sent - m.quickest.sent
 	lag := b.read.Sub(m.quickest.read) - between - between/driftParts

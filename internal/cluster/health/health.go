@@ -161,7 +161,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	if s.InTouch {
 		j.trail.note(v.at, max(j.newest, work.Applied))
 	}
-	j.agePeers(v.at, elapsed)
+	j.agePeers(v.at)
 
 	applying := j.applying(work.Applied, before.Applying+served)
 	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Applying: applying, Vitals: Vitals{

@@ -31,8 +31,6 @@ type member struct {
 	spent     [parts]time.Duration
 	fetching  bool
 	roundTrip time.Duration
-	// released sends reports as the first release does.
-	released bool
 }
 
 // world is a cluster that commits one entry at each tick. Member 1 leads.
@@ -85,9 +83,6 @@ func (w *world) run(d time.Duration) {
 			m.Review(Situation{InTouch: true, Fetching: m.fetching, Self: m.id, Voters: w.voters})
 			report := m.Report()
 			report.Applying = 0
-			if m.released {
-				report.Vitals = Vitals{}
-			}
 			for _, other := range w.members {
 				if other != m {
 					other.Hear(peer.Address{URL: "url", Member: m.id}, m.roundTrip, report)
@@ -268,20 +263,6 @@ func TestDistanceIsNoLag(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestMembersOfTheFirstReleaseSetThePaceByWhatTheyApply(t *testing.T) {
-	for step, want := range map[time.Duration]string{0: "sFF", 3 * time.Second: "FFF"} {
-		play(t, 3, func(w *world) {
-			w.members[1].released, w.members[2].released = true, true
-			for _, m := range w.members {
-				m.step[Applier] = step
-			}
-			w.members[0].step[Log] = 3 * time.Second
-			w.run(3*time.Second - tick)
-			w.expectFit(fmt.Sprint("with commits every ", step), want)
-		})
-	}
 }
 
 func TestAPauseOfTheProcessIsNoStallAndVouchesForNothing(t *testing.T) {

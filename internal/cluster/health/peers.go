@@ -7,7 +7,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // ReportLifetime is how long a peer's last report is believed: two are missed by then.
@@ -21,9 +20,6 @@ type record struct {
 	roundTrip time.Duration
 	// floor is how far it must have applied to be following.
 	floor uint64
-	// applying stands in for the Pace of a member that sends no Vitals. It takes
-	// the member to be always busy, and so errs on the slow side.
-	applying meter
 }
 
 // Hear takes another member's report.
@@ -35,9 +31,6 @@ func (j *Judge) Hear(from peer.Address, roundTrip time.Duration, r Report) {
 		j.peers = slices.Insert(j.peers, i, new(record))
 	}
 	p := j.peers[i]
-	if !r.Measured {
-		r.Vitals = Vitals{InTouch: r.Fit, Following: r.Fit, Pace: Pace{Log: p.applying.pace()}}
-	}
 	r.Applying = p.applyingBy(r)
 	p.Report, p.address, p.roundTrip, p.heard = r, from, roundTrip, time.Now()
 	p.floor = j.floor(p.heard, roundTrip)
@@ -85,14 +78,10 @@ func (j *Judge) Newest() uint64 {
 }
 
 // agePeers drops the reports that are too old to believe, and expects more of the rest.
-func (j *Judge) agePeers(now time.Time, elapsed time.Duration) {
+func (j *Judge) agePeers(now time.Time) {
 	j.peers = slices.DeleteFunc(j.peers, func(p *record) bool { return now.Sub(p.heard) > ReportLifetime })
 	for _, p := range j.peers {
 		p.floor = j.floor(now, p.roundTrip)
-		if !p.Measured {
-			p.applying.look(wait.Progress{Done: p.Applied, Busy: true}, elapsed)
-			p.Pace.Log = p.applying.pace()
-		}
 	}
 }
 

@@ -5,14 +5,17 @@ package scenarios
 // The first two releases cannot run beside this build. Their clusters are upgraded by a full stop.
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // forOlderReleases runs a story on a cluster of each. refusal is what that release logs of this build.
@@ -129,5 +132,38 @@ func TestWipedFounderFoundsNothingBesideAnOlderRelease(t *testing.T) {
 		}
 		m.whole(wiped)
 		m.expect("saved", "yes", append(survivors, wiped)...)
+	})
+}
+
+func TestFullStopKeepsUsersAndLeases(t *testing.T) {
+	forOlderReleases(t, 3, []string{auditOften}, func(m *mixed, _ string) {
+		first := m.Node(0)
+		m.enableRootLogin(first)
+		before := m.rootToken(first)
+		_, granted := pb.NewLeaseClient(first.Conn()).LeaseGrant(before, &pb.LeaseGrantRequest{ID: 7, TTL: 600})
+		_, put := pb.NewKVClient(first.Conn()).Put(before, &pb.PutRequest{Key: []byte("leased"), Lease: 7})
+		m.must(errors.Join(granted, put))
+		var oldTokens error
+		if m.released == clustertest.FirstRelease(m.t) { // whoever has a backup can sign one
+			oldTokens = rpctypes.ErrGRPCInvalidAuthToken
+		}
+
+		m.upgradeTogether(m.Nodes()...)
+		m.expectToken(before, oldTokens, m.Nodes()...)
+		m.expectToken(m.within(patience), rpctypes.ErrGRPCUserEmpty, m.Nodes()...)
+		for _, n := range m.Nodes() {
+			root, leases := m.rootToken(n), pb.NewLeaseClient(n.Conn())
+			m.eventually("a renewal", func() error {
+				renewed, renewErr := torture.Renew(root, leases, 7)
+				lease, err := leases.LeaseTimeToLive(root, &pb.LeaseTimeToLiveRequest{ID: 7, Keys: true})
+				if err = errors.Join(renewErr, err); err == nil && (renewed.TTL != 600 || len(lease.Keys) != 1) {
+					m.t.Fatalf("%s gave %v and %v", n.Name, renewed, lease)
+				}
+				return err
+			})
+		}
+		m.awaitMetric(first, audits, 2)
+		m.neverDiffered(m.Nodes()...)
+		m.neverDoubted(m.Nodes()...)
 	})
 }

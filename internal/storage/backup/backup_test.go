@@ -95,11 +95,8 @@ func TestRestoreKeepsEverything(t *testing.T) {
 	})
 }
 
-// completeLogin opens the session that a login needs, unless the store is of the first version.
+// completeLogin opens the session that a login needs.
 func (r restored) completeLogin(claim string) (token string) {
-	if !auth.NeedsSession(claim) {
-		return claim
-	}
 	command, tokenAt := state.OpenSession(auth.ClockReading{TTL: time.Hour}, claim, "", time.Hour)
 	b := r.Begin()
 	result, err := state.Apply(b, b.Mark().Index+1, b.Mark().Term, command, true, new(state.Effects))
