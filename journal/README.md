@@ -92,6 +92,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 |---|---|
 | [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
 | [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |
+| [upgrade-rule](upgrade-rule.md) | Running beside one release only, opening the data of all, and holding the version |
 | [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth |
 | [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |

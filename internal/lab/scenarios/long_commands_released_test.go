@@ -48,8 +48,6 @@ func TestLeasesOutliveALongWriteDuringAnUpgrade(t *testing.T) {
 			m := startReleased(t, 2)
 			old, upgraded, leader := m.Node(0), m.Node(1), m.Node(i)
 			m.fill(old, "crowd/", 20_000, 1)
-			m.roll(m.current, upgraded)
-			m.lead(leader)
 			wide := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{Key: []byte("crowd/"), RangeEnd: []byte("crowd0"), Result: pb.Compare_GREATER}}, width)}
 			write := func(times int) (time.Duration, error) {
 				txn, began := touchAll("crowd/", 1), time.Now()
@@ -59,12 +57,14 @@ func TestLeasesOutliveALongWriteDuringAnUpgrade(t *testing.T) {
 			}
 			once, err := write(1)
 			m.must(err)
+			m.roll(m.current, upgraded)
+			m.lead(leader)
 			holders := []*holder{m.holderAt(old, ""), m.holderAt(upgraded, "")}
 			for _, h := range holders {
 				h.hold(1, ttl)
 			}
 			took, err := write(min(int(1+3*ttl*time.Second/once), 80))
-			t.Logf("the write took %v: %v", took, err) // it may outlast the leader's own patience
+			t.Logf("the write took %v: %v", took, err) // it may be refused, or outlast the leader's own patience
 			for _, h := range holders {
 				h.keeps(0)
 			}
