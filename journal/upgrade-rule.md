@@ -47,6 +47,8 @@ The first deletion removed 566 lines and added 162. Everything that `Apply` reac
 - Disks of the first release that no audit has confirmed count as one witness. If one differs among mixed builds, all are in dispute.
 - The first release's tokens end at the upgrade.
 
+Part of the second issue is left. Below version 4 an upgraded leader refuses a long write, but it cannot refuse the expiry of a huge lease, and keep-alives wait for that.
+
 ## Samples
 
 Each release's own build made three voters' directories and a backup, of 29 to 45 KB together. A kill leaves unapplied entries only by luck, so the generator copies a storage file

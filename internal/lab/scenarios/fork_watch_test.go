@@ -67,3 +67,12 @@ func (s *stage) watchThroughARollback(flags ...string) {
 		t.Errorf("a new watch got %+v, want the next write", response)
 	}
 }
+
+// startReader adds a read replica, and waits until it serves.
+func (s *stage) startReader() *node {
+	s.t.Helper()
+	reader, err := s.AddReadReplica()
+	s.must(err)
+	s.must(reader.WaitHealthy(s.within(patience)))
+	return reader
+}

@@ -15,15 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-// startReader adds a read replica, and waits until it serves.
-func (s *stage) startReader() *node {
-	s.t.Helper()
-	reader, err := s.AddReadReplica()
-	s.must(err)
-	s.must(reader.WaitHealthy(s.within(patience)))
-	return reader
-}
-
 // longestSilence reads a key at a node until done, and returns the longest time without an answer.
 func (s *stage) longestSilence(n *node, done func() bool) (longest time.Duration) {
 	for last := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
