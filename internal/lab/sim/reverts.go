@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
@@ -271,6 +272,18 @@ func (o operator) revertAllVoters() {
 		}
 	}
 	o.cutPower(ahead, fresh)
+	o.compactPast(lost.revision + 1) // they end a watch from those revisions, and the clients' checker knows of no fork
+}
+
+func (o operator) compactPast(revision int64) {
+	m := o.machines[0]
+	for last := o.write(m); last.revision <= revision; {
+		last = o.write(m)
+	}
+	o.await(m, "compact", func(ctx context.Context) error {
+		_, err := pb.NewKVClient(m.conn()).Compact(ctx, &pb.CompactionRequest{Revision: revision + 1})
+		return unless(rpctypes.ErrGRPCCompacted, err)
+	})
 }
 
 // lengthenLog adds entries that take no revision.
