@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/tidwall/btree"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
@@ -37,11 +38,12 @@ const (
 	grace = commitTimeout
 	// checkInterval is how often due leases are looked for while any exist.
 	checkInterval = 200 * time.Millisecond
-	// expiryBatch and expiryPause spread a mass expiry over the log: 40,000
-	// leases take 157 entries and about two seconds, and renewals and writes
-	// pass between them.
-	expiryBatch = 256
-	expiryPause = 5 * time.Millisecond
+	// A mass expiry goes in batches of expiryBatch leases. With expiriesInFlight of those, the applier always
+	// has the next one, and a renewal or a write waits behind no more.
+	expiryBatch      = 1024
+	expiriesInFlight = 4
+	// cutoffPause is how often an applier that has yet to reach a cutoff is looked at.
+	cutoffPause = 5 * time.Millisecond
 	// MostSlowdown is how many times slower leases age while most renewals are held
 	// up. The clock never stops for that, so an abandoned lease ends in any overload.
 	MostSlowdown = 10
@@ -61,7 +63,7 @@ type TimerOptions struct {
 	Slowdown func() int
 	// LateSomewhere reports whether any member's renewals are late. It must not wait either.
 	LateSomewhere func() bool
-	// Expire proposes the end of these leases and waits, for a limited time, until that is applied.
+	// Expire proposes the end of these leases and waits until that is applied. Several calls may run at once.
 	Expire  func(context.Context, []state.LeaseStamp) error
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -174,7 +176,7 @@ func (t *Timers) Run(ctx context.Context) {
 			t.opts.Logger.Warn("cannot read the leases; trying again", "error", err)
 			next = time.After(checkInterval)
 		case t.expireDue(ctx):
-			next = time.After(expiryPause)
+			next = time.After(cutoffPause)
 		case t.count() > 0:
 			next = time.After(checkInterval)
 		}
@@ -230,10 +232,10 @@ func (t *Timers) finishRebuild() error {
 	return err
 }
 
-// expireDue proposes one batch of expiries and reports whether more may be due.
+// expireDue ends the leases that are due, and reports whether to look again at once.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	now, applied, committed := t.look()
-	if len(t.due(now)) == 0 || !t.opts.IsLeader() {
+	if len(t.due(now, nil, 1)) == 0 || !t.opts.IsLeader() {
 		t.cutoff = nil
 		return false
 	}
@@ -246,19 +248,40 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	if applied < t.cutoff.committed {
 		return true
 	}
-	due := t.due(min(t.cutoff.at, now))
-	if len(due) < expiryBatch {
-		t.cutoff = nil
-	}
-	if len(due) == 0 {
-		return true
-	}
-	if err := t.expire(ctx, due); err != nil {
-		t.opts.Logger.Debug("lease expiry will be retried", "leases", len(due), "error", err)
+	at := t.cutoff.at
+	t.cutoff = nil
+	if err := t.whileWatching(func() error { return t.expireAll(ctx, at) }); err != nil {
+		t.opts.Logger.Debug("lease expiry will be retried", "error", err)
 		return false
 	}
-	t.expired.Add(float64(len(due)))
-	return len(due) == expiryBatch
+	return t.now()-at >= checkInterval
+}
+
+// expireAll ends the leases that were due at a time, oldest first.
+func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
+	batches, failed := errgroup.WithContext(ctx)
+	batches.SetLimit(expiriesInFlight)
+	for last := (*timer)(nil); failed.Err() == nil; {
+		due := t.due(min(at, t.now()), last, expiryBatch)
+		if len(due) == 0 {
+			break
+		}
+		last = &due[len(due)-1]
+		batches.Go(func() error { return t.expire(ctx, due) })
+	}
+	return batches.Wait()
+}
+
+func (t *Timers) expire(ctx context.Context, due []timer) error {
+	stamps := make([]state.LeaseStamp, len(due))
+	for i, running := range due {
+		stamps[i] = running.LeaseStamp
+	}
+	err := t.opts.Expire(ctx, stamps)
+	if err == nil {
+		t.expired.Add(float64(len(due)))
+	}
+	return err
 }
 
 // look returns the lease clock's time, and the applier's progress after that time.
@@ -269,10 +292,10 @@ func (t *Timers) look() (now time.Duration, applied, committed uint64) {
 	return now, applied, committed
 }
 
-// expire keeps watching the applier, since an expiry may be a long command, or wait behind one.
-func (t *Timers) expire(ctx context.Context, due []state.LeaseStamp) error {
+// whileWatching keeps watching the applier, since an expiry may be a long command, or wait behind one.
+func (t *Timers) whileWatching(expire func() error) error {
 	ended := make(chan error)
-	go func() { ended <- t.opts.Expire(ctx, due) }()
+	go func() { ended <- expire() }()
 	for {
 		select {
 		case err := <-ended:
@@ -289,20 +312,24 @@ func (t *Timers) now() time.Duration {
 	return t.clock.now()
 }
 
-func (t *Timers) due(at time.Duration) (due []state.LeaseStamp) {
+// due returns up to so many of the timers that had run out at a time. It starts after one of them, unless that is nil.
+func (t *Timers) due(at time.Duration, after *timer, most int) (due []timer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
 		at -= grace
 	}
-	t.byDeadline.Scan(func(running timer) bool {
+	if after == nil {
+		after = new(timer)
+	}
+	t.byDeadline.Ascend(*after, func(running timer) bool {
 		if running.deadline > at {
 			return false
 		}
-		if running.deadline <= at-t.applier.excuse(running.started) {
-			due = append(due, running.LeaseStamp)
+		if running != *after && running.deadline <= at-t.applier.excuse(running.started) {
+			due = append(due, running)
 		}
-		return len(due) < expiryBatch
+		return len(due) < most
 	})
 	return due
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // lateness is the most that a lease outlives its TTL while there is a leader.
@@ -29,6 +30,7 @@ type fixture struct {
 	t                    *testing.T
 	timers               *Timers
 	leaderless, follower atomic.Bool
+	applying             wait.Mutex
 	lateSomewhere        atomic.Bool
 	slowdown             atomic.Int64
 	applied, unapplied   atomic.Uint64
@@ -51,6 +53,8 @@ func withTimers(t *testing.T, test func(*fixture)) {
 				return 1 + f.applied.Load(), 1 + f.applied.Load() + f.unapplied.Load()
 			},
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
+				f.applying.Lock()
+				defer f.applying.Unlock()
 				interrupt(&f.onExpire, stamps)
 				return f.Apply(state.Expire(stamps)).Err
 			},
@@ -429,7 +433,7 @@ func TestFleetExpiresInSmallEntries(t *testing.T) {
 			f.timers.Observe(fx.Leases)
 		}
 		f.Do(grants...)
-		time.Sleep(5*time.Second + lateness + (fleet/expiryBatch+1)*expiryPause)
+		time.Sleep(5*time.Second + lateness)
 		if left := f.leases(); left != 0 || largest.Load() != expiryBatch {
 			f.t.Errorf("%d leases are left and one entry ended %d, want 0 and %d", left, largest.Load(), expiryBatch)
 		}
