@@ -33,6 +33,8 @@ const (
 	// leastPatience is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
 	// Only etcd's Go client is told sooner. It hides the error, and pauses for half a second before it moves.
 	leastPatience = time.Second
+	// A lease of up to shortTTL seconds has no time for its holder to try the same endpoint twice.
+	shortTTL = 5
 )
 
 // A standing says what a stream's keep-alives take to the log, which has the last word on them.
@@ -51,6 +53,7 @@ type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
 	call     *rpc.Stream
+	short    atomic.Bool // it has renewed a short lease
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
 
@@ -83,8 +86,12 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	return s.streams.park(k.call, k.receive, k.asked.Wait)
 }
 
+// endOn ends the stream if there is an error. etcd's Go client picks the endpoint
+// of its next stream blindly, so one with a short lease is kept from picking this one.
 func (k *keepAliveStream) endOn(err error) {
-	if err != nil {
+	if errors.Is(err, lease.ErrCannotRenew) && fromGoClient(k.call) && k.short.Swap(false) {
+		k.call.EndAndSendAway(err, nextAttempt(k.call), k.replica.Renewer().Failing)
+	} else if err != nil {
 		k.call.End(replica.AsStatus(err))
 	}
 }
@@ -205,6 +212,9 @@ func (k *keepAliveStream) send(id, ttl, revision int64) error {
 			k.gone = map[int64]time.Time{}
 		}
 		k.gone[id] = time.Now()
+	}
+	if ttl > 0 && ttl <= shortTTL {
+		k.short.Store(true)
 	}
 	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})
 }

@@ -59,7 +59,7 @@ type Renewer struct {
 	running context.Context
 	stop    context.CancelFunc
 	room    *semaphore.Weighted // for the weight of the keep-alives that are under way
-	failing atomic.Bool         // the last batch failed, and that has been logged
+	failing atomic.Bool        
 
 	renewed, failed prometheus.Counter
 }
@@ -130,6 +130,9 @@ func (r *Renewer) Await(c Caller, all []state.KeepAlive) (ttls []int64, revision
 	<-finished
 	return ttls, revision, err
 }
+
+// Failing reports whether a renewal has failed since the last that succeeded.
+func (r *Renewer) Failing() bool { return r.failing.Load() }
 
 // Run returns once ctx has ended and every renewal has been answered.
 func (r *Renewer) Run(ctx context.Context) {

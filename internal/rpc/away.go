@@ -70,3 +70,11 @@ func (s *Stream) SendAway(delay time.Duration, wanted func() bool) {
 		}
 	})
 }
+
+// EndAndSendAway is End and then SendAway, for a handler.
+func (s *Stream) EndAndSendAway(err error, delay time.Duration, wanted func() bool) {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.end(err)
+	s.SendAway(delay, wanted)
+}
