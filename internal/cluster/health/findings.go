@@ -10,9 +10,10 @@ type findings struct {
 	situation                      Situation
 	summary                        Summary
 	quorate, awaitsDisks, canElect bool
-	// isolated is set if the links bring neither a leader that has a majority, nor most of the voters.
-	isolated, peerAdrift bool
-	at, quorateSince     time.Time
+	peerAdrift                     bool
+	// clusterHeard is when bytes last came from a leader that has a majority, or from most of the voters.
+	clusterHeard     time.Time
+	at, quorateSince time.Time
 }
 
 // fresh returns the last findings, or ones that vouch for nothing if the reviews have stopped.

@@ -66,8 +66,8 @@ type Options struct {
 type Situation struct {
 	// InTouch is set if it has just heard from its leader or upstream, or as the leader from a majority.
 	InTouch bool
-	// HearsLeader and HearsMajority go by the bytes on a member's links, read or not, so they also know of a slow message or a backlog.
-	HearsLeader, HearsMajority bool
+	// LeaderHeard and MajorityHeard go by the bytes on a member's links, read or not, so they also know of a slow message or a backlog.
+	LeaderHeard, MajorityHeard time.Time
 	// Fetching is set while it needs a file, or replays the log after one.
 	Fetching bool
 	// Self and Voters are members' IDs. A read replica gives neither.
@@ -190,8 +190,10 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	if v.quorateSince = before.quorateSince; !before.quorate {
 		v.quorateSince = v.at
 	}
-	leaderAdrift := j.find(leader).Measured && !j.find(leader).InTouch
-	v.situation, v.isolated = s, s.Self != 0 && !s.HearsMajority && (!s.HearsLeader || leaderAdrift)
+	v.situation, v.clusterHeard = s, s.MajorityHeard
+	if leaderAdrift := j.find(leader).Measured && !j.find(leader).InTouch; !leaderAdrift && s.LeaderHeard.After(s.MajorityHeard) {
+		v.clusterHeard = s.LeaderHeard
+	}
 	v.peerAdrift = slices.ContainsFunc(j.peers, func(p *record) bool { return p.Measured && !p.InTouch })
 	j.findings.Store(v)
 	if !v.quorate || v.summary.Late != before.summary.Late {

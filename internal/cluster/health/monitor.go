@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// A member that has been isolated for aloneLimit is partitioned. In an election the voters hear each other.
+	// A member is partitioned once it has heard no byte of its cluster for quietBeats, and has not been quorate for aloneLimit.
+	// In an election the voters hear each other: while any is out of touch, all that hear it report at every heartbeat.
+	quietBeats = 6
 	aloneLimit = 350 * time.Millisecond
 	// So is a replica at which a renewal has had no answer by any way for unansweredLimit, beyond what a commit takes. By then
 	// a leader that is late has said so, and a holder with a TTL of 3 s has just the time to move.
 	unansweredLimit = 800 * time.Millisecond
-	// The cluster must have served for the last servedLimit of that, so that an election does not count.
+	// The cluster must have served for servedLimit of that, so that an election does not count.
 	servedLimit = 400 * time.Millisecond
 	// A relay's answer shows for relayNews that the replica is not partitioned, however few it hears.
 	relayNews = 600 * time.Millisecond
@@ -136,18 +138,22 @@ func (m *Monitor) reach(way route.Route, slowElsewhere bool) Reason {
 	if m.adrift += step; quorate {
 		m.adrift = 0
 	}
-	alone := found.isolated && !hearsMajority && m.adrift > max(aloneLimit, silentBeats*judge.Interval)
-	clusterServes := quorate || peerInTouch
+	quiet := time.Since(found.clusterHeard)
+	alone := found.at.Sub(found.clusterHeard) >= quietBeats*judge.Interval && !hearsMajority && m.adrift > max(aloneLimit, silentBeats*judge.Interval)
+	// A cluster that is not heard is taken to serve, since nothing shows an election.
+	clusterServes := quorate || peerInTouch || !hearsMajority && quiet >= silentBeats*judge.Interval
 	if m.opts.MoveTime != nil {
 		alone, clusterServes = way.Upstream.URL == "" && time.Since(judge.UpstreamHeard()) >= m.opts.MoveTime(), true
 	}
 
 	renewals := m.opts.Renewals.Progress()
-	if m.served = min(m.served+step, renewals.Waited); !clusterServes || way.Leading || judge.Summary().LeaderLate {
-		m.served = 0
+	if clusterServes = clusterServes && (!way.Leading || !quorate) && !judge.Summary().LeaderLate; clusterServes {
+		m.served = min(m.served+step, renewals.Waited)
+	} else {
+		m.served = max(m.served-step, 0)
 	}
 	allowance := max(m.opts.CommitTime(), 2*renewals.Usual)
-	unanswered := renewals.Waited >= unansweredLimit+allowance && m.served >= servedLimit+allowance
+	unanswered := clusterServes && renewals.Waited >= unansweredLimit+allowance && m.served >= servedLimit+allowance
 
 	switch _, chosen, relayed := m.opts.Routes.Relay(); {
 	case relayed && time.Since(chosen) < relayNews && !unanswered:

@@ -11,6 +11,9 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 )
 
+// always is a time of last hearing that never grows old.
+var always = time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // watched is member 5 of five, with a monitor. Member 1 leads.
 type watched struct {
 	*member
@@ -50,8 +53,9 @@ func (m watched) live(d time.Duration, s Situation, heard int, inTouch bool) {
 func (m watched) renewInVain() {
 	ctx := m.world.t.Context()
 	never := func(ctx context.Context, _ peer.Address) (int, error) { <-ctx.Done(); return 0, ctx.Err() }
+	here := func(ctx context.Context) (int, error) { return never(ctx, peer.Address{}) }
 	go func() {
-		_, _ = route.Ask(ctx, route.Courier{Routes: m.routes, Life: ctx}, route.Query[int]{Lane: m.lane, There: never})
+		_, _ = route.Ask(ctx, route.Courier{Routes: m.routes, Life: ctx}, route.Query[int]{Lane: m.lane, There: never, Here: here})
 	}()
 }
 
@@ -73,7 +77,7 @@ func TestMemberIsCutOffOnlyIfItHearsNoMajority(t *testing.T) {
 
 func TestBytesOnTheLinksCountAsHearingAMajority(t *testing.T) {
 	watch(t, func(m watched) {
-		m.live(8*tick, Situation{HearsMajority: true}, 0, false)
+		m.live(8*tick, Situation{MajorityHeard: always}, 0, false)
 		m.expect("while long messages arrive", Searching)
 	})
 }
@@ -81,10 +85,10 @@ func TestBytesOnTheLinksCountAsHearingAMajority(t *testing.T) {
 func TestFollowerIsCutOffWithItsLeader(t *testing.T) {
 	watch(t, func(m watched) {
 		before := m.Verdict()
-		m.live(5*tick, Situation{InTouch: true, HearsLeader: true}, 1, false)
+		m.live(5*tick, Situation{InTouch: true, LeaderHeard: always}, 1, false)
 		<-before.Changed
 		m.expect("under a leader with no majority", Partitioned)
-		m.live(tick, Situation{InTouch: true, HearsLeader: true}, 1, true)
+		m.live(tick, Situation{InTouch: true, LeaderHeard: always}, 1, true)
 		m.expect("once that has one again", Healthy)
 	})
 }
@@ -92,9 +96,9 @@ func TestFollowerIsCutOffWithItsLeader(t *testing.T) {
 func TestMemberThatNobodyAnswersIsCutOffOnlyOnceTheClusterServes(t *testing.T) {
 	watch(t, func(m watched) {
 		m.renewInVain()
-		m.live(20*tick, Situation{HearsMajority: true}, 4, false)
+		m.live(20*tick, Situation{MajorityHeard: always}, 4, false)
 		m.expect("in an election", Searching)
-		led := Situation{InTouch: true, HearsLeader: true, HearsMajority: true}
+		led := Situation{InTouch: true, LeaderHeard: always, MajorityHeard: always}
 		m.live(2*tick, led, 4, true)
 		m.expect("just after it", Healthy)
 		m.live(3*tick, led, 4, true)
@@ -111,5 +115,14 @@ func TestOpenStreamsWaitLongerForALeaderThanNewCalls(t *testing.T) {
 				t.Errorf("after %v without a leader, a call and a stream get %v, want %v", m.routes.LeaderlessFor(), got, want)
 			}
 		}
+	})
+}
+
+func TestLeaderThatHasNotHeardOfItsSuccessorIsCutOff(t *testing.T) {
+	watch(t, func(m watched) {
+		m.routes.Set(route.Route{Leader: m.id, Leading: true})
+		m.renewInVain()
+		m.live(9*tick, Situation{MajorityHeard: always}, 4, true)
+		m.expect("while its peers follow another", Partitioned)
 	})
 }

@@ -208,10 +208,9 @@ func (n *Node) reviewHealth(status raft.BasicStatus) {
 	}
 	// A member in dispute serves no better than one that is cut off: nobody asks it for help, and under its lead no lease ages.
 	inTouch = inTouch && !n.Store.Disputed()
-	lively := func(id uint64) bool { return n.inlet(id).lively(n.HeartbeatInterval) }
 	n.Health.Review(health.Situation{
 		InTouch: inTouch, Fetching: n.needsLogAfter() != 0, Self: n.id, Voters: n.voters,
-		HearsLeader: lively(status.Lead), HearsMajority: hasMajority(n.voters, func(id uint64) bool { return id == n.id || lively(id) }),
+		LeaderHeard: n.inlets.heardAt(status.Lead), MajorityHeard: n.inlets.majorityHeardAt(n.voters),
 	})
 }
 
