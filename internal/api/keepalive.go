@@ -35,6 +35,8 @@ const (
 	leastPatience = time.Second
 	// A lease of up to shortTTL seconds has no time for its holder to try the same endpoint twice.
 	shortTTL = 5
+	// absentAfter puts the end of that pause in the middle of the time for which such a holder is sent away.
+	absentAfter = 325 * time.Millisecond
 )
 
 // A standing says what a stream's keep-alives take to the log, which has the last word on them.
@@ -90,7 +92,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 // of its next stream blindly, so one with a short lease is kept from picking this one.
 func (k *keepAliveStream) endOn(err error) {
 	if errors.Is(err, lease.ErrCannotRenew) && fromGoClient(k.call) && k.short.Swap(false) {
-		k.call.EndAndSendAway(err, nextAttempt(k.call), k.replica.Renewer().Failing)
+		k.call.EndAndSendAway(err, absentAfter, k.replica.Renewer().Failing)
 	} else if err != nil {
 		k.call.End(replica.AsStatus(err))
 	}
