@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -9,9 +8,6 @@ import (
 // longestStep is the most that the clock advances between two readings. It is
 // read every checkInterval, so a longer gap means that the process was not running.
 const longestStep = 2 * checkInterval
-
-// reprieve outlasts what a holder may still need after a long write: a login, or a vote on its token.
-const reprieve = 5 * time.Second
 
 // clock measures the time during which clients could have renewed: it stands
 // still without a leader and across a pause, and runs slow while renewals are
@@ -89,43 +85,16 @@ func (s stretch) gain() time.Duration { return s.length / time.Duration(s.slowdo
 
 // An applierWatch notices an applier that is stuck on one entry. Renewals that
 // wait behind that entry restart no timer, so the timers are out of date.
-//
-// Some holders cannot even ask meanwhile: their login waits, or an earlier answer on their
-// stream. So what a lease aged is excused for a reprieve after the entry. Each is excused
-// only one entry at a time, or a run of them would keep abandoned leases for ever.
 type applierWatch struct {
 	stuck atomic.Bool
 	// The indexes as they were when the applier was last seen to move, or to have no work.
 	applied, committed uint64
 	seen               time.Time
-	stuckSince         time.Duration // on the lease clock
-	stalls             []stall       // within the reprieve; each is later and shorter than the one before
 }
 
-// A stall is the time that the applier was seen to spend on one entry, on the lease clock.
-type stall struct{ length, end time.Duration }
-
-func (w *applierWatch) look(applied, committed uint64, now time.Duration) {
+func (w *applierWatch) look(applied, committed uint64) {
 	if applied != w.applied || w.committed <= applied {
 		w.applied, w.committed, w.seen = applied, committed, time.Now()
 	}
-	stuck := time.Since(w.seen) >= checkInterval
-	if wasStuck := w.stuck.Swap(stuck); !wasStuck {
-		w.stuckSince = now
-	}
-	if length := now - w.stuckSince; stuck && length > 0 {
-		w.stalls = slices.DeleteFunc(w.stalls, func(s stall) bool { return s.length <= length })
-		w.stalls = append(w.stalls, stall{length, now})
-	}
-	w.stalls = slices.DeleteFunc(w.stalls, func(s stall) bool { return now >= s.end+reprieve })
-}
-
-// excuse returns the length of the longest recent stall that a timer has run through, given its start.
-func (w *applierWatch) excuse(started time.Duration) time.Duration {
-	for _, s := range w.stalls {
-		if started < s.end {
-			return s.length
-		}
-	}
-	return 0
+	w.stuck.Store(time.Since(w.seen) >= checkInterval)
 }

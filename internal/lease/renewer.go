@@ -59,7 +59,7 @@ type Renewer struct {
 	running context.Context
 	stop    context.CancelFunc
 	room    *semaphore.Weighted // for the weight of the keep-alives that are under way
-	failing atomic.Bool        
+	failing atomic.Bool
 
 	renewed, failed prometheus.Counter
 }

@@ -86,7 +86,7 @@ type Timers struct {
 
 type timer struct {
 	state.LeaseStamp
-	started, deadline time.Duration // on the lease clock
+	deadline time.Duration // on the lease clock
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -198,7 +198,7 @@ func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
 		delete(t.byID, change.ID)
 		return
 	}
-	fresh := timer{LeaseStamp: change.LeaseStamp, started: now, deadline: deadline(change.TTL, now)}
+	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: deadline(change.TTL, now)}
 	t.byID[change.ID] = fresh
 	t.byDeadline.Set(fresh)
 }
@@ -257,11 +257,11 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	return t.now()-at >= checkInterval
 }
 
-// expireAll ends the leases that were due at a time, oldest first.
+// expireAll ends the leases that were due at a time, oldest first. A batch that fails holds up no other.
 func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
-	batches, failed := errgroup.WithContext(ctx)
+	var batches errgroup.Group
 	batches.SetLimit(expiriesInFlight)
-	for last := (*timer)(nil); failed.Err() == nil; {
+	for last := (*timer)(nil); ctx.Err() == nil && t.opts.IsLeader(); {
 		due := t.due(min(at, t.now()), last, expiryBatch)
 		if len(due) == 0 {
 			break
@@ -288,11 +288,11 @@ func (t *Timers) expire(ctx context.Context, due []timer) error {
 func (t *Timers) look() (now time.Duration, applied, committed uint64) {
 	now = t.now()
 	applied, committed = t.opts.Progress()
-	t.applier.look(applied, committed, now)
+	t.applier.look(applied, committed)
 	return now, applied, committed
 }
 
-// whileWatching keeps watching the applier, since an expiry may be a long command, or wait behind one.
+// whileWatching keeps reading the clock and watching the applier, since an expiry may be a job, or wait behind one.
 func (t *Timers) whileWatching(expire func() error) error {
 	ended := make(chan error)
 	go func() { ended <- expire() }()
@@ -326,7 +326,7 @@ func (t *Timers) due(at time.Duration, after *timer, most int) (due []timer) {
 		if running.deadline > at {
 			return false
 		}
-		if running != *after && running.deadline <= at-t.applier.excuse(running.started) {
+		if running != *after {
 			due = append(due, running)
 		}
 		return len(due) < most

@@ -14,7 +14,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -243,41 +242,20 @@ func (f *fixture) longWrite(takes time.Duration) {
 	f.unapplied.Store(0)
 }
 
-// Its holder may have had to wait for the write, to log in.
-func TestLeaseHasAfterALongWriteWhatItHadBefore(t *testing.T) {
-	withTimers(t, func(f *fixture) {
-		f.grant(1, 3)
-		f.longWrite(time.Minute)
-		time.Sleep(checkInterval)
-		f.longWrite(time.Second) // which must not take the place of the first
-		f.expectEndAfter(2500 * time.Millisecond)
-	})
-}
-
-func TestLongWriteIsExcusedOnlyForAReprieve(t *testing.T) {
-	withTimers(t, func(f *fixture) {
-		f.grant(1, 60)
-		f.longWrite(20 * time.Minute)
-		f.expectEndAfter(reprieve - checkInterval)
-	})
-}
-
 func TestAbandonedLeaseThatRanOutInALongWriteEndsWithIt(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		f.grant(1, 3)
 		f.longWrite(time.Minute) // at a tenth, twice the TTL
-		var fault error
 		if time.Sleep(lateness); f.leases() != 0 {
-			fault = errors.New("the lease outlived the write in which its TTL ran out")
+			f.t.Error("the lease outlived the write in which its TTL ran out")
 		}
-		knownbug.Fails(f.t, fault)
 	})
 }
 
 func TestAbandonedLeaseEndsInARunOfLongWrites(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		f.grant(1, 10)
-		for range 4 { // two use up the TTL at a tenth, one is excused, and the last sees the end
+		for range 3 { // two use up the TTL at a tenth, and the last sees the end
 			f.longWrite(time.Minute)
 			time.Sleep(checkInterval)
 		}
@@ -308,7 +286,7 @@ func TestAbandonedLeaseEndsInLongWritesWithNoGap(t *testing.T) {
 func TestLongWriteProlongsNoLeaseThatIsGrantedOrRenewedAfterIt(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		f.grant(1, 2)
-		f.longWrite(time.Minute)
+		f.longWrite(10 * time.Second)
 		time.Sleep(checkInterval) // until its end is noticed
 		f.renew(1)
 		f.expectEndAfter(2 * time.Second)
@@ -316,17 +294,6 @@ func TestLongWriteProlongsNoLeaseThatIsGrantedOrRenewedAfterIt(t *testing.T) {
 		time.Sleep(time.Hour) // with no lease, the clock is not read
 		f.grant(2, 2)
 		f.expectEndAfter(2 * time.Second)
-	})
-}
-
-func TestLongWriteIsExcusedThoughALongerOneCameBeforeIt(t *testing.T) {
-	withTimers(t, func(f *fixture) {
-		f.grant(1, 3)
-		f.longWrite(time.Minute)
-		f.renew(1)
-		time.Sleep(checkInterval)
-		f.longWrite(40 * time.Second)
-		f.expectEndAfter(2700 * time.Millisecond)
 	})
 }
 
@@ -436,6 +403,27 @@ func TestFleetExpiresInSmallEntries(t *testing.T) {
 		time.Sleep(5*time.Second + lateness)
 		if left := f.leases(); left != 0 || largest.Load() != expiryBatch {
 			f.t.Errorf("%d leases are left and one entry ended %d, want 0 and %d", left, largest.Load(), expiryBatch)
+		}
+	})
+}
+
+func TestMassExpiryKeepsSeveralBatchesInFlightAndPassesOneThatFails(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		const rounds, commit = 2, time.Second
+		grants := make([]proto.Message, rounds*expiriesInFlight*expiryBatch)
+		for i := range grants {
+			grants[i] = &pb.LeaseGrantRequest{ID: int64(i + 1), TTL: 5}
+		}
+		expire := f.timers.opts.Expire
+		f.timers.opts.Expire = func(ctx context.Context, stamps []state.LeaseStamp) error {
+			if time.Sleep(commit); stamps[0].ID == 1 {
+				return errors.Join(errors.New("lease 1 is refused"), expire(ctx, stamps[1:]))
+			}
+			return expire(ctx, stamps)
+		}
+		f.Do(grants...)
+		if time.Sleep(5*time.Second + lateness + rounds*commit); f.leases() != 1 {
+			f.t.Errorf("%d leases are left, want only the refused one", f.leases())
 		}
 	})
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -22,12 +24,13 @@ func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 	if err != nil {
 		return err
 	}
-	for _, command := range commands {
-		if err := r.writes.Propose(ctx, command); err != nil {
-			return err
-		}
+	err = r.writes.Propose(ctx, commands...)
+	if errors.Is(err, write.ErrNeedsJobs) {
+		r.hugeLease.Do(func() {
+			r.config.Logger.Warn("a lease has run out, but has too many keys to end below cluster version 4: finish the upgrade, or delete its keys in parts")
+		})
 	}
-	return nil
+	return err
 }
 
 // leaderPatience is how long TimeToLive looks for a leader: about as long as a read does.

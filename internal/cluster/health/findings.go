@@ -41,9 +41,6 @@ func (j *Judge) Following() bool { return j.fresh().Following }
 // Stalled returns the part of this replica that is stalled now, if any.
 func (j *Judge) Stalled() Part { return j.findings.Load().Stalled }
 
-// Applying returns this replica's [Report.Applying].
-func (j *Judge) Applying() time.Duration { return j.fresh().Applying }
-
 // InTouch reports whether this replica has just heard from its leader or
 // upstream, or as the leader from a majority.
 func (j *Judge) InTouch() bool { return j.fresh().InTouch }

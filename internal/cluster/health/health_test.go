@@ -200,12 +200,12 @@ func TestTheTimeOfALongWriteOutlivesARestartOfEachMember(t *testing.T) {
 		for i := range w.members {
 			w.restart(i)
 			w.run(time.Second)
-			if got, want := w.members[i].Applying(), time.Since(began); got > want || got < want-time.Second {
+			if got, want := w.members[i].Report().Applying, time.Since(began); got > want || got < want-time.Second {
 				t.Errorf("member %d has %v, want about %v", i+1, got, want)
 			}
 		}
 		w.members[0].step[Applier] = 0
-		if w.run(tick); w.members[0].Applying() != 0 {
+		if w.run(tick); w.members[0].Report().Applying != 0 {
 			t.Error("the time outlived the write")
 		}
 	})
@@ -219,8 +219,8 @@ func TestTheTimeOfAFinishedWriteIsNotTakenForTheNext(t *testing.T) {
 		}
 		w.run(tick)
 		w.restart(2)
-		if w.startLongWrite(time.Second); w.members[2].Applying() > time.Second {
-			t.Errorf("a write of 1 s has taken %v", w.members[2].Applying())
+		if w.startLongWrite(time.Second); w.members[2].Report().Applying > time.Second {
+			t.Errorf("a write of 1 s has taken %v", w.members[2].Report().Applying)
 		}
 	})
 }

@@ -126,3 +126,13 @@ func TestLeaderThatHasNotHeardOfItsSuccessorIsCutOff(t *testing.T) {
 		m.expect("while its peers follow another", Partitioned)
 	})
 }
+
+func TestNobodyIsSentAwayWhileNoOtherReplicaIsBetter(t *testing.T) {
+	watch(t, func(m watched) {
+		m.HearNoLeader()
+		m.live(10*tick, Situation{}, 0, false)
+		m.expect("while most voters are known to have no leader", Searching)
+		m.live(10*tick, Situation{}, 0, false)
+		m.expect("once that news is old", Partitioned)
+	})
+}

@@ -48,10 +48,9 @@ type Report struct {
 	Vitals
 }
 
-// Vitals are the fields of a Report that the first release does not send. They
-// go on the wire as they are laid out here.
+// Vitals are the fields of a Report that go on the wire as they are laid out here.
 type Vitals struct {
-	// Measured is set by every member that sends Vitals.
+	// Measured is set in every real report.
 	Measured bool
 	// InTouch is set by a follower that hears its leader, and by a leader that hears a majority.
 	InTouch bool
