@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // Five voters. The holders begin at the sick one, and have a well one too.
@@ -64,6 +66,35 @@ func TestShortLeaseOutlivesASickFirstEndpoint(t *testing.T) {
 			if len(lost) > 0 {
 				t.Errorf("%d leases or more were given up, though their holders' other endpoint was well", len(lost))
 			}
+		})
+	}
+}
+
+func TestVoterThatHasLostOnlyItsLinkToTheLeaderServesThroughAPeer(t *testing.T) {
+	t.Parallel()
+	for name, bothWays := range map[string]bool{"both ways": true, "towards the leader": false} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 3)
+			leader, followers := s.roles()
+			parted := followers[0]
+			s.underLoad(torture.Load{Rate: 100}, func() {
+				s.SetLink(parted, leader, cluster.Link{Cut: cluster.BlackHole})
+				if bothWays {
+					s.SetLink(leader, parted, cluster.Link{Cut: cluster.BlackHole})
+				}
+				s.eventually("it finds a relay", func() error { _, err := s.tryGet(parted, "k", false); return err })
+				for i := range 20 {
+					s.put(parted, "k", fmt.Sprint("parted ", i))
+					s.expect("k", fmt.Sprint("parted ", i), leader)
+					s.put(leader, "k", fmt.Sprint("leader ", i))
+					s.expect("k", fmt.Sprint("leader ", i), parted)
+					time.Sleep(200 * time.Millisecond)
+				}
+				if _, err := s.tryGet(parted, "health", false); err == nil {
+					t.Error("a voter that the leader does not hear passed for healthy")
+				}
+				s.Heal()
+			})
 		})
 	}
 }
