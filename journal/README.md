@@ -79,6 +79,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
+| [lease-clock](lease-clock.md) | A clock that always gains, a grace in place of a slowdown, and mass expiries |
+| [one-route-one-verdict](one-route-one-verdict.md) | Relays for every call, one table of what a replica does with a call, and five ways to lose a short lease |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |

@@ -98,3 +98,16 @@ func TestVoterThatHasLostOnlyItsLinkToTheLeaderServesThroughAPeer(t *testing.T) 
 		})
 	}
 }
+
+func TestLateFollowerSlowsNoOtherLease(t *testing.T) {
+	s := start(t, 3, patientElections)
+	leader, followers := s.roles()
+	const renewed, abandoned, ttl = 1, 2, 8
+	s.grant(leader, renewed, 600)
+	s.keepAlive(renewed, followers[0])
+	s.SetLinks(followers[:1], s.Nodes(), cluster.Link{Delay: 700 * time.Millisecond})
+	time.Sleep(time.Second)
+	s.grant(leader, abandoned, ttl)
+	time.Sleep((ttl + 5) * time.Second)
+	s.must(s.ended(leader, abandoned))
+}
