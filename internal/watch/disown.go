@@ -37,3 +37,10 @@ func (w *watcher) resumesLostHistory(now int64) bool {
 	lost := w.stream.hub.opts.LostRevision
 	return lost != 0 && w.next != now+1 && (w.next == lost+1 || now < w.next && w.next <= lost)
 }
+
+// hasCompacted reports whether a watcher from a revision ends as compacted anyway, and is then told the floor.
+func (h *Hub) hasCompacted(revision int64) bool {
+	view := h.opts.Pin()
+	defer view.Release()
+	return revision < view.Mark().Floor
+}

@@ -153,7 +153,7 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 	// Some clients resume after the last header, this one included.
 	response.WatchId, response.Header.Revision = w.id, min(now, w.next-1)
 	s.reply(response)
-	if s.hub.add(w); w.resumesLostHistory(now) {
+	if s.hub.add(w); w.resumesLostHistory(now) && !s.hub.hasCompacted(w.next) {
 		w.disown()
 	} else if !sure {
 		s.hub.doubt(s)

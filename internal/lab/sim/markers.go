@@ -88,19 +88,35 @@ func (o operator) watchFor(d time.Duration, saved marker, machines ...*machine) 
 	return answered
 }
 
-// hear opens a watch from now at a machine, and requires it to hear of the write that a function then makes.
-func (o operator) hear(m *machine, write func() marker) {
+// watchMarkers opens a watch from a revision, or from now if that is zero.
+func (o operator) watchMarkers(ctx context.Context, m *machine, from int64) pb.Watch_WatchClient {
 	o.requireAbsent(marker{}, m) // for a token
-	ctx, cancel := context.WithCancel(o.ctx)
-	defer cancel()
 	watch, err := pb.NewWatchClient(m.conn()).Watch(ctx)
 	o.must(err)
 	o.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-		CreateRequest: &pb.WatchCreateRequest{Key: []byte(markerKey + "/"), RangeEnd: []byte(markerKey + "0")},
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte(markerKey + "/"), RangeEnd: []byte(markerKey + "0"), StartRevision: from},
 	}}))
 	_, err = watch.Recv()
 	o.must(err)
+	return watch
+}
 
+// requireFloor requires a watch from just below the compaction floor to be told where that is.
+func (o operator) requireFloor(m *machine, floor int64) {
+	o.must(o.call(func(ctx context.Context) error {
+		reply, err := o.watchMarkers(ctx, m, floor-1).Recv()
+		if err == nil && reply.CompactRevision != floor {
+			err = fmt.Errorf("%s tells a watcher that the floor is %d, and not %d", m.name, reply.CompactRevision, floor)
+		}
+		return err
+	}))
+}
+
+// hear opens a watch from now at a machine, and requires it to hear of the write that a function then makes.
+func (o operator) hear(m *machine, write func() marker) {
+	ctx, cancel := context.WithCancel(o.ctx)
+	defer cancel()
+	watch := o.watchMarkers(ctx, m, 0)
 	last := write()
 	defer time.AfterFunc(eventLimit, cancel).Stop()
 	for heard := int64(0); heard < last.revision; {

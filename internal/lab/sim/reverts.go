@@ -273,6 +273,9 @@ func (o operator) revertAllVoters() {
 	}
 	o.cutPower(ahead, fresh)
 	o.compactPast(lost.revision + 1) // they end a watch from those revisions, and the clients' checker knows of no fork
+	for _, m := range o.machines {
+		o.requireFloor(m, lost.revision+2)
+	}
 }
 
 func (o operator) compactPast(revision int64) {
@@ -284,6 +287,7 @@ func (o operator) compactPast(revision int64) {
 		_, err := pb.NewKVClient(m.conn()).Compact(ctx, &pb.CompactionRequest{Revision: revision + 1})
 		return unless(rpctypes.ErrGRPCCompacted, err)
 	})
+	time.Sleep(2 * time.Second) // for every replica to apply it
 }
 
 // lengthenLog adds entries that take no revision.
