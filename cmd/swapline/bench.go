@@ -18,6 +18,7 @@ import (
 type benchCommand struct {
 	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run the Tidewater load through a snapshot swap, checking every answer."`
 	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
+	Ramp   benchRampCommand   `cmd:"" help:"Find the most machines of a fleet that are held through a swap."`
 	Wide   benchWideCommand   `cmd:"" help:"Time each feature by itself, beside another server."`
 	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
 	Plot   benchPlotCommand   `cmd:"" help:"Plot results side by side."`
@@ -114,6 +115,28 @@ func (c *benchStepCommand) Run(ctx context.Context) (err error) {
 		if c.JSONPrefix != "" {
 			err = errors.Join(err, result.Save(fmt.Sprintf("%s-%g.json", c.JSONPrefix, result.Load.Scale)))
 		}
+	}
+	return err
+}
+
+type benchRampCommand struct {
+	bench.Options `embed:""`
+	Ramp          bench.Ramp `embed:""`
+	JSONPrefix    string     `name:"json-prefix" placeholder:"PATH" help:"Write each run's result to PATH-MACHINES.json."`
+}
+
+func (c *benchRampCommand) Run(ctx context.Context) (err error) {
+	if c.Worker, err = bench.WorkerCommand(); err != nil {
+		return err
+	}
+	bounds, err := c.Ramp.Run(ctx, c.Options, os.Stdout, func(result *bench.Result) error {
+		if c.JSONPrefix == "" {
+			return nil
+		}
+		return result.Save(fmt.Sprintf("%s-%d.json", c.JSONPrefix, result.Load.Machines))
+	})
+	if err == nil {
+		fmt.Println(bounds)
 	}
 	return err
 }

@@ -37,7 +37,7 @@ const (
 
 // cast picks the replica that the fault will hit.
 func (r *run) cast(ctx context.Context) (err error) {
-	if !r.Fault.hitsReplica() && !r.aimed() {
+	if !r.Fault.hitsReplica() && !r.aimed() && (r.Profiles == "" || len(r.bed.Replicas) == 1) {
 		return nil
 	}
 	if r.leader, err = r.bed.Leader(ctx); err != nil {
@@ -100,6 +100,10 @@ func (r *run) forceSwap(ctx context.Context) error {
 	if err := r.fleet.Avoid(ctx, ""); err != nil {
 		return err
 	}
+	if err := r.fleet.Surge(ctx); err != nil {
+		return err
+	}
+	r.profile(ctx, "swap", r.Settle)
 	if r.Defragment && r.Copy == 0 {
 		r.background.Go(func() { r.defragment(ctx) })
 	}
@@ -127,8 +131,24 @@ func (r *run) ownOutage(ctx context.Context) error {
 		if status.Header.GetRevision() < first.Header.GetRevision()+r.writesToMiss(status.DbSize) {
 			return errors.New("the log has not moved on far enough")
 		}
+		if r.Lapse > 0 {
+			return r.sleepUntil(ctx, r.plannedReturn())
+		}
 		return nil
 	})
+}
+
+// plannedReturn is when the outage should be over, with a little to spare, and no sooner than a lease can end.
+func (r *run) plannedReturn() time.Duration {
+	if r.Lapse == 0 {
+		return 0
+	}
+	at := r.Warmup
+	if r.Fault.Swaps() {
+		outage := 1.05 * float64(r.writesToMiss(int64(r.Data))) / r.pace().Writes
+		at += r.Steady + drainTime + time.Duration(outage*float64(time.Second))
+	}
+	return max(at, r.leaseTTL())
 }
 
 // writesToMiss is the length of an outage. Counting revisions and not entries

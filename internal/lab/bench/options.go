@@ -11,7 +11,6 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
-	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/fleet"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
@@ -37,36 +36,6 @@ func (f Fault) Swaps() bool { return f == Pause || f == Partition || f == Outsid
 // hitsReplica reports whether the fault has a victim.
 func (f Fault) hitsReplica() bool { return f != NoFault && f != Reconnect && f != PowerCut }
 
-// Load is the fleet and its traffic. The defaults are the Tidewater load.
-type Load struct {
-	Data         testbed.Bytes `group:"Load" json:"data" default:"1GB" help:"Bytes of values to load. The file is somewhat larger."`
-	SmallValues  bool          `group:"Load" json:"small_values,omitempty" help:"Values of 250 to 750 B, so about three times as many keys."`
-	Age          float64       `group:"Load" json:"age,omitempty" help:"Before the traffic, overwrite and compact until the file's size has settled, or this many times the data have been written."`
-	Even         bool          `group:"Load" json:"even,omitempty" help:"Read and write all keys evenly, with no hot ones."`
-	Machines     int           `group:"Load" json:"machines" default:"40000" help:"Connections, each with a lease and a watch."`
-	Reads        float64       `group:"Load" json:"reads" default:"60000" help:"One-key reads each second."`
-	Serializable float64       `group:"Load" json:"serializable" default:"0.1" help:"The fraction of reads that are serializable."`
-	Writes       float64       `group:"Load" json:"writes" default:"6000" help:"Writes each second."`
-	KeepAlives   float64       `group:"Load" json:"keep_alives" default:"4000" help:"Keep-alives each second. A lease lasts three rounds of them, and at least 30 s."`
-	Scale        float64       `group:"Load" json:"scale" default:"1" help:"Multiplies the three rates above."`
-	Scans        float64       `group:"Load" json:"scans" default:"1" help:"Scans each second."`
-	ScanKeys     int           `group:"Load" json:"scan_keys" default:"10000" help:"Keys in each scan."`
-	Broadcasts   float64       `group:"Load" json:"broadcasts" help:"Writes each second to one more key, which every machine watches."`
-	Audience     int           `group:"Load" json:"audience,omitempty" help:"Only this many machines watch that key."`
-	Herd         int           `group:"Load" json:"herd,omitempty" help:"Reads that each of them makes on hearing of a write to it."`
-	LeaseChurn   float64       `group:"Load" json:"lease_churn,omitempty" help:"Short leases each second. Each gets a key; half are revoked, and half expire."`
-	Readers      int           `group:"Load" json:"readers" help:"Reads to keep in flight at all times, on top of the scheduled ones."`
-	AimReaders   bool          `group:"Load" json:"aim_readers,omitempty" help:"Send all of those to the victim."`
-	Streams      int           `group:"Load" json:"streams,omitempty" help:"Streamed scans to keep running on the victim."`
-	StreamSize   testbed.Bytes `group:"Load" json:"stream_size" default:"100MB" help:"Bytes of values in each."`
-	StreamRate   testbed.Bytes `group:"Load" json:"stream_rate" default:"10MB" help:"The bytes that each takes in a second. Zero means no limit."`
-	Watches      int           `group:"Load" json:"watches,omitempty" help:"More watches on the victim, each on one key."`
-	History      time.Duration `group:"Load" json:"history_ns,omitempty" help:"The history that a compaction keeps. The default is the time between two."`
-	CompactEvery time.Duration `group:"Load" json:"compact_every_ns" default:"10s" help:"How often to compact. Zero means never."`
-	Seed         uint64        `group:"Load" json:"seed" default:"1" help:"Decides the requests."`
-	Client       string        `group:"Load" json:"client" enum:"lean,clientv3" default:"lean" help:"What makes the connections: ${enum}."`
-}
-
 // Script is the course of a run.
 type Script struct {
 	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,restart,power-cut,reconnect,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
@@ -75,6 +44,8 @@ type Script struct {
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that. Zero leaves the log to the server's defaults."`
 	Settle     time.Duration `group:"Course" default:"5s" help:"Measured traffic after the replica has caught up."`
 	CatchUp    time.Duration `group:"Course" default:"3m" help:"How long to wait for a replica to return, and then to catch up."`
+	GiveUp     bool          `group:"Course" help:"End the run before the fault if the load is not held by then."`
+	Profiles   string        `group:"Course" type:"existingdir" placeholder:"DIR" help:"Save CPU profiles of the leader and the victim, before and in the swap, and of one worker."`
 	Victim     string        `group:"Course" placeholder:"NAME|URL" help:"The replica to take away. The default is the last voter that does not lead."`
 	LinkRate   testbed.Bytes `group:"Course" placeholder:"125MB" help:"For --fault partition: the bytes each second that a peer can send the replica once it is back."`
 	Defragment bool          `group:"Course" help:"Ask the replica to defragment its file the moment that it is back."`
@@ -122,8 +93,6 @@ func Defaults() Options {
 }
 
 const (
-	// leastLeaseTTL is three of the Tidewater fleet's keep-alive intervals.
-	leastLeaseTTL = 30 * time.Second
 	// leastRetention keeps a slow run's log longer than an ordinary hiccup.
 	leastRetention = 300
 	// A worker gets at most this many connections and, if there are cores to
@@ -136,10 +105,13 @@ const (
 )
 
 func (o Options) check() error {
+	if err := o.Load.check(); err != nil {
+		return err
+	}
 	running := len(o.Endpoints) > 0
 	switch {
-	case o.Machines < 1 || o.Data < 1 || o.KeepAlives <= 0 || o.Scale <= 0 || o.Steady <= 0 || o.Replicas < 1:
-		return errors.New("--machines, --data, --keep-alives, --scale, --steady and --replicas must be above zero")
+	case o.Machines < 1 || o.Data < 1 || o.Scale <= 0 || o.Steady <= 0 || o.Replicas < 1:
+		return errors.New("--machines, --data, --scale, --steady and --replicas must be above zero")
 	case o.Reads < 0 || o.Writes < 0 || o.Serializable < 0 || o.Serializable > 1 || o.Workers < 0:
 		return errors.New("rates and counts cannot be negative, and --serializable is a fraction")
 	case min(o.Age, o.LeaseChurn) < 0 || min(o.Audience, o.Herd, o.Streams, o.Watches) < 0 || min(o.History, o.Retain, o.RoundTrip) < 0:
@@ -174,33 +146,20 @@ func (o Options) check() error {
 	return nil
 }
 
-func (l Load) dataset() dataset.Dataset {
-	return dataset.OfSize(l.Machines, int64(l.Data), l.SmallValues)
-}
-
-// aimed reports whether some of the load goes to the victim alone. It then needs one, even with no fault.
-func (l Load) aimed() bool { return l.AimReaders || l.Streams > 0 || l.Watches > 0 }
-
-func (l Load) pace() fleet.Pace {
-	return fleet.Pace{
-		Reads: l.Reads * l.Scale, Serializable: l.Serializable, Writes: l.Writes * l.Scale,
-		Scans: l.Scans, ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts, Readers: l.Readers,
-		AimReaders: l.AimReaders, Even: l.Even, Herd: l.Herd, LeaseChurn: l.LeaseChurn,
-		Streams: l.Streams, StreamBytes: int64(l.StreamSize), StreamRate: int64(l.StreamRate),
-	}
-}
-
-func (l Load) leaseTTL() time.Duration {
-	round := float64(l.Machines) / (l.KeepAlives * l.Scale)
-	return max(leastLeaseTTL, time.Duration(math.Ceil(3*round))*time.Second)
-}
-
 // retention is Retain in log entries, or zero for the server's default.
 func (o Options) retention() int {
 	if o.Retain == 0 {
 		return 0
 	}
-	return max(leastRetention, int(o.Writes*o.Scale*o.Retain.Seconds()))
+	return max(leastRetention, int(o.pace().Writes*o.Retain.Seconds()))
+}
+
+// readReplicas is at least enough of them to keep within MostConnections while one replica is away.
+func (o Options) readReplicas() int {
+	if o.MostConnections == 0 || !o.Fault.hitsReplica() {
+		return o.ReadReplicas
+	}
+	return max(o.ReadReplicas, (o.connections()+o.MostConnections-1)/o.MostConnections+1-o.Replicas)
 }
 
 func (o Options) placement() fleet.Placement {
@@ -213,13 +172,16 @@ func (o Options) placement() fleet.Placement {
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil {
 		connections = min(connections, float64(files.Max)/2)
 	}
-	wanted := max((o.Reads+o.Writes+o.KeepAlives)*o.Scale/workerRate, float64(o.Readers)/workerBurst)
+	wanted := max((o.pace().Reads+o.pace().Writes+o.keepAlives())/workerRate, float64(o.Readers)/workerBurst)
 	if o.Broadcasts > 0 || o.Fault == Reconnect {
-		wanted = max(wanted, float64(o.Machines)/workerBurst)
+		wanted = max(wanted, float64(o.connections())/workerBurst)
+	}
+	if o.RatedFor > 0 { // events and surges outweigh the rates
+		wanted = float64(o.connections()) / float64(o.Replicas)
 	}
 	cores := cmp.Or(len(o.LoadCPUs.List), runtime.NumCPU()/2)
 	copies := float64(o.Copies)
-	place.Shards = int(math.Ceil(max(float64(o.Machines)/connections/copies, min(wanted/copies, float64(cores)))))
+	place.Shards = int(math.Ceil(max(float64(o.connections())/connections/copies, min(wanted/copies, float64(cores)))))
 	return place
 }
 

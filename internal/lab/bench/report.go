@@ -36,7 +36,7 @@ func (r *Result) Report() string {
 // Describe says in one line what the load was.
 func (l Load) Describe() string {
 	pace := l.pace()
-	return fmt.Sprintf("%s connections, %s reads/s, %s writes/s", Count(l.Machines), Count(pace.Reads), Count(pace.Writes))
+	return fmt.Sprintf("%s connections, %s reads/s, %s writes/s", Count(l.connections()), Count(pace.Reads), Count(pace.Writes))
 }
 
 // File is the size of the largest replica's file.
@@ -49,7 +49,7 @@ func (r *Result) File() (size testbed.Bytes) {
 
 func (r *Result) writeSetting(out io.Writer) {
 	l, s := r.Load, r.Setup
-	fmt.Fprintf(out, "%s: %s, %s keep-alives/s (%s client, seed %d)\n", r.Name, l.Describe(), Count(l.KeepAlives*l.Scale), l.Client, l.Seed)
+	fmt.Fprintf(out, "%s: %s, %s keep-alives/s (%s client, seed %d)\n", r.Name, l.Describe(), Count(l.keepAlives()), l.Client, l.Seed)
 	if note := r.Staging.describe(); note != "" {
 		fmt.Fprintln(out, note)
 	}
@@ -155,13 +155,18 @@ func (r *Result) Line() string {
 	if during.Window.Length() == 0 {
 		during = steady
 	}
-	verdict := "passed"
-	if failed := slices.DeleteFunc(slices.Clone(s.Gates), func(g Gate) bool { return g.Passed }); len(failed) > 0 {
-		verdict = fmt.Sprintf("%d gates FAILED", len(failed))
+	load, verdict := fmt.Sprintf("x%g", cmp.Or(r.Staging.Size, 1)), "passed"
+	if !s.Passed {
+		verdict = fmt.Sprintf("%d gates FAILED", len(failed(s.Gates)))
+	}
+	if r.Load.RatedFor > 0 {
+		if load, verdict = Count(r.Load.Machines)+" machines", "held"; !s.Passed {
+			verdict = "NOT HELD"
+		}
 	}
 	pair := func(figure func(Stretch) string) string { return figure(steady) + " > " + figure(during) }
 	return strings.Join([]string{
-		fmt.Sprintf("%s, %s x%g, %v: %s, %d wrong", r.Name, cmp.Or(r.Staging.Scene, defaultScene), cmp.Or(r.Staging.Size, 1), r.File(), verdict, r.Record.Wrong),
+		fmt.Sprintf("%s, %s %s, %v: %s, %d wrong", r.Name, cmp.Or(r.Staging.Scene, defaultScene), load, r.File(), verdict, r.Record.Wrong),
 		fmt.Sprintf("late-read s %.4f", s.LateReadSeconds),
 		"longest read " + pair(func(s Stretch) string { return Short(s.Latency[record.Wait].Max) }),
 		"read p99 " + pair(func(s Stretch) string { return Short(s.Latency[record.Read].P99) }),
@@ -172,7 +177,23 @@ func (r *Result) Line() string {
 		"victim's " + pair(func(s Stretch) string { return s.VictimMemory.Anonymous.String() }),
 		fmt.Sprintf("%d µs a request", steady.CPUPerRequest.Microseconds()),
 		fmt.Sprintf("disk %v/s", testbed.Bytes(steady.Disk.Written)),
+		"cores " + pair(func(s Stretch) string { return fmt.Sprintf("%.1f", s.Cores) }),
+		fmt.Sprintf("generator %.1f cores, late p99 ", r.Record.GeneratorCores) +
+			pair(func(s Stretch) string { return Short(s.Latency[record.Lag].P99 + s.Latency[record.Lap].P99) }),
 	}, " | ")
+}
+
+// Brief is Line, and a line for each gate that failed.
+func (r *Result) Brief() string {
+	out := &strings.Builder{}
+	fmt.Fprintln(out, r.Line())
+	for _, gate := range failed(r.Summary.Gates) {
+		fmt.Fprintf(out, "  FAILED %s: %s\n", gate.Name, gate.Detail)
+	}
+	if r.Summary.Lagged {
+		fmt.Fprintln(out, "  the load generator fell behind, which is in the latencies")
+	}
+	return out.String()
 }
 
 // Count writes a number whole, with commas.

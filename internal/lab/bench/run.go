@@ -79,6 +79,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
+	options.ReadReplicas = options.readReplicas()
 	r := &run{Options: options, result: newResult(options)}
 	defer r.close()
 	err := r.prepare(ctx)
@@ -119,7 +120,7 @@ func (r *run) notify(phase Phase, loaded float64) {
 // prepare leaves the store loaded and the fleet connected.
 func (r *run) prepare(ctx context.Context) (err error) {
 	r.enter(Starting)
-	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences()}
+	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences(), Profiles: r.Profiles != ""}
 	freshStart := len(r.Endpoints) == 0 && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
 	if freshStart {
 		settings.Retention = loadRetention
@@ -165,10 +166,9 @@ func (r *run) load(ctx context.Context) error {
 func (r *run) join(ctx context.Context) (err error) {
 	r.enter(Joining)
 	began := time.Now()
-	r.fleet, err = fleet.Join(ctx, fleet.Config{
-		Target: r.bed.Target, Data: r.dataset(), Seed: r.Seed, Stock: r.Client != "lean",
-		KeepAlives: r.KeepAlives * r.Scale, LeaseTTL: r.leaseTTL(), Broadcast: r.Broadcasts > 0, Audience: r.Audience,
-	}, r.placement())
+	config := r.config()
+	config.Target = r.bed.Target
+	r.fleet, err = fleet.Join(ctx, config, r.placement())
 	r.result.Setup.Join = time.Since(began)
 	return err
 }
@@ -230,7 +230,10 @@ func (r *run) startTraffic(ctx context.Context) error {
 		}
 		r.start = now.Add(wait)
 	}
-	plan := fleet.Plan{Pace: r.pace(), At: r.start}
+	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn()}
+	if r.Profiles != "" {
+		plan.Profile = r.profilePath("worker")
+	}
 	if r.Fault.Swaps() || r.aimed() {
 		plan.Victim = r.victim.Endpoint
 	}
@@ -245,8 +248,17 @@ func (r *run) startTraffic(ctx context.Context) error {
 func (r *run) follow(ctx context.Context) error {
 	r.enter(Steady)
 	r.result.Timeline.Steady = record.Window{From: r.Warmup, To: r.Warmup + r.Steady}
+	if err := r.sleepUntil(ctx, r.Warmup); err != nil {
+		return err
+	}
+	r.profile(ctx, "steady", r.Steady)
 	if err := r.sleepUntil(ctx, r.Warmup+r.Steady); err != nil {
 		return err
+	}
+	if r.GiveUp {
+		if err := r.heldSoFar(ctx); err != nil {
+			return err
+		}
 	}
 	if r.Fault == NoFault {
 		return nil

@@ -26,6 +26,8 @@ type scene struct {
 
 const (
 	defaultScene = "tidewater"
+	// fleetFlags are common to the three fleets.
+	fleetFlags = "machines=250000 rated-for=250000 page=500 steady=10s catch-up=1m "
 	// leastMemory keeps a scaled limit above what an idle replica needs.
 	leastMemory = 256 << 20
 )
@@ -45,17 +47,24 @@ var scenes = []scene{
 	{name: "cloud", flags: "round-trip=2ms", missing: "separate machines, and disks of 3,000 IOPS and 125 MiB/s"},
 	{name: "cold", flags: "fault=power-cut settle=20s", missing: "slow disks, and the loss of writes that were not synced"},
 	{name: "failure", flags: "fault=partition link-rate=500MB mishap=kill-donor", missing: "a disk that hangs"},
+	{name: "kubernetes", flags: fleetFlags + "connections=40 observers=5 data=1200MB groups=10000 small-groups=2500 skew=0.7 keep-alives=0 " +
+		"writes=40000 small-writes=25000 wave-writes=15000 compare=true reads=20000 serializable=0 scans=2"},
+	{name: "proxied", flags: fleetFlags + "connections=1000 groups=250000 small-groups=2500 shared-watches=250000 skew=0.8 " +
+		"keep-alives=50000 lease-ttl=20s lapse=0.05 writes=22000 small-writes=9780 reads=20000 prefix-reads=0.5 scans=0"},
+	{name: "direct", flags: fleetFlags + "connections=90000 most-connections=19000 small-values=true skew=0.9 " +
+		"keep-alives=25000 writes=10000 reads=100000 broadcasts=0.5 relist=0.333 scans=0"},
 }
 
 // scaledFlags are the ones that the size multiplies. Zero stays zero.
 var scaledFlags = []string{
 	"data", "machines", "scale", "scan-keys", "readers", "audience", "lease-churn", "stream-size", "stream-rate", "watches", "memory", "link-rate",
+	"rated-for", "connections", "groups", "small-groups", "shared-watches",
 }
 
 // Staging chooses a scene. It acts when a command line is parsed, by changing the
 // defaults of the other flags.
 type Staging struct {
-	Scene string  `group:"Scene" json:"scene" default:"tidewater" enum:"tidewater,standard,forgotten,crowd,push,small-keys,tight,watchers,cloud,cold,failure" help:"A named set of flags, which those given here override: ${enum}."`
+	Scene string  `group:"Scene" json:"scene" default:"tidewater" enum:"tidewater,standard,forgotten,crowd,push,small-keys,tight,watchers,cloud,cold,failure,kubernetes,proxied,direct" help:"A named set of flags, which those given here override: ${enum}."`
 	Size  float64 `group:"Scene" json:"size" default:"1" help:"Multiplies the data, the machines, the rates and the scene's own amounts, except those given as flags."`
 }
 

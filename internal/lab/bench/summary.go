@@ -103,7 +103,7 @@ func summarize(r *Result) Summary {
 		s.During = stretch(r, window)
 	}
 	s.LateReads = r.Record.Sum(window, record.Read).Late
-	rate := r.Load.pace().Reads * (1 - r.Load.Serializable) / float64(r.Copies)
+	rate := r.Load.pace().Reads * (1 - r.Load.Serializable*(1-r.Load.PrefixReads)) / float64(r.Copies)
 	if (r.Load.Readers > 0 || r.Load.Herd > 0) && t.Steady.Length() > 0 { // they have no set rate
 		rate = float64(s.Steady.Latency[record.Read].Count) / t.Steady.Length().Seconds()
 	}
@@ -125,7 +125,7 @@ func summarize(r *Result) Summary {
 	}
 	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag
 	s.Gates = gates(r, s)
-	s.Passed = !slices.ContainsFunc(s.Gates, func(g Gate) bool { return !g.Passed })
+	s.Passed = len(failed(s.Gates)) == 0
 	return s
 }
 
@@ -181,7 +181,9 @@ func gates(r *Result, s Summary) []Gate {
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
 		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
 	}
-	if greeting > 0 { // a client with no other connection has its reads wait that long
+	if r.Load.RatedFor > 0 {
+		list = append(list, heldGates(r, s)...)
+	} else if greeting > 0 { // a client with no other connection has its reads wait that long
 		list = append(list, Gate{"no new connection waits over 500 ms", greeting <= longestWait, "longest " + Short(greeting)})
 	}
 	if r.Broken != "" {
@@ -192,7 +194,7 @@ func gates(r *Result, s Summary) []Gate {
 	} else {
 		list = append(list, Gate{"every write reaches its watcher", len(r.Record.LateEvents) == 0, r.Record.Undelivered()})
 	}
-	if steady, during := s.Steady.Latency[record.Scan], s.During.Latency[record.Scan]; r.Fault.Swaps() && steady.Count > 0 {
+	if steady, during := s.Steady.Latency[record.Scan], s.During.Latency[record.Scan]; r.Fault.Swaps() && steady.Count > 0 && r.Load.Page == 0 {
 		list = append(list, Gate{
 			"the swap adds at most 500 ms to a scan", during.Max <= steady.Max+longestWait && during.Failed == 0,
 			fmt.Sprintf("longest %s against %s, %d failed", Short(during.Max), Short(steady.Max), during.Failed),

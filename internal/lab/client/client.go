@@ -4,8 +4,7 @@
 // A connection is either lean (this package's own HTTP/2 client on epoll) or
 // stock (made by clientv3). On the wire a lean connection does what grpc-go
 // does: the same headers, a deadline on each call, the same window updates,
-// and a bandwidth probe after each reply. It differs in one way: it never
-// grows its windows, so it is slow for replies of many megabytes.
+// and a bandwidth probe after each reply, by which it grows its windows.
 //
 // Invariants:
 //  1. A Loop runs every callback, one at a time. Callbacks must not block.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -26,10 +25,8 @@ const (
 	maxFrameBytes    = 16 << 10
 	initialWindow    = 65535
 	headerTableBytes = 4096
-	// ackThreshold is how much grpc-go receives before it reopens a window.
-	ackThreshold = initialWindow / 4
-	// keptBufferBytes is the largest output buffer that an idle connection keeps.
-	keptBufferBytes = 2 << 10
+	// keptBufferBytes is how much a loop's connections keep in idle buffers of one kind, in equal shares.
+	keptBufferBytes = 32 << 20
 )
 
 // leanConn is the sending half of a lean connection; frames.go has the other.
@@ -42,20 +39,19 @@ type leanConn struct {
 	// greeting gets nil with the server's first settings, or else err.
 	greeting chan error
 
-	streams []*leanStream // in order of ID
+	streams streamTable
 	nextID  uint32
 	headers headerTable
 	decoder *hpack.Decoder
 
 	out          []byte
 	flushQueued  bool
-	pollsOutput  bool
 	window       int // what the server will still accept on the connection
 	streamWindow int // and at first on each stream
 
 	partial []byte // the start of a frame whose end has not arrived
-	unacked int
-	probing bool // a bandwidth probe awaits its acknowledgement
+	inflow  inflow
+	inLine  [lines]bool
 	header  headerBlock
 }
 
@@ -63,21 +59,25 @@ func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *le
 	c := &leanConn{
 		loop: loop, socket: socket, address: address, token: token, greeting: make(chan error, 1),
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
+		inflow: inflow{window: initialWindow},
 	}
 	c.decoder = hpack.NewDecoder(headerTableBytes, c.header.add)
 	return c
 }
 
-func (c *leanConn) begin() {
+func (c *leanConn) begin(fixedWindows bool) {
 	c.loop.conns[int32(c.socket.fd)] = c
-	if err := c.loop.poll(unix.EPOLL_CTL_ADD, c.socket.fd, unix.EPOLLIN); err != nil {
+	if err := c.loop.poll(unix.EPOLL_CTL_ADD, c.socket.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
 		c.fail(err)
 		return
 	}
 	c.out = append(c.out, http2.ClientPreface...)
 	c.writeFrame(http2.FrameSettings, 0, 0, nil)
+	if fixedWindows {
+		c.widen(largestWindow)
+	}
 	if c.socket.tls != nil {
-		c.read() // the handshake may have read past its own end
+		c.read(time.Now()) // the handshake may have read past its own end
 	}
 }
 
@@ -115,20 +115,18 @@ func (c *leanConn) open(method string, s *leanStream) bool {
 	}
 	s.id, s.window = c.nextID, c.streamWindow
 	c.nextID += 2
-	c.streams = append(c.streams, s)
+	c.streams.add(s)
 
 	c.writeHeaders(method, s)
 	return true
 }
 
-// find returns the open stream with that ID and its place, or nil.
-func (c *leanConn) find(id uint32) (*leanStream, int) {
-	for i, s := range slices.Backward(c.streams) { // the two-way streams come first, and are seldom wanted
-		if s.id == id {
-			return s, i
-		}
+// recycle empties a buffer, and lets it go if it is over the connection's share.
+func (c *leanConn) recycle(buffer []byte) []byte {
+	if cap(buffer)*len(c.loop.conns) > keptBufferBytes {
+		return nil
 	}
-	return nil, 0
+	return buffer[:0]
 }
 
 func (c *leanConn) writeHeaders(method string, s *leanStream) {
@@ -196,16 +194,7 @@ func (c *leanConn) flush() {
 		return
 	}
 	err := c.socket.send(c.out)
-	if c.out = c.out[:0]; cap(c.out) > keptBufferBytes {
-		c.out = nil
-	}
-	if blocked := len(c.socket.unsent) > 0; err == nil && blocked != c.pollsOutput {
-		events := uint32(unix.EPOLLIN)
-		if c.pollsOutput = blocked; blocked {
-			events |= unix.EPOLLOUT
-		}
-		err = c.loop.poll(unix.EPOLL_CTL_MOD, c.socket.fd, events)
-	}
+	c.out = c.recycle(c.out)
 	if err != nil {
 		c.fail(err)
 	}
@@ -220,7 +209,7 @@ func (c *leanConn) fail(cause error) {
 	delete(c.loop.conns, int32(c.socket.fd))
 	_ = c.loop.poll(unix.EPOLL_CTL_DEL, c.socket.fd, 0) // closing is not enough while a forked child shares the socket
 	c.socket.close()
-	for _, s := range slices.Clone(c.streams) {
+	for _, s := range c.streams.all() {
 		s.end(c.err)
 	}
 }

@@ -19,6 +19,8 @@ type Dialer struct {
 	Target Target
 	// Stock makes each connection with clientv3 instead of the lean client.
 	Stock bool
+	// FixedWindows opens the windows fully from the start, so that no bandwidth probes are sent.
+	FixedWindows bool
 	// Loopback is the source address for loopback endpoints, if not nil. Each
 	// source address has its own 28,000 ports.
 	Loopback net.IP
@@ -41,7 +43,7 @@ func (d Dialer) Dial(ctx context.Context, endpoint string) (Conn, error) {
 		return nil, err
 	}
 	conn := newLeanConn(d.Loop, socket, address, d.Target.Token)
-	if !d.Loop.Post(conn.begin) {
+	if !d.Loop.Post(func() { conn.begin(d.FixedWindows) }) {
 		socket.close()
 		return nil, errLoopEnded
 	}

@@ -1,12 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -14,9 +15,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
-
-// bandwidthProbe is the payload of the ping with which grpc-go sizes its windows.
-var bandwidthProbe = []byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 // headerBlock gathers what matters from the header block being decoded.
 type headerBlock struct {
@@ -45,14 +43,18 @@ func (h *headerBlock) status() error {
 	return status.Error(codes.Code(code), message)
 }
 
-func (c *leanConn) read() {
-	c.socket.drained = false
-	for c.err == nil {
-		n, err := c.socket.receive(c.loop.readBuffer)
-		if problem := c.consume(c.loop.readBuffer[:n]); problem != nil {
-			err = problem
+// read takes in one visit's worth of input, and puts the connection in line again if there is more.
+func (c *leanConn) read(since time.Time) {
+	c.socket.drained, c.socket.allowance = false, readBytes
+	for buffer := c.loop.readBuffer; c.err == nil; {
+		n, err := c.socket.receive(buffer[len(c.partial):])
+		if n > 0 {
+			err = cmp.Or(c.consume(buffer[:copy(buffer, c.partial)+n]), err)
 		}
-		if errors.Is(err, unix.EAGAIN) {
+		if err == unix.EAGAIN { //nolint:errorlint // neither the socket nor crypto/tls wraps it
+			if !c.socket.drained {
+				c.loop.line(c, since)
+			}
 			return
 		}
 		if err != nil {
@@ -63,14 +65,11 @@ func (c *leanConn) read() {
 
 // consume handles every whole frame, and keeps the rest for next time.
 func (c *leanConn) consume(input []byte) error {
-	if len(input) == 0 {
-		return nil
-	}
-	if len(c.partial) > 0 {
-		input = append(c.partial, input...)
-	}
 	for len(input) >= frameHeaderBytes && c.err == nil {
 		end := frameHeaderBytes + int(binary.BigEndian.Uint32(input)>>8)
+		if end > frameHeaderBytes+maxFrameBytes {
+			return fmt.Errorf("a frame of %d bytes", end)
+		}
 		if len(input) < end {
 			break
 		}
@@ -80,7 +79,7 @@ func (c *leanConn) consume(input []byte) error {
 		}
 		input = input[end:]
 	}
-	c.partial = append([]byte(nil), input...)
+	c.partial = append(c.recycle(c.partial), input...)
 	return nil
 }
 
@@ -97,7 +96,7 @@ func (c *leanConn) handle(kind http2.FrameType, flags http2.Flags, id uint32, pa
 		return c.handleHeaders(flags, id, payload)
 	case http2.FramePing:
 		if flags.Has(http2.FlagPingAck) {
-			c.probing = false
+			c.probed()
 		} else {
 			c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, payload)
 		}
@@ -118,16 +117,8 @@ func (c *leanConn) handleData(id uint32, payload []byte) {
 	if len(payload) == 0 {
 		return
 	}
-	c.unacked += len(payload)
-	if !c.probing || c.unacked >= ackThreshold {
-		c.writeNumber(http2.FrameWindowUpdate, 0, c.unacked)
-		c.unacked = 0
-	}
-	if !c.probing {
-		c.probing = true
-		c.writeFrame(http2.FramePing, 0, 0, bandwidthProbe)
-	}
-	if s, _ := c.find(id); s != nil {
+	c.received(len(payload))
+	if s := c.streams.find(id); s != nil {
 		s.handleData(payload)
 	}
 }
@@ -139,7 +130,7 @@ func (c *leanConn) handleHeaders(flags http2.Flags, id uint32, payload []byte) e
 	}
 	header := c.header
 	c.header = headerBlock{}
-	if s, _ := c.find(id); s != nil && header.endsStream {
+	if s := c.streams.find(id); s != nil && header.endsStream {
 		s.end(header.status())
 	}
 	return c.decoder.Close()
@@ -153,7 +144,7 @@ func (c *leanConn) handleSettings(payload []byte) {
 		case http2.SettingHeaderTableSize:
 			c.headers.shrink(value)
 		case http2.SettingInitialWindowSize:
-			for _, s := range c.streams {
+			for _, s := range c.streams.all() {
 				s.window += int(value) - c.streamWindow
 			}
 			c.streamWindow = int(value)
@@ -165,11 +156,11 @@ func (c *leanConn) handleSettings(payload []byte) {
 }
 
 func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
-	s, _ := c.find(id)
+	s := c.streams.find(id)
 	switch {
 	case kind == http2.FrameGoAway:
 		// Calls that the server has accepted may still finish.
-		for _, s := range slices.Clone(c.streams) {
+		for _, s := range c.streams.all() {
 			if s.id > number || !s.unary() {
 				s.end(status.Error(codes.Unavailable, "the server is going away"))
 			}
@@ -182,7 +173,7 @@ func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
 	case s == nil:
 	case kind == http2.FrameWindowUpdate:
 		s.window += int(number)
-		s.write(s.backlog)
+		s.backlog = s.write(s.backlog)
 	case http2.ErrCode(number) == http2.ErrCodeRefusedStream:
 		s.end(status.Error(codes.Unavailable, "the server refused the stream"))
 	default:
@@ -191,7 +182,7 @@ func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
 }
 
 func (c *leanConn) sendBacklog() {
-	for _, s := range c.streams {
-		s.write(s.backlog)
+	for _, s := range c.streams.all() {
+		s.backlog = s.write(s.backlog)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
-	"sort"
 	"sync"
 	"time"
 	"unsafe"
@@ -22,23 +20,24 @@ const (
 	// slack this adds about 0.25 ms to a latency.
 	nap       = 200 * time.Microsecond
 	busyUnder = time.Millisecond
-	// readyBatch is how many sockets are served between two looks at the timers.
-	readyBatch = 64
 	// readBytes is the size of the one read buffer that all connections share.
 	readBytes = 128 << 10
 )
 
 // Loop is one thread's sockets and timers.
 type Loop struct {
-	// OnLap, if set before Run, hears of each visit to all the ready sockets.
-	// A reply lies unread for up to that long, and its latency includes the wait.
+	// OnLap, if set before Run, hears of each batch of replies to calls. They lay
+	// unread for up to that long, and their latency includes the wait.
 	OnLap func(began, ended time.Time)
 
 	epoll, wakeup int
 	conns         map[int32]*leanConn
 	unflushed     []*leanConn
 	calls         list.List // of *leanStream, in order of deadline
-	timers        []timer   // soonest first
+	timers        timers
+	events        []unix.EpollEvent
+	ready         [lines][]visit
+	woken         bool
 	fields        fieldSet
 	readBuffer    []byte
 	scratch       []byte
@@ -48,18 +47,13 @@ type Loop struct {
 	closed bool
 }
 
-type timer struct {
-	at  time.Time
-	run func()
-}
-
 // NewLoop makes a loop. Run must be called, as it is what frees the loop.
 func NewLoop() (*Loop, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, fields: fieldSet{}, readBuffer: make([]byte, readBytes)}
+	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, fields: fieldSet{}, readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch)}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
@@ -84,28 +78,13 @@ func (l *Loop) Post(run func()) bool {
 	return true
 }
 
-// After runs a function on the loop once the time has passed.
-func (l *Loop) After(wait time.Duration, run func()) {
-	at := time.Now().Add(wait)
-	place := sort.Search(len(l.timers), func(i int) bool { return l.timers[i].at.After(at) })
-	l.timers = slices.Insert(l.timers, place, timer{at, run})
-}
-
 // Run serves the loop until the context ends, then closes its lean
 // connections. It calls pace on every turn; pace sends what is due and says
 // how long it has until more is.
 func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) {
 	defer l.close()
-	ready := make([]unix.EpollEvent, readyBatch)
-	busy, visits, lapBegan := false, 0, time.Now()
-	for ctx.Err() == nil {
+	for polled := time.Now(); ctx.Err() == nil; {
 		now := time.Now()
-		if !busy || visits >= len(l.conns) {
-			if l.OnLap != nil && visits > 0 {
-				l.OnLap(lapBegan, now)
-			}
-			visits, lapBegan = 0, now
-		}
 		l.expireCalls(now)
 		l.runTimers(now)
 		wait := min(pace(now), longestWait)
@@ -113,16 +92,26 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 		if len(l.timers) > 0 {
 			wait = min(wait, l.timers[0].at.Sub(now))
 		}
-		if !busy && wait > 0 {
+		if len(l.ready[awaited])+len(l.ready[unasked]) == 0 && wait > 0 {
 			l.sleep(wait)
-			lapBegan = time.Now()
+			polled = time.Now()
 		}
-		count, _ := unix.EpollWait(l.epoll, ready, 0) // with valid arguments it can only be interrupted
-		for _, event := range ready[:max(count, 0)] {
-			l.serve(event)
+		l.gather(polled)
+		polled = time.Now()
+		if l.woken {
+			l.runPosted()
 		}
-		busy, visits = count == len(ready), visits+count
+		l.serve(unasked, max(readyBatch-l.serve(awaited, readyBatch), leastUnasked))
 	}
+}
+
+// pollNow fills in events without waiting, and so without telling Go's scheduler.
+func (l *Loop) pollNow() int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events[0])), uintptr(len(l.events)), 0, 0, 0)
+	if errno != 0 { // with valid arguments it can only be interrupted
+		return 0
+	}
+	return int(count)
 }
 
 // sleep uses ppoll because epoll_wait counts only whole milliseconds.
@@ -136,39 +125,13 @@ func (l *Loop) sleep(wait time.Duration) {
 	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}}, &timeout, nil)
 }
 
-func (l *Loop) serve(event unix.EpollEvent) {
-	if event.Fd == int32(l.wakeup) {
-		l.runPosted()
-		return
-	}
-	conn := l.conns[event.Fd]
-	if conn == nil {
-		return // closed earlier in this batch
-	}
-	if event.Events&unix.EPOLLOUT != 0 {
-		conn.needsFlush()
-	}
-	if event.Events&^unix.EPOLLOUT != 0 {
-		conn.read()
-	}
-}
-
 func (l *Loop) runPosted() {
 	l.mu.Lock()
 	_, _ = unix.Read(l.wakeup, make([]byte, 8))
 	posted := l.posted
-	l.posted = nil
+	l.posted, l.woken = nil, false
 	l.mu.Unlock()
 	for _, run := range posted {
-		run()
-	}
-}
-
-func (l *Loop) runTimers(now time.Time) {
-	for len(l.timers) > 0 && !l.timers[0].at.After(now) {
-		run := l.timers[0].run
-		l.timers[0] = timer{}
-		l.timers = l.timers[1:]
 		run()
 	}
 }

@@ -13,11 +13,13 @@ import (
 // socket is a TCP connection, with or without TLS, that never blocks once it
 // is detached. Its Read and Write are the layer under TLS.
 type socket struct {
-	net.Conn // serves the TLS handshake, and is closed after detach
-	fd       int
-	tls      *tls.Conn
-	unsent   []byte
-	drained  bool // the last read emptied the kernel's buffer
+	net.Conn  // serves the TLS handshake, and is closed after detach
+	fd        int
+	tls       *tls.Conn
+	unsent    []byte
+	drained   bool // the last read emptied the kernel's buffer
+	allowance int  // what may still be read in this visit
+	ending    bool // the end follows whatever is left to read
 }
 
 func (s *socket) detach() error {
@@ -36,11 +38,11 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.fd < 0 {
 		return s.Conn.Read(p)
 	}
-	if s.drained {
+	if s.drained || s.allowance <= 0 {
 		return 0, unix.EAGAIN
 	}
 	n, err := transfer(unix.SYS_READ, s.fd, p)
-	s.drained = n < len(p)
+	s.drained, s.allowance = n < len(p) && (n == 0 || !s.ending), s.allowance-n
 	switch {
 	case err != nil:
 		return 0, err

@@ -49,14 +49,14 @@ func (s *leanStream) Send(message proto.Message) {
 	}
 	loop.scratch = encoded
 	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-messageHeaderBytes))
-	if len(s.backlog) > 0 {
-		encoded = append(s.backlog, encoded...)
+	if len(s.backlog) == 0 {
+		encoded = s.write(encoded)
 	}
-	s.write(encoded)
+	s.backlog = append(s.backlog, encoded...)
 }
 
-// write sends what the windows allow, and makes the rest the backlog.
-func (s *leanStream) write(data []byte) {
+// write sends what the windows allow, and returns the rest.
+func (s *leanStream) write(data []byte) []byte {
 	for len(data) > 0 {
 		size := min(len(data), maxFrameBytes, s.window, s.conn.window)
 		if size <= 0 {
@@ -71,30 +71,36 @@ func (s *leanStream) write(data []byte) {
 		s.conn.window -= size
 		data = data[size:]
 	}
-	s.backlog = append([]byte(nil), data...)
+	return data
 }
 
 func (s *leanStream) handleData(data []byte) {
-	if s.unacked += len(data); s.unacked >= ackThreshold {
+	if s.unacked += len(data); s.unacked >= s.conn.inflow.ackThreshold() {
 		s.conn.writeNumber(http2.FrameWindowUpdate, s.id, s.unacked)
 		s.unacked = 0
 	}
-	owned := len(s.partial) > 0
-	if owned {
-		data = append(s.partial, data...)
-	}
-	for len(data) >= messageHeaderBytes && !s.ended {
-		end := messageHeaderBytes + int(binary.BigEndian.Uint32(data[1:]))
-		if len(data) < end {
-			break
+	for len(data) > 0 && !s.ended {
+		if size := messageBytes(data); len(s.partial) == 0 && size <= len(data) {
+			s.deliver(data[messageHeaderBytes:size])
+			data = data[size:]
+			continue
 		}
-		s.deliver(data[messageHeaderBytes:end])
-		data = data[end:]
+		missing := messageBytes(s.partial) - len(s.partial)
+		taken := min(missing, len(data))
+		s.partial, data = append(slices.Grow(s.partial, missing), data[:taken]...), data[taken:]
+		if len(s.partial) == messageBytes(s.partial) {
+			s.deliver(s.partial[messageHeaderBytes:])
+			s.partial = s.conn.recycle(s.partial)
+		}
 	}
-	if !owned || len(data) == 0 {
-		data = append([]byte(nil), data...)
+}
+
+// messageBytes is the size of the message that starts so, or of its prefix while that is not whole.
+func messageBytes(start []byte) int {
+	if len(start) < messageHeaderBytes {
+		return messageHeaderBytes
 	}
-	s.partial = data
+	return messageHeaderBytes + int(binary.BigEndian.Uint32(start[1:]))
 }
 
 func (s *leanStream) deliver(encoded []byte) {
@@ -125,8 +131,7 @@ func (s *leanStream) end(err error) {
 		return
 	}
 	s.ended = true
-	_, i := s.conn.find(s.id)
-	s.conn.streams = slices.Delete(s.conn.streams, i, i+1)
+	s.conn.streams.remove(s)
 	if s.inCalls != nil {
 		s.conn.loop.calls.Remove(s.inCalls)
 	}

@@ -18,7 +18,10 @@ import (
 // Prefix holds every key that a benchmark touches.
 const Prefix = "/bench/"
 
-const configPrefix = Prefix + "config/"
+const (
+	configPrefix = Prefix + "config/"
+	keyBytes     = len(configPrefix + "1234567/1234567")
+)
 
 // Value sizes are log-normal: most are under a kilobyte, one in a hundred is
 // over 11 KB.
@@ -41,40 +44,58 @@ const (
 	corpusBytes = 32 << 20
 )
 
-// Dataset is a fleet's configuration: the same number of keys for each machine.
+// Dataset is a fleet's configuration: groups of the same number of keys, each under a prefix.
 type Dataset struct {
-	Machines       int
-	KeysPerMachine int
-	Small          bool // its values are small
+	Groups       int
+	KeysPerGroup int
+	SmallGroups  int // this many, from the first, have small values
 }
 
 // OfSize is the dataset whose values come to about that many bytes.
-func OfSize(machines int, size int64, small bool) Dataset {
-	d := Dataset{Machines: machines, Small: small}
-	d.KeysPerMachine = max(1, int(math.Round(float64(size)/float64(d.MeanBytes())/float64(machines))))
+func OfSize(groups, smallGroups int, size int64) Dataset {
+	d := Dataset{Groups: groups, SmallGroups: smallGroups}
+	d.KeysPerGroup = max(1, int(math.Round(float64(size)/float64(d.MeanBytes())/float64(groups))))
 	return d
 }
 
 // MeanBytes is the mean size of a value.
 func (d Dataset) MeanBytes() int {
-	if d.Small {
-		return meanSmallBytes
-	}
-	return MeanValueBytes
+	return (d.SmallGroups*meanSmallBytes + (d.Groups-d.SmallGroups)*MeanValueBytes) / d.Groups
 }
+
+// Small reports whether a key's values are small.
+func (d Dataset) Small(id int) bool { return d.SmallGroups > 0 && id < d.SmallGroups*d.KeysPerGroup }
 
 // Keys is how many keys there are. They are numbered from zero, in key order.
-func (d Dataset) Keys() int { return d.Machines * d.KeysPerMachine }
+func (d Dataset) Keys() int { return d.Groups * d.KeysPerGroup }
 
 // Key is the name of a key.
-func (d Dataset) Key(id int) []byte {
-	key := appendPadded(append(make([]byte, 0, 32), configPrefix...), id/d.KeysPerMachine)
-	return appendPadded(append(key, '/'), id%d.KeysPerMachine)
+func (d Dataset) Key(id int) []byte { return d.appendKey(make([]byte, 0, keyBytes), id) }
+
+// IsKey reports whether that is the name of the key.
+func (d Dataset) IsKey(name []byte, id int) bool {
+	var buffer [keyBytes]byte
+	return bytes.Equal(name, d.appendKey(buffer[:0], id))
 }
 
-// Span is the range that holds the keys of count machines, from the first.
+func (d Dataset) appendKey(text []byte, id int) []byte {
+	text = appendPadded(append(text, configPrefix...), id/d.KeysPerGroup)
+	return appendPadded(append(text, '/'), id%d.KeysPerGroup)
+}
+
+// Span is the range that holds count groups, from the first. For one group, or all, it is a prefix.
 func (d Dataset) Span(first, count int) (key, end []byte) {
-	return appendPadded([]byte(configPrefix), first), appendPadded([]byte(configPrefix), first+count)
+	key = []byte(configPrefix)
+	switch count {
+	case 1:
+		key = append(appendPadded(key, first), '/')
+	case d.Groups:
+	default:
+		return appendPadded(key, first), appendPadded([]byte(configPrefix), first+count)
+	}
+	end = bytes.Clone(key)
+	end[len(end)-1]++
+	return key, end
 }
 
 func appendPadded(text []byte, number int) []byte {

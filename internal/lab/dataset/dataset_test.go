@@ -47,10 +47,10 @@ func TestCheckNoticesAnyChangeButTheTime(t *testing.T) {
 }
 
 func TestKeysSortByNumberAndSpansHoldTheirMachines(t *testing.T) {
-	d := Dataset{Machines: 12, KeysPerMachine: 11}
+	d := Dataset{Groups: 12, KeysPerGroup: 11}
 	from, end := d.Span(9, 2)
 	for id := 1; id < d.Keys(); id++ {
-		key, machine := d.Key(id), id/d.KeysPerMachine
+		key, machine := d.Key(id), id/d.KeysPerGroup
 		if bytes.Compare(d.Key(id-1), key) >= 0 {
 			t.Errorf("%s sorts before the key ahead of it", key)
 		}

@@ -23,12 +23,12 @@ const (
 	loadBackoff  = 500 * time.Millisecond
 )
 
-// Load writes the first value of each key of every machine whose number is
+// Load writes the first value of each key of every group whose number is
 // part modulo parts. It calls progress, concurrently, with each batch's keys.
 func (d Dataset) Load(ctx context.Context, kv clientv3.KV, part, parts int, progress func(keys int)) error {
 	var ids []int
 	for id := range d.Keys() {
-		if id/d.KeysPerMachine%parts == part {
+		if id/d.KeysPerGroup%parts == part {
 			ids = append(ids, id)
 		}
 	}
@@ -66,7 +66,7 @@ func (d Dataset) putBatch(ctx context.Context, kv clientv3.KV, ids []int, serial
 	ids = slices.Compact(slices.Sorted(slices.Values(ids))) // a transaction cannot put a key twice
 	puts := make([]clientv3.Op, len(ids))
 	for i, id := range ids {
-		puts[i] = clientv3.OpPut(string(d.Key(id)), string(Stamp{Key: id, Serial: serial, Small: d.Small}.Value()))
+		puts[i] = clientv3.OpPut(string(d.Key(id)), string(Stamp{Key: id, Serial: serial, Small: d.Small(id)}.Value()))
 	}
 	for attempt := 1; ; attempt++ {
 		limited, cancel := context.WithTimeout(ctx, loadTimeout)

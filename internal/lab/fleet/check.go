@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,9 +12,9 @@ import (
 
 // keyState is what a shard knows of one of its keys.
 type keyState struct {
-	latest write // the newest write known to be committed
-	// The key as its watcher last heard of it.
-	heardRevision, heardVersion int64
+	latest   write // the newest write known to be committed
+	replaced int64 // the revision with which a comparison last held
+	writers  int   // comparisons in flight
 }
 
 // write is one committed write of a key.
@@ -31,20 +31,6 @@ func (s *shard) right(problem error) bool {
 	return problem == nil
 }
 
-// machine finds a machine by its number, or is nil if it is not this shard's.
-func (s *shard) machine(number int) *machine {
-	if number < 0 || number >= s.Data.Machines || number%s.count != s.index {
-		return nil
-	}
-	return s.machines[number/s.count]
-}
-
-// key finds the state of one of this shard's keys.
-func (s *shard) key(id int) *keyState {
-	each := s.Data.KeysPerMachine
-	return &s.keys[id/each/s.count*each+id%each]
-}
-
 // learn notes a committed write. Two writes cannot share a revision.
 func (k *keyState) learn(name []byte, w write) error {
 	if w.revision == k.latest.revision && k.latest.serial != 0 && w.serial != k.latest.serial {
@@ -54,6 +40,13 @@ func (k *keyState) learn(name []byte, w write) error {
 		k.latest = w
 	}
 	return nil
+}
+
+// learnRevision notes a committed write whose value is not known.
+func (k *keyState) learnRevision(revision int64) {
+	if revision > k.latest.revision {
+		k.latest = write{revision: revision}
+	}
 }
 
 // checkRead holds a key against the writes known before the read was sent and
@@ -67,78 +60,38 @@ func (k *keyState) checkRead(before write, kv *mvccpb.KeyValue, at int64) error 
 	return nil
 }
 
-// checkEvent makes sure that an event is the very next one of its key.
-func (k *keyState) checkEvent(kv *mvccpb.KeyValue, serial uint64) error {
-	previous := k.heardVersion
-	k.heard(kv)
-	if err := checkVersion(kv, previous); err != nil {
-		return err
-	}
-	return k.learn(kv.Key, write{kv.ModRevision, serial})
-}
-
-func (k *keyState) heard(kv *mvccpb.KeyValue) {
-	k.heardRevision, k.heardVersion = kv.ModRevision, kv.Version
-}
-
-func checkVersion(kv *mvccpb.KeyValue, previous int64) error {
-	if kv.Version != previous+1 {
-		return fmt.Errorf("the watcher of %s got version %d after version %d", kv.Key, kv.Version, previous)
+// checkKey makes sure that a key is the one asked for, and no newer than the reply that holds it.
+func (s *shard) checkKey(id int, kv *mvccpb.KeyValue, at int64) error {
+	switch {
+	case !s.isNamed(id, kv.Key):
+		return fmt.Errorf("got %s in place of %s", kv.Key, s.name(id))
+	case kv.ModRevision > at:
+		return fmt.Errorf("%s read at revision %d is from the later revision %d", kv.Key, at, kv.ModRevision)
 	}
 	return nil
 }
 
-// advance checks that an event is new, whole and for this watcher. name gives
-// the key for a stamp's key number, or nil if the watcher does not cover it.
-func (w *watch) advance(event *mvccpb.Event, name func(id int) []byte) (dataset.Stamp, error) {
-	kv := event.GetKv()
-	if kv.GetModRevision() <= w.revision {
-		return dataset.Stamp{}, fmt.Errorf("the watcher of %s got revision %d after revision %d", kv.GetKey(), kv.GetModRevision(), w.revision)
-	}
-	w.revision = kv.ModRevision
-	stamp, err := dataset.Check(kv.Value)
-	if err != nil {
-		return stamp, fmt.Errorf("an event for %s has %w", kv.Key, err)
-	}
-	if !bytes.Equal(kv.Key, name(stamp.Key)) {
-		return stamp, fmt.Errorf("an event for %s has another key's value, or went to the wrong watcher", kv.Key)
-	}
-	return stamp, nil
-}
-
-// checkPair makes sure that a key and value are the ones asked for, whole, and
-// no newer than the reply that holds them.
-func checkPair(data dataset.Dataset, id int, kv *mvccpb.KeyValue, at int64) (dataset.Stamp, error) {
+// checkValue makes sure that a value is whole, and that key's.
+func checkValue(id int, kv *mvccpb.KeyValue) (dataset.Stamp, error) {
 	stamp, err := dataset.Check(kv.Value)
 	switch {
-	case !bytes.Equal(kv.Key, data.Key(id)):
-		return stamp, fmt.Errorf("got %s in place of %s", kv.Key, data.Key(id))
 	case err != nil:
 		return stamp, fmt.Errorf("%s has %w", kv.Key, err)
 	case stamp.Key != id:
 		return stamp, fmt.Errorf("%s has the value of another key", kv.Key)
-	case kv.ModRevision > at:
-		return stamp, fmt.Errorf("%s read at revision %d is from the later revision %d", kv.Key, at, kv.ModRevision)
 	}
 	return stamp, nil
 }
 
-// checkSpan makes sure that a reply has exactly the keys of some machines.
-func checkSpan(data dataset.Dataset, first, machines int, reply *pb.RangeResponse) error {
-	if err := checkCount(machines*data.KeysPerMachine, len(reply.Kvs), reply); err != nil {
-		return err
-	}
-	for i, kv := range reply.Kvs {
-		if _, err := checkPair(data, first*data.KeysPerMachine+i, kv, reply.Header.GetRevision()); err != nil {
-			return err
-		}
-	}
-	return nil
+func (s *shard) checkPair(id int, kv *mvccpb.KeyValue, at int64) error {
+	_, err := checkValue(id, kv)
+	return cmp.Or(s.checkKey(id, kv, at), err)
 }
 
-func checkCount(want, got int, reply *pb.RangeResponse) error {
-	if got != want || reply.Count != int64(want) || reply.More {
-		return fmt.Errorf("a range of %d keys returned %d, with count %d", want, got, reply.Count)
+// checkCount makes sure that a reply counts all the keys of its range, and holds as many as were wanted.
+func checkCount(all, wanted int, reply *pb.RangeResponse) error {
+	if len(reply.Kvs) != wanted || reply.Count != int64(all) || reply.More != (wanted < all) {
+		return fmt.Errorf("a range of %d keys returned %d, with count %d and more: %t", all, len(reply.Kvs), reply.Count, reply.More)
 	}
 	return nil
 }

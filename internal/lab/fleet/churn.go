@@ -19,10 +19,10 @@ const shortTTL = 10
 func (s *shard) sendShortLease(due time.Time) {
 	s.churned++
 	s.inFlight++
-	m, revokes := s.pickMachine(), s.churned%2 == 0
+	a, revokes := s.pickAgent(), s.churned%2 == 0
 	key := fmt.Appendf(nil, "%sjobs/%d/%d", dataset.Prefix, s.index, s.churned)
 	step := func(method string, request, reply proto.Message, then func()) {
-		m.call(method, request, reply, func(err error) {
+		a.call(method, request, reply, func(err error) {
 			if err != nil {
 				s.finish(record.Lease, due, err)
 				return

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,14 +18,14 @@ const progressInterval = 500 * time.Millisecond
 func (s *shard) stop() *record.Record {
 	s.ending.Store(true)
 	s.do(func() {
-		s.sources, s.plan.Pace = nil, Pace{}
+		s.sources, s.plan.Pace = slices.DeleteFunc(s.sources, func(source *source) bool { return !source.lasting }), Pace{}
 		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
 	})
 	s.await(func() int { return s.inFlight })
 
 	s.do(func() {
 		s.checkLeases()
-		s.findLastBroadcast()
+		s.findLastWrites()
 	})
 	unanswered := s.await(func() int { return s.inFlight })
 	if unanswered == 0 {
@@ -35,36 +36,48 @@ func (s *shard) stop() *record.Record {
 	s.do(func() {
 		s.record.Unchecked = unanswered > 0
 		s.judgeWatchers()
+		s.noteUnanswered()
 		finished, s.record = s.record, finished
 	})
 	return finished
 }
 
-// closingRead makes one of the reads that end a run.
-func (s *shard) closingRead(request *pb.RangeRequest, then func(*pb.RangeResponse)) {
-	reply := &pb.RangeResponse{}
-	s.inFlight++
-	s.machines[0].insist(pb.KV_Range_FullMethodName, request, reply, func() {
-		s.inFlight--
-		then(reply)
-	})
+// findLastWrites lists the watched spans that other shards write to.
+func (s *shard) findLastWrites() {
+	s.lastWrites = map[span][]sighting{}
+	var spans []span
+	for _, a := range s.everyone {
+		for _, w := range a.watchers {
+			if _, known := s.lastWrites[w.span]; !known && !s.owns(w.span) {
+				s.lastWrites[w.span], spans = nil, append(spans, w.span)
+			}
+		}
+	}
+	s.inFlight += len(spans)
+	for part := range slices.Chunk(spans, len(spans)/joinsInFlight+1) {
+		s.listEach(part)
+	}
 }
 
-// findLastBroadcast reads the revision at which the broadcast key last changed.
-func (s *shard) findLastBroadcast() {
-	if s.Broadcast {
-		s.closingRead(&pb.RangeRequest{Key: broadcastKey}, func(reply *pb.RangeResponse) {
-			if len(reply.Kvs) > 0 {
-				s.lastBroadcast = reply.Kvs[0].ModRevision
-			}
-		})
+func (s *shard) listEach(spans []span) {
+	if len(spans) == 0 {
+		return
 	}
+	s.list(&listing{span: spans[0], agent: s.agents[0], page: bulkPage, keysOnly: true, kind: record.Page, due: time.Now(), done: func(l *listing, err error) {
+		if err != nil {
+			l.agent.retry(err, func() { s.listEach(spans) })
+			return
+		}
+		s.lastWrites[l.span] = l.found
+		s.inFlight--
+		s.listEach(spans[1:])
+	}})
 }
 
 // A debt is the latest write of a key, which the key's watcher has not had.
 type debt struct {
-	machine  *machine
-	key      []byte
+	agent    *agent
+	key      int
 	revision int64
 	told     int64 // the revision through which the watcher has been told that it has everything
 }
@@ -73,20 +86,24 @@ type debt struct {
 func (d debt) skipped() bool { return d.told >= d.revision }
 
 func (s *shard) debts(yield func(debt) bool) {
-	for _, m := range s.machines {
-		for slot := range s.Data.KeysPerMachine {
-			id := m.number*s.Data.KeysPerMachine + slot
-			if k := s.key(id); k.heardRevision < k.latest.revision && !yield(debt{m, s.Data.Key(id), k.latest.revision, m.config.revision}) {
-				return
+	for _, a := range s.everyone {
+		for _, w := range a.watchers {
+			if w.listOnly {
+				continue
 			}
-		}
-		for _, w := range m.keyWatches {
-			latest := s.lastBroadcast
-			if w.key != broadcastID {
-				latest = s.key(w.key).latest.revision
-			}
-			if w.heard < latest && !yield(debt{m, s.name(w.key), latest, w.revision}) {
-				return
+			for i, last := 0, s.lastWrites[w.span]; i < w.count; i++ {
+				d, heard := debt{agent: a, key: w.first + i}, int64(0)
+				if last != nil {
+					d.revision = last[i].revision
+				} else if key := s.key(d.key); key != nil {
+					d.revision = key.latest.revision
+				}
+				if w.heard != nil { // or else it has yet to list
+					d.told, heard = w.revision, w.heard[i].revision
+				}
+				if heard < d.revision && !yield(d) {
+					return
+				}
 			}
 		}
 	}
@@ -102,7 +119,7 @@ func (s *shard) awaitEvents() {
 				continue
 			}
 			late++
-			if stream := d.machine.watches; stream != nil && time.Since(asked[stream]) >= progressInterval {
+			if stream := d.agent.watches; stream != nil && time.Since(asked[stream]) >= progressInterval {
 				asked[stream] = time.Now()
 				stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 			}
@@ -113,9 +130,9 @@ func (s *shard) awaitEvents() {
 
 func (s *shard) judgeWatchers() {
 	for d := range s.debts {
-		switch stream := d.machine.watches; {
+		switch stream := d.agent.watches; {
 		case d.skipped():
-			s.record.WrongAnswer(fmt.Errorf("the watcher of %s was told that it had everything through revision %d, but skipped the write at %d", d.key, d.told, d.revision))
+			s.record.WrongAnswer(fmt.Errorf("the watcher of %s was told that it had everything through revision %d, but skipped the write at %d", s.name(d.key), d.told, d.revision))
 		case s.record.Unchecked: // it was not waited for
 		case stream == nil:
 			s.record.LateEvents["no stream"]++

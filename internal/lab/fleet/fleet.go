@@ -1,10 +1,11 @@
 // Package fleet plays a fleet of machines against a store, and checks every
-// answer. Each machine has a connection, a lease and a watch on its own keys.
+// answer. Machines hold leases, and reach the store through agents, which hold the connections and the watches.
+// An agent may stand for one machine or for thousands.
 // Reads and writes arrive on a seeded schedule that never waits for a reply.
 //
-// The machines are divided among shards, each a thread with its own sockets,
-// in this process or in worker processes. A shard alone writes its machines'
-// keys, and it holds the store to these promises:
+// Agents, leases and groups of keys are divided among shards, each a thread with its own sockets,
+// in this process or in worker processes. A shard alone writes its
+// groups, and it holds the store to these promises:
 //  1. A value is, byte for byte, one that was written to that key.
 //  2. A reply at revision R shows every write up to R that the shard knows of,
 //     and nothing later. That goes for each key of a scan too.
@@ -15,6 +16,8 @@
 //     that never comes is a wrong answer if the watcher was told of a later
 //     revision, and is counted as late otherwise.
 //  5. No lease ends while it is being kept alive, and a revoked one takes its key with it.
+//  6. A comparison holds only if the key is at its revision, and fails only if it is not.
+//  7. An event's previous value is the one that its watcher last had.
 package fleet
 
 import (
@@ -22,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"net/rpc"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,16 +35,27 @@ import (
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
+// ErrStalled means that the store stopped making progress while the fleet was joining.
+var ErrStalled = errors.New("the fleet could not start")
+
 // Config describes the whole fleet, however many copies of the load share it.
 type Config struct {
-	Target     client.Target
-	Data       dataset.Dataset
-	Seed       uint64
-	Stock      bool    // connect with clientv3
-	KeepAlives float64 // each second, over the whole fleet
-	LeaseTTL   time.Duration
-	Broadcast  bool // machines also watch one shared key
-	Audience   int  // how many do; zero means all
+	Target       client.Target
+	Data         dataset.Dataset
+	Seed         uint64
+	Stock        bool // connect with clientv3
+	FixedWindows bool // and send no bandwidth probes
+	Connections  int  // one for each agent; the agents share out the groups, and watch each
+	// Observers are more agents, which each watch all groups with previous values, in place of those watches.
+	Observers     int
+	SharedWatches int // more watches, on the small groups
+	Page          int // the keys in a page of a scan or list; zero means that there is one
+	Leases        int
+	KeepAlives    float64 // each second, over the whole fleet
+	LeaseTTL      time.Duration
+	Lapse         float64 // the fraction of the leases that end together, at Plan.LapseAt
+	Broadcast     bool    // agents also watch one shared key
+	Audience      int     // how many do; zero means all
 	// Patience is how long a shard waits without progress, when its machines
 	// start up and when it waits for their last events. Zero means 30 s.
 	Patience time.Duration
@@ -50,14 +65,19 @@ type Config struct {
 type Pace struct {
 	Reads        float64
 	Serializable float64 // the fraction of reads that are
+	PrefixReads  float64 // the fraction that take a whole group
 	Writes       float64
+	SmallWrites  float64 // those of them that go round the small groups
+	WaveWrites   float64 // more, during a wave
+	Compare      bool    // writes are compare-and-swaps
+	Relist       float64 // the fraction of the agents that reconnect and list again in a surge
 	Scans        float64
 	ScanKeys     int
 	Broadcasts   float64 // writes to the shared key
 	Readers      int     // reads kept in flight, on top of the scheduled ones
 	AimReaders   bool    // those all go to the victim
-	Even         bool    // every key is as likely as any other
-	Herd         int     // reads that a machine makes on hearing a broadcast
+	Skew         float64 // the exponent of the keys' Zipf law, below one; zero is even
+	Herd         int     // reads that an agent makes on hearing a broadcast
 	LeaseChurn   float64 // short leases
 	Streams      int     // streamed scans kept running on the victim
 	StreamBytes  int64
@@ -67,13 +87,15 @@ type Pace struct {
 // Plan is one stretch of traffic.
 type Plan struct {
 	Pace
-	At     time.Time
-	Victim string // the endpoint whose reads and events get series of their own
+	At      time.Time
+	LapseAt time.Duration // from At
+	Profile string        // if not empty, the file for a CPU profile of the first worker
+	Victim  string        // the endpoint whose reads and events get series of their own
 }
 
 // Placement says which part of the fleet runs here, and in what.
 type Placement struct {
-	// Copy and Copies select the machines whose number is Copy modulo Copies.
+	// Copy and Copies select the agents whose number is Copy modulo Copies.
 	Copy, Copies int
 	Shards       int
 	// Worker is a command that calls Work. Without one, the shards run in this
@@ -85,12 +107,12 @@ type Placement struct {
 // Fleet is this copy's shards.
 type Fleet struct{ workers []*worker }
 
-// Join starts the machines, and returns once each has its lease and its watch.
+// Join starts the agents, and returns once each has its leases and its watches.
 // From then until Close they keep their leases alive.
 func Join(ctx context.Context, config Config, place Placement) (*Fleet, error) {
 	count := place.Shards * place.Copies
-	if config.Data.Machines < count {
-		return nil, fmt.Errorf("%d machines are too few for %d shards", config.Data.Machines, count)
+	if config.Connections < count || (config.Data.SmallGroups > 0 && config.Data.SmallGroups < count) {
+		return nil, fmt.Errorf("there are too few connections or groups for %d workers", count)
 	}
 	f := &Fleet{}
 	for range place.Shards {
@@ -106,6 +128,9 @@ func Join(ctx context.Context, config Config, place Placement) (*Fleet, error) {
 	})
 	if err != nil {
 		f.Close()
+		if reason, ok := strings.CutPrefix(err.Error(), ErrStalled.Error()); ok { // only its text came through the pipe
+			err = fmt.Errorf("%w%s", ErrStalled, reason)
+		}
 		return nil, err
 	}
 	return f, nil
@@ -129,6 +154,9 @@ func (f *Fleet) Avoid(ctx context.Context, endpoint string) error {
 
 // Reconnect drops every connection at once, and waits until all are back.
 func (f *Fleet) Reconnect(ctx context.Context) error { return f.tell(ctx, "Reconnect", true) }
+
+// Surge starts a wave of writes, and has some agents reconnect and list again, as far as the plan has them.
+func (f *Fleet) Surge(ctx context.Context) error { return f.tell(ctx, "Surge", true) }
 
 // Peek returns the record so far.
 func (f *Fleet) Peek(ctx context.Context) (*record.Record, error) { return f.collect(ctx, "Peek") }

@@ -25,8 +25,8 @@ import (
 )
 
 var (
-	data = dataset.Dataset{Machines: 8, KeysPerMachine: 2}
-	pace = fleet.Pace{Reads: 100, Serializable: 0.2, Writes: 50, Scans: 5, ScanKeys: 8, Broadcasts: 4}
+	data = dataset.Dataset{Groups: 8, KeysPerGroup: 2}
+	pace = fleet.Pace{Reads: 100, Serializable: 0.2, Writes: 50, Scans: 5, ScanKeys: 8, Broadcasts: 4, Skew: 0.99}
 )
 
 // tamper changes a reply on its way to the fleet, or refuses the request.
@@ -128,8 +128,8 @@ func TestHonestStorePassesThroughRefusalsAndReconnects(t *testing.T) {
 			if r.Wrong > 0 || len(r.LateEvents) > 0 || r.LeasesLost > 0 || r.Sum(all, record.Read, record.Serializable).Failed > 0 {
 				t.Errorf("wrong: %q; leases lost: %d; errors: %v", r.WrongExamples, r.LeasesLost, r.Errors)
 			}
-			if back := r.Sum(all, record.Reconnect).Count; back != data.Machines {
-				t.Errorf("%d machines reconnected, want %d", back, data.Machines)
+			if back := r.Sum(all, record.Reconnect).Count; back != data.Groups {
+				t.Errorf("%d machines reconnected, want %d", back, data.Groups)
 			}
 		})
 	}
@@ -146,7 +146,7 @@ func TestCompactedWatchIsRestartedOnce(t *testing.T) {
 		return r.Wrong > 0 || r.Sum(record.Window{To: time.Hour}, record.Event).Count > 50
 	})
 	r, err := f.Stop(t.Context())
-	if err != nil || r.Wrong > 0 || len(r.LateEvents) > 0 || r.Rewatches == 0 || r.Rewatches > data.Machines {
+	if err != nil || r.Wrong > 0 || len(r.LateEvents) > 0 || r.Rewatches == 0 || r.Rewatches > data.Groups {
 		t.Errorf("%v, %+v", err, r)
 	}
 }
@@ -205,6 +205,7 @@ func playAt(t *testing.T, pace fleet.Pace, watches int, config fleet.Config, tam
 	}
 	config.Target.Endpoints = []string{startProxy(t, store.Node(0).Conn(), tamper)}
 	config.Data, config.KeepAlives, config.LeaseTTL, config.Broadcast = data, 20, time.Minute, true
+	config.Connections, config.Leases = data.Groups, data.Groups
 	f, err := fleet.Join(t.Context(), config, fleet.Placement{Copies: 1, Shards: 2})
 	if err != nil {
 		t.Fatal(err)

@@ -20,69 +20,106 @@ const (
 	// resendAfter is when clientv3 repeats an unanswered keep-alive, or reopens
 	// their stream.
 	resendAfter = 500 * time.Millisecond
+	// grantsInFlight is how many of a shard's leases are taken at a time.
+	grantsInFlight = 256
 )
 
-func (m *machine) leaseID() int64 { return firstLease + int64(m.number) }
-
-// alivePrefix holds one leased key for each of the shard's machines.
-func (s *shard) alivePrefix() string {
-	return fmt.Sprintf("%salive/%d-of-%d/", dataset.Prefix, s.index, s.count)
+// lease is one machine's. It has one key.
+type lease struct {
+	id       int64
+	agent    *agent
+	held     bool
+	renewDue time.Time // of the keep-alive that awaits an answer
+	doomed   bool      // it is among those that are left to lapse
+	dropped  bool      // and has had its last keep-alive
 }
 
-// takeLease gets the machine a lease, and attaches a key to it.
-func (m *machine) takeLease(then func()) {
-	s := m.shard
-	grant := &pb.LeaseGrantRequest{ID: m.leaseID(), TTL: int64(s.LeaseTTL.Seconds())}
-	m.call(pb.Lease_LeaseGrant_FullMethodName, grant, &pb.LeaseGrantResponse{}, func(err error) {
-		again := func() { m.takeLease(then) }
+func (s *shard) makeLeases() {
+	s.leases = make([]lease, s.portion(s.Leases))
+	for i := range s.leases {
+		l := &s.leases[i]
+		l.id, l.agent = firstLease+int64(i*s.count+s.index), s.agents[i%len(s.agents)]
+		if l.doomed = float64(len(s.doomed)) < s.Lapse*float64(i+1); l.doomed {
+			s.doomed = append(s.doomed, l)
+		}
+	}
+}
+
+// leasedPrefix holds the keys of the shard's doomed leases, or of its others.
+func (s *shard) leasedPrefix(doomed bool) string {
+	fate := "alive"
+	if doomed {
+		fate = "lapsing"
+	}
+	return fmt.Sprintf("%s%s/%d-of-%d/", dataset.Prefix, fate, s.index, s.count)
+}
+
+func (s *shard) countLeased(doomed bool) *pb.RangeRequest {
+	prefix := s.leasedPrefix(doomed)
+	return &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), CountOnly: true}
+}
+
+// takeLeases takes the lease with that index, attaches its key, and goes on to a later one.
+func (s *shard) takeLeases(i int) {
+	if i >= len(s.leases) {
+		return
+	}
+	l, again := &s.leases[i], func() { s.takeLeases(i) }
+	grant := &pb.LeaseGrantRequest{ID: l.id, TTL: int64(s.LeaseTTL.Seconds())}
+	l.agent.call(pb.Lease_LeaseGrant_FullMethodName, grant, &pb.LeaseGrantResponse{}, func(err error) {
 		switch {
 		case errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist):
-			m.call(pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: grant.ID}, &pb.LeaseRevokeResponse{}, func(error) { again() })
+			l.agent.call(pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: l.id}, &pb.LeaseRevokeResponse{}, func(error) { again() })
 		case err != nil:
-			m.retry(err, again)
+			l.agent.retry(err, again)
 		default:
-			m.leased = true
-			put := &pb.PutRequest{Key: fmt.Append([]byte(s.alivePrefix()), m.number), Lease: grant.ID}
-			m.insist(pb.KV_Put_FullMethodName, put, &pb.PutResponse{}, then)
+			l.held = true
+			put := &pb.PutRequest{Key: fmt.Append([]byte(s.leasedPrefix(l.doomed)), l.id-firstLease), Lease: l.id}
+			l.agent.insist(pb.KV_Put_FullMethodName, put, &pb.PutResponse{}, func() {
+				s.leased++
+				s.takeLeases(i + grantsInFlight)
+			})
 		}
 	})
 }
 
-// renewalSource goes round the machines at an even pace, from the start.
+// renewalSource goes round the leases at an even pace, from the start.
 func (s *shard) renewalSource() *source {
-	gap := seconds(float64(s.Data.Machines) / s.KeepAlives / float64(len(s.machines)))
+	gap := seconds(float64(s.Leases) / s.KeepAlives / float64(len(s.leases)))
 	turn := 0
-	return &source{due: time.Now(), gap: func() time.Duration { return gap }, send: func(due time.Time) {
-		m := s.machines[turn%len(s.machines)]
-		if turn++; m.leased && m.renewDue.IsZero() {
-			m.renewDue = due
-			m.renew(due)
+	return &source{due: time.Now(), gap: func() time.Duration { return gap }, lasting: true, send: func(due time.Time) {
+		l := &s.leases[s.scatter(turn, len(s.leases))]
+		if turn++; l.held && !l.dropped && l.renewDue.IsZero() {
+			l.renewDue = due
+			l.renew(due)
 		}
 	}}
 }
 
-func (m *machine) renew(due time.Time) {
-	if !m.renewDue.Equal(due) {
+func (l *lease) renew(due time.Time) {
+	if !l.renewDue.Equal(due) {
 		return
 	}
-	if l := m.shard.route(m, ""); l != nil {
-		l.renewals.Send(&pb.LeaseKeepAliveRequest{ID: m.leaseID()})
+	s := l.agent.shard
+	if link := s.route(l.agent, ""); link != nil {
+		link.renewals.Send(&pb.LeaseKeepAliveRequest{ID: l.id})
 	}
-	m.shard.loop.After(resendAfter, func() { m.renew(due) })
+	s.loop.After(resendAfter, func() { l.renew(due) })
 }
 
 func (s *shard) renewed(reply *pb.LeaseKeepAliveResponse) {
-	m := s.machine(int(reply.ID - firstLease))
-	if m == nil {
-		s.record.WrongAnswer(fmt.Errorf("a keep-alive answer for lease %x, which was not asked about", reply.ID))
+	number := int(reply.ID - firstLease)
+	if number < 0 || number >= s.Leases || number%s.count != s.index || reply.TTL > int64(s.LeaseTTL.Seconds()) {
+		s.record.WrongAnswer(fmt.Errorf("a keep-alive answer gives lease %x %d s, which was not asked for", reply.ID, reply.TTL))
 		return
 	}
-	if !m.renewDue.IsZero() {
-		s.record.Observe(record.KeepAlive, m.renewDue, time.Now(), nil)
-		m.renewDue = time.Time{}
+	l := &s.leases[number/s.count]
+	if !l.renewDue.IsZero() {
+		s.record.Observe(record.KeepAlive, l.renewDue, time.Now(), nil)
+		l.renewDue = time.Time{}
 	}
-	if reply.TTL <= 0 && m.leased {
-		m.leased = false
+	if reply.TTL <= 0 && l.held {
+		l.held = false
 		s.record.LeasesLost++
 	}
 }
@@ -90,9 +127,20 @@ func (s *shard) renewed(reply *pb.LeaseKeepAliveResponse) {
 // checkLeases counts the leased keys, to find a lease that ended after its
 // last keep-alive.
 func (s *shard) checkLeases() {
-	prefix := s.alivePrefix()
-	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), CountOnly: true}
-	s.closingRead(request, func(reply *pb.RangeResponse) {
-		s.record.LeasesLost = max(s.record.LeasesLost, len(s.machines)-int(reply.Count))
+	reply := &pb.RangeResponse{}
+	s.inFlight++
+	s.agents[0].insist(pb.KV_Range_FullMethodName, s.countLeased(false), reply, func() {
+		s.inFlight--
+		s.record.LeasesLost = max(s.record.LeasesLost, len(s.leases)-len(s.doomed)-int(reply.Count))
 	})
+}
+
+// noteUnanswered records the keep-alives that are late already, so that silence does not pass for speed.
+func (s *shard) noteUnanswered() {
+	now := time.Now()
+	for i := range s.leases {
+		if due := s.leases[i].renewDue; !due.IsZero() && now.Sub(due) > record.KeepAlive.Limit() {
+			s.record.Observe(record.KeepAlive, due, now, errors.New("no answer by the end of the run"))
+		}
+	}
 }

@@ -16,36 +16,36 @@ import (
 // scanTimeout is long, because a scan may take as long as its size needs.
 const scanTimeout = time.Minute
 
-// sendScan reads the keys of many machines in one linearizable request. The
+// sendScan reads the keys of many groups in one linearizable request. The
 // reply runs to many megabytes, so it is fetched and checked away from the loop.
 func (s *shard) sendScan(due time.Time) {
-	machines := s.machinesWith(s.plan.ScanKeys)
-	first, newest := s.random.IntN(s.Data.Machines-machines+1), s.newest
+	groups := s.groupsWith(s.plan.ScanKeys)
+	keys, newest := s.groups(s.random.IntN(s.Data.Groups-groups+1), groups), s.newest
 	endpoints := s.scanOrder()
 	s.inFlight++
 	s.workers.Go(func() {
-		reply, err := s.scan(endpoints[0], first, machines)
+		reply, err := s.scan(endpoints[0], keys)
 		for i := 1; i < len(endpoints) && status.Code(err) == codes.Unavailable; i++ {
-			reply, err = s.scan(endpoints[i], first, machines)
+			reply, err = s.scan(endpoints[i], keys)
 		}
 		ended := time.Now()
 		var problem error
 		if err == nil {
-			problem = checkSpan(s.Data, first, machines, reply)
+			problem = s.checkSpan(keys, reply)
 		}
 		s.loop.Post(func() {
 			s.inFlight--
 			s.record.Observe(record.Scan, due, ended, err)
 			if err == nil && s.right(problem) && s.right(s.checkFresh("scan", newest, reply.Header.GetRevision())) {
-				s.right(s.checkOneRevision(first*s.Data.KeysPerMachine, reply))
+				s.right(s.checkOneRevision(keys.first, reply))
 			}
 		})
 	})
 }
 
-// machinesWith is how many machines have about that many keys.
-func (s *shard) machinesWith(keys int) int {
-	return min(max(keys/s.Data.KeysPerMachine, 1), s.Data.Machines)
+// groupsWith is how many groups have about that many keys.
+func (s *shard) groupsWith(keys int) int {
+	return min(max(keys/s.Data.KeysPerGroup, 1), s.Data.Groups)
 }
 
 // scanOrder lists the endpoints to try. Scans take them in turn, and leave out
@@ -60,7 +60,7 @@ func (s *shard) scanOrder() []string {
 }
 
 // scan makes a stock connection for the occasion, as a reporting job would.
-func (s *shard) scan(endpoint string, first, machines int) (*pb.RangeResponse, error) {
+func (s *shard) scan(endpoint string, keys span) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, scanTimeout)
 	defer cancel()
 	stock, err := s.Target.Only(endpoint).Client()
@@ -69,16 +69,25 @@ func (s *shard) scan(endpoint string, first, machines int) (*pb.RangeResponse, e
 	}
 	defer stock.Close()
 	request := &pb.RangeRequest{}
-	request.Key, request.RangeEnd = s.Data.Span(first, machines)
+	request.Key, request.RangeEnd = s.bounds(keys)
 	return pb.NewKVClient(stock.ActiveConnection()).Range(ctx, request, client.AnySize)
+}
+
+// checkSpan makes sure that a reply has exactly the span's keys.
+func (s *shard) checkSpan(keys span, reply *pb.RangeResponse) error {
+	err := checkCount(keys.count, keys.count, reply)
+	for i := 0; i < keys.count && err == nil; i++ {
+		err = s.checkPair(keys.first+i, reply.Kvs[i], reply.Header.GetRevision())
+	}
+	return err
 }
 
 // checkOneRevision makes sure that none of this shard's keys in a scan is
 // older than the scan's revision. checkSpan has seen that none is newer.
 func (s *shard) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
 	for i, kv := range reply.Kvs {
-		if id := firstID + i; s.machine(id/s.Data.KeysPerMachine) != nil {
-			if err := s.key(id).checkRead(write{}, kv, reply.Header.GetRevision()); err != nil {
+		if key := s.key(firstID + i); key != nil {
+			if err := key.checkRead(write{}, kv, reply.Header.GetRevision()); err != nil {
 				return err
 			}
 		}

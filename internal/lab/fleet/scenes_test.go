@@ -14,7 +14,7 @@ import (
 
 func TestLiesToStreamsExtraWatchesAndShortLeasesAreCaught(t *testing.T) {
 	const firstExtraID = 3 // after a machine's own watch and the shared key's
-	busy := fleet.Pace{Writes: 50, LeaseChurn: 20, Streams: 2, StreamBytes: 1 << 20}
+	busy := fleet.Pace{Writes: 50, LeaseChurn: 20, Streams: 2, StreamBytes: 1 << 20, Skew: 0.99}
 	onPiece := func(change func(*pb.RangeResponse)) tamper {
 		return on(func(r *pb.RangeStreamResponse) {
 			if len(r.RangeResponse.Kvs) > 0 {

@@ -12,19 +12,17 @@ import (
 const (
 	// burst is how much one source sends before the loop reads replies again.
 	burst = 128
-	// zipfExponent is YCSB's: of a million keys, the hottest 1% get two thirds
-	// of the requests.
-	zipfExponent = 0.99
-	// scatter is a prime larger than any key count. Multiplying by it spreads
-	// the hot keys over the key space.
-	scatter = 2654435761
+	// largePrime is larger than any key count. Multiplying by it scatters
+	// neighbours.
+	largePrime = 2654435761
 )
 
 // source is one kind of request, sent on schedule whatever the servers do.
 type source struct {
-	due  time.Time
-	gap  func() time.Duration
-	send func(due time.Time)
+	due     time.Time
+	gap     func() time.Duration
+	send    func(due time.Time)
+	lasting bool // it goes on before and after the traffic
 }
 
 // start sets the shard's share of the traffic going.
@@ -32,12 +30,22 @@ func (s *shard) start(plan Plan) {
 	// A time that came through a pipe has no monotonic reading; give it one.
 	now := time.Now()
 	at := now.Add(plan.At.Sub(now))
-	s.plan, s.record.Start, s.atVictim = plan, at, s.machinesAt(plan.Victim)
-	share := float64(len(s.machines)) / float64(s.Data.Machines)
+	s.plan, s.record.Start, s.atVictim = plan, at, s.agentsAt(plan.Victim)
+	share := float64(len(s.agents)) / float64(s.Connections)
+	s.waveAt = at.Add(firstWave)
 	s.addPoisson(at, share*plan.Reads, s.sendRead)
-	s.addPoisson(at, share*plan.Writes, s.sendWrite)
+	s.addPoisson(at, share*(plan.Writes-plan.SmallWrites), s.sendWrite)
+	s.addPoisson(at, share*plan.SmallWrites, s.sendSmallWrite)
+	s.addPoisson(at, share*plan.WaveWrites, s.sendWaveWrite)
 	s.addPoisson(at, share*plan.LeaseChurn, s.sendShortLease)
-	s.addInTurns(at, plan.Scans, s.sendScan)
+	if s.Page > 0 {
+		s.addInTurns(at, plan.Scans, s.sendPagedScan)
+	} else {
+		s.addInTurns(at, plan.Scans, s.sendScan)
+	}
+	if len(s.doomed) > 0 {
+		s.planLapse(at.Add(plan.LapseAt))
+	}
 	s.addInTurns(at, plan.Broadcasts, s.sendBroadcast)
 	s.loop.After(at.Sub(now), func() {
 		s.cpuAtStart = processCPU()
@@ -51,7 +59,7 @@ func (s *shard) start(plan Plan) {
 func (s *shard) addPoisson(at time.Time, rate float64, send func(time.Time)) {
 	if rate > 0 {
 		gap := func() time.Duration { return seconds(s.random.ExpFloat64() / rate) }
-		s.sources = append(s.sources, &source{at.Add(gap()), gap, send})
+		s.sources = append(s.sources, &source{due: at.Add(gap()), gap: gap, send: send})
 	}
 }
 
@@ -59,15 +67,18 @@ func (s *shard) addPoisson(at time.Time, rate float64, send func(time.Time)) {
 func (s *shard) addInTurns(at time.Time, fleetRate float64, send func(time.Time)) {
 	if fleetRate > 0 {
 		gap := func() time.Duration { return seconds(float64(s.count) / fleetRate) }
-		s.sources = append(s.sources, &source{at.Add(seconds(float64(s.index) / fleetRate)), gap, send})
+		s.sources = append(s.sources, &source{due: at.Add(seconds(float64(s.index) / fleetRate)), gap: gap, send: send})
 	}
 }
 
 // sendDue sends what is due, oldest first so that a seed always gives the
 // same requests, and says how long it is until more is.
 func (s *shard) sendDue(now time.Time) time.Duration {
+	if len(s.sources) == 0 {
+		return time.Second
+	}
 	for range burst {
-		next := s.renewals
+		next := s.sources[0]
 		for _, source := range s.sources {
 			if source.due.Before(next.due) {
 				next = source
@@ -83,25 +94,23 @@ func (s *shard) sendDue(now time.Time) time.Duration {
 	return 0
 }
 
-// pickKey draws one of the shard's keys. It draws a Zipf rank among all the
-// fleet's keys, so the skew hardly depends on the number of shards.
-func (s *shard) pickKey() int {
-	const power = 1 - zipfExponent
-	rank := int(math.Pow(1+s.random.Float64()*(math.Pow(float64(s.Data.Keys()+1), power)-1), 1/power)) - 1
-	local := (rank/s.count + 1 + s.index) * scatter % len(s.keys)
-	if s.plan.Even {
-		local = s.random.IntN(len(s.keys))
-	}
-	return s.keyID(local)
+// pickKey draws one of the shard's keys.
+func (s *shard) pickKey() int { return s.keyID(s.pickFrom(0)) }
+
+// pickFrom draws an index among the shard's keys, from the given one on. It draws a Zipf rank
+// among all the fleet's keys, so the skew hardly depends on the number of shards.
+func (s *shard) pickFrom(first int) int {
+	count, power := len(s.keys)-first, 1-s.plan.Skew
+	rank := int(math.Pow(1+s.random.Float64()*(math.Pow(float64(count*s.count+1), power)-1), 1/power)) - 1
+	return first + s.scatter(rank/s.count+s.index, count)
 }
 
-// keyID is the number in the dataset of the shard's key with that index.
-func (s *shard) keyID(local int) int {
-	each := s.Data.KeysPerMachine
-	return s.machines[local/each].number*each + local%each
+// scatter shuffles the numbers below count, in a way that the seed decides.
+func (s *shard) scatter(number, count int) int {
+	return int((uint64(number) + s.Seed*largePrime) % uint64(count) * largePrime % uint64(count))
 }
 
-func (s *shard) pickMachine() *machine { return s.machines[s.random.IntN(len(s.machines))] }
+func (s *shard) pickAgent() *agent { return s.agents[s.random.IntN(len(s.agents))] }
 
 // processCPU is the processor time that this process has used.
 func processCPU() time.Duration {

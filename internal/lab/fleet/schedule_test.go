@@ -10,12 +10,13 @@ import (
 )
 
 func idleShard(t *testing.T, index, count int) *shard {
-	config := Config{Target: client.Target{Endpoints: []string{"unused"}}, Data: dataset.Dataset{Machines: 1001, KeysPerMachine: 100}, KeepAlives: 1}
+	config := Config{Target: client.Target{Endpoints: []string{"unused"}}, Data: dataset.Dataset{Groups: 1001, KeysPerGroup: 100}, Connections: 1001}
 	s, err := newShard(config, index, count)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.close)
+	s.plan.Skew = 0.99
 	return s
 }
 
@@ -26,7 +27,7 @@ func TestKeysAreSeededSkewedAndTheShardsOwn(t *testing.T) {
 		s, twin := idleShard(t, index, shards), idleShard(t, index, shards)
 		for range draws {
 			id := s.pickKey()
-			if hits[id]++; id != twin.pickKey() || s.machine(id/s.Data.KeysPerMachine) == nil {
+			if hits[id]++; id != twin.pickKey() || s.key(id) == nil {
 				t.Fatalf("shard %d drew key %d, which is not repeatable or not its own", index, id)
 			}
 		}
@@ -42,11 +43,13 @@ func TestKeysAreSeededSkewedAndTheShardsOwn(t *testing.T) {
 
 func TestWriteCountsAsUndeliveredUntilItsWatcherHasIt(t *testing.T) {
 	s := idleShard(t, 0, 1)
+	w := s.agents[0].watchers[0]
+	w.heard = make([]sighting, w.count)
 	key, owed := s.key(5), func() int { return len(slices.Collect(s.debts)) }
 	if err := key.learn(nil, write{revision: 9, serial: 1}); err != nil || owed() != 1 {
 		t.Errorf("after an acknowledgement: %v, %d undelivered", err, owed())
 	}
-	if key.heardRevision = 9; owed() != 0 {
+	if w.heard[5].revision = 9; owed() != 0 {
 		t.Errorf("after the event, %d are undelivered", owed())
 	}
 	if key.learn(nil, write{revision: 9, serial: 2}) == nil {

@@ -17,18 +17,18 @@ import (
 )
 
 const (
-	// joinsInFlight is how many of a shard's machines start up at a time.
+	// joinsInFlight is how many of a shard's agents start up at a time.
 	joinsInFlight = 128
 	// defaultPatience stands in for a zero Config.Patience.
 	defaultPatience = 30 * time.Second
-	// retryPause spaces a machine's attempts at what it cannot do without.
+	// retryPause spaces an agent's attempts at what it cannot do without.
 	retryPause = 100 * time.Millisecond
 	// checkInterval paces a wait for the loop to reach some state.
 	checkInterval = 20 * time.Millisecond
 )
 
-// shard is the machines whose number is index modulo count. It alone writes
-// their keys, so it knows what every read of them may return. All its fields
+// shard is the agents, groups and leases whose number is index modulo count. It alone
+// writes its groups, so it knows what every read of them may return. All its fields
 // belong to the loop.
 type shard struct {
 	Config
@@ -39,27 +39,33 @@ type shard struct {
 	loop         *client.Loop
 	dialer       client.Dialer
 
-	machines []*machine
-	keys     []keyState // KeysPerMachine for each machine
-	started  int        // machines that have begun to join
+	agents   []*agent
+	everyone []*agent   // the agents, and then the observers
+	keys     []keyState // of its groups, in order
+	leases   []lease
+	doomed   []*lease
+	started  int // agents that have begun to join
 	joined   int
-	obstacle error // the latest reason why a machine could not join
+	leased   int
+	obstacle error // the latest reason why one could not join
+	hopeless error // why none ever will
 
-	plan       Plan
-	cpuAtStart time.Duration
-	sources    []*source
-	renewals   *source
-	random     *rand.Rand // decides the workload, and nothing that depends on replies
-	inFlight   int
-	scans      int
-	churned    int // short leases so far
-	atVictim   []*machine
-	ending     atomic.Bool // the traffic is over, so slow readers hurry
-	avoided    string      // the endpoint that gets no requests
+	plan        Plan
+	cpuAtStart  time.Duration
+	sources     []*source
+	waveAt      time.Time  // when a wave began, or the first will
+	smallWrites int        // so far
+	random      *rand.Rand // decides the workload, and nothing that depends on replies
+	inFlight    int
+	scans       int
+	churned     int // short leases so far
+	atVictim    []*agent
+	ending      atomic.Bool // the traffic is over, so slow readers hurry
+	avoided     string      // the endpoint that gets no requests
 
-	newest        int64 // the highest revision known to be committed
-	lastBroadcast int64 // the revision of the last write to the shared key, once the traffic has ended
-	record        *record.Record
+	newest     int64               // the highest revision known to be committed
+	lastWrites map[span][]sighting // of watched spans that others write to, once the traffic has ended
+	record     *record.Record
 }
 
 func newShard(config Config, index, count int) (*shard, error) {
@@ -69,21 +75,23 @@ func newShard(config Config, index, count int) (*shard, error) {
 	}
 	s := &shard{
 		Config: config, index: index, count: count, loop: loop,
-		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
+		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, FixedWindows: config.FixedWindows, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(),
 	}
 	endpoints := config.Target.Endpoints
-	for number := index; number < config.Data.Machines; number += count {
-		home := endpoints[(len(s.machines)+index)%len(endpoints)]
-		m := &machine{shard: s, number: number, home: home}
-		if config.Broadcast && number < cmp.Or(config.Audience, config.Data.Machines) {
-			m.keyWatches = []*keyWatch{{key: broadcastID}}
-		}
-		s.machines = append(s.machines, m)
+	for i := range s.portion(config.Connections) {
+		s.agents = append(s.agents, &agent{shard: s, number: i*count + index, home: endpoints[(i+index)%len(endpoints)]})
 	}
-	s.keys = make([]keyState, len(s.machines)*config.Data.KeysPerMachine)
-	s.renewals = s.renewalSource()
+	s.everyone = slices.Clone(s.agents)
+	for number := index; number < config.Observers; number += count {
+		s.everyone = append(s.everyone, &agent{shard: s, home: endpoints[number%len(endpoints)]})
+	}
+	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
+	s.assignWatchers()
+	if s.makeLeases(); len(s.leases) > 0 {
+		s.sources = append(s.sources, s.renewalSource())
+	}
 	loop.OnLap = func(began, ended time.Time) { s.record.Observe(record.Lap, began, ended, nil) }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { loop.Run(s.ctx, s.sendDue) })
@@ -107,7 +115,7 @@ func (s *shard) do(run func()) {
 // falling, and returns what is left.
 func (s *shard) await(remaining func() int) int {
 	left, fell := 0, time.Now()
-	for least := -1; s.ctx.Err() == nil && time.Since(fell) < cmp.Or(s.Patience, defaultPatience); time.Sleep(checkInterval) {
+	for least := -1; s.ctx.Err() == nil && time.Since(fell) < s.patience(); time.Sleep(checkInterval) {
 		if s.do(func() { left = remaining() }); left == 0 {
 			break
 		}
@@ -118,76 +126,86 @@ func (s *shard) await(remaining func() int) int {
 	return left
 }
 
-// join starts every machine, and waits until each has a lease and a watch.
+func (s *shard) patience() time.Duration { return cmp.Or(s.Patience, defaultPatience) }
+
+// join starts every agent, and waits until all have their watches, and then their leases.
 func (s *shard) join() error {
+	err := s.joinStage(joinsInFlight, func(int) { s.joinNext() }, func() int { return len(s.everyone) - s.joined })
+	if err != nil {
+		return err
+	}
+	return s.joinStage(grantsInFlight, s.takeLeases, func() int { return len(s.leases) - s.leased })
+}
+
+// joinStage starts some chains of work, and waits until none remains.
+func (s *shard) joinStage(chains int, start func(chain int), remaining func() int) error {
 	s.do(func() {
-		for range joinsInFlight {
-			s.joinNext()
+		for chain := range chains {
+			start(chain)
 		}
 	})
-	var obstacle error
+	var obstacle, hopeless error
 	left := s.await(func() int {
-		if obstacle = s.obstacle; errors.Is(obstacle, errNoData) {
+		if obstacle, hopeless = s.obstacle, s.hopeless; hopeless != nil {
 			return 0
 		}
-		return len(s.machines) - s.joined
+		return remaining()
 	})
-	if left > 0 || errors.Is(obstacle, errNoData) {
-		return errors.Join(errors.New("the fleet could not start"), obstacle)
+	if left > 0 {
+		return errors.Join(ErrStalled, obstacle)
 	}
-	return s.ctx.Err()
+	return cmp.Or(hopeless, s.ctx.Err())
 }
 
 func (s *shard) joinNext() {
-	if s.started < len(s.machines) {
-		m := s.machines[s.started]
+	if s.started < len(s.everyone) {
+		a := s.everyone[s.started]
 		s.started++
-		m.connect(retryPause)
+		a.connect(retryPause)
 	}
 }
 
 // reconnect drops every connection at once and waits until all are back.
 func (s *shard) reconnect() error {
 	s.do(func() {
-		now := time.Now()
-		for _, m := range s.machines {
-			m.drop(now)
+		for _, a := range s.everyone {
+			a.drop()
 		}
 	})
 	if left := s.await(s.disconnected); left > 0 {
-		return fmt.Errorf("%d machines did not reconnect", left)
+		return fmt.Errorf("%d clients did not reconnect", left)
 	}
 	return nil
 }
 
 func (s *shard) disconnected() (count int) {
-	for _, m := range s.machines {
-		if !m.lostAt.IsZero() {
+	for _, a := range s.everyone {
+		if !a.lostAt.IsZero() {
 			count++
 		}
 	}
 	return count
 }
 
-// machinesAt lists the machines whose home is the endpoint.
-func (s *shard) machinesAt(endpoint string) []*machine {
-	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.home != endpoint })
+// agentsAt lists the agents whose home is the endpoint.
+func (s *shard) agentsAt(endpoint string) []*agent {
+	return slices.DeleteFunc(slices.Clone(s.agents), func(a *agent) bool { return a.home != endpoint })
 }
 
 // portion is this shard's part of a count that the whole fleet shares.
 func (s *shard) portion(count int) int { return (count + s.count - 1 - s.index) / s.count }
 
-// route picks the connection for a machine's request: its own if that will
-// do, or else another machine's, as a client with every endpoint would. It
+// route picks the connection for an agent's request: its own if that will
+// do, or else another agent's, as a client with every endpoint would. It
 // returns nil if none will do.
-func (s *shard) route(m *machine, refusedBy string) *link {
+func (s *shard) route(a *agent, refusedBy string) *link {
 	const tries = 64
 	for try := range tries {
-		l := m.link
+		l := a.link
 		if l != nil && l.endpoint != s.avoided && (l.endpoint != refusedBy || try > tries/2) {
 			return l
 		}
-		m = s.machines[rand.IntN(len(s.machines))]
+		a = s.agents[rand.IntN(len(s.agents))]
 	}
 	return nil
 }

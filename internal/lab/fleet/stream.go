@@ -23,8 +23,8 @@ const streamTimeout = 10 * time.Minute
 
 // streamedScan is one RangeStream, which is checked piece by piece away from the loop.
 type streamedScan struct {
-	first, machines int
-	rate            int64
+	span
+	rate int64
 
 	begun   bool              // a piece has come
 	end     *pb.RangeResponse // the last piece's header and count, over keys that have only their revisions left
@@ -52,8 +52,8 @@ func (s *shard) keepStreaming() {
 		s.loop.After(checkInterval, s.keepStreaming)
 		return
 	}
-	scan := &streamedScan{machines: s.machinesWith(int(s.plan.StreamBytes) / s.Data.MeanBytes()), rate: s.plan.StreamRate}
-	scan.first = rand.IntN(s.Data.Machines - scan.machines + 1)
+	groups := s.groupsWith(int(s.plan.StreamBytes) / s.Data.MeanBytes())
+	scan := &streamedScan{span: s.groups(rand.IntN(s.Data.Groups-groups+1), groups), rate: s.plan.StreamRate}
 	due, newest, endpoints := time.Now(), s.newest, append([]string{s.plan.Victim}, s.scanOrder()...)
 	s.inFlight++
 	s.workers.Go(func() {
@@ -66,7 +66,7 @@ func (s *shard) keepStreaming() {
 			s.record.Retries += refusals
 			s.finish(record.Stream, due, err)
 			if s.right(scan.problem) && err == nil && s.right(s.checkFresh("streamed scan", newest, scan.end.Header.GetRevision())) {
-				s.right(s.checkOneRevision(scan.first*s.Data.KeysPerMachine, scan.end))
+				s.right(s.checkOneRevision(scan.first, scan.end))
 			}
 			s.loop.After(retryPause, s.keepStreaming)
 		})
@@ -82,7 +82,7 @@ func (s *shard) stream(endpoint string, scan *streamedScan) error {
 	}
 	defer stock.Close()
 	request := &pb.RangeRequest{}
-	request.Key, request.RangeEnd = s.Data.Span(scan.first, scan.machines)
+	request.Key, request.RangeEnd = s.bounds(scan.span)
 	pieces, err := pb.NewKVClient(stock.ActiveConnection()).RangeStream(ctx, request, client.AnySize)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (s *shard) stream(endpoint string, scan *streamedScan) error {
 		piece, err := pieces.Recv()
 		if errors.Is(err, io.EOF) {
 			scan.end.Kvs = kept
-			scan.problem = scan.checkEnd(s.Data.KeysPerMachine)
+			scan.problem = scan.checkEnd()
 			return nil
 		}
 		if err != nil {
@@ -101,7 +101,7 @@ func (s *shard) stream(endpoint string, scan *streamedScan) error {
 		scan.begun = true
 		size := 0
 		for _, kv := range piece.GetRangeResponse().GetKvs() {
-			if _, scan.problem = checkPair(s.Data, scan.first*s.Data.KeysPerMachine+len(kept), kv, math.MaxInt64); scan.problem != nil {
+			if scan.problem = s.checkPair(scan.first+len(kept), kv, math.MaxInt64); scan.problem != nil {
 				return nil
 			}
 			size += len(kv.Value)
@@ -126,12 +126,12 @@ func (s *shard) dawdle(ctx context.Context, size int, rate int64) {
 }
 
 // checkEnd makes sure that the scan was complete, and that no key is newer than its last piece says.
-func (scan *streamedScan) checkEnd(keysPerMachine int) error {
+func (scan *streamedScan) checkEnd() error {
 	at := scan.end.Header.GetRevision()
 	for _, kv := range scan.end.Kvs {
 		if kv.ModRevision > at {
 			return fmt.Errorf("%s streamed at revision %d is from the later revision %d", kv.Key, at, kv.ModRevision)
 		}
 	}
-	return checkCount(scan.machines*keysPerMachine, len(scan.end.Kvs), scan.end)
+	return checkCount(scan.count, scan.count, scan.end)
 }

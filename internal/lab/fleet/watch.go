@@ -1,11 +1,12 @@
 package fleet
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
@@ -13,157 +14,164 @@ import (
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
-// watchStream carries a machine's watches.
+// watchStream carries an agent's watches.
 type watchStream struct {
 	client.Stream
-	endpoint   string
-	lastID     int64 // IDs are not reused: etcd does not free a compacted watch's
-	keyWatches map[int64]*keyWatch
+	endpoint string
+	// watchers is by ID, less one, and nil where a watch has ended. IDs are not
+	// reused: etcd does not free a compacted watch's.
+	watchers  []*watcher
+	uncreated int
 }
 
-// watch is one watcher.
-type watch struct {
-	id       int64 // zero once it has ended
-	revision int64 // through which it has been told
-	created  bool  // progress from before this says nothing of it
+// watcher lists a span, and follows it from there.
+type watcher struct {
+	span
+	previous bool // it asks for previous values
+	listOnly bool
+
+	heard    []sighting // for each key; nil until it has listed them
+	revision int64      // through which it has been told
+	on       *watchStream
+	created  bool // progress from before this says nothing of it
 }
 
-// placeWatches opens the machine's watches unless it has them, on any
-// endpoint but the one where they last ended. They resume as clientv3's do.
-func (m *machine) placeWatches(endedOn string) {
-	if m.watches != nil {
-		return
+// resume takes the agent's watchers, one by one, from wherever they are to watching. A new
+// stream goes to any endpoint but the one where the last ended. Watches resume as clientv3's do.
+func (a *agent) resume(endedOn string) {
+	if a.resumed = 0; !a.resuming {
+		a.resumeNext(endedOn)
 	}
-	s := m.shard
-	l := s.route(m, endedOn)
+}
+
+func (a *agent) resumeNext(endedOn string) {
+	next := func() { a.resumeNext(endedOn) }
+	for a.resuming = true; a.resumed < len(a.watchers); a.resumed++ {
+		switch w := a.watchers[a.resumed]; {
+		case w.heard == nil:
+			a.listFor(w, next)
+			return
+		case w.listOnly:
+		case a.watches == nil && !a.openWatches(endedOn):
+			a.retry(errNoConnection, next)
+			return
+		case w.on != a.watches:
+			a.create(w)
+		}
+	}
+	a.resuming = false
+	a.noteWatching()
+}
+
+// listFor learns where a watch starts. The first list leaves the values out, so that a large fleet starts quickly.
+func (a *agent) listFor(w *watcher, then func()) {
+	s := a.shard
+	l := &listing{span: w.span, agent: a, page: bulkPage, keysOnly: !a.joined, kind: record.Page, due: time.Now()}
+	if a.joined {
+		l.page = s.Page
+	}
+	l.done = func(l *listing, err error) {
+		switch {
+		case err == nil:
+			w.heard, w.revision, w.on = l.found, l.revision, nil
+			then()
+		case !a.joined && errors.Is(err, errWrongAnswer):
+			s.hopeless = cmp.Or(s.hopeless, fmt.Errorf("the store does not hold this dataset: %w", err))
+		default:
+			a.retry(err, then)
+		}
+	}
+	s.list(l)
+}
+
+func (a *agent) openWatches(endedOn string) bool {
+	s := a.shard
+	l := s.route(a, endedOn)
 	if l == nil {
-		s.loop.After(retryPause, func() { m.placeWatches(endedOn) })
-		return
+		return false
 	}
-	stream := &watchStream{endpoint: l.endpoint, keyWatches: map[int64]*keyWatch{}}
-	m.watches = stream
+	stream := &watchStream{endpoint: l.endpoint}
+	a.watches = stream
 	stream.Stream = l.Open(pb.Watch_Watch_FullMethodName, &pb.WatchResponse{}, func(reply proto.Message, err error) {
 		switch {
-		case m.watches != stream:
+		case a.watches != stream:
 		case err == nil:
-			m.hear(stream, reply.(*pb.WatchResponse))
+			a.hear(stream, reply.(*pb.WatchResponse))
 		default:
-			if m.watches, s.obstacle = nil, err; m.lostAt.IsZero() {
-				m.lostAt = time.Now()
+			if a.watches, s.obstacle = nil, err; a.lostAt.IsZero() {
+				a.lostAt = time.Now()
 			}
-			s.loop.After(clientBackoff, func() { m.placeWatches(l.endpoint) })
+			a.resumed = 0
+			s.loop.After(clientBackoff, func() { a.resume(l.endpoint) })
 		}
 	})
-	m.watchConfig()
-	for _, w := range m.keyWatches {
-		m.watchKey(w)
-	}
+	return true
 }
 
-func (m *machine) watchConfig() {
-	key, end := m.shard.Data.Span(m.number, 1)
-	m.watches.create(&m.config, key, end)
-}
-
-func (s *watchStream) create(w *watch, key, end []byte) {
-	s.lastID++
-	w.id, w.created = s.lastID, false
-	request := &pb.WatchCreateRequest{WatchId: w.id, Key: key, RangeEnd: end, StartRevision: w.revision + 1}
-	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+func (a *agent) create(w *watcher) {
+	stream := a.watches
+	stream.watchers = append(stream.watchers, w)
+	stream.uncreated++
+	w.on, w.created = stream, false
+	request := &pb.WatchCreateRequest{WatchId: int64(len(stream.watchers)), StartRevision: w.revision + 1, PrevKv: w.previous}
+	request.Key, request.RangeEnd = a.shard.bounds(w.span)
+	stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }
 
 // hear drops what comes for a watch that has ended, as clientv3 does.
-func (m *machine) hear(stream *watchStream, reply *pb.WatchResponse) {
-	switch id, w := reply.WatchId, stream.keyWatches[reply.WatchId]; {
+func (a *agent) hear(stream *watchStream, reply *pb.WatchResponse) {
+	s := a.shard
+	var w *watcher
+	if reply.WatchId > 0 && reply.WatchId <= int64(len(stream.watchers)) {
+		w = stream.watchers[reply.WatchId-1]
+	}
+	switch {
 	case reply.Canceled && reply.CompactRevision == 0:
-		m.shard.obstacle = fmt.Errorf("a watch was cancelled: %s", reply.CancelReason)
-		m.shard.record.WrongAnswer(m.shard.obstacle)
-	case id == clientv3.InvalidWatchID: // the progress of the whole stream
-		m.config.progress(reply)
-		for _, w := range m.keyWatches {
+		s.obstacle = fmt.Errorf("a watch was cancelled: %s", reply.CancelReason)
+		s.record.WrongAnswer(s.obstacle)
+	case reply.WatchId == clientv3.InvalidWatchID: // the progress of the whole stream
+		for _, w := range stream.watchers {
 			w.progress(reply)
 		}
-	case id == m.config.id && reply.Created:
-		m.config.created = true
-		m.watching()
-	case id == m.config.id:
-		m.hearFor(&m.config, reply, m.hearConfig, func() { m.rereadConfig(stream) })
 	case w == nil:
 	case reply.Created:
 		w.created = true
-	default:
-		m.hearFor(&w.watch, reply, func(event *mvccpb.Event) error { return m.hearKey(w, event) }, func() {
-			delete(stream.keyWatches, id)
-			m.rereadKey(stream, w)
-		})
-	}
-}
-
-func (m *machine) hearFor(w *watch, reply *pb.WatchResponse, hearEvent func(*mvccpb.Event) error, reread func()) {
-	switch {
+		stream.uncreated--
+		a.noteWatching()
 	case reply.CompactRevision != 0:
 		// A real agent would now read its keys again and watch from there.
-		m.shard.record.Rewatches++
-		w.id = 0
-		reread()
+		s.record.Rewatches++
+		stream.watchers[reply.WatchId-1], w.heard = nil, nil
+		a.resume("")
 	case len(reply.Events) == 0:
 		w.progress(reply)
-	}
-	for _, event := range reply.Events {
-		m.shard.right(hearEvent(event))
+	default:
+		now := time.Now()
+		for _, event := range reply.Events {
+			s.right(a.hearEvent(w, event, now))
+		}
 	}
 }
 
-func (w *watch) progress(reply *pb.WatchResponse) {
-	if w.id != 0 && w.created {
+func (w *watcher) progress(reply *pb.WatchResponse) {
+	if w != nil && w.created {
 		w.revision = max(w.revision, reply.Header.GetRevision())
 	}
 }
 
-// rereadConfig starts a compacted watch afresh. If its stream has been
-// replaced meanwhile, the new one is told of the compaction itself.
-func (m *machine) rereadConfig(stream *watchStream) {
-	m.list(false, func(reply *pb.RangeResponse) {
-		if m.watches == stream && m.shard.right(checkSpan(m.shard.Data, m.number, 1, reply)) {
-			m.adopt(reply)
-			m.watchConfig()
-		}
-	})
-}
-
-func (m *machine) watching() {
-	s := m.shard
-	if !m.lostAt.IsZero() {
-		s.record.Observe(record.Reconnect, m.lostAt, time.Now(), nil)
-		m.lostAt = time.Time{}
+// noteWatching acts once all of the agent's watches are made.
+func (a *agent) noteWatching() {
+	s := a.shard
+	if a.resuming || a.resumed < len(a.watchers) || (a.watches != nil && a.watches.uncreated > 0) {
+		return
 	}
-	if !m.joined {
-		m.joined = true
+	if !a.lostAt.IsZero() {
+		s.record.Observe(record.Reconnect, a.lostAt, time.Now(), nil)
+		a.lostAt = time.Time{}
+	}
+	if !a.joined {
+		a.joined = true
 		s.joined++
 		s.joinNext()
-	}
-}
-
-func (m *machine) hearConfig(event *mvccpb.Event) error {
-	s := m.shard
-	stamp, err := m.config.advance(event, func(id int) []byte {
-		if id < 0 || id/s.Data.KeysPerMachine != m.number {
-			return nil
-		}
-		return s.Data.Key(id)
-	})
-	if err != nil {
-		return err
-	}
-	m.timeEvent(stamp.Due)
-	s.newest = max(s.newest, event.Kv.ModRevision)
-	return s.key(stamp.Key).checkEvent(event.Kv, stamp.Serial)
-}
-
-func (m *machine) timeEvent(due time.Time) {
-	s, now := m.shard, time.Now()
-	s.record.Observe(record.Event, due, now, nil)
-	if m.home == s.plan.Victim {
-		s.record.Observe(record.VictimEvent, due, now, nil)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
+	"runtime/pprof"
 	"sync"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -85,9 +86,10 @@ type Assignment struct {
 // shardService is a shard in the shape that net/rpc needs: each method takes
 // an argument and a reply, whether it has a use for them or not.
 type shardService struct {
-	mu     sync.Mutex // orders Join and Close; the other calls come between them
-	shard  *shard
-	closed bool
+	mu      sync.Mutex // orders Join and Close; the other calls come between them
+	shard   *shard
+	closed  bool
+	profile *os.File // being written, from Start on
 }
 
 func (s *shardService) Join(a Assignment, _ *bool) (err error) {
@@ -112,9 +114,17 @@ type MoreWatches struct {
 
 func (s *shardService) AddWatches(more MoreWatches, _ *bool) error { return s.shard.addWatches(more) }
 
-func (s *shardService) Start(plan Plan, _ *bool) error {
+func (s *shardService) Start(plan Plan, _ *bool) (err error) {
 	s.shard.do(func() { s.shard.start(plan) })
-	return nil
+	if plan.Profile == "" || s.shard.index != 0 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.profile, err = os.Create(plan.Profile); err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(s.profile)
 }
 
 func (s *shardService) Avoid(endpoint string, _ *bool) error {
@@ -123,6 +133,11 @@ func (s *shardService) Avoid(endpoint string, _ *bool) error {
 }
 
 func (s *shardService) Reconnect(_ bool, _ *bool) error { return s.shard.reconnect() }
+
+func (s *shardService) Surge(_ bool, _ *bool) error {
+	s.shard.do(s.shard.surge)
+	return nil
+}
 
 func (s *shardService) Peek(_ bool, reply *record.Record) error {
 	*reply = *record.New()
@@ -141,5 +156,10 @@ func (s *shardService) Close(_ bool, _ *bool) error {
 	if s.closed = true; s.shard != nil {
 		s.shard.close()
 	}
-	return nil
+	profile := s.profile
+	if s.profile = nil; profile == nil {
+		return nil
+	}
+	pprof.StopCPUProfile()
+	return profile.Close()
 }

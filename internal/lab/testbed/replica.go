@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -62,6 +63,25 @@ func (r *Replica) Status(ctx context.Context) (*pb.StatusResponse, error) {
 // Metrics scrapes the replica.
 func (r *Replica) Metrics(ctx context.Context) (cluster.Metrics, error) {
 	return cluster.Scrape(ctx, r.http, r.Endpoint)
+}
+
+// Profile records where the replica's CPU time goes, for whole seconds. It needs Settings.Profiles.
+func (r *Replica) Profile(ctx context.Context, length time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, length+adminTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", r.Endpoint, max(length/time.Second, 1)), nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := r.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", request.URL, reply.Status)
+	}
+	return io.ReadAll(reply.Body)
 }
 
 // Installs is how many snapshot files the process has taken in.

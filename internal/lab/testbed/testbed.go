@@ -34,6 +34,7 @@ type Settings struct {
 	// twice as many.
 	Retention int
 	Proxy     bool // for partitions
+	Profiles  bool
 }
 
 // Testbed is the servers under test.
@@ -105,6 +106,9 @@ func (t *Testbed) flags(int) []string {
 	flags := []string{fmt.Sprintf("--quota-backend-bytes=%d", t.settings.Quota)}
 	if n := t.settings.Retention; n > 0 {
 		flags = append(flags, fmt.Sprintf("--snapshot-count=%d", n), fmt.Sprintf("--snapshot-catchup-entries=%d", n))
+	}
+	if t.settings.Profiles {
+		flags = append(flags, "--enable-pprof")
 	}
 	return flags
 }

@@ -130,7 +130,7 @@ func pagedLists(ctx context.Context, s *session) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	_, end := data.Span(0, data.Machines)
+	_, end := data.Span(0, data.Groups)
 	t, err := s.parallel(ctx, listers, listers, func(ctx context.Context, c *clientv3.Client, _ int) error {
 		var revision int64
 		for next := 0; next < data.Keys(); next += pageKeys {
@@ -200,8 +200,8 @@ func rangeDeletes(ctx context.Context, s *session) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	deletes := min(10, data.Machines)
-	machines := data.Machines / deletes
+	deletes := min(10, data.Groups)
+	machines := data.Groups / deletes
 	t, err := s.parallel(ctx, 1, deletes, func(ctx context.Context, c *clientv3.Client, i int) error {
 		key, end := data.Span(i*machines, machines)
 		reply, err := c.Delete(ctx, string(key), clientv3.WithRange(string(end)))

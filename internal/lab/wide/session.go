@@ -105,7 +105,7 @@ func (s *session) parallel(ctx context.Context, inFlight, count int, task func(c
 // load writes about that many keys, with values of the usual sizes, and waits
 // until every replica has them.
 func (s *session) load(ctx context.Context, keys int) (dataset.Dataset, error) {
-	data := dataset.Dataset{Machines: max(keys/slots, 2), KeysPerMachine: slots}
+	data := dataset.Dataset{Groups: max(keys/slots, 2), KeysPerGroup: slots}
 	if err := data.Load(ctx, s.bed.Admin, 0, 1, func(int) {}); err != nil {
 		return data, err
 	}

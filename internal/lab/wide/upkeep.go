@@ -48,7 +48,7 @@ func defragment(ctx context.Context, s *session) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	r, dropped := s.bed.Replicas[0], (data.Machines+2)/3
+	r, dropped := s.bed.Replicas[0], (data.Groups+2)/3
 	key, end := data.Span(0, dropped)
 	deleted, err := r.Client.Delete(ctx, string(key), clientv3.WithRange(string(end)))
 	if err != nil {

@@ -18,12 +18,12 @@ func replayTo(watchers int, narrow bool) func(context.Context, *session) (Outcom
 		if err != nil {
 			return Outcome{}, err
 		}
-		span := data.Machines
+		span := data.Groups
 		if narrow {
 			span = 1
 		}
 		t, err := s.parallel(ctx, watchers, watchers, func(ctx context.Context, c *clientv3.Client, i int) error {
-			return replay(ctx, c, data, i*data.Machines/watchers/span*span, span)
+			return replay(ctx, c, data, i*data.Groups/watchers/span*span, span)
 		})
 		return Outcome{What: describe("%s watchers each replay %s of %s events", watchers, span*slots, data.Keys()), Time: t.elapsed}, err
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/client"
-	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -21,10 +21,11 @@ var errNoConnection = status.Error(codes.Unavailable, "no connection is up")
 
 // read is one range request, over all its attempts.
 type read struct {
-	request  *pb.RangeRequest
-	machine  *machine
-	deadline time.Time
-	done     func(*pb.RangeResponse, error)
+	request *pb.RangeRequest
+	agent   *agent
+	kind    record.Kind
+	due     time.Time
+	done    func(*pb.RangeResponse, error)
 
 	since     time.Time // when this attempt was due; zero if attempts are not timed
 	attempts  int
@@ -33,22 +34,35 @@ type read struct {
 
 // read sends a read, and takes a refusal to another endpoint as clientv3 does.
 func (s *shard) read(r *read) {
-	l := s.route(r.machine, r.refusedBy)
+	if s.inFlight++; r.kind != record.Page {
+		r.since = r.due
+	}
+	s.attempt(r)
+}
+
+func (s *shard) conclude(r *read, reply *pb.RangeResponse, now time.Time, err error) {
+	s.inFlight--
+	s.record.ObserveRetried(r.kind, r.due, now, r.attempts, err)
+	r.done(reply, err)
+}
+
+func (s *shard) attempt(r *read) {
+	l := s.route(r.agent, r.refusedBy)
 	if l == nil {
 		s.loop.After(clientBackoff, func() { s.refused(r, errNoConnection) })
 		return
 	}
 	reply := &pb.RangeResponse{}
 	l.Call(pb.KV_Range_FullMethodName, r.request, reply, func(err error) {
+		now := time.Now()
 		if !r.since.IsZero() {
-			now := time.Now()
 			s.record.Observe(record.Wait, r.since, now, nil)
 			if l.endpoint == s.plan.Victim {
 				s.record.Observe(record.VictimWait, r.since, now, nil)
 			}
 		}
 		if status.Code(err) != codes.Unavailable {
-			r.done(reply, err)
+			s.conclude(r, reply, now, err)
 			return
 		}
 		r.refusedBy = l.endpoint
@@ -57,8 +71,8 @@ func (s *shard) read(r *read) {
 }
 
 func (s *shard) refused(r *read, err error) {
-	if time.Now().After(r.deadline) {
-		r.done(nil, err)
+	if now := time.Now(); now.Sub(r.due) > client.CallTimeout {
+		s.conclude(r, nil, now, err)
 		return
 	}
 	s.record.Retries++
@@ -69,14 +83,21 @@ func (s *shard) refused(r *read, err error) {
 	if !r.since.IsZero() {
 		r.since = time.Now().Add(pause)
 	}
-	s.loop.After(pause, func() { s.read(r) })
+	s.loop.After(pause, func() { s.attempt(r) })
 }
 
-func (s *shard) sendRead(due time.Time) { s.readAnyKey(s.machines, due, nil) }
+func (s *shard) sendRead(due time.Time) {
+	if s.plan.PrefixReads == 0 || s.random.Float64() >= s.plan.PrefixReads {
+		s.readAnyKey(s.agents, due, nil)
+		return
+	}
+	group := s.groups(s.pickKey()/s.Data.KeysPerGroup, 1)
+	s.list(&listing{span: group, agent: s.pickAgent(), kind: record.Read, due: due, done: func(*listing, error) {}})
+}
 
 // keepReading is one closed-loop reader: it reads again on each reply.
 func (s *shard) keepReading() {
-	from := s.machines
+	from := s.agents
 	if s.plan.AimReaders && len(s.atVictim) > 0 {
 		from = s.atVictim
 	}
@@ -85,8 +106,8 @@ func (s *shard) keepReading() {
 	}
 }
 
-// readAnyKey draws a key, a consistency and one of the machines.
-func (s *shard) readAnyKey(from []*machine, due time.Time, then func()) {
+// readAnyKey draws a key, a consistency and one of the agents.
+func (s *shard) readAnyKey(from []*agent, due time.Time, then func()) {
 	id, kind := s.pickKey(), record.Read
 	if s.random.Float64() < s.plan.Serializable {
 		kind = record.Serializable
@@ -94,14 +115,12 @@ func (s *shard) readAnyKey(from []*machine, due time.Time, then func()) {
 	s.readOneKey(from[s.random.IntN(len(from))], id, kind, due, then)
 }
 
-func (s *shard) readOneKey(m *machine, id int, kind record.Kind, due time.Time, then func()) {
+func (s *shard) readOneKey(a *agent, id int, kind record.Kind, due time.Time, then func()) {
 	before, newest := s.key(id).latest, s.newest
-	s.inFlight++
 	s.read(&read{
 		request: &pb.RangeRequest{Key: s.Data.Key(id), Serializable: kind == record.Serializable},
-		machine: m, since: due, deadline: due.Add(client.CallTimeout),
+		agent:   a, kind: kind, due: due,
 		done: func(reply *pb.RangeResponse, err error) {
-			s.finish(kind, due, err)
 			if err == nil && s.right(s.checkOneKey(id, before, reply)) && kind == record.Read {
 				s.right(s.checkFresh("linearizable read", newest, reply.Header.GetRevision()))
 			}
@@ -118,40 +137,11 @@ func (s *shard) checkOneKey(id int, before write, reply *pb.RangeResponse) error
 		return fmt.Errorf("%s read at revision %d returned %d keys", s.Data.Key(id), at, len(reply.Kvs))
 	}
 	kv, key := reply.Kvs[0], s.key(id)
-	stamp, err := checkPair(s.Data, id, kv, at)
-	if err != nil {
-		return err
-	}
-	if err := key.checkRead(before, kv, at); err != nil {
+	stamp, err := checkValue(id, kv)
+	if err = cmp.Or(s.checkKey(id, kv, at), err, key.checkRead(before, kv, at)); err != nil {
 		return err
 	}
 	return key.learn(kv.Key, write{kv.ModRevision, stamp.Serial})
-}
-
-func (s *shard) sendWrite(due time.Time) {
-	id := s.pickKey()
-	name := s.Data.Key(id)
-	s.write(name, id, due, func(w write) { s.right(s.key(id).learn(name, w)) })
-}
-
-func (s *shard) sendBroadcast(due time.Time) { s.write(broadcastKey, broadcastID, due, func(write) {}) }
-
-// write puts a new value. Like clientv3, it never resends one.
-func (s *shard) write(key []byte, id int, due time.Time, acknowledged func(write)) {
-	stamp := dataset.Stamp{Key: id, Serial: s.random.Uint64() | 1, Due: due, Small: s.Data.Small}
-	s.inFlight++
-	l := s.route(s.pickMachine(), "")
-	if l == nil {
-		s.finish(record.Write, due, errNoConnection)
-		return
-	}
-	reply, newest := &pb.PutResponse{}, s.newest
-	l.Call(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key, Value: stamp.Value()}, reply, func(err error) {
-		s.finish(record.Write, due, err)
-		if revision := reply.Header.GetRevision(); err == nil && s.right(s.checkFresh("write", newest+1, revision)) {
-			acknowledged(write{revision, stamp.Serial})
-		}
-	})
 }
 
 func (s *shard) finish(kind record.Kind, due time.Time, err error) {

@@ -1,0 +1,138 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/dataset"
+	"github.com/swapline/swapline/internal/lab/fleet"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+// Load is the fleet and its traffic. The defaults are the Tidewater load.
+type Load struct {
+	Data         testbed.Bytes `group:"Load" json:"data" default:"1GB" help:"Bytes of values to load. The file is somewhat larger."`
+	SmallValues  bool          `group:"Load" json:"small_values,omitempty" help:"Values of 250 to 750 B, so about three times as many keys."`
+	Age          float64       `group:"Load" json:"age,omitempty" help:"Before the traffic, overwrite and compact until the file's size has settled, or this many times the data have been written."`
+	Even         bool          `group:"Load" json:"even,omitempty" help:"Read and write all keys evenly, with no hot ones."`
+	Skew         float64       `group:"Load" json:"skew" default:"0.99" help:"The exponent of the Zipf law that keys follow otherwise."`
+	Machines     int           `group:"Load" json:"machines" default:"40000" help:"Machines, each with a lease, and by default a connection and a watch."`
+	Reads        float64       `group:"Load" json:"reads" default:"60000" help:"One-key reads each second."`
+	Serializable float64       `group:"Load" json:"serializable" default:"0.1" help:"The fraction of reads that are serializable."`
+	Writes       float64       `group:"Load" json:"writes" default:"6000" help:"Writes each second."`
+	KeepAlives   float64       `group:"Load" json:"keep_alives" default:"4000" help:"Keep-alives each second. With zero there are no leases."`
+	LeaseTTL     time.Duration `group:"Load" name:"lease-ttl" json:"lease_ttl_ns" default:"30s" help:"A lease lasts this long, or three rounds of keep-alives if that is more."`
+	Scale        float64       `group:"Load" json:"scale" default:"1" help:"Multiplies the three rates above."`
+	Scans        float64       `group:"Load" json:"scans" default:"1" help:"Scans each second."`
+	ScanKeys     int           `group:"Load" json:"scan_keys" default:"10000" help:"Keys in each scan."`
+	Broadcasts   float64       `group:"Load" json:"broadcasts" help:"Writes each second to one more key, which every machine watches."`
+	Audience     int           `group:"Load" json:"audience,omitempty" help:"Only this many machines watch that key."`
+	Herd         int           `group:"Load" json:"herd,omitempty" help:"Reads that each of them makes on hearing of a write to it."`
+	LeaseChurn   float64       `group:"Load" json:"lease_churn,omitempty" help:"Short leases each second. Each gets a key; half are revoked, and half expire."`
+	Readers      int           `group:"Load" json:"readers" help:"Reads to keep in flight at all times, on top of the scheduled ones."`
+	AimReaders   bool          `group:"Load" json:"aim_readers,omitempty" help:"Send all of those to the victim."`
+	Streams      int           `group:"Load" json:"streams,omitempty" help:"Streamed scans to keep running on the victim."`
+	StreamSize   testbed.Bytes `group:"Load" json:"stream_size" default:"100MB" help:"Bytes of values in each."`
+	StreamRate   testbed.Bytes `group:"Load" json:"stream_rate" default:"10MB" help:"The bytes that each takes in a second. Zero means no limit."`
+	Watches      int           `group:"Load" json:"watches,omitempty" help:"More watches on the victim, each on one key."`
+	History      time.Duration `group:"Load" json:"history_ns,omitempty" help:"The history that a compaction keeps. The default is the time between two."`
+	CompactEvery time.Duration `group:"Load" json:"compact_every_ns" default:"10s" help:"How often to compact. Zero means never."`
+	Seed         uint64        `group:"Load" json:"seed" default:"1" help:"Decides the requests."`
+	Client       string        `group:"Load" json:"client" enum:"lean,clientv3" default:"lean" help:"What makes the connections: ${enum}."`
+	FixedWindows bool          `group:"Load" json:"fixed_windows,omitempty" help:"Give connections fixed flow-control windows, so that they send no bandwidth probes."`
+	Shape        `embed:""`
+}
+
+// Shape is how a fleet reaches the store, where that is not by a connection and a prefix for each machine.
+type Shape struct {
+	RatedFor        int     `group:"Fleet" json:"rated_for,omitempty" help:"The rates are those of this many machines, and scale with --machines. The run then says whether they were held."`
+	Connections     int     `group:"Fleet" json:"connections,omitempty" help:"Clients that share the machines' traffic. The default is one for each machine."`
+	Groups          int     `group:"Fleet" json:"groups,omitempty" help:"Prefixes that the data is divided among, each watched by one client. The default is one for each connection."`
+	SmallGroups     int     `group:"Fleet" json:"small_groups,omitempty" help:"Those of them that hold small values, such as heartbeats or services' addresses."`
+	SmallWrites     float64 `group:"Fleet" json:"small_writes,omitempty" help:"Those of --writes that go round the small groups' keys."`
+	SharedWatches   int     `group:"Fleet" json:"shared_watches,omitempty" help:"More watches, on small groups. A client watches a group at most once."`
+	Observers       int     `group:"Fleet" json:"observers,omitempty" help:"More clients, which each watch everything with previous values, in place of a watch for each group."`
+	Compare         bool    `group:"Fleet" json:"compare,omitempty" help:"Make each write a compare-and-swap."`
+	PrefixReads     float64 `group:"Fleet" json:"prefix_reads,omitempty" help:"The fraction of --reads that take a whole group. They are linearizable."`
+	Page            int     `group:"Fleet" json:"page,omitempty" help:"Scan and list in pages of this many keys."`
+	WaveWrites      float64 `group:"Fleet" json:"wave_writes,omitempty" help:"More writes each second, for 3 s in every 10. A wave starts when the replica returns."`
+	Lapse           float64 `group:"Fleet" json:"lapse,omitempty" help:"The fraction of the leases that end in the second after it returns."`
+	Relist          float64 `group:"Fleet" json:"relist,omitempty" help:"The fraction of the clients that reconnect and list again in that second."`
+	MostConnections int     `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the loss of one replica leaves no more than this on each. Zero adds none."`
+}
+
+func (l Load) check() error {
+	fractions := []float64{l.PrefixReads, l.Lapse, l.Relist}
+	switch {
+	case min(l.RatedFor, l.Connections, l.Groups, l.SmallGroups, l.SharedWatches, l.Observers, l.Page, l.MostConnections) < 0 || min(l.SmallWrites, l.WaveWrites, l.KeepAlives) < 0:
+		return errors.New("rates and counts cannot be negative")
+	case !(slices.Min(fractions) >= 0 && slices.Max(fractions) <= 1 && l.Skew >= 0 && l.Skew < 1):
+		return errors.New("--prefix-reads, --lapse and --relist are fractions, and --skew is one below 1")
+	case l.groups() < l.connections() || l.SmallGroups >= l.groups():
+		return errors.New("--groups must be at least the connections, and more than --small-groups")
+	case (l.SmallWrites > 0 || l.SharedWatches > 0) && (l.SmallGroups == 0 || l.SmallValues):
+		return errors.New("--small-writes and --shared-watches need --small-groups, without --small-values")
+	case l.SmallWrites > l.Writes:
+		return errors.New("--small-writes is a part of --writes, and cannot be more")
+	case l.Lapse > 0 && l.KeepAlives == 0:
+		return errors.New("--lapse needs --keep-alives")
+	}
+	return nil
+}
+
+func (l Load) connections() int { return cmp.Or(l.Connections, l.Machines) }
+func (l Load) groups() int      { return cmp.Or(l.Groups, l.connections()) }
+
+// growth is the factor that --machines puts on every rate.
+func (l Load) growth() float64 {
+	if l.RatedFor == 0 {
+		return 1
+	}
+	return float64(l.Machines) / float64(l.RatedFor)
+}
+
+func (l Load) keepAlives() float64 { return l.KeepAlives * l.Scale * l.growth() }
+
+func (l Load) config() fleet.Config {
+	config := fleet.Config{
+		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean", FixedWindows: l.FixedWindows,
+		Connections: l.connections(), Observers: l.Observers, SharedWatches: l.SharedWatches, Page: l.Page,
+		Broadcast: l.Broadcasts > 0, Audience: l.Audience,
+	}
+	if l.KeepAlives > 0 {
+		config.Leases, config.KeepAlives, config.LeaseTTL, config.Lapse = l.Machines, l.keepAlives(), l.leaseTTL(), l.Lapse
+	}
+	return config
+}
+
+func (l Load) dataset() dataset.Dataset {
+	if l.SmallValues {
+		l.SmallGroups = l.groups()
+	}
+	return dataset.OfSize(l.groups(), l.SmallGroups, int64(l.Data))
+}
+
+// aimed reports whether some of the load goes to the victim alone. It then needs one, even with no fault.
+func (l Load) aimed() bool { return l.AimReaders || l.Streams > 0 || l.Watches > 0 }
+
+func (l Load) pace() fleet.Pace {
+	if l.Even {
+		l.Skew = 0
+	}
+	scale := l.Scale * l.growth()
+	return fleet.Pace{
+		Reads: l.Reads * scale, Serializable: l.Serializable, PrefixReads: l.PrefixReads, Skew: l.Skew,
+		Writes: l.Writes * scale, SmallWrites: l.SmallWrites * scale, WaveWrites: l.WaveWrites * scale, Compare: l.Compare,
+		Scans: l.Scans * l.growth(), ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts * l.growth(), Relist: l.Relist,
+		Readers: l.Readers, AimReaders: l.AimReaders, Herd: l.Herd, LeaseChurn: l.LeaseChurn,
+		Streams: l.Streams, StreamBytes: int64(l.StreamSize), StreamRate: int64(l.StreamRate),
+	}
+}
+
+func (l Load) leaseTTL() time.Duration {
+	round := float64(l.Machines) / l.keepAlives()
+	return time.Duration(math.Round(max(l.LeaseTTL.Seconds(), 3*round))) * time.Second
+}

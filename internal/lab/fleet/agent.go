@@ -1,0 +1,123 @@
+package fleet
+
+import (
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/record"
+)
+
+// longestRedial caps the pause between attempts to reach a dead replica.
+const longestRedial = 2 * time.Second
+
+// agent is one client of the store: a machine, a proxy for many, or an API server. It keeps
+// a connection, renews some leases over it, and follows some keys with watches.
+//
+// Its connection always goes to its home endpoint, so a replica cannot shed
+// its share of the load by closing streams. Whatever cannot use that
+// connection borrows another agent's, which stands for a client that is
+// connected to every endpoint.
+type agent struct {
+	shard  *shard
+	number int
+	home   string
+	link   *link // nil while it is not connected
+	joined bool  // it has had all its watches once
+
+	watchers []*watcher
+	resumed  int          // how many of them are known to be in place
+	resuming bool         // it is working on the next
+	watches  *watchStream // nil while it has none
+	lostAt   time.Time    // when its watches ended, if they are not back yet
+}
+
+// link is one connection, with its stream of keep-alives.
+type link struct {
+	client.Conn
+	endpoint string
+	renewals client.Stream
+}
+
+// connect dials until it gets through, pausing longer each time.
+func (a *agent) connect(pause time.Duration) {
+	s := a.shard
+	s.workers.Go(func() {
+		began := time.Now()
+		conn, err := s.dialer.Dial(s.ctx, a.home)
+		ended := time.Now()
+		s.loop.Post(func() {
+			if err == nil || ended.Sub(began) >= client.CallTimeout { // a refusal says nothing of a running server
+				s.record.Observe(record.Connect, began, ended, err)
+			}
+			if err == nil {
+				a.connected(&link{Conn: conn, endpoint: a.home})
+				return
+			}
+			s.obstacle = err
+			s.loop.After(pause/2+rand.N(pause), func() { a.connect(min(2*pause, longestRedial)) })
+		})
+	})
+}
+
+func (a *agent) connected(l *link) {
+	a.link = l
+	l.renewals = l.Open(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveResponse{}, func(reply proto.Message, err error) {
+		if err != nil {
+			a.lose(l, err)
+			return
+		}
+		a.shard.renewed(reply.(*pb.LeaseKeepAliveResponse))
+	})
+	a.resume("")
+}
+
+// lose replaces a connection whose keep-alive stream has ended.
+func (a *agent) lose(l *link, err error) {
+	if a.link != l {
+		return
+	}
+	s := a.shard
+	a.link, s.obstacle = nil, err
+	s.loop.After(client.CallTimeout, l.Close) // calls on it may still succeed
+	s.loop.After(resendAfter, func() { a.connect(resendAfter) })
+}
+
+// drop closes the agent's connection and watches, if it is connected, and dials again at once.
+func (a *agent) drop() bool {
+	old := a.link
+	if old != nil {
+		a.link, a.watches, a.resumed, a.lostAt = nil, nil, 0, time.Now()
+		old.Close()
+		a.connect(retryPause)
+	}
+	return old != nil
+}
+
+// call sends one request over whichever connection will do.
+func (a *agent) call(method string, request, reply proto.Message, done func(error)) {
+	if l := a.shard.route(a, ""); l != nil {
+		l.Call(method, request, reply, done)
+	} else {
+		a.shard.loop.After(0, func() { done(errNoConnection) })
+	}
+}
+
+// insist repeats a call until it succeeds.
+func (a *agent) insist(method string, request, reply proto.Message, then func()) {
+	a.call(method, request, reply, func(err error) {
+		if err != nil {
+			a.retry(err, func() { a.insist(method, request, reply, then) })
+			return
+		}
+		then()
+	})
+}
+
+func (a *agent) retry(err error, again func()) {
+	a.shard.obstacle = err
+	a.shard.loop.After(retryPause, again)
+}

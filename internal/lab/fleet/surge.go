@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/record"
+)
+
+const (
+	// A wave of writes lasts waveLength, and one begins every wavePeriod, the first at firstWave.
+	waveLength = 3 * time.Second
+	wavePeriod = 10 * time.Second
+	firstWave  = 5 * time.Second
+	// together is the time over which a crowd does one thing: its clocks and back-offs differ by about that.
+	together = time.Second
+	// lapsePoll spaces the counts of the lapsing leases' keys.
+	lapsePoll = 100 * time.Millisecond
+)
+
+// surge is what a returning replica meets: a wave starts, and some agents reconnect and list again.
+func (s *shard) surge() {
+	s.waveAt = time.Now()
+	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
+	for _, i := range random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)] {
+		a := s.agents[i]
+		s.loop.After(time.Duration(random.Int64N(int64(together))), func() {
+			if a.drop() {
+				for _, w := range a.watchers {
+					w.heard = nil
+				}
+			}
+		})
+	}
+}
+
+func (s *shard) sendWaveWrite(due time.Time) {
+	if since := due.Sub(s.waveAt); since >= 0 && since%wavePeriod < waveLength {
+		s.sendWrite(due)
+	}
+}
+
+// planLapse gives the doomed leases their last keep-alives so that they end together, from the given time on.
+func (s *shard) planLapse(at time.Time) {
+	if earliest := time.Now().Add(s.LeaseTTL); at.Before(earliest) {
+		at = earliest
+	}
+	for i, l := range s.doomed {
+		s.loop.After(time.Until(at)-s.LeaseTTL+together*time.Duration(i)/time.Duration(len(s.doomed)), func() {
+			l.dropped, l.renewDue = true, time.Now()
+			l.renew(l.renewDue)
+		})
+	}
+	s.inFlight++
+	s.loop.After(time.Until(at)-together, func() { s.followLapse(at) })
+}
+
+// followLapse counts the doomed leases' keys until they are gone. None may go before its time.
+func (s *shard) followLapse(at time.Time) {
+	reply := &pb.RangeResponse{}
+	s.agents[rand.IntN(len(s.agents))].insist(pb.KV_Range_FullMethodName, s.countLeased(true), reply, func() {
+		switch now, gone := time.Now(), len(s.doomed)-int(reply.Count); {
+		case gone > 0 && now.Before(at):
+			s.inFlight--
+			s.record.LeasesLost += gone
+		case reply.Count == 0:
+			s.finish(record.Lapse, at.Add(together), nil)
+		case now.Sub(at) > s.patience():
+			s.finish(record.Lapse, at.Add(together), fmt.Errorf("their keys are still there after %v", s.patience()))
+		default:
+			s.loop.After(lapsePoll, func() { s.followLapse(at) })
+		}
+	})
+}
