@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -50,6 +51,9 @@ func TestScenesGiveRightAnswers(t *testing.T) {
 		"failure": {brief, struck},
 	}
 	for _, scene := range scenes[1:] {
+		if strings.HasPrefix(scene.flags, fleetFlags) {
+			continue // TestFleetsGiveRightAnswers plays it
+		}
 		t.Run(scene.name, func(t *testing.T) {
 			t.Parallel()
 			c := cases[scene.name]

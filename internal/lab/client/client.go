@@ -36,6 +36,7 @@ type Conn interface {
 	Call(method string, request, reply proto.Message, done func(error))
 	// Open starts a two-way stream. It calls receive with each message, which
 	// has the type of like, and a last time with the error that ended it.
+	// A message lasts only until receive returns.
 	Open(method string, like proto.Message, receive func(proto.Message, error)) Stream
 	// Close fails whatever is in progress.
 	Close()

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
+	"unique"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/api/v3/version"
@@ -31,11 +33,10 @@ const (
 
 // leanConn is the sending half of a lean connection; frames.go has the other.
 type leanConn struct {
-	loop    *Loop
-	socket  *socket
-	address *url.URL
-	token   string
-	err     error // set once the connection is broken
+	loop   *Loop
+	socket *socket
+	origin unique.Handle[origin]
+	err    error // set once the connection is broken
 	// greeting gets nil with the server's first settings, or else err.
 	greeting chan error
 
@@ -57,7 +58,7 @@ type leanConn struct {
 
 func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *leanConn {
 	c := &leanConn{
-		loop: loop, socket: socket, address: address, token: token, greeting: make(chan error, 1),
+		loop: loop, socket: socket, origin: unique.Make(origin{address.Scheme, address.Host, token}), greeting: make(chan error, 1),
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 		inflow: inflow{window: initialWindow},
 	}
@@ -71,8 +72,8 @@ func (c *leanConn) begin(fixedWindows bool) {
 		c.fail(err)
 		return
 	}
-	c.out = append(c.out, http2.ClientPreface...)
 	c.writeFrame(http2.FrameSettings, 0, 0, nil)
+	c.out = slices.Insert(c.out, 0, []byte(http2.ClientPreface)...)
 	if fixedWindows {
 		c.widen(largestWindow)
 	}
@@ -133,37 +134,62 @@ func (c *leanConn) writeHeaders(method string, s *leanStream) {
 	start := len(c.out)
 	c.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, s.id, nil)
 	c.out = c.headers.appendStart(c.out)
-	c.writeField(":method", "POST")
-	c.writeField(":scheme", c.address.Scheme)
-	c.writeField(":path", method)
-	c.writeField(":authority", c.address.Host)
-	c.writeField("content-type", "application/grpc")
-	c.writeField("user-agent", "grpc-go/"+grpc.Version)
-	c.writeField("te", "trailers")
+	fields := c.fieldsOf(method)
+	c.writeFields(fields.before...)
 	if s.unary() {
-		c.writeField("grpc-timeout", timeLeft[rand.IntN(len(timeLeft))])
+		c.writeFields(fields.deadlines[rand.IntN(len(fields.deadlines))])
 	}
-	if c.token != "" {
-		c.writeField(rpctypes.TokenFieldNameGRPC, c.token)
-	}
-	c.writeField(rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+	c.writeFields(fields.after...)
 	putLength(c.out[start:], len(c.out)-start-frameHeaderBytes)
 }
 
-// timeLeft is what grpc-go sends as a deadline. It differs by some
-// microseconds from call to call, so the server often has a new field to decode.
-var timeLeft = func() (texts [50]string) {
-	for i := range texts {
-		texts[i] = strconv.FormatInt(CallTimeout.Microseconds()-int64(i), 10) + "u"
-	}
-	return texts
-}()
+// origin is where a connection goes, and as whom.
+type origin struct{ scheme, host, token string }
 
-func (c *leanConn) writeField(name, value string) {
-	c.out = c.headers.appendField(c.out, c.loop.fields.get(name, value))
+// callKind is all that a call's headers depend on.
+type callKind struct {
+	method string
+	origin unique.Handle[origin]
+}
+
+// callFields are the headers that grpc-go sends. Its deadline differs by some
+// microseconds from call to call, so the server often has a new field to decode.
+type callFields struct {
+	before, after []*field
+	deadlines     [50]*field
+}
+
+func (c *leanConn) fieldsOf(method string) *callFields {
+	kind, get := callKind{method, c.origin}, c.loop.fields.get
+	if known := c.loop.callFields[kind]; known != nil {
+		return known
+	}
+	to := c.origin.Value()
+	fields := &callFields{before: []*field{
+		get(":method", "POST"), get(":scheme", to.scheme), get(":path", method), get(":authority", to.host),
+		get("content-type", "application/grpc"), get("user-agent", "grpc-go/"+grpc.Version), get("te", "trailers"),
+	}}
+	for i := range fields.deadlines {
+		fields.deadlines[i] = get("grpc-timeout", strconv.FormatInt(CallTimeout.Microseconds()-int64(i), 10)+"u")
+	}
+	if to.token != "" {
+		fields.after = append(fields.after, get(rpctypes.TokenFieldNameGRPC, to.token))
+	}
+	fields.after = append(fields.after, get(rpctypes.MetadataClientAPIVersionKey, version.APIVersion))
+	c.loop.callFields[kind] = fields
+	return fields
+}
+
+func (c *leanConn) writeFields(fields ...*field) {
+	for _, f := range fields {
+		c.out = c.headers.appendField(c.out, f)
+	}
 }
 
 func (c *leanConn) writeFrame(kind http2.FrameType, flags http2.Flags, stream uint32, payload []byte) {
+	if spare := c.loop.spareOutput; c.out == nil && len(spare) > 0 {
+		c.out, c.loop.spareOutput = spare[len(spare)-1], spare[:len(spare)-1]
+	}
 	start := len(c.out)
 	c.out = append(c.out, 0, 0, 0, byte(kind), byte(flags))
 	putLength(c.out[start:], len(payload))
@@ -194,7 +220,9 @@ func (c *leanConn) flush() {
 		return
 	}
 	err := c.socket.send(c.out)
-	c.out = c.recycle(c.out)
+	if c.out != nil {
+		c.loop.spareOutput, c.out = append(c.loop.spareOutput, c.out[:0]), nil
+	}
 	if err != nil {
 		c.fail(err)
 	}
@@ -204,7 +232,7 @@ func (c *leanConn) fail(cause error) {
 	if c.err != nil {
 		return
 	}
-	c.err = status.Errorf(codes.Unavailable, "connection to %s: %v", c.address.Host, cause)
+	c.err = status.Errorf(codes.Unavailable, "connection to %s: %v", c.origin.Value().host, cause)
 	c.greet(c.err)
 	delete(c.loop.conns, int32(c.socket.fd))
 	_ = c.loop.poll(unix.EPOLL_CTL_DEL, c.socket.fd, 0) // closing is not enough while a forked child shares the socket

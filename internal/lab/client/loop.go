@@ -39,7 +39,10 @@ type Loop struct {
 	ready         [lines][]visit
 	woken         bool
 	fields        fieldSet
+	callFields    map[callKind]*callFields
 	readBuffer    []byte
+	decoder       decoder
+	spareOutput   [][]byte // empty buffers; the last was used most recently
 	scratch       []byte
 
 	mu     sync.Mutex
@@ -53,7 +56,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, fields: fieldSet{}, readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch)}
+	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch)}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}

@@ -104,11 +104,14 @@ func messageBytes(start []byte) int {
 }
 
 func (s *leanStream) deliver(encoded []byte) {
-	message := s.reply
-	if !s.unary() {
-		message = s.reply.ProtoReflect().New().Interface()
+	var message proto.Message
+	var err error
+	if s.unary() {
+		err = decodeReply(encoded, s.reply)
+	} else {
+		message, err = s.conn.loop.decoder.message(encoded, s.reply)
 	}
-	if err := proto.Unmarshal(encoded, message); err != nil {
+	if err != nil {
 		s.cancel(status.Errorf(codes.Internal, "a malformed reply: %v", err))
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -99,9 +100,11 @@ func (d Dataset) Span(first, count int) (key, end []byte) {
 }
 
 func appendPadded(text []byte, number int) []byte {
-	const digits, pad = 7, 10_000_000
-	var buffer [digits + 1]byte
-	return append(text, strconv.AppendInt(buffer[:0], int64(pad+number), 10)[1:]...)
+	text = append(text, "0000000"...)
+	for i := len(text) - 1; number > 0; i, number = i-1, number/10 {
+		text[i] += byte(number % 10)
+	}
+	return text
 }
 
 // Stamp is what a value says of itself.
@@ -123,11 +126,12 @@ func (s Stamp) Value() []byte {
 }
 
 func (s Stamp) body() []byte {
-	random := rand.New(rand.NewPCG(uint64(s.Key), s.Serial))
-	if s.Small {
-		size := meanSmallBytes/2 + random.IntN(meanSmallBytes)
-		return Text(^random.Uint64(), size-stampBytes)
+	if s.Small { // with no rand.Rand, which would be allocated
+		random := rand.NewPCG(uint64(s.Key), s.Serial)
+		size, _ := bits.Mul64(random.Uint64(), meanSmallBytes)
+		return Text(^random.Uint64(), meanSmallBytes/2+int(size)-stampBytes)
 	}
+	random := rand.New(rand.NewPCG(uint64(s.Key), s.Serial))
 	size := int(medianValue * math.Exp(sizeSpread*random.NormFloat64()))
 	return Text(random.Uint64(), min(max(size, smallestValue), largestValue)-stampBytes)
 }
@@ -147,7 +151,7 @@ func Check(value []byte) (Stamp, error) {
 		Serial: binary.BigEndian.Uint64(raw[8:]),
 		Due:    time.UnixMicro(int64(binary.BigEndian.Uint64(raw[16:]))),
 	}
-	for _, s.Small = range [...]bool{false, true} {
+	for _, s.Small = range [...]bool{true, false} {
 		if bytes.Equal(value[stampBytes:], s.body()) {
 			return s, nil
 		}

@@ -40,6 +40,26 @@ type link struct {
 	client.Conn
 	endpoint string
 	renewals client.Stream
+	calls    int  // in flight
+	leaving  bool // it is closed once there are none
+}
+
+// Call implements client.Conn.
+func (l *link) Call(method string, request, reply proto.Message, done func(error)) {
+	l.calls++
+	l.Conn.Call(method, request, reply, func(err error) {
+		if l.calls--; l.leaving {
+			l.leave()
+		}
+		done(err)
+	})
+}
+
+// leave closes the connection without failing a call, which would pass for the server's refusal.
+func (l *link) leave() {
+	if l.leaving = true; l.calls == 0 {
+		l.Close()
+	}
 }
 
 // connect dials until it gets through, pausing longer each time.
@@ -86,15 +106,14 @@ func (a *agent) lose(l *link, err error) {
 	s.loop.After(resendAfter, func() { a.connect(resendAfter) })
 }
 
-// drop closes the agent's connection and watches, if it is connected, and dials again at once.
-func (a *agent) drop() bool {
+// drop gives up the agent's watches and dials again at once. It returns the connection for closing, or nil if there was none.
+func (a *agent) drop() *link {
 	old := a.link
 	if old != nil {
 		a.link, a.watches, a.resumed, a.lostAt = nil, nil, 0, time.Now()
-		old.Close()
 		a.connect(retryPause)
 	}
-	return old != nil
+	return old
 }
 
 // call sends one request over whichever connection will do.

@@ -1,10 +1,12 @@
 package fleet_test
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +42,10 @@ func on[Reply proto.Message](change func(Reply)) tamper {
 		}
 		return nil
 	}
+}
+
+func both(first, second tamper) tamper {
+	return func(reply proto.Message) error { return cmp.Or(first(reply), second(reply)) }
 }
 
 // replayFirst answers later ranges of that many keys with the first answer.
@@ -200,12 +206,19 @@ func playAt(t *testing.T, pace fleet.Pace, watches int, config fleet.Config, tam
 		t.Fatal(err)
 	}
 	defer loader.Close()
-	if err := data.Load(t.Context(), loader, 0, 1, func(int) {}); err != nil {
+	config.Data = cmp.Or(config.Data, data)
+	if err := config.Data.Load(t.Context(), loader, 0, 1, func(int) {}); err != nil {
 		t.Fatal(err)
 	}
-	config.Target.Endpoints = []string{startProxy(t, store.Node(0).Conn(), tamper)}
-	config.Data, config.KeepAlives, config.LeaseTTL, config.Broadcast = data, 20, time.Minute, true
-	config.Connections, config.Leases = data.Groups, data.Groups
+	var joined atomic.Bool // a fleet that is lied to any sooner does not start
+	config.Target.Endpoints = []string{startProxy(t, store.Node(0).Conn(), func(reply proto.Message) error {
+		if !joined.Load() {
+			return nil
+		}
+		return tamper(reply)
+	})}
+	config.KeepAlives, config.LeaseTTL, config.Broadcast = 20, cmp.Or(config.LeaseTTL, time.Minute), true
+	config.Connections, config.Leases = cmp.Or(config.Connections, data.Groups), data.Groups
 	f, err := fleet.Join(t.Context(), config, fleet.Placement{Copies: 1, Shards: 2})
 	if err != nil {
 		t.Fatal(err)
@@ -215,6 +228,7 @@ func playAt(t *testing.T, pace fleet.Pace, watches int, config fleet.Config, tam
 	if err := f.AddWatches(t.Context(), only, watches); err != nil {
 		t.Fatal(err)
 	}
+	joined.Store(true)
 	if err := f.Start(t.Context(), fleet.Plan{Pace: pace, At: time.Now(), Victim: only}); err != nil {
 		t.Fatal(err)
 	}

@@ -169,7 +169,9 @@ func (s *shard) joinNext() {
 func (s *shard) reconnect() error {
 	s.do(func() {
 		for _, a := range s.everyone {
-			a.drop()
+			if old := a.drop(); old != nil {
+				old.Close()
+			}
 		}
 	})
 	if left := s.await(s.disconnected); left > 0 {

@@ -28,7 +28,8 @@ func (s *shard) surge() {
 	for _, i := range random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)] {
 		a := s.agents[i]
 		s.loop.After(time.Duration(random.Int64N(int64(together))), func() {
-			if a.drop() {
+			if old := a.drop(); old != nil {
+				old.leave()
 				for _, w := range a.watchers {
 					w.heard = nil
 				}
@@ -55,7 +56,7 @@ func (s *shard) planLapse(at time.Time) {
 		})
 	}
 	s.inFlight++
-	s.loop.After(time.Until(at)-together, func() { s.followLapse(at) })
+	s.loop.After(time.Until(at)-s.LeaseTTL, func() { s.followLapse(at) })
 }
 
 // followLapse counts the doomed leases' keys until they are gone. None may go before its time.
@@ -71,7 +72,7 @@ func (s *shard) followLapse(at time.Time) {
 		case now.Sub(at) > s.patience():
 			s.finish(record.Lapse, at.Add(together), fmt.Errorf("their keys are still there after %v", s.patience()))
 		default:
-			s.loop.After(lapsePoll, func() { s.followLapse(at) })
+			s.loop.After(max(lapsePoll, at.Sub(now)/2), func() { s.followLapse(at) })
 		}
 	})
 }

@@ -30,8 +30,9 @@ type watcher struct {
 	previous bool // it asks for previous values
 	listOnly bool
 
-	heard    []sighting // for each key; nil until it has listed them
-	revision int64      // through which it has been told
+	heard    []sighting  // for each key; nil until it has listed them
+	few      [3]sighting // holds heard if that is short, which saves each event a cache miss
+	revision int64       // through which it has been told
 	on       *watchStream
 	created  bool // progress from before this says nothing of it
 }
@@ -73,7 +74,7 @@ func (a *agent) listFor(w *watcher, then func()) {
 	l.done = func(l *listing, err error) {
 		switch {
 		case err == nil:
-			w.heard, w.revision, w.on = l.found, l.revision, nil
+			w.heard, w.revision, w.on = append(w.few[:0], l.found...), l.revision, nil
 			then()
 		case !a.joined && errors.Is(err, errWrongAnswer):
 			s.hopeless = cmp.Or(s.hopeless, fmt.Errorf("the store does not hold this dataset: %w", err))
