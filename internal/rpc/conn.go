@@ -17,11 +17,12 @@ import (
 type phase uint8
 
 const (
-	serving  phase = iota
-	warned         // told to go away; calls already on their way are still taken
-	draining       // told which call was the last
-	closing        // sending its last bytes; input is discarded
-	halfShut       // waiting for the client to hang up
+	serving    phase = iota
+	warned           // told to go away; calls already on their way are still taken
+	draining         // told which call was the last
+	closing          // sending its last bytes; input is discarded
+	halfShut         // waiting for the client to hang up
+	socketless       // that of a LocalCall, from its start; no frames are written
 	closed
 )
 

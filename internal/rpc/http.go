@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxPlainCalls bounds plain HTTP/2 requests in progress: probes and scrapes are few.
-	maxPlainCalls = 1024
+	// maxPlainCalls bounds plain HTTP/2 requests in progress. The JSON gateway can take only half.
+	maxPlainCalls = 8192
 	// httpIdleTimeout frees an HTTP/1 connection's place under the connection limit.
 	httpIdleTimeout = 2 * time.Minute
 )

@@ -50,6 +50,10 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		}
 	}
 	s.onInput(nil, block.endStream)
+	s.startIfStreaming()
+}
+
+func (s *Stream) startIfStreaming() {
 	if s.streaming() && !s.ended && s.admit(0) {
 		s.schedule((*handlerTask)(s), s.method.class, 0)
 	}
@@ -171,6 +175,7 @@ func (s *Stream) takeMessage() []byte {
 	s.input = rest
 	s.recharge()
 	s.refillWindow()
+	s.wakeLocalCaller()
 	return message
 }
 

@@ -121,6 +121,7 @@ func (s *Stream) queue(data []byte) {
 	s.unsent, s.unsentSize = data, cap(data)
 	s.recharge()
 	s.joinQueue()
+	s.wakeLocalCaller()
 	if !s.conn.inTurn {
 		s.conn.flush()
 	}

@@ -28,13 +28,18 @@ func (s *Stream) payForDecoding(request []byte, shape protoreflect.MessageDescri
 			return err
 		}
 	}
-	size := len(request) + messageCost*countMessages(request, shape, weighedDepth)
+	size := DecodedSize(request, shape)
 	if !s.conn.account.Try(int64(size)) {
 		s.conn.server.metrics.shed.Inc()
 		return s.method.refusal
 	}
 	s.requestSize += size // which is the handler's goroutine's until release
 	return nil
+}
+
+// DecodedSize returns about what an encoded message takes once it is decoded.
+func DecodedSize(encoded []byte, shape protoreflect.MessageDescriptor) int {
+	return len(encoded) + messageCost*countMessages(encoded, shape, weighedDepth)
 }
 
 // countMessages returns how many messages are inside an encoded one, or more.
