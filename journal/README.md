@@ -68,6 +68,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 
 | Entry | About |
 |---|---|
+| [gateway](gateway.md) | JSON calls with no socket and no identity; locks in the server; profiles of clients |
 | [grpc-front-end](grpc-front-end.md) | Tuned grpc-go against a small server of our own |
 | [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |

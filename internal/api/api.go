@@ -28,6 +28,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/api/clients"
+	"github.com/swapline/swapline/internal/api/gateway"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
@@ -63,7 +65,9 @@ type Options struct {
 	ClientCertAuth bool
 	// TokenTTL is how long a token from Authenticate may be idle; zero means DefaultTokenTTL.
 	TokenTTL time.Duration
-	// HTTP serves every path but /health, /livez, /readyz and /version.
+	// Gateway, if set, serves the JSON gateway.
+	Gateway *gateway.Access
+	// HTTP serves every path but those of the gateway, /health, /livez, /readyz and /version.
 	HTTP    http.Handler
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -74,8 +78,9 @@ type Options struct {
 func Serve(ctx context.Context, opts Options) error {
 	opts.TokenTTL = cmp.Or(opts.TokenTTL, DefaultTokenTTL)
 	s := newServer(opts)
+	pages := s.httpHandler(opts.HTTP)
 	front, err := rpc.NewServer(rpc.Options{
-		HTTP: s.httpHandler(opts.HTTP), Check: s.check, MaxRequest: maxMessageBytes,
+		HTTP: pages, Check: s.check, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(),
 		Burst: s.reads.Gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
@@ -83,9 +88,15 @@ func Serve(ctx context.Context, opts Options) error {
 		return err
 	}
 	s.register(front, opts)
+	if opts.Gateway != nil {
+		s.mountGateway(pages, front, *opts.Gateway)
+	}
 	reportTraffic(front, opts.Metrics)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range opts.Listeners {
+		if listener.HTTPOnly {
+			listener.Listener = pagesListener{listener.Listener}
+		}
 		group.Go(func() error { return front.Serve(listener) })
 	}
 	group.Go(func() error { s.tokens.Run(ctx); return nil })
@@ -121,6 +132,7 @@ type server struct {
 	replica        *replica.Replica
 	reads          *read.Reader
 	tokens         *token.Keeper
+	tokenTTL       time.Duration
 	clientCertAuth bool
 	streams        *streams
 	stopping       atomic.Bool
@@ -132,6 +144,7 @@ func newServer(opts Options) *server {
 		replica:        opts.Replica,
 		reads:          opts.Replica.Reads(),
 		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
+		tokenTTL:       opts.TokenTTL,
 		clientCertAuth: opts.ClientCertAuth,
 		streams:        newStreams(opts.Replica),
 		log:            opts.Logger,
@@ -152,6 +165,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	registrar.RegisterService(s.upgradeService(), s)
 	pb.RegisterAuthServer(registrar, newAuthService(s))
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
+	s.registerLocks(registrar)
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s})
 }
 
@@ -178,7 +192,7 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 	}
 	call := rpc.StreamOf(ctx)
 	reply, err := s.replica.Write(memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim()), s.credential(ctx), request)
-	if fromNode(call) {
+	if clients.Of(call).ResendsWrites {
 		if state.ReplyWasDropped(err) {
 			return none, errDoNotResend
 		}

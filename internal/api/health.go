@@ -92,7 +92,7 @@ type check struct {
 	run  func() error
 }
 
-func (s *server) httpHandler(others http.Handler) http.Handler {
+func (s *server) httpHandler(others http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/", others)
 	route := func(path string, handler http.HandlerFunc) { mux.Handle(path, onlyGet(handler)) }

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
@@ -91,7 +92,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 // endOn ends the stream if there is an error. etcd's Go client picks the endpoint
 // of its next stream blindly, so one with a short lease is kept from picking this one.
 func (k *keepAliveStream) endOn(err error) {
-	if errors.Is(err, lease.ErrCannotRenew) && fromGoClient(k.call) && k.short.Swap(false) {
+	if errors.Is(err, lease.ErrCannotRenew) && clients.Of(k.call).ReopensKeepAlives && k.short.Swap(false) {
 		k.call.EndAndSendAway(err, absentAfter, k.replica.Renewer().Failing)
 	} else if err != nil {
 		k.call.End(replica.AsStatus(err))
@@ -149,7 +150,7 @@ func (k *keepAliveStream) begin(one *keepAlive) {
 }
 
 func (k *keepAliveStream) caller() lease.Caller {
-	if fromGoClient(k.call) {
+	if clients.Of(k.call).ReopensKeepAlives {
 		return lease.Caller{Pace: paceOf(k.call)}
 	}
 	return lease.Caller{Pace: paceOf(k.call), Patience: leastPatience}

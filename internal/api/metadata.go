@@ -8,7 +8,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/replica"
@@ -64,26 +66,25 @@ func (s *server) check(call *rpc.Stream) error {
 func needsState(call *rpc.Stream) bool {
 	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
 	switch service {
-	case pb.KV_ServiceDesc.ServiceName, pb.Watch_ServiceDesc.ServiceName, pb.Lease_ServiceDesc.ServiceName, pb.Auth_ServiceDesc.ServiceName:
-		return true
+	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName:
+		return false
 	}
-	return false
+	return true
 }
 
-// nextAttempt is a time shortly before etcd's Go client opens a refused stream again. It pauses for 500 ms
-// before a keep-alive stream. A watch it tries again and again, and calls that had to wait go first.
+// nextAttempt is a time shortly before the client opens a refused stream again.
 func nextAttempt(call *rpc.Stream) time.Duration {
 	if call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName {
-		return 470 * time.Millisecond
+		return clients.Of(call).KeepAliveRetry
 	}
-	return 100 * time.Millisecond
+	return clients.Of(call).WatchRetry
 }
 
-// followsLogin picks the lasting streams for which etcd's Go client has just logged in. It takes its endpoints
+// followsLogin picks the lasting streams for which a client has just logged in. It takes its endpoints
 // in turn. So if one of two is cut off, each login gets the other, and each stream that one.
 func followsLogin(call *rpc.Stream) bool {
 	method := call.Method()
-	return (method == pb.Lease_LeaseKeepAlive_FullMethodName || method == pb.Watch_Watch_FullMethodName) && fromGoClient(call) && tokenOf(call) != ""
+	return (method == pb.Lease_LeaseKeepAlive_FullMethodName || method == pb.Watch_Watch_FullMethodName) && clients.Of(call).LogsInForEachStream && tokenOf(call) != ""
 }
 
 func commonName(call *rpc.Stream) string {

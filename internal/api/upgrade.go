@@ -12,14 +12,16 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+const upgradeServiceName = "swapline.Upgrade"
+
 // The methods behind `swapline upgrade`. Each takes an Empty, and returns the cluster's version as a UInt32Value.
 const (
-	HoldUpgrade   = "/swapline.Upgrade/Hold"
-	FinishUpgrade = "/swapline.Upgrade/Finish"
+	HoldUpgrade   = "/" + upgradeServiceName + "/Hold"
+	FinishUpgrade = "/" + upgradeServiceName + "/Finish"
 )
 
 func (s *server) upgradeService() *grpc.ServiceDesc {
-	return &grpc.ServiceDesc{ServiceName: "swapline.Upgrade", Methods: []grpc.MethodDesc{
+	return &grpc.ServiceDesc{ServiceName: upgradeServiceName, Methods: []grpc.MethodDesc{
 		{MethodName: "Hold", Handler: s.steering(s.replica.HoldVersion)},
 		{MethodName: "Finish", Handler: s.steering(s.replica.FinishUpgrade)},
 	}}

@@ -6,15 +6,14 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/replica"
@@ -42,7 +41,7 @@ type watchService struct {
 func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	call := rpc.StreamOf(stream.Context())
 	sink, hub := watchSink{call, s.server}, s.replica.Watches()
-	if waitsForStart(call) && !s.ready(call) {
+	if waitsForStart(call) && !s.mayWatch(call) {
 		if err := s.streams.serve(stream.Context(), func() error { return s.awaitReady(stream.Context(), call) }); err != nil {
 			return err
 		}
@@ -63,15 +62,15 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 
 // waitsForStart picks the watches that a starting replica keeps waiting, as etcd would. Their clients give up if they are refused.
 func waitsForStart(call *rpc.Stream) bool {
-	return call.Method() == pb.Watch_Watch_FullMethodName && !fromGoClient(call)
+	return call.Method() == pb.Watch_Watch_FullMethodName && !clients.Of(call).ReopensWatches
 }
 
-func (s watchService) ready(call *rpc.Stream) bool {
+func (s *server) mayWatch(call *rpc.Stream) bool {
 	return !s.tokens.Unsure(tokenOf(call)) && s.replica.Watches().Ready() && !s.replica.Outdated()
 }
 
-func (s watchService) awaitReady(ctx context.Context, call *rpc.Stream) error {
-	for !s.ready(call) {
+func (s *server) awaitReady(ctx context.Context, call *rpc.Stream) error {
+	for !s.mayWatch(call) {
 		if s.replica.Verdict().ForCall(health.Data) == health.Redirect {
 			return replica.ErrDisputed
 		}
@@ -142,23 +141,9 @@ func (s watchSink) SendPart(events [][]byte) error {
 
 func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }
 
-// Resumes recognises etcd's Go client. Others, such as python-etcd3, lose their watches with the stream.
-func (s watchSink) Resumes() bool { return fromGoClient(s.call) }
+func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
 
-// fromGoClient goes by a header that etcd's Go client puts on every call.
-func fromGoClient(call *rpc.Stream) bool {
-	return call.Metadata(rpctypes.MetadataClientAPIVersionKey) != ""
-}
-
-func fromNode(call *rpc.Stream) bool {
-	return strings.Contains(call.Metadata("user-agent"), "grpc-node")
-}
-
-// HearsRefusals is false for Python and Node. python-etcd3 takes a refused watch
-// for an open one, and after a refusal npm's etcd3 never sends its next create.
-func (s watchSink) HearsRefusals() bool {
-	return !strings.Contains(s.call.Metadata("user-agent"), "grpc-python") && !fromNode(s.call)
-}
+func (s watchSink) HearsRefusals() bool { return !clients.Of(s.call).MissesRefusedWatches }
 
 func (s watchSink) AccountIn(pool *memory.Pool) *memory.Account { return s.call.AccountIn(pool) }
 

@@ -18,7 +18,6 @@ var etcdOnly = []struct{ names, reason string }{
 	{"max-concurrent-streams grpc-keepalive-min-time grpc-keepalive-interval grpc-keepalive-timeout socket-reuse-port socket-reuse-address raft-read-timeout raft-write-timeout",
 		"connection limits and timeouts are fixed"},
 	{"listen-client-http-urls", "gRPC and HTTP share --listen-client-urls; see also --listen-metrics-urls"},
-	{"enable-grpc-gateway cors host-whitelist", "there is no JSON gateway"},
 	{"enable-v2 v2-deprecation", "there is no v2 API"},
 	{"proxy proxy-failure-wait proxy-refresh-interval proxy-dial-timeout proxy-write-timeout proxy-read-timeout", "for a read replica, use --follow"},
 	{"discovery discovery-*", "list the founders in --initial-cluster"},

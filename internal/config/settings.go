@@ -40,6 +40,7 @@ type Settings struct {
 	Storage    `embed:"" group:"Storage"`
 	Upgrade    `embed:"" group:"Upgrades"`
 	Security   `embed:"" group:"Security"`
+	Gateway    `embed:"" group:"JSON gateway"`
 	Insight    `embed:"" group:"Logs and profiles"`
 }
 
@@ -56,6 +57,13 @@ type Storage struct {
 	CompactPeriod    time.Duration `kong:"-"`
 	// KeepAllHistory is set by a retention of zero, and not by its absence.
 	KeepAllHistory bool `kong:"-"`
+}
+
+// Gateway says who may use the JSON gateway.
+type Gateway struct {
+	EnableGRPCGateway bool     `name:"enable-grpc-gateway" default:"true" help:"Serve the JSON gateway under /v3/. Turn it off with =false."`
+	CORS              []string `name:"cors" placeholder:"ORIGIN" help:"Origins of web pages that may use the gateway, or * (default: none)."`
+	HostWhitelist     []string `placeholder:"HOST" help:"Host names under which the gateway answers without TLS (default: any)."`
 }
 
 // Insight says what the replica reveals about itself.

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/api/gateway"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/config"
@@ -98,8 +99,12 @@ func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 		return cmp.Or(r.Run(stopped), err) // only Run closes a replica
 	}
 
+	var access *gateway.Access
+	if s.Settings.EnableGRPCGateway {
+		access = &gateway.Access{Origins: s.Settings.CORS, Hosts: s.Settings.HostWhitelist}
+	}
 	return s.serve(ctx, api.Options{
-		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry),
+		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), Gateway: access,
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
 		Logger: s.Logger, Metrics: registry,
 	})

@@ -1,0 +1,57 @@
+// Package clients recognises client libraries, and names the quirks that the services allow for.
+// No other package asks which library is calling.
+package clients
+
+import (
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// A Profile is one library's quirks. The zero Profile gets etcd's behaviour.
+type Profile struct {
+	// ReopensWatches is set if it opens a watch stream again, on any endpoint, that was refused or ended. Others lose their watches.
+	ReopensWatches bool
+	// ReopensKeepAlives is set if it does the same for keep-alives, and hides the error from its caller.
+	ReopensKeepAlives bool
+	// LogsInForEachStream is set if a login precedes each lasting stream, with endpoints taken in turn.
+	LogsInForEachStream bool
+	// WatchRetry and KeepAliveRetry fall shortly before it opens such a stream again after a refusal.
+	WatchRetry, KeepAliveRetry time.Duration
+	// MissesRefusedWatches is set if it cannot go on after a refused create.
+	MissesRefusedWatches bool
+	// ResendsWrites is set if it sends a write again after Unavailable, although that may have been applied.
+	ResendsWrites bool
+}
+
+var (
+	unknown = Profile{}
+	// etcd's Go client pauses for 500 ms before a keep-alive stream (retryConnWait in its lease.go).
+	// A watch it tries again and again, and calls that had to wait go first.
+	etcdGo = Profile{
+		ReopensWatches: true, ReopensKeepAlives: true, LogsInForEachStream: true,
+		WatchRetry: 100 * time.Millisecond, KeepAliveRetry: 470 * time.Millisecond,
+	}
+	// python-etcd3 takes a refused watch for an open one.
+	python = Profile{MissesRefusedWatches: true}
+	// After a refused watch, npm's etcd3 never sends its next create.
+	node = Profile{MissesRefusedWatches: true, ResendsWrites: true}
+)
+
+// A Call has request headers.
+type Call interface{ Metadata(name string) string }
+
+// Of returns the profile of the library that made a call.
+func Of(call Call) Profile {
+	if call.Metadata(rpctypes.MetadataClientAPIVersionKey) != "" {
+		return etcdGo
+	}
+	switch agent := call.Metadata("user-agent"); {
+	case strings.Contains(agent, "grpc-node"):
+		return node
+	case strings.Contains(agent, "grpc-python"):
+		return python
+	}
+	return unknown
+}

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"net"
+	"net/http"
+
+	"github.com/swapline/swapline/internal/api/gateway"
+	"github.com/swapline/swapline/internal/rpc"
+)
+
+// mountGateway adds the JSON gateway to the pages, on all but the HTTP-only listeners.
+func (s *server) mountGateway(pages *http.ServeMux, front *rpc.Server, access gateway.Access) {
+	json := gateway.New(gateway.Options{Access: access, Call: front.Call, Memory: s.replica.Memory(), MaxRequest: maxMessageBytes})
+	for _, prefix := range gateway.Prefixes {
+		pages.HandleFunc(prefix, func(w http.ResponseWriter, r *http.Request) {
+			if _, barred := r.Context().Value(http.LocalAddrContextKey).(pagesAddress); barred {
+				http.NotFound(w, r)
+				return
+			}
+			json.ServeHTTP(w, r)
+		})
+	}
+}
+
+// A pagesListener gives no access to the store. Its connections are known by the type of their local address.
+type (
+	pagesListener struct{ net.Listener }
+	pagesConn     struct{ net.Conn }
+	pagesAddress  struct{ net.Addr }
+)
+
+func (l pagesListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return pagesConn{conn}, nil
+}
+
+func (c pagesConn) LocalAddr() net.Addr { return pagesAddress{c.Conn.LocalAddr()} }
