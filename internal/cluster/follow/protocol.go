@@ -6,7 +6,7 @@
 //  1. A feed carries only entries that its sender has applied. They are
 //     committed, so any two feeds of one cluster agree, and a replica can
 //     change its upstream at any index. Only a rollback of the voters' disks
-//     breaks that: see fork.go.
+//     breaks that: see history.go.
 //  2. The tree's shape only affects speed. A read is linearizable because of
 //     its read index, which comes from the leader by whatever path, but only
 //     through a run that has compared the replica's history with its own.

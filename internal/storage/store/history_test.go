@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -85,4 +86,26 @@ func TestALogOfAnotherHistoryThanTheFileIsDoubted(t *testing.T) {
 	must(t, d.Log.Sync())
 	_, err := reopen(t, d)
 	storetest.Equal(t, "in doubt", store.Doubted(err), true)
+}
+
+// The disk has the founding and one more entry, of epoch 72 in term 2.
+func TestOnlyAFileThatHasGoneOnFromTheDiskIsTaken(t *testing.T) {
+	for name, c := range map[string]struct {
+		id, laterEpochs uint64
+		refused         bool
+	}{
+		"the same history":            {72, 3, false},
+		"another leader in that term": {99, 3, true},
+		"too far on to tell":          {72, epoch.Kept, true},
+	} {
+		d, donor := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+		lead(d, 2, 72)
+		lead(donor, 2, c.id)
+		for i := range c.laterEpochs {
+			lead(donor, 3+i, 100+i)
+		}
+		file := d.StageFrom(t, donor)
+		storetest.Equal(t, name, errors.Is(store.RequireContinuation(d.Store, file.View()), epoch.ErrForked), c.refused)
+		file.Discard()
+	}
 }
