@@ -37,6 +37,7 @@ Both sides read the same two numbers, so a wrong clock can pick the wrong side b
 - **Cancelling watchers when the disk is set aside** was not enough. A replica that is cut off sends Go's clients away first, and they came back asking for revision 53 of a history at revision 3.
   The replica now also ends a new watch that starts where only the lost history explains.
 - **A property test of the judge** found a pair in which both gave way: an ID that was added before the fork, claimed after it, and removed on one side. A recorded removal now counts as having known it.
+- **A blank disk had no history to compare.** In one seed of the simulator, both sides admitted one, and the false side's leader took it over with a higher term. It now holds to the history in the consent that it took.
 - **Raising the revision past the lost one, and compacting,** would end every stale watch on every replica. By reading, it lets one returning disk destroy the cluster's history, so it was not built.
 
 ## What stays for cluster version 3

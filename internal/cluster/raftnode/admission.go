@@ -73,6 +73,7 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 		return nil, err
 	}
 	consent := join.Admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members, Restored: n.Store.Identity().FoundedWithData()}
+	consent.History = n.Store.History().Through(index)
 	if place.Claim == applicant.Disk {
 		return json.Marshal(consent) // an earlier answer was lost
 	}

@@ -128,3 +128,15 @@ func TestALeadersFirstEntryOpensItsEpochWhereverItGoes(t *testing.T) {
 		}
 	}
 }
+
+// Both sides of a fork can admit one blank disk, under one ID.
+func TestABlankMemberKeepsToTheHistoryThatAdmittedIt(t *testing.T) {
+	disk, err := storetest.Open(t, t.TempDir(), store.Retention{})
+	must(t, err)
+	must(t, disk.UpdateIdentity(func(id *datadir.Identity) { id.Admitted = epoch.Entry(9, 2, 72) }))
+	for id, want := range map[uint64]bool{72: false, 99: true} {
+		probe := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(9))}
+		nameEpochs(probe, epoch.Entry(5, 2, id))
+		storetest.Equal(t, "forked", errors.Is((&Node{Options: Options{Store: disk.Store}}).checkLeader(probe), epoch.ErrForked), want)
+	}
+}

@@ -30,10 +30,14 @@ func (h *history) update(change func(epoch.History) epoch.History) {
 	h.known = change(h.known)
 }
 
-// History returns which entries this disk has, in its file or its log.
+// History returns which entries this disk has, in its file or its log. A member that has none yet
+// takes those of the leader that admitted it, so that the other side of a fork cannot take it over.
 func (s *Store) History() epoch.History {
 	s.history.mu.Lock()
 	defer s.history.mu.Unlock()
+	if s.history.known.Last == 0 {
+		return s.Identity().Admitted
+	}
 	return s.history.known
 }
 
@@ -125,8 +129,11 @@ func (s *Store) saveLandmarks() {
 	h.unsaved.Store(false)
 	h.saves.Go(func() {
 		defer h.saving.Store(false)
-		known := s.History().Landmarks()
-		if !slices.Equal(known, s.Identity().Landmarks) && s.UpdateIdentity(func(id *datadir.Identity) { id.Landmarks = known }) != nil {
+		known, saved := s.History().Landmarks(), s.Identity()
+		if s.Applier.Applied() == 0 || slices.Equal(known, saved.Landmarks) && saved.Admitted.Last == 0 {
+			return
+		}
+		if s.UpdateIdentity(func(id *datadir.Identity) { id.Landmarks, id.Admitted = known, epoch.History{} }) != nil {
 			h.unsaved.Store(true)
 		}
 	})
