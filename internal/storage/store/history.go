@@ -70,7 +70,7 @@ func (s *Store) restartHistory(file backend.Reader, logged []epoch.Landmark) err
 func (s *Store) loadHistory(logged []epoch.Landmark) error {
 	view := s.Backend.Pin()
 	defer view.Release()
-	if err := s.restartHistory(view, logged); err != nil {
+	if err := s.restartHistory(view, logged); err != nil || view.Mark().Index == 0 {
 		return err
 	}
 	h := s.History()

@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -108,4 +109,17 @@ func TestOnlyAFileThatHasGoneOnFromTheDiskIsTaken(t *testing.T) {
 		storetest.Equal(t, name, errors.Is(store.RequireContinuation(d.Store, file.View()), epoch.ErrForked), c.refused)
 		file.Discard()
 	}
+}
+
+func TestABlankDiskHasTheHistoryThatAdmittedItUntilItsFirstFile(t *testing.T) {
+	d, err := storetest.Open(t, t.TempDir(), store.Retention{})
+	must(t, err)
+	must(t, d.UpdateIdentity(func(id *datadir.Identity) {
+		id.Admitted = epoch.Entry(1, 1, storetest.Cluster).Open(epoch.Epoch{First: 2, Term: 2, Opened: 1})
+	}))
+	d, err = reopen(t, d)
+	must(t, err)
+	storetest.Equal(t, "its last index after a restart", d.History().Last, 2)
+	must(t, d.Swap(t.Context(), d.Stage(t, 9, 2, self)))
+	storetest.Equal(t, "that after the swap", d.History().Last, 9)
 }
