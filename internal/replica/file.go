@@ -11,8 +11,8 @@ import (
 )
 
 // wholeWork is the most that one entry may be asked for in a cluster without jobs. It is
-// about 65,000 deletions or a quarter of a second, which the shortest lease outlasts.
-const wholeWork = 8 * state.LongWork
+// about 130,000 deletions or half a second, which the shortest lease outlasts.
+const wholeWork = 16 * state.LongWork
 
 // writtenFile implements [write.File].
 type writtenFile struct{ *store.Store }

@@ -168,14 +168,14 @@ func (s *stage) allOrNone(keys, before int64, nodes ...*node) (stop func()) {
 
 // Distance makes the job last, so that each fault meets it.
 func TestNobodySeesHalfOfAJob(t *testing.T) {
-	const keys = 200_000
+	const keys = 500_000
 	for name, end := range endings {
 		t.Run(name, func(t *testing.T) {
 			s, before := startCrowdedLease(t, keys, name)
 			leader, followers := s.roles()
 			stop := s.allOrNone(keys, before, s.Nodes()...)
 			defer stop()
-			s.SetLinks(s.Voters(), s.Voters(), cluster.Link{Delay: 150 * time.Millisecond})
+			s.SetLinks(s.Voters(), s.Voters(), cluster.Link{Delay: 40 * time.Millisecond})
 			go func() { _ = end(t.Context(), leader) }() // the leader dies, so the outcome is unknown
 			s.awaitLongCommand(followers[0])
 
