@@ -24,7 +24,8 @@ const usualCallBytes = 16 << 10
 func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
-		File: writtenFile{r.store}, SmallJobs: r.config.SmallJobs, Show: r.reads.ShowIndex, Forwarded: r.metrics.forwardedWrites,
+		File: writtenFile{r.store}, CommitTime: renewals{r}.commitTime, SmallJobs: r.config.SmallJobs,
+		Show: r.reads.ShowIndex, Forwarded: r.metrics.forwardedWrites,
 	})
 	metric.In(r.config.Metrics).GaugeFunc("swapline_job_running", "1 while a large write is being applied in steps, and other writes of keys wait.",
 		func() float64 { return metric.Flag(r.writes.Job() != 0) })

@@ -71,15 +71,19 @@ func (p *Path) runJob(ctx context.Context, id uint64) {
 		work = 1
 	}
 	for ; ctx.Err() == nil && p.Job() == id; work = min(2*work, state.StepWork) {
-		if !p.step(ctx, work) {
-			wait.Sleep(ctx, stepPause)
+		began, pause := time.Now(), stepPause
+		if p.step(ctx, work) {
+			// Without a rest, a replica that is a little slower than the leader falls ever further behind.
+			pause = min(time.Since(began)/2, stepTime)
 		}
+		wait.Sleep(ctx, pause)
 	}
 }
 
 // step commits one round of steps. That fails if the lead is moving, or the file has failed and stops the replica.
 func (p *Path) step(ctx context.Context, work int64) (ok bool) {
-	steps, err := p.opts.File.Steps(ctx, stepsInRound, work)
+	count := min(1+int(p.opts.CommitTime()/stepTime), mostStepsInRound)
+	steps, err := p.opts.File.Steps(ctx, count, work)
 	return err == nil && len(steps) > 0 && p.Propose(ctx, steps...) == nil
 }
 

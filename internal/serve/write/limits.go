@@ -18,6 +18,8 @@ const (
 	replyPatience = 20 * time.Millisecond
 	// flushPoll is how often writes that wait for the flusher look again.
 	flushPoll = 2 * time.Millisecond
+	// stepTime is about how long a step keeps the applier.
+	stepTime = 10 * time.Millisecond
 	// stepPause follows a round of steps that failed.
 	stepPause = 20 * time.Millisecond
 )
@@ -34,8 +36,8 @@ const (
 	renewalReserve = 6 << 20
 	// keepAlivesInEntry keep the applier for about 10 ms.
 	keepAlivesInEntry = 1024
-	// stepsInRound share a sync. A read or a keep-alive waits for one round at most.
-	stepsInRound = 4
+	// mostStepsInRound share a commit where that is slow. A read or a keep-alive waits for one round at most.
+	mostStepsInRound = 4
 )
 
 // Limit returns how long a command may take before its outcome counts as unknown.

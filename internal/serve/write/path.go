@@ -78,6 +78,8 @@ type Options struct {
 	Memory   *memory.Pool
 	Spacing  batch.Spacing
 	File     File
+	// CommitTime returns how long the disks and the distance between the voters make any commit take.
+	CommitTime func() time.Duration
 	// SmallJobs is for tests. One command in so many becomes a job, whatever its size, and steps start at one key.
 	SmallJobs int
 	// Show is told an index before any client of this replica hears of it.

@@ -59,8 +59,8 @@ func (h *hop) path(t *testing.T) *Path {
 	p := New(Options{
 		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
-		Show:      func(index uint64) { h.shown = max(h.shown, index) },
-		File:      &h.file,
+		Show: func(index uint64) { h.shown = max(h.shown, index) },
+		File: &h.file, CommitTime: func() time.Duration { return 0 },
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})
 	t.Cleanup(p.Drain)
