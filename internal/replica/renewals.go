@@ -47,7 +47,8 @@ func (r renewals) commitTime() time.Duration {
 // wireMember adds what only a member has.
 func (r renewals) wireMember() {
 	r.timers = lease.NewTimers(lease.TimerOptions{
-		Pin: r.PinLocal, HasLeader: r.health.Quorate, IsLeader: r.leading, Slowdown: r.slowdown,
+		Pin: r.PinLocal, HasLeader: r.health.Quorate, Slowdown: r.slowdown,
+		IsLeader:      func() bool { return r.leading() && !r.holders.queueing() },
 		LateSomewhere: func() bool { return r.health.Late(health.LateRenewals) != health.Nowhere },
 		Blindness:     blindBeats * r.config.HeartbeatInterval,
 		Progress:      func() (uint64, uint64) { return r.store.Applier.Applied(), r.node.Status().Committed },

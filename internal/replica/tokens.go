@@ -24,15 +24,6 @@ func (r *Replica) wakeTokenKeeper() {
 	}
 }
 
-// HoldsUpRenewals is called as a client starts to wait for what it needs in order to renew its leases.
-// Leases age slowly if such waits are long.
-func (r *Replica) HoldsUpRenewals() (ended func()) {
-	if r.node == nil {
-		return func() {}
-	}
-	return renewals{r}.watchLateness()
-}
-
 func (r *Replica) wall() time.Time {
 	if r.config.ClockError != nil {
 		return trouble.Wall().Add(r.config.ClockError())

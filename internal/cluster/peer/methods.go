@@ -28,6 +28,7 @@ const (
 	_                 Method = 80  // the third release asks for a token, and goes on without one
 	CallClaim         Method = 99  // how far does your disk go? for a read replica
 	CallReply         Method = 103 // the result that you hold for my write; from cluster version 4
+	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.
