@@ -51,6 +51,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [audit-witnesses](audit-witnesses.md) | Why a copy and its donor are one vote, and mixed builds only report |
 | [bounded-entries](bounded-entries.md) | Committed entries that would kill every replica, and where each is stopped |
 | [jobs](jobs.md) | Applying a large command in short steps, what reads see meanwhile, and replies from a pinned view |
+| [proposing-steps](proposing-steps.md) | Pacing a job, one window for every kind of entry, held replies, and what a rolling upgrade still lacks |
 | [long-commands](long-commands.md) | Deleting millions of keys in bounded memory, while reads go on |
 | [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount |
 | [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip |
@@ -253,7 +254,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-login-waits-for-a-long-write](bug-login-waits-for-a-long-write.md) | A login during a long write lost the lease |
 | [bug-long-keys-overrun-the-quota](bug-long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm |
 | [bug-long-write-prolongs-later-leases](bug-long-write-prolongs-later-leases.md) | A long write prolonged leases that were granted after it |
-| [bug-long-write-with-an-old-leader-or-no-token](bug-long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token (open) |
+| [bug-long-write-with-an-old-leader-or-no-token](bug-long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token |
 | [bug-longer-path-passes-for-a-cut](bug-longer-path-passes-for-a-cut.md) | A path that had just grown longer passed for a cut |
 | [bug-lost-directory-chooses-a-side](bug-lost-directory-chooses-a-side.md) | A lost data directory chose the other side of a dispute |
 | [bug-manual-copies-a-link-to-the-data-directory](bug-manual-copies-a-link-to-the-data-directory.md) | The manual's copy of a data directory could be the directory itself |

@@ -30,3 +30,5 @@ of a TTL of 60, was still accepted because another was in use. That is a way in,
 
 A model-run test of the fix drew 20 tokens in a long write, at three voters and a read replica whose reserves were older than a TTL. Every replica took each at once. They ended with a change of password,
 a deleted user, idleness, and authentication going off and on. Eight altered forms were refused, and no data directory held any token's secret part.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

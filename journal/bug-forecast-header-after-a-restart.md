@@ -1,6 +1,6 @@
 # After a restart in a long write, a keep-alive's header is below what its replica had shown
 
-**Found by** a model-run check of recorded requests. **Open.**
+**Found by** a model-run check of recorded requests.
 
 **How it showed.** A follower finished a long write before its leader, answered a read at revision 804, and was restarted. It then renewed a lease with 803 in the header. No key or lease was wrong.
 A script that slowed the leader got 4 such replies in 11 tries, and none in 11 without the restart.
@@ -20,3 +20,5 @@ That loses short leases, which is worse, so it was not kept.
 Sending the revision when the barrier is lifted would not cover the short writes that the follower has shown after the long one. Saving the present before each reply would put a sync in every read.
 
 **Test.** `TestKeepAliveAfterARestartInALongWriteIsNotBelowWhatItsReplicaHadShown` is expected to fail, and did in 3 runs of 3.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

@@ -34,3 +34,5 @@ So the second answer waits. Meanwhile the cluster now [keeps the lease](bug-leas
 
 **A model-run test of the fix** recorded keep-alives and reads at three voters and a read replica through 24 revocations of 200,000 keys, half of them with a voter of the second release. The leader was slowed, paused, killed, cut off,
 parted from one follower, or moved. None of 67,825 requests that were sent after some client knew of the end found the lease alive. A build that ignores the barrier gave 1,136 such answers in one round.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

@@ -14,3 +14,5 @@ and such a holder would lose its lease when its endpoint stops. It was dropped.
 **Not built.** A whole fix needs reports to pass the write, and every replica to work out from them which sessions live: a second copy of the rules that end tokens.
 
 **Test.** `TestIdleTokenEndsDuringALongWrite` is expected to fail.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

@@ -23,3 +23,5 @@ and renews with the token at every voter. `TestReserveLendsNothingForAPasswordTh
 
 **A model-run test of the fix** logged in at a read replica that had just started, and at a voter with one of its four peers silent, twice each. That took 0.4 to 0.5 s, inside the write.
 Wrong passwords were refused, and a change of password ended the token everywhere. The unit test failed with the lender's check taken out. Mixed builds were not tried, since the call is not made among them.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

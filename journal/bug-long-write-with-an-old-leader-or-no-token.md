@@ -22,3 +22,5 @@ The rest was not built: the forecast would have to know pending sessions, and ea
 The login was [fixed in another way](bug-first-login-waits-for-a-long-write.md), and so was [the case of an upgraded leader](bug-keepalives-wait-beside-a-first-release-follower.md).
 
 **Test.** `TestLeaseOutlivesALongWriteUnderALeaderOfTheFirstRelease` (lab/scenarios), which is expected to fail.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

@@ -18,3 +18,5 @@ Building them later from a pinned view would lift it, and was not tried: a trans
 
 A model-run test of the fix had 60 writers ask for up to 50 MB back, from voters with heaps of 128, 256 and 512 MiB, and under a leader of 1a11b0e too. The hashes were equal,
 and the revision rose by just the writes that were answered or said to be applied. Peak memory was within 8% of that without the reserve, in one run each.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.

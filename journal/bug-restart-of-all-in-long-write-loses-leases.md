@@ -34,3 +34,5 @@ That might tell the cases apart, but it is a new stored record, and a wrong one 
 
 A model-run test of the fix had eight elections around a wide write, by kills, pauses and handovers. Writes went on within about 2 s of each.
 A voter that was restarted while cut off answered none of nine kinds of call with a young token that had ended while it was down.
+
+**Closed** from cluster version 4, by [proposing steps](proposing-steps.md). No test named above is expected to fail any more.
