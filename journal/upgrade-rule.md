@@ -47,8 +47,8 @@ The first deletion removed 566 lines and added 162. Everything that `Apply` reac
 - Disks of the first release that no audit has confirmed count as one witness. If one differs among mixed builds, all are in dispute.
 - The first release's tokens end at the upgrade.
 
-Part of the second issue is left. Below version 4 an upgraded leader refuses a long write, but it cannot refuse the expiry of a huge lease, and keep-alives wait for that. They waited 636 ms for 153,600 keys.
-The test for it first showed that the leader refused its own expiry too, so such a lease never ended.
+Below version 4 an upgraded leader refuses a long write. Letting it expire a huge lease in one entry kept keep-alives waiting for 636 ms, with 153,600 keys.
+So that expiry [waits for version 4](proposing-steps.md#what-a-rolling-upgrade-lacks).
 
 ## Samples
 

@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 	"testing"

@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,9 +10,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
-	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // The keys are long, so that this build spills several times.
@@ -74,41 +70,4 @@ func TestLeasesOutliveALongWriteDuringAnUpgrade(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Nobody can refuse an expiry, and only version 4 can apply it in steps.
-func TestKeepAlivesPassALargeExpiryDuringAnUpgrade(t *testing.T) {
-	const transactions, each, large, small = 1200, 128, 1, 2
-	m := startReleased(t, 2)
-	leader := m.Node(0)
-	m.roll(m.current, leader)
-	m.lead(leader)
-	m.grant(leader, small, 600)
-	m.grant(leader, large, 5)
-	ctx, kv, leases := m.within(3*patience), pb.NewKVClient(leader.Conn()), pb.NewLeaseClient(leader.Conn())
-	for i := range transactions {
-		txn := new(pb.TxnRequest)
-		for j := range each {
-			put := &pb.PutRequest{Key: fmt.Appendf(nil, "k%06d", i*each+j), Value: []byte("v"), Lease: large}
-			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
-		}
-		m.eventually("a renewal and a write", func() error {
-			_, renewErr := torture.Renew(ctx, leases, large)
-			_, err := kv.Txn(ctx, txn)
-			return errors.Join(renewErr, err)
-		})
-	}
-	var fault error
-	m.eventually("the large lease ends", func() error {
-		asked := time.Now()
-		_, renewErr := torture.Renew(ctx, leases, small)
-		if waited := time.Since(asked); waited > 150*time.Millisecond {
-			fault = fmt.Errorf("a keep-alive waited %v", waited)
-		}
-		if value, err := m.tryGet(leader, "k000000", true); value != "" || err != nil {
-			return errors.Join(errors.New("its keys are still there"), renewErr, err)
-		}
-		return nil
-	})
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -84,7 +84,7 @@ func (d *delivery) propose(ctx context.Context) error {
 		if (next.count < len(d.writes) || d.opts.Quota.Undecided()) && d.part() {
 			continue
 		}
-		if next.beginsJob && d.rank == byAge && d.opts.File.TooLong(d.writes[0].command) { // an expiry cannot be refused
+		if next.beginsJob && d.opts.File.TooLong(d.writes[0].command) { // an expiry too: one late lease is better than others lost
 			d.finish(d.writes[0], failed(ErrNeedsJobs))
 			d.writes = d.writes[1:]
 			continue
