@@ -68,7 +68,10 @@ func (s scene) undoRevert() {
 
 // attachWrongVolume starts the victim on a picture of another voter's volume, while that voter runs.
 // The victim may exit or heal. The other voter must keep its ID.
+// Its links must be sound, or it could not be told from one whose volume has been moved.
 func (s scene) attachWrongVolume() {
+	s.awaitProven(s.voters()...)
+	time.Sleep(3 * time.Second) // for every link to be dialled again after earlier faults
 	s.revert(picture{s.victim, s.others[0].disk.picture()})
 	s.start(s.victim)
 	s.victim.expectExit()
