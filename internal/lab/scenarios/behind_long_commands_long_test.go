@@ -161,7 +161,7 @@ func TestKeepAlivesAreAnsweredInOrderBehindAHugeExpiry(t *testing.T) {
 	want := []leaseAnswer{{crowdLease, 0}, {bystanderLease, 600}, {crowdLease, 0}, {bystanderLease, 600}}
 	for client, headers := range map[string][]string{"Go": {rpctypes.MetadataClientAPIVersionKey, version.APIVersion}, "other": nil} {
 		t.Run(client, func(t *testing.T) {
-			if got := renewBehindAHugeExpiry(t, 100_000, headers...); !slices.Equal(got, want) {
+			if got := renewBehindAHugeExpiry(t, *crowdSize, headers...); !slices.Equal(got, want) {
 				t.Errorf("the answers are %v, want %v", got, want)
 			}
 		})

@@ -215,9 +215,13 @@ func (s *stage) begin(call func(context.Context), nodes ...*node) {
 	}
 }
 
-// The leader runs for a third of the time, so its followers finish far ahead of it.
 func TestLongCommandThatAFollowerHasShownIsInEveryLaterRead(t *testing.T) {
 	s, leader, followers := startCrowded(t, 50_000)
+	s.readAfterAFollowerHasShown(leader, followers)
+}
+
+// readAfterAFollowerHasShown runs the leader for a third of the time, so that its followers finish a long command far ahead of it.
+func (s *stage) readAfterAFollowerHasShown(leader *node, followers []*node) {
 	kv := pb.NewKVClient(leader.Conn())
 	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
 	s.eventually("a follower shows it", func() error {

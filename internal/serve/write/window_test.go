@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -87,4 +88,26 @@ func TestABatchEntersTheWindowInPiecesOfBoundedWork(t *testing.T) {
 		counts, writes = append(counts, next.count), writes[next.count:]
 	}
 	storetest.Equal(t, "the pieces' sizes, and those that are jobs", fmt.Sprint(counts, jobs), "[1 1 1 4 1] [1 2]")
+}
+
+func TestAWriteThatWaitsForRoomOutlastsItsLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &hop{next: unshown((&hop{propose: succeed}).path(t))}
+		p := unshown(h.path(t))
+		h.full.Store(true)
+		time.AfterFunc(time.Second, func() { p.opts.Courier.Routes.Set(route.Route{Leader: 2, Term: 2}) })
+		storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err)
+	})
+}
+
+func TestAnExpiryPassesWritesThatWaitForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := unshown((&hop{propose: succeed}).path(t))
+		all := piece{cost: cost{writes: windowBytes}}
+		p.window.tryEnter(all)
+		go p.window.enter(t.Context(), all, time.Now()) // and never leaves
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Millisecond, func() { p.window.leave(all) })
+		storetest.Must(t, p.Propose(t.Context(), state.Expire([]state.LeaseStamp{{ID: 1}})))
+	})
 }

@@ -1,0 +1,51 @@
+package state_test
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/statetest"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// The user may write the keys under "mine/", and so renew lease 1 but not lease 2. There is no lease 3.
+func leasedStore(t *testing.T) (*statetest.Store, []state.KeepAlive) {
+	s := statetest.New(t)
+	noPassword := &authpb.UserAddOptions{NoPassword: true}
+	s.Do(
+		&pb.AuthUserAddRequest{Name: "root", Options: noPassword}, &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"},
+		&pb.AuthUserAddRequest{Name: "user", Options: noPassword}, &pb.AuthRoleAddRequest{Name: "role"},
+		&pb.AuthUserGrantRoleRequest{User: "user", Role: "role"},
+		&pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: &authpb.Permission{PermType: authpb.Permission_WRITE, Key: []byte("mine/"), RangeEnd: []byte("mine0")}},
+		&pb.LeaseGrantRequest{ID: 1, TTL: 10}, &pb.PutRequest{Key: []byte("mine/a"), Lease: 1},
+		&pb.LeaseGrantRequest{ID: 2, TTL: 20}, &pb.PutRequest{Key: []byte("theirs"), Lease: 2},
+		&pb.AuthEnableRequest{},
+	)
+	user, root := state.Credential{CommonName: "user"}, state.Credential{CommonName: "root"}
+	return s, []state.KeepAlive{
+		{ID: 1, Credential: user}, {ID: 2, Credential: root}, {ID: 3, Credential: user},
+		{ID: 2, Credential: user}, {ID: 1}, {ID: 1, Credential: state.Credential{Token: "forged"}},
+	}
+}
+
+func TestLogRenewsOnlyForThoseWhoMay(t *testing.T) {
+	s, all := leasedStore(t)
+	const no = state.Unsettled
+	var renewed []int64
+	s.Published = func(_ *backend.View, fx state.Effects) {
+		for _, l := range fx.Leases {
+			renewed = append(renewed, l.ID)
+		}
+	}
+	if got := s.Apply(state.KeepAlives(all)); !slices.Equal(got.TTLs, []int64{10, 20, 0, no, no, no}) || !slices.Equal(renewed, []int64{1, 2}) {
+		t.Errorf("got %+v, and leases %v were renewed", got, renewed)
+	}
+	whole := state.KeepAlives(all[:1])
+	if got := s.Apply(whole[:len(whole)-1]); got.Err == nil {
+		t.Errorf("a command that was cut short gave %+v", got)
+	}
+}
