@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -15,7 +16,9 @@ import (
 // An operator ends a cluster's wait for absent voters with an empty file. Only
 // those who own the data can make one, and that needs no leader, as a login would.
 const (
-	resumeName = "resume"
+	// Each request has a name of its own, so that only a replica deletes it for another command.
+	resumeName    = "resume-%x.request"
+	resumePattern = "resume-*.request"
 	// resumeRenewal is how often the file is made anew, until the replica deletes it.
 	resumeRenewal = 200 * time.Millisecond
 )
@@ -26,13 +29,13 @@ func Resume(ctx context.Context, dir string) error {
 	if _, err := LiveIn(dir).Identity(); err != nil {
 		return fmt.Errorf("cannot read %s as a replica's data directory: %w", dir, err)
 	}
-	path := filepath.Join(dir, resumeName)
 	for ctx.Err() == nil {
+		path := filepath.Join(dir, fmt.Sprintf(resumeName, NewID()))
 		file, err := vfs.Create("rejoin.create", path)
 		if err == nil {
 			err = file.Close()
 		}
-		if err != nil && !errors.Is(err, fs.ErrExist) {
+		if err != nil {
 			return err
 		}
 		wait.Sleep(ctx, resumeRenewal)
@@ -48,10 +51,23 @@ func Resume(ctx context.Context, dir string) error {
 // ResumeRequests returns a function that takes a request of Resume's, and reports whether there was one.
 // It passes over a file that is there already, which a killed command or a reverted volume may have left.
 func (d *Dir) ResumeRequests() (take func() bool) {
-	path := filepath.Join(d.path, resumeName)
-	old, noOld := vfs.Lstat(path)
-	return func() bool {
-		request, err := vfs.Lstat(path)
-		return err == nil && (noOld != nil || !request.ModTime().Equal(old.ModTime())) && vfs.Remove("rejoin.drop", path) == nil
+	old := d.resumeFiles()
+	return func() (taken bool) {
+		for _, path := range d.resumeFiles() {
+			if !slices.Contains(old, path) && vfs.Remove("rejoin.drop", path) == nil {
+				taken = true
+			}
+		}
+		return taken
 	}
+}
+
+func (d *Dir) resumeFiles() (paths []string) {
+	entries, _ := vfs.ReadDir(d.path) // the command then reports that nothing has changed
+	for _, e := range entries {
+		if ours, _ := filepath.Match(resumePattern, e.Name()); ours {
+			paths = append(paths, filepath.Join(d.path, e.Name()))
+		}
+	}
+	return paths
 }
