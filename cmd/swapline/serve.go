@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/swapline/swapline/internal/certs"
+	"github.com/swapline/swapline/internal/cluster/proof/counterfile"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/server"
 	"github.com/swapline/swapline/internal/storage/datadir"
@@ -47,11 +48,20 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 		logger.Warn(certs.DatesWarning, "error", err)
 	}
 	if c.Check {
-		if err := datadir.RefuseEtcds(c.DataDir); err != nil {
+		if err := c.checkDirectories(); err != nil {
 			return err
 		}
 		_, err := fmt.Print(config.Describe(command.Selected().Flags))
 		return err
 	}
 	return server.Server{Settings: &c.Settings, Certificates: certificates, Logger: logger, Version: buildVersion()}.Run(ctx)
+}
+
+func (c *serveCommand) checkDirectories() error {
+	if c.CounterDir != "" && len(c.Follow) == 0 { // a read replica keeps no counter
+		if err := counterfile.Check(c.CounterDir, datadir.LiveIn(c.DataDir).Log()); err != nil {
+			return fmt.Errorf("--counter-dir: %w", err)
+		}
+	}
+	return datadir.RefuseEtcds(c.DataDir)
 }

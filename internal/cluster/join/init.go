@@ -27,5 +27,5 @@ func Init(path string, store state.StoreID) error {
 	if err := vfs.Mkdir("datadir.layout", string(dir.Live())); err != nil {
 		return err
 	}
-	return dir.Live().SaveIdentity(datadir.Identity{Seed: &datadir.Seed{Store: store, Init: true}})
+	return dir.Live().SaveIdentity(datadir.Identity{Order: datadir.NewID(), Seed: &datadir.Seed{Store: store, Init: true}})
 }

@@ -172,7 +172,7 @@ func (s *starter) becomeFounder(cluster uint64, founding *datadir.Founding) erro
 			contents = id.Seed.Contents
 		}
 		*id = datadir.Identity{
-			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1,
+			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1, Order: id.Order,
 			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents,
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
@@ -22,6 +23,8 @@ type prover struct {
 	proven atomic.Bool
 	// uncounted is set while no counter can be kept.
 	uncounted atomic.Bool
+	// spendOrder writes the counter of orderKey in each run, as a reboot may have taken it.
+	spendOrder sync.Once
 
 	// These two are used inside drive.
 
@@ -32,6 +35,24 @@ type prover struct {
 
 	mu       sync.Mutex
 	recovery proof.Recovery
+}
+
+// orderKey names the counter that shows this disk's order from `swapline init` to have been carried out.
+func (p *prover) orderKey() (_ proof.Key, ok bool) {
+	order := p.node.Store.Identity().Order
+	return proof.Key{Member: order}, order != 0
+}
+
+// voidSpentOrder makes an empty disk of one that was reverted to before it founded its store.
+func (p *prover) voidSpentOrder() error {
+	n := p.node
+	key, ordered := p.orderKey()
+	// With no store ID in its settings, it is refused as it is, and might found once empty.
+	if !ordered || n.Store.Identity().Cluster != 0 || n.Store.ExpectedID() == 0 || !n.Counter.Read(key).Exposes(0) {
+		return nil
+	}
+	n.Logger.Error("this disk has founded its store before, by the counter off its volume: it was rolled back, and now counts as empty")
+	return n.Store.UpdateIdentity(func(id *datadir.Identity) { id.Seed, id.Order = nil, 0 })
 }
 
 // start compares the log with its counter. A new member is one that drew its ID in this run.
@@ -55,6 +76,11 @@ func (p *prover) start(newMember bool) error {
 // count copies the log's counter. The disk must have been proven before the last sync began.
 func (p *prover) count() {
 	n := p.node
+	p.spendOrder.Do(func() {
+		if key, ordered := p.orderKey(); ordered {
+			_ = n.Counter.Write(key, 1) // the next write reports a place that fails
+		}
+	})
 	err := n.Counter.Write(p.key, n.Store.Log.Counter())
 	if known := p.uncounted.Swap(err != nil); err != nil && !known {
 		n.Logger.Warn("cannot keep a counter off the data's volume, so each restart counts as a reboot: set --counter-dir", "error", err)

@@ -91,6 +91,32 @@ func TestCounterKeepsARevertedSoleVoterFromServing(t *testing.T) {
 	s.awaitRefusal(n, "swapline accept")
 }
 
+func TestSoleVoterThatWasRevertedOnPurposeGoesOnOnceAccepted(t *testing.T) {
+	s := start(t, 1)
+	n := s.Node(0)
+	s.put(n, "saved", "before the picture")
+	disk := s.picture(n)
+	s.put(n, "saved", "by mistake")
+	n.Kill()
+	s.must(disk.RollBackVolume())
+	s.run(n)
+	s.awaitRefusal(n, "swapline accept")
+	s.operate(n, "accept")
+	s.run(n)
+	s.expect("saved", "before the picture", n)
+}
+
+func TestCheckRefusesACounterDirectoryThatAStartWould(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for counters, want := range map[string]string{dir: "on the data's volume", filepath.Join(dir, "mistyped"): "no such file"} {
+		output, err := exec.Command(clustertest.Binary(t), "serve", "--check", "--data-dir", filepath.Join(dir, "data"), "--counter-dir", counters).CombinedOutput()
+		if entries, _ := os.ReadDir(dir); err == nil || !strings.Contains(string(output), want) || len(entries) > 0 {
+			t.Errorf("the check of %s ended with %v, left %v, and said: %s", counters, err, entries, output)
+		}
+	}
+}
+
 // The old leader was paused, and so is still in its term when a voter that has forgotten its successor meets it.
 func TestRevertedVoterDoesNotHelpALeaderThatItHasReplaced(t *testing.T) {
 	s := start(t, 3, "--election-timeout=2000")

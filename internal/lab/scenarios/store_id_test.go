@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -18,13 +19,19 @@ import (
 func startByInit(t *testing.T, size int) (s *stage, id string) {
 	t.Helper()
 	s = layOut(t, cluster.Options{Size: size, NodeFlags: func(int) []string { return []string{"--store-id=" + id} }})
-	printed, err := exec.Command(clustertest.Binary(t), "init", "--data-dir", s.Node(size-1).DataDir).Output()
-	s.must(err)
-	id = strings.TrimSpace(string(printed))
+	id = s.initStore(s.Node(size - 1))
 	s.must(s.StartAll())
 	s.whole(s.Nodes()...)
 	s.put(s.Node(0), "saved", "yes")
 	return s, id
+}
+
+// initStore prepares a node to found a store, and returns the store's ID.
+func (s *stage) initStore(n *node) string {
+	s.t.Helper()
+	printed, err := exec.Command(clustertest.Binary(s.t), "init", "--data-dir", n.DataDir).Output()
+	s.must(err)
+	return strings.TrimSpace(string(printed))
 }
 
 // storeID waits until a node's status shows one.
@@ -82,6 +89,37 @@ func TestStoreIsFoundedOnceAndKeepsItsID(t *testing.T) {
 	s.run(voters...)
 	s.expect("saved", "yes", voters...)
 	s.expectStoreID(id, voters...)
+}
+
+func TestVolumeThatIsRevertedToJustAfterInitFoundsNoSecondStore(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 1})
+	n, picture := s.Node(0), t.TempDir()
+	flag := "--store-id=" + s.initStore(n)
+	s.must(os.CopyFS(picture, os.DirFS(n.DataDir)))
+	s.runWith(flag, n)
+	s.put(n, "saved", "yes")
+	n.LoseCounter()
+	s.runWith(flag, n)
+	s.put(n, "saved", "after a reboot too")
+
+	n.Kill()
+	s.must(os.RemoveAll(n.DataDir))
+	s.must(os.CopyFS(n.DataDir, os.DirFS(picture)))
+	s.runWith(flag, n)
+	s.awaitLogNotService(n, "an empty disk does not found it again")
+
+	s.wipe(n) // a new order is obeyed
+	s.operate(n, "init", flag)
+	s.runWith(flag, n)
+	s.put(n, "founded", "on purpose")
+}
+
+func TestVoterWithASpareInitIsToldToEmptyItsDirectory(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3})
+	flag := "--store-id=" + s.initStore(s.Node(0))
+	s.initStore(s.Node(1))
+	s.runWith(flag, s.Node(1))
+	s.awaitRefusal(s.Node(1), "only one voter needs `swapline init`")
 }
 
 func TestDiskOfAnotherStoreIsRefused(t *testing.T) {

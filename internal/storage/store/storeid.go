@@ -26,10 +26,18 @@ func (s *Store) ExpectedID() state.StoreID { return s.expected }
 
 // Expect takes the store ID in the replica's settings, and fails if the disk has another. It directly follows Open.
 func (s *Store) Expect(id state.StoreID) error {
-	if s.expected = id; id != 0 && s.StoreID() != id {
-		return fmt.Errorf("%s belongs to store %v, and --store-id is %v: correct the setting, or use that store's data", s.Dir.Path(), s.StoreID(), id)
+	if s.expected = id; id == 0 || s.StoreID() == id {
+		return nil
 	}
-	return nil
+	otherwise := "use that store's data"
+	switch seed := s.Identity().Seed; {
+	case seed == nil || seed.Accepted:
+	case seed.Init:
+		otherwise = "empty this directory, which has no data yet: only one voter needs `swapline init`, and only for a new store"
+	default:
+		otherwise = "restore again with that --store-id"
+	}
+	return fmt.Errorf("%s belongs to store %v, and --store-id is %v: correct the setting, or %s", s.Dir.Path(), s.StoreID(), id, otherwise)
 }
 
 // WriteStoreID is for the founding of a cluster. Nothing may have been enqueued.

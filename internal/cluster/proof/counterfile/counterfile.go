@@ -45,17 +45,26 @@ func Open(dir, logDir string) (*Counter, error) {
 
 func (m machine) open(dir, logDir string) (*Counter, error) {
 	c := &Counter{boot: m.boot}
-	switch _, missing := os.Stat(dir); {
-	case dir == "":
+	if dir == "" {
 		c.places, c.nowhere = m.defaultPlaces(logDir)
 		return c, nil
-	case missing != nil || m.noBoot != nil:
-		return nil, errors.Join(missing, m.noBoot)
-	case sameVolume(dir, logDir):
-		return nil, fmt.Errorf("%s is on the data's volume, and would be reverted with it: give a directory on another device", dir)
+	}
+	if err := errors.Join(Check(dir, logDir), m.noBoot); err != nil {
+		return nil, err
 	}
 	c.places = []*place{{dir: ownDir(dir), lasting: true}}
 	return c, claim(ownDir(dir))
+}
+
+// Check refuses a directory that is missing, or on the volume of logDir. It changes nothing.
+func Check(dir, logDir string) error {
+	if _, err := os.Stat(dir); err != nil {
+		return err
+	}
+	if sameVolume(dir, logDir) {
+		return fmt.Errorf("%s is on the data's volume, and would be reverted with it: give a directory on another device", dir)
+	}
+	return nil
 }
 
 // Read implements proof.Counter. Of several copies, the highest counts.
