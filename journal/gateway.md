@@ -44,7 +44,9 @@ behind every `curl`. 2,000 open watches took 72 KB each, as in etcd.
 | put | 1,000 | 7,506-10,329 | 11,340-15,653 |
 | put-1MiB | 8 | 98-128 | 116-143 |
 
-The one gap was 1,000 writers. A call held its start for up to 5 ms, so 16 writes that waited for the disk kept out all others.
+A lone writer waits for the disk in both. 3,000 open watches took 36 KB each, and are charged 48 KiB.
+
+The one gap at first was 1,000 writers. A call held its start for up to 5 ms, so 16 writes that waited for the disk kept out all others.
 
 | 1,000 callers put 256 bytes; two or three runs | Puts/s | A gRPC read beside them, median |
 |---|---|---|
