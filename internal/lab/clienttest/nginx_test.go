@@ -77,7 +77,7 @@ func TestRefusedCallHarmsNoOtherBehindNginx(t *testing.T) {
 	conn := behindNginx(t, clustertest.Start(t, cluster.Options{Size: 3}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	const unknown, put = "/v3lockpb.Lock/Lock", pb.KV_Put_FullMethodName
+	const unknown, put = "/absent.Service/Call", pb.KV_Put_FullMethodName
 	var refusals sync.WaitGroup
 	for _, refused := range []struct {
 		method string
