@@ -42,7 +42,7 @@ Naming the faults brought rare failures back well enough: one went from 1 seed i
 
 ## False alarms
 
-- Five seeds waited for a voter because a story stopped one more before a rebooted one was proven. Another asked for `swapline resume` only at a voter that did not name it, while two others did.
+- Six seeds waited for a voter because a story stopped one more before a rebooted one was proven. Another asked for `swapline resume` only at a voter that did not name it, while two others did.
 - Stories that revert a sole voter, or all, were exposed by counters on a second device. They now move to a new host.
 - `accept` waited for read replicas that earlier stories had started and dropped. The operator gives those up by name.
 - With one write in four run as a job, 15 ms links and 20 ms syncs, no write finished within its 3 s. Jobs run one at a time, so that is overload. Slow hardware now gets one in 16.
