@@ -116,6 +116,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [simulator](simulator.md) | A whole cluster on a virtual clock: what it found, and which planted bugs it catches |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
+| [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness |
 | [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
 | [breaking-identity](breaking-identity.md) | A model-run test of proofs, epochs and the store ID on real processes, and its five finds |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |

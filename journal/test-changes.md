@@ -578,3 +578,5 @@ Its limit of 2 s is the same, the new wait for the leader's reserve comes before
 ## The hook for failed reads
 
 `troubleHooks` has a new anchor in `ReadAt`. A second model read the change, and it injects the same fault.
+
+[The changes that came with cluster version 4](test-changes-version-4.md) have a review of their own.
