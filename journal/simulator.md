@@ -70,6 +70,10 @@ from copies of one disk keep one ID, was missed with its own story too. I did no
 
 The stories were written with these faults in mind. So this shows that they work, and says little about faults of other kinds. Patches go out of date within hours, so they are not part of `.ci/run`.
 
+## Fresh seeds
+
+Seeds 2000 to 2499 ran after the last of these fixes to the server. None lost a write or gave a wrong answer. One failed, as the last false alarm of the first kind, and passes since its story was mended.
+
 ## Speed
 
 The full mix runs at 19 to 26 times real time, which is 3 to 4.5 s of CPU for a seed. The race detector makes that about ten times as long, so it gets two seeds.
