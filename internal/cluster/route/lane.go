@@ -71,5 +71,5 @@ func (l *Lane) noteAnswer(took time.Duration) {
 // onlySlow reports whether answers keep coming, and take about as long as a query that began then has waited.
 func (l *Lane) onlySlow(began time.Time) bool {
 	p := l.Progress()
-	return p.Silence < l.patience()/2 && time.Since(began) < 2*p.Usual
+	return p.Silence < l.patience()/2 && time.Since(began) < p.Usual*9/8
 }
