@@ -20,6 +20,9 @@ A relayed read index is believed only with the relay's history, or while the mem
 
 A read replica keeps a connection open to one standby voter while it renews leases. At round trips of 240 ms the dial alone would use up the budget.
 
+**Open.** That is not always enough. With ten copies of `TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway` on four cores, 7 of 30 runs lost a lease while a call waited for twice the last answer's time
+before it took a relay. With an eighth more in place of twice, 2 of 30 did. By reckoning the margin is about 200 ms, and slow syncs lengthen the wait. Sending a distant replica's keep-alives both ways at once was not tried.
+
 ## The verdict
 
 Hearing is not evidence of being heard. So besides silence, an unanswered keep-alive makes a replica partitioned, after 800 ms. A late leader has said so by then, and an election shows in the peers' reports. Either excuses the wait.
