@@ -5,7 +5,7 @@ Since `9055fe2`, 63 test names had gone, and about 130 files of tests and test r
 the whole difference beside the authors' reasons. It asked what [the earlier review](test-changes.md) did: could a wrong server pass
 now that failed before?
 
-No limit, timing or seed had been changed to hide a fault. The losses were of two other kinds: a file was deleted with its
+No limit, timing or seed of an older test had been changed to hide a fault. The losses were of two other kinds: a file was deleted with its
 mechanism though one of its tests was about something else, and an unchanged test stopped reaching the code that it was written for.
 
 ## Weaker, and restored
@@ -47,6 +47,16 @@ In three cases the third release did better. Each is now a known issue, with a t
 - During an upgrade, a login at an upgraded replica waits for an old leader's long write.
 
 An upgraded leader also refuses a huge write until version 4, so that half of `TestLeasesOutliveALongWriteDuringAnUpgrade` can pass with no long write.
+
+## The simulator
+
+It is new, and three things in it were changed after a seed failed.
+
+| Change | Verdict |
+|---|---|
+| Seeds with logins dropped *a replica does not freeze*, for a read that waited 558 ms | Too wide: it excused a freeze of any length in a third of the seeds. They now fail above 1 s. The wait itself is an open bug |
+| `wrong-volume` runs only on sound links | It stands. To its peers, a copy that starts while the original is cut off is a moved volume, which they must take. But no test now shows that this case loses no write |
+| On slow hardware one write in 16 is a job, and not one in 4 | It stands. That share is the rig's own exaggeration, and no promise is judged less |
 
 ## As strict
 
