@@ -17,9 +17,11 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,7 +30,25 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const leaseSeconds = 10
+// leaseSeconds outlasts the time that it takes to give up on a silent replica, and to renew at another.
+const leaseSeconds = 30
+
+// retryPause is the mean wait after a failure, which spreads a fleet's retries.
+const retryPause = time.Second
+
+// callTimeout ends a call that was sent to a replica that has gone silent.
+const callTimeout = 5 * time.Second
+
+// settings are those that docs/clients.md explains.
+func settings(endpoints []string) clientv3.Config {
+	return clientv3.Config{
+		Endpoints:            endpoints,
+		DialTimeout:          5 * time.Second,
+		DialKeepAliveTime:    10 * time.Second, // the least that gRPC allows
+		DialKeepAliveTimeout: 3 * time.Second,
+		PermitWithoutStream:  true,
+	}
+}
 
 var errFenced = errors.New("this agent no longer owns its name")
 
@@ -39,7 +59,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 
-	client, err := clientv3.New(clientv3.Config{Endpoints: strings.Split(*endpoints, ",")})
+	client, err := clientv3.New(settings(strings.Split(*endpoints, ",")))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -74,8 +94,12 @@ func run(ctx context.Context, client *clientv3.Client, name string) error {
 	// A watch ends if its history is compacted, and a report can fail while
 	// replicas do. Either way, start again from the present.
 	for ctx.Err() == nil {
-		if err := a.follow(ctx); err != nil && ctx.Err() == nil && !unavailable(err) {
+		if err := a.follow(ctx); err != nil && ctx.Err() == nil && !mayPass(err) {
 			return err
+		}
+		select {
+		case <-time.After(rand.N(2 * retryPause)):
+		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
@@ -94,7 +118,9 @@ func (a agent) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	key := "/config/" + a.name
-	current, err := a.client.Get(ctx, key)
+	call, endCall := context.WithTimeout(ctx, callTimeout)
+	defer endCall()
+	current, err := a.client.Get(call, key)
 	if err != nil {
 		return err
 	}
@@ -105,7 +131,8 @@ func (a agent) follow(ctx context.Context) error {
 	if err := a.apply(ctx, config); err != nil {
 		return err
 	}
-	for change := range a.client.Watch(ctx, key, clientv3.WithRev(current.Header.Revision+1)) {
+	// Requiring a leader ends the watch if its replica is cut off from the others.
+	for change := range a.client.Watch(clientv3.WithRequireLeader(ctx), key, clientv3.WithRev(current.Header.Revision+1)) {
 		for _, event := range change.Events {
 			if err := a.apply(ctx, event.Kv.Value); err != nil {
 				return err
@@ -121,6 +148,8 @@ func (a agent) follow(ctx context.Context) error {
 // apply reports a configuration as applied. The comparison is the fence: an
 // agent that was paused past its lease cannot overwrite its successor's report.
 func (a agent) apply(ctx context.Context, config []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	report := fmt.Sprintf("token=%d config=%s", a.token, config)
 	reply, err := a.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.CreateRevision(a.claim), "=", a.token)).
@@ -136,7 +165,9 @@ func (a agent) apply(ctx context.Context, config []byte) error {
 	return nil
 }
 
-func unavailable(err error) bool {
+// mayPass reports whether an error came from a failure or an overload of the store.
+func mayPass(err error) bool {
 	known, ok := errors.AsType[rpctypes.EtcdError](err)
-	return status.Code(err) == codes.Unavailable || (ok && known.Code() == codes.Unavailable)
+	return status.Code(err) == codes.Unavailable || ok && known.Code() == codes.Unavailable ||
+		errors.Is(err, rpctypes.ErrTooManyRequests) || errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded
 }
