@@ -81,6 +81,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
+| [clients-in-the-dark](clients-in-the-dark.md) | Why only a client's own pings save its lease when a zone goes silent |
 | [lease-clock](lease-clock.md) | A clock that always gains, a grace in place of a slowdown, and mass expiries |
 | [one-route-one-verdict](one-route-one-verdict.md) | Relays for every call, one table of what a replica does with a call, and five ways to lose a short lease |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
@@ -94,12 +95,13 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 
 | Entry | About |
 |---|---|
-| [configuration](configuration.md) | etcd's names, with nothing ignored in silence |
+| [configuration](configuration.md) | etcd's settings, with nothing ignored in silence, and the checks before a move |
 | [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |
 | [upgrade-rule](upgrade-rule.md) | Running beside one release only, opening the data of all, and holding the version |
 | [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth |
 | [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
+| [going-back](going-back.md) | Exporting to etcd, from the state that a restore would build |
 | [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port |
 
 ## Measuring and checking

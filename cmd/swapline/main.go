@@ -5,7 +5,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"os/signal"
@@ -27,7 +26,7 @@ type commandLine struct {
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
-	Snapshot snapshotCommand `cmd:"" help:"Restore or inspect a backup."`
+	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Resume   resumeCommand   `cmd:"" help:"Let a bare majority go on, when it waits for another voter after a reboot."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
@@ -52,11 +51,10 @@ func main() {
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
+	} else if arguments[0] == "--version" || arguments[0] == "-version" {
+		arguments[0] = "version"
 	}
-	command, err := parser.Parse(arguments)
-	if err != nil && arguments[0] == "serve" {
-		err = cmp.Or(config.RefuseEtcdFlags(arguments), err)
-	}
+	command, err := parser.Parse(config.Respell(parser.Model, arguments))
 	if err == nil {
 		err = command.Run()
 	}

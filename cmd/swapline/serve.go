@@ -2,24 +2,25 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/swapline/swapline/internal/certs"
-	"github.com/swapline/swapline/internal/cluster/proof/counterfile"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/server"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 type serveCommand struct {
 	config.Settings `embed:""`
 
-	Check bool `help:"Check the settings and certificates, print what would be used, and exit."`
+	Check    bool   `help:"Check the settings, certificates, ports and directories, print what would be used, and exit."`
+	Snapshot string `placeholder:"FILE" help:"With --check: also check that this snapshot can be restored here, and served with these settings."`
 }
 
 // serviceLog is standard error, for a process that must outlast a reader that has stalled or gone.
@@ -29,39 +30,35 @@ func serviceLog() *server.LogWriter {
 }
 
 func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
+	if c.Snapshot != "" && !c.Check {
+		return errors.New("--snapshot goes with --check: to start from a snapshot, use `swapline snapshot restore`")
+	}
 	log := serviceLog()
 	defer log.Flush()
 	logger := c.Logger(log)
 	log.Dropped = func(lines int64) {
 		logger.Warn("the log was not read for a time, and lines were dropped", "lines", lines)
 	}
-	for _, name := range config.IgnoredVariables(command) {
-		logger.Warn("ignoring a variable: settings come from SWAPLINE_ followed by a flag's name", "variable", name)
+	if names := config.IgnoredVariables(command); len(names) > 0 {
+		logger.Warn("ignoring variables that name no setting", "variables", strings.Join(names, ","))
+	}
+	for _, notice := range c.Notices {
+		logger.Warn("ignoring a setting of etcd that has no meaning here", "setting", notice.Setting, "reason", notice.Reason)
 	}
 	certificates, err := c.OpenCertificates(logger)
 	if err != nil {
 		return err
 	}
-	if err := certificates.CheckDates(); err != nil && c.Check {
-		return err
-	} else if err != nil { // a new one is loaded without a restart, and the other side may be working
-		logger.Warn(certs.DatesWarning, "error", err)
-	}
+	s := server.Server{Settings: &c.Settings, Certificates: certificates, Logger: logger, Version: buildVersion()}
 	if c.Check {
-		if err := c.checkDirectories(); err != nil {
+		if err := s.Check(ctx, c.Snapshot); err != nil {
 			return err
 		}
 		_, err := fmt.Print(config.Describe(command.Selected().Flags))
 		return err
 	}
-	return server.Server{Settings: &c.Settings, Certificates: certificates, Logger: logger, Version: buildVersion()}.Run(ctx)
-}
-
-func (c *serveCommand) checkDirectories() error {
-	if c.CounterDir != "" && len(c.Follow) == 0 { // a read replica keeps no counter
-		if err := counterfile.Check(c.CounterDir, datadir.LiveIn(c.DataDir).Log()); err != nil {
-			return fmt.Errorf("--counter-dir: %w", err)
-		}
+	if err := certificates.CheckDates(); err != nil { // a new one is loaded without a restart, and the other side may be working
+		logger.Warn(certs.DatesWarning, "error", err)
 	}
-	return datadir.RefuseEtcds(c.DataDir)
+	return s.Run(ctx)
 }

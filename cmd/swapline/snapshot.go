@@ -19,11 +19,28 @@ import (
 type snapshotCommand struct {
 	Restore snapshotRestoreCommand `cmd:"" help:"Make a new cluster's data directory from a backup, or from a snapshot of etcd."`
 	Status  snapshotStatusCommand  `cmd:"" help:"Check a backup or a snapshot of etcd, and describe it."`
+	Export  snapshotExportCommand  `cmd:"" help:"Turn a backup into a snapshot that etcd, or an earlier release of Swapline, can restore."`
 }
 
 type snapshotFile struct {
 	File          string `arg:"" help:"A file from etcdctl snapshot save."`
 	SkipHashCheck bool   `help:"Accept a file without a right checksum at its end, such as one copied from a data directory."`
+}
+
+// lastState is for the commands that take a snapshot of etcd.
+type lastState struct {
+	LastStateOf string `placeholder:"DIR" help:"Fail unless the file has the last state of the stopped etcd member with this data directory."`
+}
+
+func (c lastState) explainConfirmed() {
+	if c.LastStateOf != "" {
+		fmt.Fprintf(os.Stderr, "It has the last state of the member in %s.\n", c.LastStateOf)
+	}
+}
+
+// missingWrites is for the commands that take a replica's storage file.
+type missingWrites struct {
+	AllowMissingWrites bool `help:"Accept a storage file that was copied without its log, and so may lack the last writes."`
 }
 
 // revisionChoice is for the commands that prepare a new cluster from an old one's data.
@@ -41,12 +58,13 @@ type snapshotRestoreCommand struct {
 	snapshotFile
 	config.Founder
 	revisionChoice
+	lastState
+	missingWrites
 	BumpRevision  uint64 `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 	AheadOfClock  bool   `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
 
-	AllowMissingWrites bool          `help:"Accept a storage file that was copied without its log, and so may lack the last writes."`
-	StoreID            state.StoreID `placeholder:"ID" help:"Make the data another store's, under this ID (default: the ID in the backup)."`
+	StoreID state.StoreID `placeholder:"ID" help:"Make the data another store's, under this ID (default: the ID in the backup)."`
 }
 
 func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
@@ -59,7 +77,7 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 	}
 	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{
 		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, Founders: founders, Store: c.StoreID,
-		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision,
+		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision, LastStateOf: c.LastStateOf,
 	})
 	if err != nil {
 		return err
@@ -69,18 +87,46 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		fmt.Printf("The founders will wait %v for the clock to pass that revision. Without --bump-revision they start at once, and as safely.\n", lead.Round(time.Second))
 	}
 	c.explain()
+	c.explainConfirmed()
+	return nil
+}
+
+type snapshotExportCommand struct {
+	snapshotFile
+	missingWrites
+	Target string `arg:"" help:"The snapshot to write, which must not exist."`
+}
+
+func (c *snapshotExportCommand) Run(ctx context.Context) error {
+	const etcdQuota = 2 << 30 // by default
+	mark, size, err := backup.Export(ctx, c.File, c.Target, backup.Options{SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites})
+	if err != nil {
+		return fmt.Errorf("cannot export %s: %w", c.File, err)
+	}
+	fmt.Printf("Exported revision %d to %s, in %d bytes.\n", mark.Revision, c.Target, size)
+	if size > etcdQuota*3/4 {
+		fmt.Fprintln(os.Stderr, "Start etcd with a --quota-backend-bytes well above that size, or it will refuse writes. Its default is 2 GiB.")
+	}
 	return nil
 }
 
 type snapshotStatusCommand struct {
 	snapshotFile
+	lastState
 	WriteOut string `short:"w" default:"table" enum:"table,simple,json" help:"One of table, simple and json."`
 }
 
 func (c *snapshotStatusCommand) Run(ctx context.Context) error {
 	s, err := backup.Inspect(ctx, c.File, c.SkipHashCheck)
+	if err == nil && c.LastStateOf != "" {
+		err = backup.ConfirmLast(c.File, c.LastStateOf)
+	}
 	if err != nil {
 		return err
+	}
+	c.explainConfirmed()
+	if err := s.CheckRewritable(); err != nil {
+		fmt.Fprintf(os.Stderr, "Swapline can serve every key, but could not write one again: %v.\n", err)
 	}
 	switch c.WriteOut {
 	case "json":

@@ -42,7 +42,7 @@ import (
 
 const (
 	// maxWriteBytes is etcd's limit on one request that goes through the log.
-	maxWriteBytes = 1536 << 10
+	maxWriteBytes = state.MaxRequestBytes
 	// drainTimeout bounds the wait for calls in flight when the server stops.
 	drainTimeout = 5 * time.Second
 	// lastReportTimeout then bounds the report of the tokens that they showed.

@@ -31,7 +31,8 @@ func parse(t *testing.T, flags, yaml string) (*Settings, *kong.Context, error) {
 			Settings `embed:""`
 		} `cmd:""`
 	}
-	command, err := kong.Must(&commands, Decimal()).Parse(arguments)
+	parser := kong.Must(&commands, Decimal())
+	command, err := parser.Parse(Respell(parser.Model, arguments))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -132,6 +133,16 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{flags: "--cert-file c --key-file k", want: "needs an https URL in --listen-client-urls"},
 		{flags: "--peer-client-cert-auth", want: "needs --peer-trusted-ca-file"},
 		{flags: "--cipher-suites TLS_RSA_WITH_RC4_128_SHA", want: "unknown or insecure"},
+		{flags: "--cipher-suites TLS_NOTHING", want: "is unknown"},
+		{flags: "--listen-peer-urls unix://peer:1", want: "only over TCP"},
+		{flags: "--listen-peer-urls http://localhost:0", want: "not a usable URL"},
+		{flags: "--max-request-bytes 33554432", want: "--max-request-bytes cannot be ignored"},
+		{flags: "-max-txn-ops 1024", want: "--max-txn-ops cannot be ignored"},
+		{flags: "--initial-cluster-state=", want: "--initial-cluster-state must be"},
+		{flags: "-store-id=", want: "--store-id"},
+		{flags: "-names a", want: "unknown flag --names"},
+		{flags: "--wal-dir", want: "--wal-dir"},
+		{flags: "--name --data-dir d", want: "--name"},
 		{flags: "--config-file /no/such/file", want: "--config-file: open /no/such/file"},
 		{yaml: "name: a\ndatadir: b", want: `s.yaml:2: there is no setting "datadir"`},
 		{yaml: "name: a\nname: b", want: "s.yaml:2: name is already set on line 1"},
@@ -141,7 +152,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{yaml: "hold-cluster-version: 2", want: "must be from 3"},
 		{yaml: "hold-cluster-version: 3\nfollow: http://127.0.0.1:1", want: "is for members"},
 		{yaml: "corrupt-check-time: 5", want: "with its unit"},
-		{yaml: "wal-dir: /wal", want: "s.yaml:1: etcd's --wal-dir has no meaning here"},
+		{yaml: "discovery-srv: example", want: "s.yaml:1: etcd's --discovery-srv cannot be ignored"},
 		{yaml: "peer-transport-security:\n  auto-tls: true", want: "s.yaml:2: etcd's --peer-auto-tls"},
 		{yaml: "name:\n  data-dir: x", want: "check the indentation"},
 		{yaml: "# nothing", want: "holds no settings"},
@@ -162,13 +173,17 @@ func TestNoVariableIsIgnoredInSilence(t *testing.T) {
 	if got := IgnoredVariables(command); err != nil || !slices.Equal(got, []string{"SWAPLINE_DATADIR"}) {
 		t.Errorf("got %q, %v", got, err)
 	}
+	t.Setenv("ETCD_ON_K8S", "yes")
+	if got := IgnoredVariables(command); !slices.Equal(got, []string{"SWAPLINE_DATADIR", "ETCD_ON_K8S"}) {
+		t.Errorf("got %q", got)
+	}
 	t.Setenv("SWAPLINE_UNSAFE_NO_FSYNC", "true")
+	if got := mustParse(t, "", "").Notices; len(got) != 1 || got[0].Setting != "--unsafe-no-fsync" {
+		t.Errorf("got %q", got)
+	}
 	t.Setenv("ETCD_CLIENT_CERT_AUTH", "true")
-	_, _, err = parse(t, "", "")
-	for _, want := range []string{"SWAPLINE_UNSAFE_NO_FSYNC: etcd's --unsafe-no-fsync", "rename it to SWAPLINE_CLIENT_CERT_AUTH"} {
-		if err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
+	if _, _, err = parse(t, "", ""); err == nil || !strings.Contains(err.Error(), "--client-cert-auth needs") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-func TestEveryFlagOfEtcdIsTakenOrRefusedByName(t *testing.T) {
+func TestEveryFlagOfEtcdIsKnownByName(t *testing.T) {
 	help, err := exec.Command("etcd", "--help").CombinedOutput()
 	theirs := regexp.MustCompile(`(?m)^  --([a-z0-9-]+)`).FindAllStringSubmatch(string(help), -1)
 	if len(theirs) < 50 {
@@ -23,8 +23,8 @@ func TestEveryFlagOfEtcdIsTakenOrRefusedByName(t *testing.T) {
 	}
 	for _, match := range theirs {
 		taken := slices.ContainsFunc(ours.Selected().Flags, func(flag *kong.Flag) bool { return flag.Name == match[1] })
-		if refused := RefuseEtcdFlags([]string{"--" + match[1] + "=x"}) != nil; taken == refused {
-			t.Errorf("--%s: taken %v, refused %v", match[1], taken, refused)
+		if foreign, _ := findEtcdOnly(match[1]); taken == (foreign != nil) {
+			t.Errorf("--%s: taken %v, and only etcd's %v", match[1], taken, foreign != nil)
 		}
 	}
 }

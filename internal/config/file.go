@@ -32,7 +32,7 @@ var sections = map[string]func(key string) string{
 type settingsFile struct {
 	path    string
 	entries []entry
-	lines   map[string]int // where each setting was seen
+	lines   map[string]int // where each setting was given a value
 }
 
 // readFile lists the settings in a YAML file, blank ones included.
@@ -82,7 +82,7 @@ func (f *settingsFile) addMapping(mapping *yaml.Node, flagFor func(key string) s
 		if section := sections[key.Value]; section != nil {
 			err = f.addMapping(value, section)
 		} else {
-			err = f.add(flagFor(key.Value), key.Line, value)
+			err = f.add(currentName(flagFor(key.Value)), key.Line, value)
 		}
 		if err != nil {
 			return err
@@ -96,11 +96,6 @@ func (f *settingsFile) add(name string, line int, value *yaml.Node) error {
 	if name == "config-file" {
 		return fmt.Errorf("%s: one file cannot name another: move its settings here", origin)
 	}
-	if first, seen := f.lines[name]; seen {
-		return fmt.Errorf("%s: %s is already set on line %d: keep one of the two", origin, name, first)
-	}
-	f.lines[name] = line
-
 	items := []*yaml.Node{value}
 	if value.Kind == yaml.SequenceNode {
 		items = value.Content
@@ -114,7 +109,13 @@ func (f *settingsFile) add(name string, line int, value *yaml.Node) error {
 			texts = append(texts, strings.TrimSpace(item.Value))
 		}
 	}
-	f.entries = append(f.entries, entry{name: name, value: strings.Join(texts, ","), origin: origin, nanoseconds: value.ShortTag() == "!!int"})
+	e := entry{name: name, value: strings.Join(texts, ","), origin: origin, nanoseconds: value.ShortTag() == "!!int"}
+	if first, seen := f.lines[name]; seen && !e.blank() {
+		return fmt.Errorf("%s: %s is already set on line %d: keep one of the two", origin, name, first)
+	} else if !e.blank() {
+		f.lines[name] = line
+	}
+	f.entries = append(f.entries, e)
 	return nil
 }
 

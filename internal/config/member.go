@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ type Member struct {
 	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
 	CounterDir                  string        `placeholder:"DIR" help:"A directory on a second device, for the counter that shows whether the data's volume was reverted (default: the runtime directory, which a reboot empties)."`
 	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
+	ListenClientHTTPURLs        URLs          `name:"listen-client-http-urls" placeholder:"URLS" help:"More places to serve HTTP, the JSON gateway included. They are not advertised."`
 	AdvertiseClientURLs         URLs          `name:"advertise-client-urls" placeholder:"URLS" help:"Where clients can reach it (default: where it listens)."`
 	ListenPeerURLs              URLs          `name:"listen-peer-urls" placeholder:"URLS" help:"Where to listen for other replicas (default: http://localhost:2380)."`
 	InitialAdvertisePeerURLs    URLs          `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"Where other replicas can reach it (default: its entry in --initial-cluster, or where it listens)."`
@@ -51,7 +53,12 @@ func (m *Member) complete() error {
 	if m.Name == "" || strings.ContainsAny(m.Name, "=,/") {
 		return fmt.Errorf("--name %q cannot be used: give a name without '=', ',' or '/'", m.Name)
 	}
-	m.DataDir = cmp.Or(m.DataDir, m.Name+".swapline")
+	if m.DataDir == "" {
+		m.DataDir = m.Name + ".swapline"
+		if exists(m.Name+".etcd") && !exists(m.DataDir) {
+			return fmt.Errorf("--data-dir is not set, so the store would start empty beside etcd's %s.etcd: import a snapshot of that, or set --data-dir", m.Name)
+		}
+	}
 	if len(m.ListenPeerURLs) == 0 {
 		u, _ := parseURL("http://localhost:2380")
 		m.ListenPeerURLs, m.PeerPortUnnamed = URLs{u}, true
@@ -60,13 +67,25 @@ func (m *Member) complete() error {
 		return errors.New("--listen-client-urls cannot be empty: give it a URL, or leave it out")
 	}
 	if len(m.AdvertiseClientURLs) == 0 {
+		if err := m.ListenClientURLs.checkReachable("advertise-client-urls"); err != nil {
+			return err
+		}
 		m.AdvertiseClientURLs = m.ListenClientURLs
 	}
+	m.WatchProgressNotifyInterval = cmp.Or(m.WatchProgressNotifyInterval, defaultInterval)
 	return errors.Join(
-		m.AdvertiseClientURLs.checkReachable("advertise-client-urls"),
+		m.ListenPeerURLs.checkTCP("listen-peer-urls"),
 		checkInterval("watch-progress-notify-interval", m.WatchProgressNotifyInterval),
 	)
 }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// clientURLs returns every place at which the store may be served.
+func (m *Member) clientURLs() URLs { return slices.Concat(m.ListenClientURLs, m.ListenClientHTTPURLs) }
 
 func (c *Membership) complete(m *Member) error {
 	if c.HeartbeatInterval == 0 || c.ElectionTimeout/minHeartbeats < c.HeartbeatInterval {
@@ -98,17 +117,24 @@ func (c *Membership) complete(m *Member) error {
 	if len(m.InitialAdvertisePeerURLs) == 0 {
 		m.InitialAdvertisePeerURLs = own
 	}
-	if listed && !own.equal(m.InitialAdvertisePeerURLs) {
+	if listed && !own.samePlaces(m.InitialAdvertisePeerURLs) {
 		return fmt.Errorf("--initial-advertise-peer-urls is %s but --initial-cluster puts %q at %s: make them the same", m.InitialAdvertisePeerURLs, m.Name, own)
 	}
-	if !listed && len(c.Follow) == 0 {
+	if listed {
+		m.InitialAdvertisePeerURLs = own
+	} else if len(c.Follow) == 0 {
 		voters[m.Name] = m.InitialAdvertisePeerURLs
+	}
+	mistakes := []error{
+		m.InitialAdvertisePeerURLs.checkTCP("initial-advertise-peer-urls"), m.InitialAdvertisePeerURLs.checkReachable("initial-advertise-peer-urls"),
+		c.Follow.checkTCP("follow"), c.Follow.checkReachable("follow"),
 	}
 	c.Voters = map[string][]string{}
 	for name, urls := range voters {
 		c.Voters[name] = urls.Strings()
+		mistakes = append(mistakes, urls.checkTCP("initial-cluster"))
 	}
-	return errors.Join(m.InitialAdvertisePeerURLs.checkReachable("initial-advertise-peer-urls"), c.Follow.checkReachable("follow"))
+	return errors.Join(mistakes...)
 }
 
 // parseVoters reads NAME=URL entries. A name appears once for each of its URLs.

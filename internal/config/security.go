@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/swapline/swapline/internal/certs"
 )
@@ -43,7 +44,7 @@ var tlsVersions = map[string]uint16{"TLS1.2": tls.VersionTLS12, "TLS1.3": tls.Ve
 
 // checkTLS refuses any setting that would have no effect, since whoever set it expects protection.
 func (s *Security) checkTLS(m *Member) error {
-	clientTLS, peerTLS := m.ListenClientURLs.anyTLS() || m.ListenMetricsURLs.anyTLS(), m.ListenPeerURLs.anyTLS()
+	clientTLS, peerTLS := m.clientURLs().anyTLS() || m.ListenMetricsURLs.anyTLS(), m.ListenPeerURLs.anyTLS()
 	const clientURL, peerURL = "an https URL in --listen-client-urls", "an https URL in --listen-peer-urls"
 	clientCA, peerCA := s.TrustedCAFile != "", s.PeerTrustedCAFile != ""
 	var mistakes []error
@@ -74,7 +75,7 @@ func (s *Security) checkTLS(m *Member) error {
 	need(len(s.CipherSuites) > 0, "--cipher-suites", clientTLS || peerTLS, "an https URL")
 	need(len(s.CipherSuites) > 0, "--cipher-suites", s.TLSMinVersion != "TLS1.3", "--tls-min-version TLS1.2")
 
-	_, err := s.cipherSuites()
+	_, _, err := s.cipherSuites()
 	return errors.Join(append(mistakes, err)...)
 }
 
@@ -98,19 +99,31 @@ func (s *Settings) AfterApply(named mentions) error {
 	return errors.Join(mistakes...)
 }
 
-func (s *Security) cipherSuites() (ids []uint16, err error) {
-	known := tls.CipherSuites()
-	for _, name := range s.CipherSuites {
-		i := slices.IndexFunc(known, func(suite *tls.CipherSuite) bool { return suite.Name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("--cipher-suites: %q is unknown or insecure: use names such as TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", name)
-		}
-		if !slices.Contains(known[i].SupportedVersions, tls.VersionTLS12) {
-			return nil, fmt.Errorf("--cipher-suites: %q is a suite of TLS 1.3, whose suites cannot be chosen: leave it out", name)
-		}
-		ids = append(ids, known[i].ID)
+// cipherSuites returns the suites to offer, and the names of those left out because they are insecure.
+func (s *Security) cipherSuites() (ids []uint16, insecure []string, err error) {
+	unusable := func(name string) error {
+		return fmt.Errorf("--cipher-suites: %q is unknown or insecure: use names such as TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", name)
 	}
-	return ids, nil
+	known := slices.Concat(tls.CipherSuites(), tls.InsecureCipherSuites())
+	for _, name := range splitList(strings.Join(s.CipherSuites, ",")) {
+		if name = strings.TrimSpace(name); strings.HasSuffix(name, "_CHACHA20_POLY1305") {
+			name += "_SHA256" // which Go's first names for these lacked
+		}
+		switch i := slices.IndexFunc(known, func(suite *tls.CipherSuite) bool { return suite.Name == name }); {
+		case i < 0:
+			return nil, nil, unusable(name)
+		case known[i].Insecure:
+			insecure = append(insecure, name)
+		case !slices.Contains(known[i].SupportedVersions, tls.VersionTLS12):
+			return nil, nil, fmt.Errorf("--cipher-suites: %q is a suite of TLS 1.3, whose suites cannot be chosen: leave it out", name)
+		default:
+			ids = append(ids, known[i].ID)
+		}
+	}
+	if len(ids) == 0 && len(insecure) > 0 {
+		return nil, nil, unusable(insecure[0])
+	}
+	return ids, insecure, nil
 }
 
 // Certificates holds each side's certificates, or nil for a side without TLS.
@@ -121,14 +134,19 @@ type Certificates struct {
 
 // OpenCertificates loads the files that valid settings name.
 func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err error) {
+	suites, insecure, err := s.cipherSuites()
+	if err != nil {
+		return c, err
+	}
+	if len(insecure) > 0 {
+		logger.Warn("leaving insecure suites out of --cipher-suites", "suites", strings.Join(insecure, ","))
+	}
 	open := func(files certs.Files) (*certs.Store, error) {
 		if files.Cert == "" {
 			return nil, nil
 		}
 		files.MinVersion, files.MaxVersion = tlsVersions[s.TLSMinVersion], tlsVersions[s.TLSMaxVersion]
-		if files.CipherSuites, err = s.cipherSuites(); err != nil {
-			return nil, err
-		}
+		files.CipherSuites = suites
 		return certs.Open(files, logger)
 	}
 	if c.Client, err = open(certs.Files{
@@ -171,7 +189,7 @@ func (s *Settings) GuardsLoopback() bool {
 
 // PlainOffLoopback returns the client and peer URLs at which other machines can connect without TLS.
 func (s *Settings) PlainOffLoopback() URLs {
-	return slices.DeleteFunc(slices.Concat(s.ListenClientURLs, s.ListenPeerURLs), func(u URL) bool { return u.TLS || u.ip().IsLoopback() })
+	return slices.DeleteFunc(slices.Concat(s.clientURLs(), s.ListenPeerURLs), func(u URL) bool { return u.TLS || u.Unix || u.ip().IsLoopback() })
 }
 
 // PeerExposure explains how someone other than a replica could use the peer

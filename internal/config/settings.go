@@ -2,8 +2,8 @@
 // they come from and what makes them valid.
 //
 // A setting comes from the first of these that has it: a flag, a SWAPLINE_*
-// variable, the YAML file, its default. No setting is ignored in silence, and
-// every error names the setting and the fix.
+// variable, the YAML file, an ETCD_* variable, its default. No setting is ignored
+// in silence, and every error names the setting and the fix.
 package config
 
 import (
@@ -28,12 +28,18 @@ const (
 	maxHeartbeatInterval = 1000
 	// minInterval catches a duration that was given without its unit.
 	minInterval = 100 * time.Millisecond
+	// defaultInterval stands in for an interval of zero, which is how etcd's settings ask for the default.
+	defaultInterval = 10 * time.Minute
 )
 
 // Settings are the flags of `swapline serve`. They have etcd's names wherever
 // they mean the same. Validate fills in the defaults that depend on other settings.
 type Settings struct {
 	ConfigFile string `placeholder:"FILE" help:"Read settings from this YAML file. Flags and SWAPLINE_* variables win over it."`
+	// EtcdOnly has NAME=VALUE for each flag that only etcd has: see Respell.
+	EtcdOnly []string `hidden:"" sep:"none"`
+	// Notices are for the settings that only etcd has.
+	Notices []Notice `kong:"-"`
 
 	Member     `embed:"" group:"Member"`
 	Membership `embed:"" group:"Cluster"`
@@ -68,7 +74,7 @@ type Gateway struct {
 
 // Insight says what the replica reveals about itself.
 type Insight struct {
-	LogLevel    string `default:"info" enum:"debug,info,warn,error" help:"One of debug, info, warn and error."`
+	LogLevel    string `default:"info" enum:"debug,info,warn,error,dpanic,panic,fatal" help:"One of debug, info, warn and error. Higher levels of etcd count as error."`
 	LogFormat   string `default:"console" enum:"console,json" help:"Either console or json. Logs go to standard error."`
 	EnablePprof bool   `help:"Serve Go's profiles at /debug/pprof/, to anyone who can reach a client or metrics URL."`
 }
@@ -89,6 +95,7 @@ func (s *Storage) complete() error {
 	if s.QuotaBackendBytes == 0 {
 		s.QuotaBackendBytes = defaultQuota
 	}
+	s.CorruptCheckTime = cmp.Or(s.CorruptCheckTime, defaultInterval)
 	return errors.Join(checkInterval("corrupt-check-time", s.CorruptCheckTime), s.parseRetention())
 }
 
@@ -133,8 +140,8 @@ func checkInterval(flag string, interval time.Duration) error {
 
 // Logger returns a logger that writes to out.
 func (i Insight) Logger(out io.Writer) *slog.Logger {
-	var level slog.Level
-	_ = level.UnmarshalText([]byte(i.LogLevel)) // the flag admits only slog's names
+	level := slog.LevelError
+	_ = level.UnmarshalText([]byte(i.LogLevel)) // the names that slog lacks are all above that
 	options := &slog.HandlerOptions{Level: level}
 	if i.LogFormat == "json" {
 		return slog.New(slog.NewJSONHandler(out, options))

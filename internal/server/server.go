@@ -9,10 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +24,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/replica"
-	"github.com/swapline/swapline/internal/rpc"
 )
 
 // heapShare is the part of a container's memory at which Go starts to collect
@@ -189,29 +185,4 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		c.PeerServerTLS, c.PeerClientTLS, c.PeerCertificates = peers.Server(), peers.Client, peers
 	}
 	return c
-}
-
-// listen returns the listeners that it opened, even with an error.
-func (s Server) listen() (listeners []rpc.Listener, err error) {
-	clients := s.Settings.ListenClientURLs
-	for i, u := range slices.Concat(clients, s.Settings.ListenMetricsURLs) {
-		listener, flag := rpc.Listener{}, "--listen-client-urls"
-		if i >= len(clients) {
-			listener.HTTPOnly, flag = true, "--listen-metrics-urls" // and so no access to the store
-		}
-		if u.TLS {
-			listener.TLS, listener.Tracker = s.Certificates.Client.Server(), s.Certificates.Client
-		}
-		if listener.Listener, err = net.Listen("tcp", u.Address); err != nil {
-			return listeners, fmt.Errorf("%s: %w", flag, err)
-		}
-		listeners = append(listeners, listener)
-	}
-	return listeners, nil
-}
-
-func closeAll(listeners []rpc.Listener) {
-	for _, listener := range listeners {
-		listener.Close()
-	}
 }

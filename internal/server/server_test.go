@@ -247,7 +247,7 @@ func TestMistakesOnTheCommandLine(t *testing.T) {
 	check(t, err)
 	defer taken.Close()
 	for flags, want := range map[string]string{
-		"--check --wal-dir /wal --pre-vote=true":               "etcd's --pre-vote has no meaning here",
+		"--check --wal-dir /wal --auto-tls=true":               "etcd's --auto-tls cannot be ignored",
 		"--check --data-dirr x":                                `did you mean "--data-dir"`,
 		"--listen-client-urls http://" + taken.Addr().String(): "--listen-client-urls: listen tcp",
 	} {

@@ -63,7 +63,7 @@ func ScreenTxn(encoded []byte) error {
 			return nil // for the decoder to report
 		}
 		if encoded = encoded[size:]; form == protowire.BytesType && int(field) < len(counts) {
-			if counts[field]++; counts[field] > maxTxnOps {
+			if counts[field]++; counts[field] > MaxTxnOps {
 				return rpctypes.ErrGRPCTooManyOps
 			}
 		}

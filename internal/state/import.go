@@ -58,12 +58,21 @@ func (im *Importer) wrote(ctx context.Context, size int) error {
 	return context.Cause(ctx)
 }
 
+// CheckImported returns why an Importer would refuse a change, whatever came before it.
+func CheckImported(kv *mvccpb.KeyValue) error {
+	if len(kv.Key) == 0 || len(kv.Key) > schema.MaxKeyBytes {
+		return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows 1 to %d. It starts with %.40q: "+
+			"delete it, compact past the deletion with `etcdctl compact --physical`, and take another snapshot", kv.ModRevision, len(kv.Key), schema.MaxKeyBytes, kv.Key)
+	}
+	return nil
+}
+
 // Change adds the next change, in order of kv.ModRevision and then of sub. A
 // kv.Version of 0 is a deletion.
 func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32) error {
 	v := version{key: kv.Key, at: locator{kv.ModRevision, sub}, number: kv.Version, created: kv.CreateRevision, lease: kv.Lease, value: kv.Value}
-	if len(v.key) == 0 || len(v.key) > schema.MaxKeyBytes {
-		return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows 1 to %d", v.at.revision, len(v.key), schema.MaxKeyBytes)
+	if err := CheckImported(kv); err != nil {
+		return err
 	}
 	if v.at.revision < max(im.last.revision, 1) || v.at.revision == im.last.revision && sub <= im.last.sub {
 		return fmt.Errorf("revision %d is out of order", v.at.revision)

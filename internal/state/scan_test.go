@@ -83,7 +83,7 @@ func TestScanDoesNotGoOnPastACompaction(t *testing.T) {
 }
 
 func TestScreenAgreesWithValidate(t *testing.T) {
-	for count, want := range map[int]error{maxTxnOps: nil, maxTxnOps + 1: rpctypes.ErrGRPCTooManyOps} {
+	for count, want := range map[int]error{MaxTxnOps: nil, MaxTxnOps + 1: rpctypes.ErrGRPCTooManyOps} {
 		txn := new(pb.TxnRequest)
 		for range count {
 			txn.Compare = append(txn.Compare, &pb.Compare{Key: []byte("k")})

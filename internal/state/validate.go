@@ -10,9 +10,12 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-// maxTxnOps is etcd's default limit on the comparisons and on each branch of a
+// MaxTxnOps is etcd's default limit on the comparisons and on each branch of a
 // transaction. Nested transactions get what their parents leave.
-const maxTxnOps = 128
+const MaxTxnOps = 128
+
+// MaxRequestBytes is etcd's default limit on a write, to which the API holds clients.
+const MaxRequestBytes = 1536 << 10
 
 // Validate makes the checks that need no state, so that a bad request is
 // refused before it is proposed.
@@ -42,7 +45,7 @@ func validateShape(req proto.Message) error {
 	case *pb.DeleteRangeRequest:
 		return requireKey(req.GetKey())
 	case *pb.TxnRequest:
-		return validateTxn(req, maxTxnOps)
+		return validateTxn(req, MaxTxnOps)
 	}
 	return nil
 }

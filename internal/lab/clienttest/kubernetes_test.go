@@ -37,17 +37,21 @@ func (s *swap) startAPIServer(endpoints ...string) (kubectl func(arguments strin
 	}
 }
 
-// The API server knows only the replica that swaps, so it has no other to fall back on.
-func TestKubernetes(t *testing.T) {
-	t.Parallel()
-	s := startSwap(t)
-	kubectl := s.startAPIServer(s.victim.ClientURL)
+func (s *swap) awaitAPIServer(kubectl func(arguments string) *exec.Cmd) {
 	s.check(cluster.Poll(s.ctx, func() error {
 		if output, err := kubectl("get --raw /readyz --request-timeout 5s").CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
 	}))
+}
+
+// The API server knows only the replica that swaps, so it has no other to fall back on.
+func TestKubernetes(t *testing.T) {
+	t.Parallel()
+	s := startSwap(t)
+	kubectl := s.startAPIServer(s.victim.ClientURL)
+	s.awaitAPIServer(kubectl)
 	s.expect("created", kubectl("create namespace fleet"))
 	watcher := s.start(kubectl("get configmaps -n fleet --watch --output-watch-events"))
 

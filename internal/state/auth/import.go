@@ -13,7 +13,7 @@ import (
 
 // ImportUser stores a user of another store, and keeps u.
 func ImportUser(b *backend.Batch, u *authpb.User) error {
-	if err := checkImportedName(u.Name); err != nil {
+	if err := CheckImportedName(u.Name); err != nil {
 		return err
 	}
 	slices.Sort(u.Roles)
@@ -23,14 +23,15 @@ func ImportUser(b *backend.Batch, u *authpb.User) error {
 
 // ImportRole stores a role of another store, and keeps role.
 func ImportRole(b *backend.Batch, role *authpb.Role) error {
-	if err := checkImportedName(role.Name); err != nil {
+	if err := CheckImportedName(role.Name); err != nil {
 		return err
 	}
 	storeRole(b, role)
 	return nil
 }
 
-func checkImportedName(name []byte) error {
+// CheckImportedName returns why a user or role of that name cannot be imported.
+func CheckImportedName(name []byte) error {
 	if len(name) == 0 || len(name) > schema.MaxKeyBytes {
 		return fmt.Errorf("a user or role has a name of %d bytes, and Swapline allows 1 to %d", len(name), schema.MaxKeyBytes)
 	}

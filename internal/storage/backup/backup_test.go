@@ -110,7 +110,7 @@ func TestInspect(t *testing.T) {
 		data := sample(t, samples[i])
 		got, err := Inspect(t.Context(), saved(t, data), false)
 		check(t, err)
-		want := Status{Hash: got.Hash, Revision: 43, CompactRevision: 7, Keys: 4, Size: int64(len(data) - sha256.Size), Format: format}
+		want := Status{Hash: got.Hash, Revision: 43, CompactRevision: 7, Keys: 4, Size: int64(len(data) - sha256.Size), Format: format, AuthEnabled: true, largestPut: got.largestPut}
 		if got != want {
 			t.Errorf("got %+v, want %+v", got, want)
 		}

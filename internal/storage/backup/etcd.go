@@ -106,6 +106,8 @@ func (f etcdFile) checkVersion() error {
 	return nil
 }
 
+func (f etcdFile) authEnabled() bool { return string(f.get("auth", "authEnabled")) == "\x01" }
+
 // floor counts a compaction that etcd had begun and not finished.
 func (f etcdFile) floor() int64 {
 	return max(int64(f.number("meta", "scheduledCompactRev")), int64(f.number("meta", "finishedCompactRev")), 0)
@@ -163,6 +165,6 @@ func (f etcdFile) importInto(ctx context.Context, h *backend.Handle, digest []by
 	if err := each(f, "authRoles", func(_ []byte, r *authpb.Role) error { return im.Role(ctx, r) }); err != nil {
 		return err
 	}
-	im.Auth(string(f.get("auth", "authEnabled")) == "\x01", f.number("auth", "authRevision"), digest)
+	im.Auth(f.authEnabled(), f.number("auth", "authRevision"), digest)
 	return im.Finish(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"testing"
 
 	"go.etcd.io/bbolt"
@@ -77,5 +78,8 @@ func TestEtcdFilesThatCannotBeImported(t *testing.T) {
 		"malformed revision":          {"key", []byte("short"), []byte{}},
 	} {
 		wantCleanFailure(t.Context(), t, editedEtcd(t, entry), Options{SkipHashCheck: true}, want)
+		if _, err := Inspect(t.Context(), editedEtcd(t, entry), true); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("Inspect: got %v, want %q", err, want)
+		}
 	}
 }

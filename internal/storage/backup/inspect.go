@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -24,9 +27,20 @@ type Status struct {
 	Keys            int64  `json:"totalKey"` // that exist at Revision
 	Size            int64  `json:"totalSize"`
 	Format          string `json:"format"`
+	AuthEnabled     bool   `json:"authEnabled"`
+	// largestPut is the largest request that would write a key of an etcd snapshot again, in bytes.
+	largestPut int
 }
 
-// Inspect checks a whole file and describes it.
+// CheckRewritable fails if a snapshot of etcd has a key that no request could write again.
+func (s Status) CheckRewritable() error {
+	if s.largestPut > state.MaxRequestBytes {
+		return fmt.Errorf("it takes a request of %d bytes, and the limit is %d", s.largestPut, state.MaxRequestBytes)
+	}
+	return nil
+}
+
+// Inspect checks a whole file and describes it. It refuses one that Restore would.
 func Inspect(ctx context.Context, path string, skipHashCheck bool) (Status, error) {
 	s, err := openSource(ctx, path, skipHashCheck)
 	if err != nil {
@@ -58,22 +72,30 @@ func (s *Status) readBackup(ctx context.Context, path string) (err error) {
 	}
 	s.Format, s.Keys = "swapline", all.(*pb.RangeResponse).Count
 	s.Revision, s.CompactRevision = image.Mark().Revision, image.Mark().Floor
-	return nil
+	s.AuthEnabled, err = auth.Enabled(image)
+	return err
 }
 
 func (s *Status) readEtcd(ctx context.Context, f etcdFile) error {
 	s.Format = "etcd " + cmp.Or(f.version(), "3.5 or earlier")
 	s.Revision, s.CompactRevision = max(f.floor(), 1), f.floor()
-	live := map[string]struct{}{}
+	s.AuthEnabled = f.authEnabled()
+	live := map[string]int{}
 	err := f.changes(func(kv *mvccpb.KeyValue, _ uint32) error {
 		s.Revision = max(s.Revision, kv.ModRevision)
 		if kv.Version == 0 {
 			delete(live, string(kv.Key))
 		} else {
-			live[string(kv.Key)] = struct{}{}
+			live[string(kv.Key)] = proto.Size(&pb.PutRequest{Key: kv.Key, Value: kv.Value, Lease: kv.Lease})
 		}
-		return ctx.Err()
+		return cmp.Or(state.CheckImported(kv), ctx.Err())
 	})
 	s.Keys = int64(len(live))
-	return err
+	for _, size := range live {
+		s.largestPut = max(s.largestPut, size)
+	}
+	return cmp.Or(err,
+		each(f, "lease", func([]byte, *pb.LeaseCheckpoint) error { return nil }),
+		each(f, "authUsers", func(_ []byte, u *authpb.User) error { return auth.CheckImportedName(u.Name) }),
+		each(f, "authRoles", func(_ []byte, r *authpb.Role) error { return auth.CheckImportedName(r.Name) }))
 }

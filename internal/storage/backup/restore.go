@@ -38,6 +38,8 @@ type Options struct {
 	Founders map[string][]string
 	// Store, unless it is zero, replaces the store ID in the file.
 	Store state.StoreID
+	// LastStateOf, if set, is a data directory of etcd for [ConfirmLast].
+	LastStateOf string
 }
 
 const (
@@ -65,7 +67,7 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 			err = fmt.Errorf("cannot restore %s: %w", path, err)
 		}
 	}()
-	if err := cmp.Or(context.Cause(ctx), requireEmpty(dataDir)); err != nil {
+	if err := cmp.Or(context.Cause(ctx), RequireEmpty(dataDir)); err != nil {
 		return mark, err
 	}
 	dir, err := datadir.Open(dataDir)
@@ -73,7 +75,7 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 		return mark, err
 	}
 	defer dir.Close()
-	if err := requireEmpty(dataDir); err != nil { // again, now that it is locked
+	if err := RequireEmpty(dataDir); err != nil { // again, now that it is locked
 		return mark, err
 	}
 	mark, err = restoreInto(ctx, path, dir, opts)
@@ -83,9 +85,9 @@ func Restore(ctx context.Context, path, dataDir string, opts Options) (mark back
 	return mark, err
 }
 
-// requireEmpty allows for what an unfinished restore leaves, and for the root of a
-// file system.
-func requireEmpty(dataDir string) error {
+// RequireEmpty fails unless a directory can be restored into. It allows for what an
+// unfinished restore leaves, and for the root of a file system.
+func RequireEmpty(dataDir string) error {
 	entries, err := vfs.ReadDir(dataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -116,6 +118,11 @@ func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Option
 		return mark, err
 	}
 	defer s.file.Close()
+	if opts.LastStateOf != "" {
+		if err := ConfirmLast(path, opts.LastStateOf); err != nil {
+			return mark, err
+		}
+	}
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}
