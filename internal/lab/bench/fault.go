@@ -214,7 +214,13 @@ func (r *run) hook(ctx context.Context, command string) error {
 // moment before. If it never does, the run goes on and fails its gate.
 func (r *run) awaitCatchUp(ctx context.Context) error {
 	r.enter(CatchingUp)
-	for deadline := r.now() + r.CatchUp; r.now() < deadline; {
+	for looked, deadline := r.now(), r.now()+r.CatchUp; r.now() < deadline; {
+		if r.now()-looked > giveUpEvery {
+			if err := r.heldSoFar(ctx); err != nil {
+				return err
+			}
+			looked = r.now()
+		}
 		ahead, aheadErr := r.bystander().Status(ctx)
 		sampled := r.now()
 		if err := r.sleepUntil(ctx, sampled+closeBehind); err != nil {

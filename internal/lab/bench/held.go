@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/swapline/swapline/internal/lab/record"
 )
@@ -12,7 +13,10 @@ import (
 // heldKinds are the kinds whose 99th percentile a fleet's run must keep within their limits.
 var heldKinds = []record.Kind{record.Read, record.Write, record.Event, record.Broadcast, record.KeepAlive, record.Page}
 
-var errNotHeld = errors.New("the load was not held even before the fault")
+// giveUpEvery spaces the looks at a run whose replica is slow to catch up.
+const giveUpEvery = 10 * time.Second
+
+var errNotHeld = errors.New("the load was not held, and the rest could not have changed that")
 
 // heldGates are what it takes to hold a fleet, beyond the gates of every run.
 func heldGates(r *Result, s Summary) []Gate {
@@ -51,13 +55,20 @@ func windowGates(r *record.Record, window record.Window, name string, swapping b
 	return append(list, Gate{name + ": no healthy replica refuses a write", refused == excused, Count(refused-excused) + " refused"})
 }
 
-// heldSoFar spares a ramp the fault of a run that has failed already.
+// heldSoFar spares a ramp the rest of a run that has failed already.
 func (r *run) heldSoFar(ctx context.Context) error {
+	if !r.GiveUp {
+		return nil
+	}
 	soFar, err := r.fleet.Peek(ctx)
-	if err == nil && len(failed(windowGates(soFar, r.result.Timeline.Steady, "", false))) > 0 {
+	if err != nil {
+		return err
+	}
+	steady := r.result.Timeline.Steady
+	if len(failed(windowGates(soFar, steady, "", false))) > 0 || soFar.Sum(record.Window{From: steady.From, To: r.now()}, record.Wait).Max > longestWait {
 		return errNotHeld
 	}
-	return err
+	return nil
 }
 
 func failed(gates []Gate) []Gate {

@@ -44,7 +44,7 @@ type Script struct {
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that. Zero leaves the log to the server's defaults."`
 	Settle     time.Duration `group:"Course" default:"5s" help:"Measured traffic after the replica has caught up."`
 	CatchUp    time.Duration `group:"Course" default:"3m" help:"How long to wait for a replica to return, and then to catch up."`
-	GiveUp     bool          `group:"Course" help:"End the run before the fault if the load is not held by then."`
+	GiveUp     bool          `group:"Course" help:"End the run early once it is clear that the load is not held."`
 	Profiles   string        `group:"Course" type:"existingdir" placeholder:"DIR" help:"Save CPU profiles of the leader and the victim, before and in the swap, and of one worker."`
 	Victim     string        `group:"Course" placeholder:"NAME|URL" help:"The replica to take away. The default is the last voter that does not lead."`
 	LinkRate   testbed.Bytes `group:"Course" placeholder:"125MB" help:"For --fault partition: the bytes each second that a peer can send the replica once it is back."`

@@ -255,10 +255,8 @@ func (r *run) follow(ctx context.Context) error {
 	if err := r.sleepUntil(ctx, r.Warmup+r.Steady); err != nil {
 		return err
 	}
-	if r.GiveUp {
-		if err := r.heldSoFar(ctx); err != nil {
-			return err
-		}
+	if err := r.heldSoFar(ctx); err != nil {
+		return err
 	}
 	if r.Fault == NoFault {
 		return nil

@@ -26,9 +26,9 @@ const (
 
 // Loop is one thread's sockets and timers.
 type Loop struct {
-	// OnLap, if set before Run, hears of each batch of replies to calls. They lay
-	// unread for up to that long, and their latency includes the wait.
-	OnLap func(began, ended time.Time)
+	// OnLap, if set before Run, hears of each batch of replies to calls, or of other input. It lay
+	// unread for up to that long, and its latency includes the wait.
+	OnLap func(replies bool, began, ended time.Time)
 
 	epoll, wakeup int
 	conns         map[int32]*leanConn
@@ -104,7 +104,8 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 		if l.woken {
 			l.runPosted()
 		}
-		l.serve(unasked, max(readyBatch-l.serve(awaited, readyBatch), leastUnasked))
+		l.serve(awaited)
+		l.serve(unasked)
 	}
 }
 

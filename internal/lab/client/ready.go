@@ -15,10 +15,11 @@ const (
 )
 
 const (
-	// readyBatch is how many sockets are served between two looks at the timers.
-	readyBatch = 64
-	// leastUnasked is how many of the second line are served however long the first is.
-	leastUnasked = 32
+	// A line is served for this long between two looks at the timers. The second has
+	// the short turn, unless its first socket has waited for longWait.
+	fullTurn  = time.Millisecond
+	shortTurn = 100 * time.Microsecond
+	longWait  = 250 * time.Millisecond
 	// pollBatch is how many sockets one poll can report.
 	pollBatch = 1024
 )
@@ -65,19 +66,23 @@ func (l *Loop) line(conn *leanConn, since time.Time) {
 	}
 }
 
-// serve reads from the first sockets of a line, and returns how many.
-func (l *Loop) serve(line, most int) int {
-	batch := l.ready[line][:min(most, len(l.ready[line]))]
-	l.ready[line] = l.ready[line][len(batch):]
-	for _, v := range batch {
-		if !v.conn.inLine[line] {
-			continue // it was served from the other line
+// serve reads from the first sockets of a line.
+func (l *Loop) serve(line int) {
+	if len(l.ready[line]) == 0 {
+		return
+	}
+	since, now, turn := l.ready[line][0].since, time.Now(), fullTurn
+	if line == unasked && now.Sub(since) < longWait {
+		turn = shortTurn
+	}
+	for until := now.Add(turn); len(l.ready[line]) > 0 && now.Before(until); now = time.Now() {
+		conn, waiting := l.ready[line][0].conn, l.ready[line][0].since
+		if l.ready[line] = l.ready[line][1:]; conn.inLine[line] { // or else it was served from the other line
+			conn.inLine = [lines]bool{}
+			conn.read(waiting)
 		}
-		v.conn.inLine = [lines]bool{}
-		v.conn.read(v.since)
 	}
-	if len(batch) > 0 && line == awaited && l.OnLap != nil {
-		l.OnLap(batch[0].since, time.Now())
+	if l.OnLap != nil {
+		l.OnLap(line == awaited, since, now)
 	}
-	return len(batch)
 }

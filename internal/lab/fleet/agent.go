@@ -28,11 +28,12 @@ type agent struct {
 	link   *link // nil while it is not connected
 	joined bool  // it has had all its watches once
 
-	watchers []*watcher
-	resumed  int          // how many of them are known to be in place
-	resuming bool         // it is working on the next
-	watches  *watchStream // nil while it has none
-	lostAt   time.Time    // when its watches ended, if they are not back yet
+	watchers  []*watcher
+	resumed   int           // how many of them are known to be in place
+	resuming  bool          // it is working on the next
+	listPause time.Duration // grows while its lists fail
+	watches   *watchStream  // nil while it has none
+	lostAt    time.Time     // when its watches ended, if they are not back yet
 }
 
 // link is one connection, with its stream of keep-alives.

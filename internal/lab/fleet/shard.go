@@ -92,7 +92,13 @@ func newShard(config Config, index, count int) (*shard, error) {
 	if s.makeLeases(); len(s.leases) > 0 {
 		s.sources = append(s.sources, s.renewalSource())
 	}
-	loop.OnLap = func(began, ended time.Time) { s.record.Observe(record.Lap, began, ended, nil) }
+	loop.OnLap = func(replies bool, began, ended time.Time) {
+		kind := record.StreamLap
+		if replies {
+			kind = record.Lap
+		}
+		s.record.Observe(kind, began, ended, nil)
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { loop.Run(s.ctx, s.sendDue) })
 	return s, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -75,11 +76,13 @@ func (a *agent) listFor(w *watcher, then func()) {
 		switch {
 		case err == nil:
 			w.heard, w.revision, w.on = append(w.few[:0], l.found...), l.revision, nil
+			a.listPause = 0
 			then()
 		case !a.joined && errors.Is(err, errWrongAnswer):
 			s.hopeless = cmp.Or(s.hopeless, fmt.Errorf("the store does not hold this dataset: %w", err))
 		default:
-			a.retry(err, then)
+			s.obstacle, a.listPause = err, min(max(2*a.listPause, retryPause), longestRedial)
+			s.loop.After(a.listPause/2+rand.N(a.listPause), then)
 		}
 	}
 	s.list(l)

@@ -8,8 +8,11 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/pprof"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
@@ -64,6 +67,13 @@ func (w *worker) close() {
 type pipes struct {
 	io.Reader
 	io.WriteCloser
+}
+
+// UseHugePages asks for them under the first two gigabytes of a worker process's heap, which take no memory
+// until they are used. A worker's time goes to first touches of thousands of connections' state.
+func UseHugePages() {
+	_ = unix.Madvise(make([]byte, 2<<30), unix.MADV_HUGEPAGE) // without them it is only slower
+	runtime.GC()
 }
 
 // Work runs one shard for the Fleet at the other end of two pipes, until that
