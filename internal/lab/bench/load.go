@@ -42,26 +42,26 @@ type Load struct {
 	CompactEvery time.Duration `group:"Load" json:"compact_every_ns" default:"10s" help:"How often to compact. Zero means never."`
 	Seed         uint64        `group:"Load" json:"seed" default:"1" help:"Decides the requests."`
 	Client       string        `group:"Load" json:"client" enum:"lean,clientv3" default:"lean" help:"What makes the connections: ${enum}."`
-	FixedWindows bool          `group:"Load" json:"fixed_windows,omitempty" help:"Give connections fixed flow-control windows, so that they send no bandwidth probes."`
 	Shape        `embed:""`
 }
 
 // Shape is how a fleet reaches the store, where that is not by a connection and a prefix for each machine.
 type Shape struct {
-	RatedFor        int     `group:"Fleet" json:"rated_for,omitempty" help:"The rates are those of this many machines, and scale with --machines. The run then says whether they were held."`
-	Connections     int     `group:"Fleet" json:"connections,omitempty" help:"Clients that share the machines' traffic. The default is one for each machine."`
-	Groups          int     `group:"Fleet" json:"groups,omitempty" help:"Prefixes that the data is divided among, each watched by one client. The default is one for each connection."`
-	SmallGroups     int     `group:"Fleet" json:"small_groups,omitempty" help:"Those of them that hold small values, such as heartbeats or services' addresses."`
-	SmallWrites     float64 `group:"Fleet" json:"small_writes,omitempty" help:"Those of --writes that go round the small groups' keys."`
-	SharedWatches   int     `group:"Fleet" json:"shared_watches,omitempty" help:"More watches, on small groups. A client watches a group at most once."`
-	Observers       int     `group:"Fleet" json:"observers,omitempty" help:"More clients, which each watch everything with previous values, in place of a watch for each group."`
-	Compare         bool    `group:"Fleet" json:"compare,omitempty" help:"Make each write a compare-and-swap."`
-	PrefixReads     float64 `group:"Fleet" json:"prefix_reads,omitempty" help:"The fraction of --reads that take a whole group. They are linearizable."`
-	Page            int     `group:"Fleet" json:"page,omitempty" help:"Scan and list in pages of this many keys."`
-	WaveWrites      float64 `group:"Fleet" json:"wave_writes,omitempty" help:"More writes each second, for 3 s in every 10. A wave starts when the replica returns."`
-	Lapse           float64 `group:"Fleet" json:"lapse,omitempty" help:"The fraction of the leases that end in the second after it returns."`
-	Relist          float64 `group:"Fleet" json:"relist,omitempty" help:"The fraction of the clients that reconnect and list again in that second."`
-	MostConnections int     `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the loss of one replica leaves no more than this on each. Zero adds none."`
+	RatedFor        int           `group:"Fleet" json:"rated_for,omitempty" help:"The rates are those of this many machines, and scale with --machines. The run then says whether they were held."`
+	Connections     int           `group:"Fleet" json:"connections,omitempty" help:"Clients that share the machines' traffic. The default is one for each machine."`
+	Groups          int           `group:"Fleet" json:"groups,omitempty" help:"Prefixes that the data is divided among, each watched by one client. The default is one for each connection."`
+	SmallGroups     int           `group:"Fleet" json:"small_groups,omitempty" help:"Those of them that hold small values, such as heartbeats or services' addresses."`
+	SmallWrites     float64       `group:"Fleet" json:"small_writes,omitempty" help:"Those of --writes that go round the small groups' keys."`
+	SharedWatches   int           `group:"Fleet" json:"shared_watches,omitempty" help:"More watches, on small groups. A client watches a group at most once."`
+	Observers       int           `group:"Fleet" json:"observers,omitempty" help:"More clients, which each watch everything with previous values, in place of a watch for each group."`
+	Compare         bool          `group:"Fleet" json:"compare,omitempty" help:"Make each write a compare-and-swap."`
+	PrefixReads     float64       `group:"Fleet" json:"prefix_reads,omitempty" help:"The fraction of --reads that take a whole group. They are linearizable."`
+	Page            int           `group:"Fleet" json:"page,omitempty" help:"Scan and list in pages of this many keys."`
+	WaveWrites      float64       `group:"Fleet" json:"wave_writes,omitempty" help:"More writes each second, for 3 s in every 10. A wave starts when the replica returns."`
+	Lapse           float64       `group:"Fleet" json:"lapse,omitempty" help:"The fraction of the leases that end in the second after it returns."`
+	Relist          float64       `group:"Fleet" json:"relist,omitempty" help:"The fraction of the clients that reconnect and list again when it returns."`
+	RelistOver      time.Duration `group:"Fleet" json:"relist_over_ns" default:"3s" help:"The time over which they do."`
+	MostConnections int           `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the loss of one replica leaves no more than this on each. Zero adds none."`
 }
 
 func (l Load) check() error {
@@ -98,7 +98,7 @@ func (l Load) keepAlives() float64 { return l.KeepAlives * l.Scale * l.growth() 
 
 func (l Load) config() fleet.Config {
 	config := fleet.Config{
-		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean", FixedWindows: l.FixedWindows,
+		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean",
 		Connections: l.connections(), Observers: l.Observers, SharedWatches: l.SharedWatches, Page: l.Page,
 		Broadcast: l.Broadcasts > 0, Audience: l.Audience,
 	}
@@ -126,7 +126,7 @@ func (l Load) pace() fleet.Pace {
 	return fleet.Pace{
 		Reads: l.Reads * scale, Serializable: l.Serializable, PrefixReads: l.PrefixReads, Skew: l.Skew,
 		Writes: l.Writes * scale, SmallWrites: l.SmallWrites * scale, WaveWrites: l.WaveWrites * scale, Compare: l.Compare,
-		Scans: l.Scans * l.growth(), ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts * l.growth(), Relist: l.Relist,
+		Scans: l.Scans * l.growth(), ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts * l.growth(), Relist: l.Relist, RelistOver: l.RelistOver,
 		Readers: l.Readers, AimReaders: l.AimReaders, Herd: l.Herd, LeaseChurn: l.LeaseChurn,
 		Streams: l.Streams, StreamBytes: int64(l.StreamSize), StreamRate: int64(l.StreamRate),
 	}

@@ -8,7 +8,7 @@
 //
 // Invariants:
 //  1. A Loop runs every callback, one at a time. Callbacks must not block.
-//  2. Only Dial, Post and Run may be called from outside the loop.
+//  2. Only Post and Run may be called from outside the loop.
 //  3. Each call's done function runs exactly once, and never inside Call.
 package client
 

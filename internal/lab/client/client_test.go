@@ -43,8 +43,15 @@ func dial(t *testing.T, target client.Target, stock bool) caller {
 	running.Go(func() { loop.Run(t.Context(), func(time.Time) time.Duration { return time.Hour }) })
 	t.Cleanup(running.Wait)
 	dialer := client.Dialer{Loop: loop, Target: target, Stock: stock, Loopback: net.IPv4(127, 0, 0, 2)}
-	conn, err := dialer.Dial(t.Context(), target.Endpoints[0])
-	if err != nil {
+	var conn client.Conn
+	done := make(chan error)
+	loop.Post(func() {
+		dialer.Dial(t.Context(), target.Endpoints[0], func(made client.Conn, err error) {
+			conn = made
+			done <- err
+		})
+	})
+	if err := <-done; err != nil {
 		t.Fatal(err)
 	}
 	return caller{loop, conn}

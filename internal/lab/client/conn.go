@@ -37,8 +37,8 @@ type leanConn struct {
 	socket *socket
 	origin unique.Handle[origin]
 	err    error // set once the connection is broken
-	// greeting gets nil with the server's first settings, or else err.
-	greeting chan error
+	// greeted is called once: with nil at the server's first settings, or else with err.
+	greeted func(error)
 
 	streams streamTable
 	nextID  uint32
@@ -58,7 +58,7 @@ type leanConn struct {
 
 func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *leanConn {
 	c := &leanConn{
-		loop: loop, socket: socket, origin: unique.Make(origin{address.Scheme, address.Host, token}), greeting: make(chan error, 1),
+		loop: loop, socket: socket, origin: unique.Make(origin{address.Scheme, address.Host, token}),
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 		inflow: inflow{window: initialWindow},
 	}
@@ -66,7 +66,13 @@ func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *le
 	return c
 }
 
-func (c *leanConn) begin(fixedWindows bool) {
+func (c *leanConn) begin(greeted func(error)) {
+	c.greeted = greeted
+	c.loop.After(CallTimeout, func() {
+		if c.greeted != nil {
+			c.fail(errors.New("no greeting before the deadline"))
+		}
+	})
 	c.loop.conns[int32(c.socket.fd)] = c
 	if err := c.loop.poll(unix.EPOLL_CTL_ADD, c.socket.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
 		c.fail(err)
@@ -74,18 +80,15 @@ func (c *leanConn) begin(fixedWindows bool) {
 	}
 	c.writeFrame(http2.FrameSettings, 0, 0, nil)
 	c.out = slices.Insert(c.out, 0, []byte(http2.ClientPreface)...)
-	if fixedWindows {
-		c.widen(largestWindow)
-	}
 	if c.socket.tls != nil {
 		c.read(time.Now()) // the handshake may have read past its own end
 	}
 }
 
 func (c *leanConn) greet(err error) {
-	select {
-	case c.greeting <- err:
-	default:
+	if greeted := c.greeted; greeted != nil {
+		c.greeted = nil
+		greeted(err)
 	}
 }
 

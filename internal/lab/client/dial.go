@@ -5,13 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"net/url"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-var errLoopEnded = errors.New("the loop has ended")
 
 // Dialer makes a loop's connections.
 type Dialer struct {
@@ -19,48 +18,70 @@ type Dialer struct {
 	Target Target
 	// Stock makes each connection with clientv3 instead of the lean client.
 	Stock bool
-	// FixedWindows opens the windows fully from the start, so that no bandwidth probes are sent.
-	FixedWindows bool
 	// Loopback is the source address for loopback endpoints, if not nil. Each
 	// source address has its own 28,000 ports.
 	Loopback net.IP
 }
 
-// Dial connects to one endpoint. It blocks, so call it from outside the loop.
-// The connection lasts until it is closed or the context ends.
-func (d Dialer) Dial(ctx context.Context, endpoint string) (Conn, error) {
+// Dial connects to one endpoint, and later calls done on the loop. Like grpc-go, it waits until
+// the server has taken the connection up. That lasts until it is closed or the context ends.
+func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error)) {
 	address, err := parseEndpoint(endpoint)
+	begin := func(s *socket, err error) {
+		if err != nil {
+			d.Loop.After(0, func() { done(nil, err) })
+			return
+		}
+		conn := newLeanConn(d.Loop, s, address, d.Target.Token)
+		conn.begin(func(err error) { done(conn, err) })
+	}
+	if err != nil {
+		begin(nil, err)
+		return
+	}
+	if to, _ := netip.ParseAddrPort(address.Host); !d.Stock && address.Scheme == "http" && to.Addr().Is4() {
+		begin(d.startConnecting(to))
+		return
+	}
+	go func() {
+		if d.Stock {
+			conn, err := d.dialStock(ctx, address)
+			d.Loop.Post(func() { done(conn, err) })
+		} else if s, err := d.dialSocket(ctx, address); !d.Loop.Post(func() { begin(s, err) }) && err == nil {
+			s.close()
+		}
+	}()
+}
+
+// startConnecting needs no goroutine, and none of package net's other system calls, which a crowd that reconnects
+// cannot afford. What is written waits until the connection is made, and a failure shows in the first read.
+func (d Dialer) startConnecting(to netip.AddrPort) (*socket, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	if d.Stock {
-		return d.dialStock(ctx, address)
+	err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	if err == nil && d.Loopback != nil && to.Addr().IsLoopback() {
+		deferPort(uintptr(fd))
+		err = unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte(d.Loopback.To4())})
 	}
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
-	socket, err := d.dialSocket(ctx, address)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
 	}
-	conn := newLeanConn(d.Loop, socket, address, d.Target.Token)
-	if !d.Loop.Post(func() { conn.begin(d.FixedWindows) }) {
-		socket.close()
-		return nil, errLoopEnded
+	if err != nil && !errors.Is(err, unix.EINPROGRESS) {
+		return nil, errors.Join(err, unix.Close(fd))
 	}
-	// Like grpc-go, it makes no call until the server has taken the connection up.
-	select {
-	case err = <-conn.greeting:
-	case <-ctx.Done():
-		err = ctx.Err()
-		d.Loop.Post(conn.Close)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
+	return &socket{fd: fd}, nil
+}
+
+// deferPort keeps binding from searching for a port that no destination uses.
+func deferPort(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
 
 func (d Dialer) dialSocket(ctx context.Context, address *url.URL) (*socket, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
 	conn, err := d.dialTCP(ctx, address.Host)
 	if err != nil {
 		return nil, err
@@ -86,12 +107,7 @@ func (d Dialer) dialTCP(ctx context.Context, hostPort string) (net.Conn, error) 
 	host, _, _ := net.SplitHostPort(hostPort)
 	if ip := net.ParseIP(host).To4(); d.Loopback != nil && ip.IsLoopback() {
 		dialer.LocalAddr = &net.TCPAddr{IP: d.Loopback}
-		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
-			// Without this, binding searches for a port that no destination uses.
-			return raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-			})
-		}
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(deferPort) }
 	}
 	return dialer.DialContext(ctx, "tcp", hostPort)
 }

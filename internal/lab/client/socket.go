@@ -13,7 +13,7 @@ import (
 // socket is a TCP connection, with or without TLS, that never blocks once it
 // is detached. Its Read and Write are the layer under TLS.
 type socket struct {
-	net.Conn  // serves the TLS handshake, and is closed after detach
+	net.Conn  // if any, serves the TLS handshake, and is closed after detach
 	fd        int
 	tls       *tls.Conn
 	unsent    []byte

@@ -27,11 +27,7 @@ type stockConn struct {
 }
 
 func (d Dialer) dialStock(ctx context.Context, address *url.URL) (Conn, error) {
-	options := []grpc.DialOption{grpc.WithContextDialer(d.dialTCP)}
-	if d.FixedWindows {
-		options = append(options, grpc.WithStaticStreamWindowSize(largestWindow), grpc.WithStaticConnWindowSize(largestWindow))
-	}
-	stock, err := d.Target.Only(address.String()).Client(options...)
+	stock, err := d.Target.Only(address.String()).Client(grpc.WithContextDialer(d.dialTCP))
 	if err != nil {
 		return nil, err
 	}

@@ -65,22 +65,17 @@ func (l *link) leave() {
 
 // connect dials until it gets through, pausing longer each time.
 func (a *agent) connect(pause time.Duration) {
-	s := a.shard
-	s.workers.Go(func() {
-		began := time.Now()
-		conn, err := s.dialer.Dial(s.ctx, a.home)
-		ended := time.Now()
-		s.loop.Post(func() {
-			if err == nil || ended.Sub(began) >= client.CallTimeout { // a refusal says nothing of a running server
-				s.record.Observe(record.Connect, began, ended, err)
-			}
-			if err == nil {
-				a.connected(&link{Conn: conn, endpoint: a.home})
-				return
-			}
-			s.obstacle = err
-			s.loop.After(pause/2+rand.N(pause), func() { a.connect(min(2*pause, longestRedial)) })
-		})
+	s, began := a.shard, time.Now()
+	s.dialer.Dial(s.ctx, a.home, func(conn client.Conn, err error) {
+		if now := time.Now(); err == nil || now.Sub(began) >= client.CallTimeout { // a refusal says nothing of a running server
+			s.record.Observe(record.Connect, began, now, err)
+		}
+		if err == nil {
+			a.connected(&link{Conn: conn, endpoint: a.home})
+			return
+		}
+		s.obstacle = err
+		s.loop.After(pause/2+rand.N(pause), func() { a.connect(min(2*pause, longestRedial)) })
 	})
 }
 

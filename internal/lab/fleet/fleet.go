@@ -40,12 +40,11 @@ var ErrStalled = errors.New("the fleet could not start")
 
 // Config describes the whole fleet, however many copies of the load share it.
 type Config struct {
-	Target       client.Target
-	Data         dataset.Dataset
-	Seed         uint64
-	Stock        bool // connect with clientv3
-	FixedWindows bool // and send no bandwidth probes
-	Connections  int  // one for each agent; the agents share out the groups, and watch each
+	Target      client.Target
+	Data        dataset.Dataset
+	Seed        uint64
+	Stock       bool // connect with clientv3
+	Connections int  // one for each agent; the agents share out the groups, and watch each
 	// Observers are more agents, which each watch all groups with previous values, in place of those watches.
 	Observers     int
 	SharedWatches int // more watches, on the small groups
@@ -71,6 +70,7 @@ type Pace struct {
 	WaveWrites   float64 // more, during a wave
 	Compare      bool    // writes are compare-and-swaps
 	Relist       float64 // the fraction of the agents that reconnect and list again in a surge
+	RelistOver   time.Duration
 	Scans        float64
 	ScanKeys     int
 	Broadcasts   float64 // writes to the shared key

@@ -75,7 +75,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 	}
 	s := &shard{
 		Config: config, index: index, count: count, loop: loop,
-		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, FixedWindows: config.FixedWindows, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
+		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(),
 	}

@@ -15,7 +15,7 @@ const (
 	waveLength = 3 * time.Second
 	wavePeriod = 10 * time.Second
 	firstWave  = 5 * time.Second
-	// together is the time over which a crowd does one thing: its clocks and back-offs differ by about that.
+	// together is the time over which the doomed leases end.
 	together = time.Second
 	// lapsePoll spaces the counts of the lapsing leases' keys.
 	lapsePoll = 100 * time.Millisecond
@@ -27,7 +27,7 @@ func (s *shard) surge() {
 	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
 	for _, i := range random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)] {
 		a := s.agents[i]
-		s.loop.After(time.Duration(random.Int64N(int64(together))), func() {
+		s.loop.After(seconds(random.Float64()*s.plan.RelistOver.Seconds()), func() {
 			if old := a.drop(); old != nil {
 				old.leave()
 				for _, w := range a.watchers {

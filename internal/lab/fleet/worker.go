@@ -8,19 +8,12 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/pprof"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
 )
-
-// workerGC trades memory for fewer collections, each of which would show up
-// as latency that is no server's fault.
-const workerGC = "GOGC=400"
 
 // worker is the handle on one shard, which is reached over a pipe.
 type worker struct {
@@ -69,13 +62,6 @@ type pipes struct {
 	io.WriteCloser
 }
 
-// UseHugePages asks for them under the first two gigabytes of a worker process's heap, which take no memory
-// until they are used. A worker's time goes to first touches of thousands of connections' state.
-func UseHugePages() {
-	_ = unix.Madvise(make([]byte, 2<<30), unix.MADV_HUGEPAGE) // without them it is only slower
-	runtime.GC()
-}
-
 // Work runs one shard for the Fleet at the other end of two pipes, until that
 // end closes them.
 func Work(orders io.Reader, reports io.WriteCloser) error {
@@ -113,6 +99,7 @@ func (s *shardService) Join(a Assignment, _ *bool) (err error) {
 	if err != nil {
 		return err
 	}
+	defer warmHeap(len(s.shard.keys))
 	return s.shard.join()
 }
 
