@@ -39,8 +39,6 @@ const (
 	// keys are long. Writes wait for a flush that may take it past the quota by overrunPercent.
 	unflushedFactor = 2
 	overrunPercent  = 6
-	// roomPoll is how often a write that waits for room looks for it.
-	roomPoll = 5 * time.Millisecond
 	// shedLogInterval keeps a flood of writes from flooding the log.
 	shedLogInterval = 10 * time.Second
 )
@@ -131,16 +129,6 @@ func (q *Quota) Undecided() bool {
 		q.wake.Raise()
 	}
 	return false
-}
-
-// AwaitDecision waits until there is room or the alarm is raised, and reports whether that came before ctx ended.
-func (q *Quota) AwaitDecision(ctx context.Context) bool {
-	for q.Undecided() {
-		if !wait.Sleep(ctx, roomPoll) {
-			return false
-		}
-	}
-	return true
 }
 
 // shareToShed returns how much of the history the file's growth has made due.

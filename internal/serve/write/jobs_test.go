@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
@@ -52,6 +53,11 @@ func revocation(work int64) state.Command {
 	return command
 }
 
+var (
+	grant, _ = state.Internal(&pb.LeaseGrantRequest{TTL: 5})
+	login, _ = state.OpenSession(auth.ClockReading{}, "claim", "", time.Hour)
+)
+
 func succeed(state.Command) state.Result { return state.Result{} }
 
 func unshown(p *Path) *Path {
@@ -70,8 +76,6 @@ func TestOnlyWritesOfKeysWaitForAJob(t *testing.T) {
 		follower, began := unshown((&hop{next: unshown(leader)}).path(t)), time.Now()
 		leader.beginJob()
 		follower.beginJob()
-		grant, _ := state.Internal(&pb.LeaseGrantRequest{TTL: 5})
-		login, _ := state.OpenSession(auth.ClockReading{}, "claim", "", time.Hour)
 		var clients sync.WaitGroup
 		for i, command := range []state.Command{storetest.Put(1), state.KeepAlives(nil), grant, login} {
 			clients.Go(func() {
@@ -147,5 +151,54 @@ func TestWhoeverLeadsProposesTheSteps(t *testing.T) {
 			time.Sleep(time.Second)
 			storetest.Equal(t, "it plans steps", h.rounds.Load() > 0, leading)
 		}
+	})
+}
+
+func TestWritesThatPileUpBehindAJobGetNoGrantOrLoginRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := unshown((&hop{propose: succeed}).path(t))
+		p.beginJob()
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range poolBytes / overhead {
+			clients.Go(func() { p.Commit(t.Context(), revocation(1)) })
+		}
+		time.Sleep(time.Second)
+		storetest.Equal(t, "one more write", p.Commit(t.Context(), revocation(1)).Err, rpctypes.ErrGRPCRequestTooManyRequests)
+		storetest.Must(t, p.Commit(t.Context(), grant).Err)
+		storetest.Must(t, p.Commit(t.Context(), login).Err)
+	})
+}
+
+func TestWritesThatPileUpBehindAJobLeaveCallsForReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := unshown((&hop{propose: succeed}).path(t))
+		p.unanswered.Store(mostBehindJob - 10)
+		p.beginJob()
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 10 {
+			clients.Go(func() { storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err) })
+		}
+		time.Sleep(time.Second)
+		storetest.Equal(t, "one more write", p.Commit(t.Context(), storetest.Put(1)).Err, rpctypes.ErrGRPCRequestTooManyRequests)
+		storetest.Must(t, p.Commit(t.Context(), grant).Err)
+		clients.Wait()
+		storetest.Equal(t, "calls counted afterwards", p.unanswered.Load(), mostBehindJob-10)
+	})
+}
+
+// fullQuota is never decided, as while a job keeps compactions waiting.
+type fullQuota struct{}
+
+func (fullQuota) Undecided() bool { return true }
+
+func TestAGrantThatWaitsForTheQuotaDoesNotWaitOutAJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := unshown((&hop{propose: succeed}).path(t)), time.Now()
+		p.opts.Quota = fullQuota{}
+		time.AfterFunc(time.Second, p.beginJob)
+		storetest.Must(t, p.Commit(t.Context(), grant).Err)
+		storetest.Equal(t, "its wait", time.Since(began).Truncate(time.Second), time.Second)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // ErrNeedsJobs refuses a command that would hold the applier for long enough to lose short leases.
@@ -137,11 +138,18 @@ func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) error {
 // awaitQuota holds back a batch that would add to a full file, until compaction has made room or the alarm is raised.
 // Neither happens during a job, and the grants that pass one add little.
 func (d *delivery) awaitQuota(ctx, leading context.Context) error {
-	quota := d.opts.Quota
-	if !quota.Undecided() || d.job.running() || !slices.ContainsFunc(d.writes, write.grows) || slices.ContainsFunc(d.writes, write.renews) {
+	decided := func() bool { return !d.opts.Quota.Undecided() || d.job.running() }
+	if decided() || !slices.ContainsFunc(d.writes, write.grows) || slices.ContainsFunc(d.writes, write.renews) {
 		return nil
 	}
-	return d.awaitOutsideLog(ctx, leading, quota.AwaitDecision)
+	return d.awaitOutsideLog(ctx, leading, func(ctx context.Context) bool {
+		for wait.Sleep(ctx, quotaPoll) {
+			if decided() {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // awaitOutsideLog gives await what is left of the batch's patience, and returns the refusal if it does not succeed.

@@ -18,6 +18,8 @@ const (
 	replyPatience = 20 * time.Millisecond
 	// flushPoll is how often writes that wait for the flusher look again.
 	flushPoll = 2 * time.Millisecond
+	// quotaPoll is how often writes that wait for the quota do.
+	quotaPoll = 5 * time.Millisecond
 	// stepTime is about how long a step keeps the applier.
 	stepTime = 10 * time.Millisecond
 	// stepPause follows a round of steps that failed.
@@ -34,6 +36,9 @@ const (
 	// renewalReserve is the part of the overlay that writes leave to renewals. It holds
 	// a large fleet's for as long as a leader whose flusher hangs takes to hand over.
 	renewalReserve = 6 << 20
+	// mostBehindJob of a replica's clients' writes may wait for a job. Each holds one of the 32,768 calls
+	// that a replica has, and of a connection's 16,384. Reads and logins need some of both.
+	mostBehindJob = 15_000
 	// keepAlivesInEntry keep the applier for about 10 ms.
 	keepAlivesInEntry = 1024
 	// mostStepsInRound share a commit where that is slow. A read or a keep-alive waits for one round at most.

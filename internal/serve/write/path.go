@@ -66,8 +66,6 @@ type File interface {
 type Quota interface {
 	// Undecided reports whether the file is full, and compaction may yet make room.
 	Undecided() bool
-	// AwaitDecision reports whether that has ended before ctx.
-	AwaitDecision(ctx context.Context) bool
 }
 
 // Options connects a Path to its replica.
@@ -91,12 +89,14 @@ type Options struct {
 type Path struct {
 	opts    Options
 	batches *batch.Batcher[write]
-	// These hold the weight of the writes that are not yet answered.
-	// They are two, so that large writes cannot spend the share of small ones.
-	small, large *memory.Account
-	window       window
-	job          jobWatch
-	held         heldReplies
+	// accounts hold the weight of the writes that are not yet answered. Large writes
+	// cannot spend the share of small ones, nor those that wait for a job that of another lane.
+	accounts [lanes]struct{ small, large *memory.Account }
+	window   window
+	job      jobWatch
+	held     heldReplies
+	// unanswered counts the calls of Commit, of the lane that waits for a job.
+	unanswered atomic.Int64
 	// owed counts the replies that are being held or sent.
 	owed atomic.Int64
 }
@@ -107,6 +107,7 @@ type write struct {
 	size    int // as weighed
 	lane    lane
 	drawn   bool // for a job: see Options.SmallJobs
+	account *memory.Account
 	request *request
 	// outcome is the write's place among the request's.
 	outcome *outcome
@@ -155,7 +156,10 @@ func (r *request) await() bool {
 
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
-	p := &Path{opts: opts, small: opts.Memory.NewAccount(), large: opts.Memory.NewAccount()}
+	p := &Path{opts: opts}
+	for l := range lanes {
+		p.accounts[l].small, p.accounts[l].large = opts.Memory.NewAccount(), opts.Memory.NewAccount()
+	}
 	p.window.inJob, p.window.fits = p.job.running, opts.File.Fits
 	p.job.begun, p.held.byIndex = wait.NewSignal(), map[uint64]*heldReply{}
 	p.batches = batch.New(opts.Spacing, p.run)
@@ -164,6 +168,12 @@ func New(opts Options) *Path {
 
 // Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
 func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
+	if laneOf(command) == ordinary {
+		defer p.unanswered.Add(-1)
+		if p.unanswered.Add(1) > mostBehindJob && p.job.running() {
+			return state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests}
+		}
+	}
 	r := newRequest(ctx, 1)
 	if p.submit(r, []state.Command{command}); !r.await() {
 		return state.Result{Err: route.ErrUnknown}
@@ -205,11 +215,11 @@ func (p *Path) take(r *request, commands []state.Command) []write {
 		size, err := p.opts.File.Weigh(command)
 		w := write{command: command, size: size, lane: laneOf(command), request: r, outcome: &r.outcomes[i]}
 		w.drawn = p.opts.SmallJobs > 0 && rand.IntN(p.opts.SmallJobs) == 0
-		switch {
+		switch w.account = p.account(w); {
 		case err != nil:
 		case command.KeepsLeases() || r.own:
-			p.account(w).Add(w.weight())
-		case !p.account(w).Try(w.weight()):
+			w.account.Add(w.weight())
+		case !w.account.Try(w.weight()):
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		if err != nil {
@@ -223,13 +233,13 @@ func (p *Path) take(r *request, commands []state.Command) []write {
 
 func (p *Path) account(w write) *memory.Account {
 	if w.weight() <= smallWeight {
-		return p.small
+		return p.accounts[w.lane].small
 	}
-	return p.large
+	return p.accounts[w.lane].large
 }
 
 func (p *Path) finish(w write, o outcome) {
-	p.account(w).Add(-w.weight())
+	w.account.Add(-w.weight())
 	w.answer(o)
 }
 

@@ -50,8 +50,7 @@ func (h *hop) FetchReply(ctx context.Context, _ peer.Address, body []byte) ([]by
 	return h.next.ServeReply(call, body)
 }
 
-func (*hop) Undecided() bool                    { return false }
-func (*hop) AwaitDecision(context.Context) bool { return true }
+func (*hop) Undecided() bool { return false }
 
 func (h *hop) path(t *testing.T) *Path {
 	routes := route.NewTable()

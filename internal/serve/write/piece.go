@@ -14,6 +14,8 @@ const (
 	passing
 	// ordinary commands wait for a job.
 	ordinary
+	// lanes is how many there are.
+	lanes
 )
 
 func laneOf(command state.Command) lane {
@@ -40,6 +42,17 @@ type piece struct {
 	cost
 	count                  int
 	waitsForJob, beginsJob bool
+}
+
+// lane is that of all its commands, if it has to wait.
+func (p piece) lane() lane {
+	switch {
+	case p.waitsForJob:
+		return ordinary
+	case p.renewals > 0:
+		return renewals
+	}
+	return passing
 }
 
 // nextPiece returns the first of the writes that cost at most MaxBatchCost together, or one that is to begin a job.

@@ -1,8 +1,9 @@
 package write
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -20,21 +21,53 @@ type window struct {
 	held cost
 	// beginning is set while a command that will begin a job is in the log.
 	beginning bool
-	waiting   []*waiter // by age
-	polling   bool
+	// waiting has a queue for each lane, so that no keep-alive walks past the writes that pile up behind a job.
+	waiting  [lanes]queue
+	arrivals uint64
+	polling  bool
 }
 
 type waiter struct {
 	piece
 	since   time.Time
+	arrival uint64
+	place   int // in its queue
 	entered chan struct{}
+}
+
+func (w *waiter) before(other *waiter) bool {
+	return cmp.Or(w.since.Compare(other.since), cmp.Compare(w.arrival, other.arrival)) < 0
+}
+
+// A queue is a heap with the oldest waiter first.
+type queue []*waiter
+
+func (q *queue) Len() int           { return len(*q) }
+func (q *queue) Less(i, j int) bool { return (*q)[i].before((*q)[j]) }
+
+func (q *queue) Swap(i, j int) {
+	all := *q
+	all[i], all[j] = all[j], all[i]
+	all[i].place, all[j].place = i, j
+}
+
+func (q *queue) Push(x any) {
+	last := x.(*waiter)
+	last.place, *q = len(*q), append(*q, last)
+}
+
+func (q *queue) Pop() any {
+	all, end := *q, len(*q)-1
+	last := all[end]
+	all[end], *q = nil, all[:end]
+	return last
 }
 
 // tryEnter takes room if that needs no wait.
 func (w *window) tryEnter(p piece) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.waiting) > 0 || w.shutTo(p) || !w.hasRoom(p.cost) {
+	if p.cost != (cost{}) && w.oldest(cost{}) != nil || w.shutTo(p) || !w.hasRoom(p.cost) {
 		return false
 	}
 	w.take(p)
@@ -43,13 +76,11 @@ func (w *window) tryEnter(p piece) bool {
 
 // enter waits for room behind all that have waited since an earlier time. It reports false if ctx ends first.
 func (w *window) enter(ctx context.Context, p piece, since time.Time) bool {
-	mine := &waiter{p, since, make(chan struct{})}
+	mine, line := &waiter{piece: p, since: since, entered: make(chan struct{})}, &w.waiting[p.lane()]
 	w.change(func() {
-		place := len(w.waiting)
-		for place > 0 && w.waiting[place-1].since.After(since) {
-			place--
-		}
-		w.waiting = slices.Insert(w.waiting, place, mine)
+		w.arrivals++
+		mine.arrival = w.arrivals
+		heap.Push(line, mine)
 	})
 	select {
 	case <-mine.entered:
@@ -58,8 +89,11 @@ func (w *window) enter(ctx context.Context, p piece, since time.Time) bool {
 	}
 	entered := true
 	w.change(func() {
-		if i := slices.Index(w.waiting, mine); i >= 0 {
-			w.waiting, entered = slices.Delete(w.waiting, i, i+1), false
+		select {
+		case <-mine.entered:
+		default:
+			heap.Remove(line, mine.place)
+			entered = false
 		}
 	})
 	return entered
@@ -83,22 +117,29 @@ func (w *window) change(do func()) {
 	defer w.mu.Unlock()
 	do()
 	var short cost // of those that found no room, whom no later one may pass
-	w.waiting = slices.DeleteFunc(w.waiting, func(next *waiter) bool {
-		if w.shutTo(next.piece) || next.competesWith(short) {
-			return false
-		}
+	for next := w.oldest(short); next != nil; next = w.oldest(short) {
 		if !w.hasRoom(next.cost) {
 			short = short.plus(next.cost)
-			return false
+			continue
 		}
+		heap.Pop(&w.waiting[next.lane()])
 		w.take(next.piece)
 		close(next.entered)
-		return true
-	})
+	}
 	if short.writes > 0 && !w.polling {
 		w.polling = true
 		time.AfterFunc(flushPoll, func() { w.change(func() { w.polling = false }) })
 	}
+}
+
+// oldest returns the first waiter that neither waits for a job nor competes for what is short, or nil.
+func (w *window) oldest(short cost) (found *waiter) {
+	for _, q := range w.waiting {
+		if len(q) > 0 && !w.shutTo(q[0].piece) && !q[0].competesWith(short) && (found == nil || q[0].before(found)) {
+			found = q[0]
+		}
+	}
+	return found
 }
 
 func (w *window) shutTo(p piece) bool { return p.waitsForJob && (w.beginning || w.inJob()) }

@@ -111,3 +111,23 @@ func TestAnExpiryPassesWritesThatWaitForRoom(t *testing.T) {
 		storetest.Must(t, p.Propose(t.Context(), state.Expire([]state.LeaseStamp{{ID: 1}})))
 	})
 }
+
+// Five replicas that each pass on a batch every millisecond pile up 50,000 in ten seconds.
+func BenchmarkKeepAlivePassesWritesBehindAJob(b *testing.B) {
+	w := window{inJob: func() bool { return true }, fits: func(int64) bool { return true }}
+	var started sync.WaitGroup
+	for range 50_000 {
+		started.Add(1)
+		go func() {
+			started.Done()
+			w.enter(b.Context(), piece{cost: cost{writes: windowOverhead}, waitsForJob: true}, time.Now())
+		}()
+		started.Wait()
+		w.review()
+	}
+	keepAlive := piece{cost: cost{renewals: windowOverhead}}
+	for b.Loop() {
+		w.enter(b.Context(), keepAlive, time.Now())
+		w.leave(keepAlive)
+	}
+}
