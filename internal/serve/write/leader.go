@@ -77,7 +77,11 @@ func (d *delivery) propose(ctx context.Context) error {
 	if !way.Leading {
 		return rpctypes.ErrGRPCNotLeader
 	}
-	for len(d.writes) > 0 {
+	for began := time.Now(); len(d.writes) > 0; {
+		// A forwarded batch has one answer. If that came too late, every write's outcome would be unknown.
+		if time.Since(began) > windowPatience && time.Since(d.lastJob()) > windowPatience {
+			return rpctypes.ErrGRPCRequestTooManyRequests
+		}
 		next := nextPiece(d.writes, d.opts.File.Work)
 		if d.rank == roomless {
 			next.cost = cost{}

@@ -131,3 +131,28 @@ func BenchmarkKeepAlivePassesWritesBehindAJob(b *testing.B) {
 		w.leave(keepAlive)
 	}
 }
+
+func TestABatchOfTooMuchWorkGetsADefiniteAnswerForEachWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var applied, confirmed atomic.Int64
+		leader := unshown((&hop{propose: func(state.Command) state.Result {
+			time.Sleep(100 * time.Millisecond)
+			applied.Add(1)
+			return state.Result{}
+		}}).path(t))
+		r := newRequest(t.Context(), 100)
+		began := time.Now()
+		leader.submit(r, slices.Repeat([]state.Command{revocation(state.LongWork)}, len(r.outcomes)))
+		if r.await(); time.Since(began) >= leader.limit() {
+			t.Errorf("the answer took %v, so a replica that forwarded the batch has given up on all of it", time.Since(began))
+		}
+		for _, o := range r.outcomes {
+			if o.Err == nil {
+				confirmed.Add(1)
+			} else {
+				storetest.Equal(t, "an error", o.Err, rpctypes.ErrGRPCRequestTooManyRequests)
+			}
+		}
+		storetest.Equal(t, "writes confirmed", confirmed.Load(), applied.Load())
+	})
+}
