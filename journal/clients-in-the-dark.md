@@ -12,4 +12,4 @@ A dark replica closes no connection, so the client goes on sending its keep-aliv
 The client renews after a third of the TTL, so the other two thirds must cover 13 s, an election and a retry. The agent's lease of 10 s could not, and is now 30 s.
 Its reads and reports also have deadlines, and it retries after a random pause.
 
-`TestAFleetKeepsItsLeasesWhenAReplicaGoesDark` pauses one of three replicas under 20 agents. The settings for Python and Node in the manual have not been run against a dark replica.
+`TestAFleetKeepsItsLeasesWhenAReplicaGoesDark` pauses one of three replicas under 20 agents. All have renewed elsewhere within 17 s. With the pings taken out, an agent loses its lease. The settings for Python and Node in the manual have not been run against a dark replica.

@@ -101,3 +101,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will refuse new clients when its file descriptors run out."}
+      - alert: SwaplineCertificateExpiring
+        expr: swapline_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a {{ $labels.port }} certificate with under two weeks left."}

@@ -90,3 +90,12 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="full at 1024"}', value: 1}, {labels: '{instance="full at 4096"}', value: 1}]
+  - name: only a certificate in its last two weeks warns
+    interval: 1m
+    input_series:
+      - {series: 'swapline_certificate_expiry_timestamp_seconds{instance="13 days"}', values: 1123200+0x10}
+      - {series: 'swapline_certificate_expiry_timestamp_seconds{instance="15 days"}', values: 1296000+0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="13 days"}', value: 1}]

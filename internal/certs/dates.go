@@ -32,3 +32,13 @@ func checkDates(path string, config *tls.Config) error {
 	}
 	return nil
 }
+
+// Expiry returns when the first of the certificates that this side shows expires.
+func (s *Store) Expiry() time.Time {
+	current := s.latest()
+	listening, dialling := current.server.Certificates[0].Leaf.NotAfter, current.client.Certificates[0].Leaf.NotAfter
+	if dialling.Before(listening) {
+		return dialling
+	}
+	return listening
+}

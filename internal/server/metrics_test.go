@@ -1,13 +1,19 @@
 package server
 
 import (
+	"encoding/json"
+	"log/slog"
+	"math"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/swapline/swapline/internal/certs/certstest"
+	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
@@ -42,16 +48,41 @@ func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
 	c, ctx := clustertest.Start(t, cluster.Options{Size: 3}), testContext(t)
 	rules, err := os.ReadFile("../../packaging/alerts.yaml")
 	check(t, err)
-	wanted := append(strings.Fields(etcdSeries), regexp.MustCompile(`\b(etcd|grpc_server|swapline|process)_\w+`).FindAllString(string(rules), -1)...)
+	dashboard, err := os.ReadFile("../../packaging/dashboard.json")
+	if check(t, err); !json.Valid(dashboard) {
+		t.Error("the dashboard is not JSON")
+	}
+	wanted := strings.Fields(etcdSeries)
+	names := regexp.MustCompile(`\b(etcd|grpc_server|swapline|process)_\w+`).FindAllString(string(rules)+string(dashboard), -1)
 	for _, node := range c.Nodes() {
 		_, err := clustertest.Client(t, clientv3.Config{Endpoints: []string{node.ClientURL}}).Put(ctx, "key", "value")
 		check(t, err)
 		text, err := node.Get(ctx, "/metrics")
 		check(t, err)
+		for _, name := range names {
+			if !regexp.MustCompile("\n" + name + "[ {]").Match(text) {
+				t.Errorf("%s has no %s", node.Name, name)
+			}
+		}
+		check(t, node.WaitMetric(ctx, "etcd_debugging_mvcc_keys_total", 1))
 		for _, series := range wanted {
 			if !strings.Contains(string(text), "\n"+series) {
 				t.Errorf("%s has no %s", node.Name, series)
 			}
 		}
+	}
+}
+
+func TestTheExpiryOfACertificateIsExported(t *testing.T) {
+	own := certstest.Authority(t, "authority").Issue(t, "replica")
+	certificates, err := (&config.Security{CertFile: own.CertFile, KeyFile: own.KeyFile}).OpenCertificates(slog.New(slog.DiscardHandler))
+	check(t, err)
+	registry := prometheus.NewRegistry()
+	Server{Certificates: certificates}.declareMetrics(registry)
+	families, err := registry.Gather() // in order of name, and then of label
+	check(t, err)
+	client, peer := families[1].GetMetric()[0].GetGauge().GetValue(), families[1].GetMetric()[1].GetGauge().GetValue()
+	if client != float64(own.Leaf.NotAfter.Unix()) || !math.IsInf(peer, 1) {
+		t.Errorf("got %v for clients and %v for peers", client, peer)
 	}
 }

@@ -82,6 +82,7 @@ func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.declareMetrics(registry)
 	opened := s.extendStart()
 	r, err := replica.Open(s.replicaConfig(registry, counter))
 	if opened(); err != nil {

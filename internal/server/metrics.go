@@ -1,0 +1,27 @@
+package server
+
+import (
+	"math"
+	"runtime"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swapline/swapline/internal/certs"
+	"github.com/swapline/swapline/internal/metric"
+)
+
+// declareMetrics adds those that describe the process, and not its replica.
+func (s Server) declareMetrics(registry prometheus.Registerer) {
+	labelled := func(labels prometheus.Labels) metric.Factory {
+		return metric.In(prometheus.WrapRegistererWith(labels, registry))
+	}
+	labelled(prometheus.Labels{"version": s.Version, "go_version": runtime.Version()}).Gauge("swapline_build_info", "Always 1. The labels name the build.").Set(1)
+	for use, store := range map[string]*certs.Store{"client": s.Certificates.Client, "peer": s.Certificates.Peer} {
+		expiry := func() float64 { return math.Inf(1) }
+		if store != nil {
+			expiry = func() float64 { return float64(store.Expiry().Unix()) }
+		}
+		labelled(prometheus.Labels{"port": use}).GaugeFunc("swapline_certificate_expiry_timestamp_seconds",
+			"When the first of the certificates that this replica shows there expires; +Inf if it has none.", expiry)
+	}
+}
