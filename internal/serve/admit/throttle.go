@@ -23,6 +23,8 @@ const (
 	// For shortFor after the sockets were slow, a read is refused no sooner than refusalDelay.
 	shortFor     = 2 * time.Second
 	refusalDelay = 150 * time.Millisecond
+	// The reads that waited for a connection arrive within heldFor of its greeting.
+	heldFor = 150 * time.Millisecond
 )
 
 // A Place is where reads wait for a processor or the network.
@@ -47,6 +49,8 @@ type Throttle struct {
 	lastSlow  time.Time         // in the sockets
 	slowSince [places]time.Time // zero if the last delay was short
 	laps      [2]time.Duration  // the last two delays in the sockets
+	held      time.Duration     // the wait of the last connection that was greeted late
+	released  time.Time         // when that was
 }
 
 // Note takes how long reads have just waited in one place.
@@ -68,6 +72,13 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 		t.limit = max(half, int(mildWrites*SlowDelay/delay), leastWrites)
 		t.changed, *since = now, now
 	}
+}
+
+// NoteHeld takes how long a client has been left without a connection on purpose, until now.
+func (t *Throttle) NoteHeld(delay time.Duration, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held, t.released = delay, now
 }
 
 // BeginWrite counts a write until EndWrite, or reports that it must be refused.
@@ -96,14 +107,17 @@ func (t *Throttle) EndWrite() {
 }
 
 // SocketDelay returns how long the reads that are taken now may have waited in their
-// sockets. It takes two slow laps, since a pause of the process makes one.
-func (t *Throttle) SocketDelay(now time.Time) time.Duration {
+// sockets, or for them. It takes two slow laps, since a pause of the process makes one.
+func (t *Throttle) SocketDelay(now time.Time) (delay time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if now.Sub(t.lastSlow) > shortFor {
-		return 0
+	if now.Sub(t.lastSlow) <= shortFor {
+		delay = min(t.laps[0], t.laps[1])
 	}
-	return min(t.laps[0], t.laps[1])
+	if now.Sub(t.released) <= heldFor {
+		delay += t.held
+	}
+	return delay
 }
 
 // RefusalPause returns how long to keep back the refusal of reads that arrived then.

@@ -80,3 +80,13 @@ func TestOnlyLastingSlowLapsCountAsAWaitInTheSockets(t *testing.T) {
 	}
 	storetest.Equal(t, "the delay after a quiet time", th.SocketDelay(now.Add(2*shortFor)), 0)
 }
+
+func TestALateGreetingCountsAsAWaitOfTheReadsThatFollowIt(t *testing.T) {
+	const held = 7 * SlowDelay
+	var th Throttle
+	now := time.Now()
+	th.NoteHeld(held, now)
+	storetest.Equal(t, "the delay just after it", th.SocketDelay(now.Add(heldFor/2)), held)
+	storetest.Equal(t, "the pause before a refusal", th.RefusalPause(now, now), 0)
+	storetest.Equal(t, "the delay later", th.SocketDelay(now.Add(2*heldFor)), 0)
+}
