@@ -15,3 +15,19 @@ It runs from the GOAWAY, so the handshakes of a distant client fall within it. I
 **Cost.** Such a client's reads still wait up to 350 ms. A login elsewhere has 320 ms, where it had 500. After a slower one the client picks an endpoint at random, and may need another round of 500 ms.
 
 **Test.** `TestClientWithAFixedTokenReadsPromptlyAtItsOnlyEndpointWhileThatIsCutOff` failed without the fix, with six reads of about 1 s.
+
+## The absence added to a read's own limit
+
+**Found by** the simulator: a linearizable read was refused after 558 ms. With only partitions, 2 of 16 seeds with logins showed it, at 509 and 568 ms. The test above makes only serializable reads.
+
+**Cause.** After 350 ms without a connection, the read still got its whole 220 ms to find a leader. A replica cuts that to 20 ms only an election timeout after it has lost its leader, and it sends clients away sooner.
+
+| Option | Verdict |
+|---|---|
+| A shorter absence | Short leases need all of it. Not tried |
+| Refuse reads as soon as the replica seems cut off | A wrong verdict would refuse reads that could be answered, and a read could still spend 300 ms on helpers. Not tried |
+| **Count the absence as time in the sockets** | Chosen. Read rounds already take that out of their limits |
+
+For 150 ms after a late greeting, a round has 65 ms and two round trips. Those two seeds then passed four times each, as did all 39 with logins among the first 99.
+
+**Cost.** Rounds are shared, so other clients of that replica get the shorter limit for that moment too. A round keeps the time for its round trips, so by reckoning the sum still passes 500 ms where the leader is over about 50 ms away.

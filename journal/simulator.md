@@ -37,7 +37,7 @@ Naming the faults brought rare failures back well enough: one went from 1 seed i
 | A read replica with retired seeds loses its way, by two causes | 7 of 24 of moves and restores | [Mended](bug-read-replica-loses-its-way-after-moves.md) |
 | Both sides of a fork admit one blank disk, which then answers from the false history | 1 in several hundred of the full mix | A blank member is held to the history that admitted it |
 | A watcher that resumes a lost history below the floor is told that the floor is 1 | 1 of 32 of `revert-all-voters`; 7 of 8 with a check for it | It is told the floor |
-| A client with a token that is sent away from its only endpoint waits 558 ms for a read's refusal | 1 of 48 | Open. The 350 ms without a connection add to the read's own limit. Seeds with logins allow 1 s for it |
+| A client with a token that is sent away from its only endpoint waits 558 ms for a read's refusal | 1 of 48 | [Mended](bug-client-that-is-sent-away-waits-for-reads.md#the-absence-added-to-a-reads-own-limit) |
 | A copy of a voter's volume starts while that voter is cut off, and takes its place. The original then sets its disk aside, and a cluster of three waits for an operator | 1 in over 1,000 | Left. Peers cannot tell that from a volume that was moved. No disk is deleted. `wrong-volume` now runs on sound links |
 
 ## False alarms

@@ -79,7 +79,6 @@ func (c *checker) checkLatency() {
 		case awake > ReadLimit:
 			c.fail(PromptReads, r, "it waited %v on a replica that answered pings", awake)
 		case running > ReadLimit && c.AllFaults:
-			c.LongestFreeze = max(c.LongestFreeze, running)
 			c.fail(NoFreeze, r, "it waited %v on a replica that was slow to answer pings too", running)
 		case running > ReadLimit:
 			c.Counts[SilentReads]++
