@@ -47,6 +47,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [one-judge](one-judge.md) | Who is fit: stalls timed against the quickest voter, and lag measured in time |
 | [doubted-disks](doubted-disks.md) | How an empty, old or damaged disk is noticed and healed |
 | [epochs](epochs.md) | One function compares histories, and one rule says which side of a fork goes on |
+| [entry-digests](entry-digests.md) | A sum over the entries exposes a leader that was reverted with its memory |
 | [proving-a-disk](proving-a-disk.md) | A counter off the volume, elections after a reboot, and why the wait cannot be shorter |
 | [audit-witnesses](audit-witnesses.md) | Why a copy and its donor are one vote, and mixed builds only report |
 | [bounded-entries](bounded-entries.md) | Committed entries that would kill every replica, and where each is stopped |

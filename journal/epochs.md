@@ -44,16 +44,18 @@ Both sides read the same two numbers, so a wrong clock can pick the wrong side b
 
 That release hashes every single entry of the file, so the file can hold no epochs beside it. Until the version is raised, terms keep their random part and stand for the IDs. Each replica keeps landmarks in its identity, now also a read replica.
 The same function compares both kinds. The runs and eras in the log's note are gone, and are erased at a start, so that the third release finds no list with a gap when it comes back.
-That release's members name no history in a greeting. So beside them, a reverted first voter that has outgrown their counters is not exposed until they are upgraded, and can tell them that they were removed.
+That release's members name no history in a greeting. At first that let a reverted first voter, once it had outgrown their counters, tell them that they were removed.
+Now a member of which neither the file nor the log has a trace gets no verdict, and a sole voter gives way to it. A sole voter raises its version by itself, after which those peers hang up before they greet.
+So the same check runs when a member at an earlier version dials it by its ID for a link, and hangs up.
+With other voters it only reports the fork, as the strays of a false history greet a sound cluster in the same way. With a trimmed log it cannot tell them from removed members. The third release's list of runs covered some of both.
 
 ## Left
 
 - **Sides that never meet.** Two members that a reverted voter was given, and that hear nobody else, have the disks and the messages of a sound majority whose third voter is cut off. That majority is promised to serve.
   `TestVotersThatMissARevertedOnesGivingWayDoNotGoOn` is expected to fail.
 - **A watch that resumes on a replica which never had the lost history.** Its request has only a revision, and equals one that etcd's protocol allows.
-- **A leader that is reverted with its memory,** together with its majority, goes on in its epoch. It exposes a read replica that asks it for a feed while that is still ahead. Later, only the entries differ.
-  A digest chained through them would show it. By reading, an upstream would have to hash its log back to the replica's index before it answers, or every log frame would need the digest. That was not built.
-  `TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites` is expected to fail.
+  `TestWatchThatResumesAfterARollbackSkipsNoEvent` is expected to fail.
+- **A leader that is reverted with its memory** goes on in its epoch. That takes [a digest of the entries](entry-digests.md).
 - A member that has missed over 1,024 elections, and needs a file, cannot be compared. It keeps its disk and rejoins under a new ID.
 
 **Tests.** `TestCompare` and `TestCompareAgreesWithTheEntries` (epoch), `TestJudge` and `TestNeverDoBothGiveWayOrTwoMajoritiesGoOn` (fork), `TestASecondLeaderInOneTermIsNotFollowed` (raftnode),

@@ -74,6 +74,10 @@ groups:
         expr: increase(swapline_audits_dropped_total[1h]) > 2.5
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has had three audits come to nothing in an hour."}
+      - alert: SwaplineHistoryForked
+        expr: swapline_fork_seen == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has met a replica with another history, so acknowledged writes may be lost."}
       - alert: SwaplineDiskKept
         expr: swapline_kept_directories > 0
         labels: {severity: warning}

@@ -35,11 +35,12 @@ tests:
       - {series: swapline_alarm_nospace, values: 1+0x60}
       - {series: swapline_audit_differing_members, values: 1+0x60}
       - {series: swapline_audits_dropped_total, values: 0+0.1x60}
+      - {series: swapline_fork_seen, values: 1+0x60}
       - {series: swapline_kept_directories, values: 1+0x60}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 18}]
   # 6,000 writes a second take 3.7% of the default quota a minute.
   - name: a store that keeps all history is warned of ten minutes ahead, and one that compacts is not
     interval: 15s

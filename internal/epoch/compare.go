@@ -39,11 +39,11 @@ func Compare(own, other History) Relation {
 	if len(own.Epochs) == 0 || len(other.Epochs) == 0 {
 		return Unknown
 	}
-	settled := min(own.Committed, other.Committed)
+	settled, within := min(own.Committed, other.Committed), forkedWithinEpoch(own, other)
 	from := min(max(own.Epochs[0].First, other.Epochs[0].First), settled)
 	own, other = own.Since(from), other.Since(from)
 	switch at, end := firstDifference(own, other), min(own.Last, other.Last); {
-	case reuseTerm(own, other), at != 0 && at <= settled:
+	case reuseTerm(own, other), at != 0 && at <= settled, within:
 		return Forked
 	case at == 0 && own.nearest(end).Is(other.nearest(end)):
 		return byLength(own, other)
@@ -112,7 +112,11 @@ func ForkPoint(a, b History) uint64 {
 
 // Confirms reports whether a read index from a replica with the other history holds for one's own.
 // A replica that is behind, and has yet to reach the index itself, may be about to go another way.
+// One's own history is as of before the request.
 func Confirms(own, other History, index uint64) bool {
+	if len(own.Digests.Sums) > 0 && index < own.Committed { // only the third release, which has no digests, holds an index back
+		return false
+	}
 	return Compare(own, other) != Forked && min(own.Committed, index) <= other.Committed
 }
 

@@ -3,7 +3,8 @@
 // Raft names an entry by its index and term, and counts on voters to remember their
 // terms. Voters whose disks were rolled back do not, so they can commit other entries
 // under the same names. Each leader therefore opens an epoch with a random ID. Two logs
-// that have one index in one epoch are the same up to that index.
+// that have one index in one epoch are the same up to that index, unless the leader itself was
+// reverted with its memory. A digest of the entries shows that.
 //
 // The package is pure: it reads no disk, clock or socket.
 package epoch
@@ -38,6 +39,8 @@ type History struct {
 	Epochs []Epoch
 	// Committed is the last index that is known to be committed, and Last is the log's last.
 	Committed, Last uint64
+	// Digests exist from cluster version 4. A replica knows its own as far back as its log goes, and tells a peer only the last.
+	Digests Digests
 }
 
 // Entry returns the history of which only one committed entry is known.
@@ -85,7 +88,19 @@ func (h History) Recent() History {
 
 // Through leaves out the entries after index.
 func (h History) Through(index uint64) History {
-	return History{Epochs: h.Epochs[:h.begunBy(index)], Committed: min(h.Committed, index), Last: min(h.Last, index)}
+	return History{Epochs: h.Epochs[:h.begunBy(index)], Committed: min(h.Committed, index), Last: min(h.Last, index), Digests: h.Digests.Through(index)}
+}
+
+// DigestedAt leaves out every digest but the one at index. A peer can compare that once its own log has the index.
+func (h History) DigestedAt(index uint64) History {
+	h.Digests = h.Digests.Only(index)
+	return h
+}
+
+// Undigested leaves out the digests. Only the longer of two logs can compare those, so they are no use where both must agree.
+func (h History) Undigested() History {
+	h.Digests = Digests{}
+	return h
 }
 
 // Open returns the history whose last entry is e's first, in place of any entries from there on.

@@ -80,7 +80,7 @@ func (r *Replica) serveReadIndex(ctx context.Context, body []byte) ([]byte, erro
 		return nil, raftnode.ErrNotLeader
 	}
 	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
-	return r.store.History().Recent().Append(binary.BigEndian.AppendUint64(nil, index)), err
+	return r.store.History().Recent().DigestedAt(index).Append(binary.BigEndian.AppendUint64(nil, index)), err
 }
 
 func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, error) {

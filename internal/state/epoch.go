@@ -4,6 +4,8 @@ package state
 // be compared with any other history, wherever a swap or a backup takes it.
 
 import (
+	"encoding/binary"
+
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state/schema"
@@ -46,7 +48,44 @@ func Epochs(r backend.Reader) (epoch.History, error) {
 		return h, schema.Damaged("malformed epochs")
 	}
 	h.Committed, h.Last = mark.Index, mark.Index
-	return h, nil
+	h.Digests, err = Digest(r)
+	return h, err
+}
+
+// Digest returns that of the file's entries. One from before the fourth version has none.
+func Digest(r backend.Reader) (epoch.Digests, error) {
+	index, sum, err := loadDigest(r)
+	if index == 0 {
+		return epoch.Digests{}, err
+	}
+	return epoch.DigestAt(index, sum), nil
+}
+
+// ExtendDigest brings the digest up to b's last entry. sumAfter adds up the fingerprints of b's entries after an index.
+func ExtendDigest(b *backend.Batch, sumAfter func(index uint64) epoch.Digest) error {
+	index, sum, err := loadDigest(b)
+	if index != 0 {
+		storeDigest(b, sum+sumAfter(index))
+	}
+	return err
+}
+
+func loadDigest(r backend.Reader) (index uint64, sum epoch.Digest, err error) {
+	stored, err := r.Get(schema.MetaBucket, schema.DigestKey)
+	if stored == nil {
+		return 0, 0, err
+	}
+	if len(stored) != digestSize {
+		return 0, 0, schema.Damaged("malformed digest")
+	}
+	return binary.BigEndian.Uint64(stored), epoch.Digest(binary.BigEndian.Uint32(stored[8:])), nil
+}
+
+const digestSize = 8 + 4
+
+func storeDigest(b *backend.Batch, sum epoch.Digest) {
+	stored := binary.BigEndian.AppendUint64(make([]byte, 0, digestSize), b.Mark().Index)
+	b.Put(schema.MetaBucket, schema.DigestKey, binary.BigEndian.AppendUint32(stored, uint32(sum)))
 }
 
 // recordEpoch adds an epoch, and forgets the oldest if there are too many.
@@ -56,14 +95,14 @@ func recordEpoch(b *backend.Batch, e epoch.Epoch) error {
 	}
 	h, err := Epochs(b)
 	if err == nil {
-		h = h.Open(e)
+		h = h.Undigested().Open(e)
 		h.Epochs = h.Epochs[max(len(h.Epochs)-epoch.Kept, 0):]
 		b.Put(schema.MetaBucket, schema.EpochsKey, h.Append(nil))
 	}
 	return err
 }
 
-// BeginRecords starts the records of epochs and of former members at b's last entry, whose epoch has this ID.
+// BeginRecords starts the digest, and the records of epochs and of former members, at b's last entry, whose epoch has this ID.
 // That is the cluster's own at a founding, which so parts from any history that it was restored from.
 func BeginRecords(b *backend.Batch, id uint64) error {
 	if version, err := ClusterVersion(b); err != nil || version < EpochsSince {
@@ -71,5 +110,6 @@ func BeginRecords(b *backend.Batch, id uint64) error {
 	}
 	mark := b.Mark()
 	storeFormer(b, Former{Since: mark.Index})
+	storeDigest(b, 0)
 	return recordEpoch(b, epoch.Epoch{First: mark.Index, Term: mark.Term, ID: id})
 }

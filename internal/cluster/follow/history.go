@@ -65,7 +65,7 @@ func (f *Follower) receivedOthers(entries []*raftpb.Entry) bool {
 		return false
 	}
 	theirs := datadir.Extend(own, entries)
-	theirs.Committed = theirs.Last
+	theirs.Committed, theirs.Digests = theirs.Last, datadir.Digest(own.Digests.Only(entries[0].GetIndex()-1), entries)
 	return epoch.Compare(own, theirs) == epoch.Forked
 }
 

@@ -16,13 +16,15 @@ import (
 )
 
 func commitPuts(d storetest.Disk, first, last, term uint64) {
-	var entries []apply.Entry
 	for i := first; i <= last; i++ {
-		d.Append([]*raftpb.Entry{{Index: new(i), Term: &term, Data: storetest.Put(i)}}, &raftpb.HardState{Term: &term, Commit: new(i)})
-		entries = append(entries, apply.Entry{Index: i, Term: term, Command: storetest.Put(i)})
+		commit(d, i, term, storetest.Put(i))
 	}
-	applied := make(chan struct{})
-	d.Applier.Enqueue(entries, func([]state.Member) { close(applied) })
+}
+
+func commit(d storetest.Disk, index, term uint64, command state.Command) {
+	entry, applied := &raftpb.Entry{Index: &index, Term: &term, Data: command}, make(chan struct{})
+	d.Append([]*raftpb.Entry{entry}, &raftpb.HardState{Term: &term, Commit: &index})
+	d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
 	<-applied
 }
 
@@ -72,18 +74,41 @@ func TestAnUpstreamVouchesOnlyForWhatItsTermsCanShow(t *testing.T) {
 	check("after trimming")
 }
 
-// The leader has lost the entries after 9, and goes on in the same epoch. A read replica has those up to 20.
-func TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites(t *testing.T) {
-	d, routes := storetest.Found(t, store.Retention{}, state.Member{ID: 1}), route.NewTable()
-	routes.Set(route.Route{Leader: 1, Term: 2, Leading: true})
-	leader, reader := &Server{ServerOptions: ServerOptions{Store: d.Store, Routes: routes}}, epoch.Entry(20, 2, 0)
+// reverted returns a leader that has lost the entries after 9, and the history of a read replica that has them up to 20.
+// Only entry 10 will differ.
+func reverted(t *testing.T) (storetest.Disk, *Server, epoch.History) {
+	d, reader := storetest.Found(t, store.Retention{Every: 10, Keep: 2}, state.Member{ID: 1}), storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 	commitPuts(d, 2, 9, 2)
+	commitPuts(reader, 2, 9, 2)
+	commit(reader, 10, 2, storetest.Put(0))
+	commitPuts(reader, 11, 20, 2)
+	told, err := epoch.Decode(reader.History().Append(nil))
+	storetest.Must(t, err)
+	routes := route.NewTable()
+	routes.Set(route.Route{Leader: 1, Term: 2, Leading: true})
+	return d, &Server{ServerOptions: ServerOptions{Store: d.Store, Routes: routes}}, told
+}
+
+func TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites(t *testing.T) {
+	d, leader, reader := reverted(t)
+	lagging := d.History()
 	storetest.Equal(t, "a fork while the replica is ahead", leader.forksFrom(reader), true)
 	storetest.Equal(t, "a fork from a later leader's replica", leader.forksFrom(epoch.Entry(20, 3, 0)), false)
 	commitPuts(d, 10, 30, 2)
+	storetest.Equal(t, "a fork once the leader has passed it", leader.forksFrom(reader), true)
+	storetest.Equal(t, "the end of a feed that began before", leader.recompare(&downstream{ahead: reader}), errForked)
+	storetest.Equal(t, "a fork from a replica that only lags", leader.forksFrom(lagging), false)
+}
+
+func TestARevertWithMemoryShowsAfterTheLogIsTrimmed(t *testing.T) {
+	d, leader, reader := reverted(t)
+	commitPuts(d, 10, 30, 2)
+	storetest.Must(t, d.Log.Sync())
+	storetest.Must(t, d.Backend.Flush(t.Context()))
+	d.Trim(30, store.NoHold)
 	var fault error
 	if !leader.forksFrom(reader) {
-		fault = errors.New("once it has passed the replica's index, it takes that for one that lags")
+		fault = errors.New("the leader takes the replica for one that lags, and would send it a file")
 	}
 	knownbug.Fails(t, fault)
 }

@@ -210,6 +210,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	theirs := req.history()
 	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
 	if reply.Forked = s.forksFrom(theirs); reply.Forked {
+		s.Store.ReportFork(req.URL)
 		return nil, reply
 	}
 	reply.Beat.Current = reply.Beat.Current && expected // or it neither feeds the replica nor passes on its requests

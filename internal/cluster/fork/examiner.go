@@ -25,7 +25,7 @@ const (
 	exchangeTrips   = 4
 	// patrolInterval is how often the addresses that only the settings name are examined.
 	patrolInterval = 5 * time.Second
-	// reminderInterval is how often the log names a fork that lasts.
+	// reminderInterval is how often the log names a standoff that lasts.
 	reminderInterval = 10 * time.Second
 	// resumePoll is how often a member in a standoff looks for an operator's word.
 	resumePoll = 100 * time.Millisecond
@@ -53,8 +53,7 @@ type Options struct {
 type Examiner struct {
 	Options
 	// former is the identity of the disk that was set aside, if there is one.
-	former    datadir.Identity
-	reminders rate.Sometimes
+	former datadir.Identity
 	// sawFork makes it worth searching the log for removals.
 	sawFork  atomic.Bool
 	removals removals
@@ -62,13 +61,16 @@ type Examiner struct {
 
 // NewExaminer registers its call with the network.
 func NewExaminer(o Options) *Examiner {
-	e := &Examiner{Options: o, reminders: rate.Sometimes{Interval: reminderInterval}}
+	e := &Examiner{Options: o}
 	e.former, _ = o.Store.Dir.Doubted().Identity()
 	o.Network.HandleCall(peer.CallSides, e.serve)
 	return e
 }
 
-func (e *Examiner) side() (side, error) {
+func (e *Examiner) side() (side, error) { return e.sideWith(e.sawFork.Load()) }
+
+// sideWith can search the log for removals.
+func (e *Examiner) sideWith(search bool) (side, error) {
 	id, view := e.Store.Identity(), e.Store.Backend.Pin()
 	defer view.Release()
 	members, err := state.Members(view)
@@ -76,12 +78,11 @@ func (e *Examiner) side() (side, error) {
 	if view.Mark().Index < id.Since {
 		members = id.Members
 	}
-	search := e.sawFork.Load()
 	if search {
 		former = e.removals.extend(e.Store, former, view.Mark().Index)
 	}
 	return side{
-		Name: e.Name, Member: id.Member, Since: id.Since, History: e.Store.History(), Members: members, Former: former, Searched: search,
+		Name: e.Name, Member: id.Member, Since: id.Since, History: e.Store.History().Undigested(), Members: members, Former: former, Searched: search,
 		Working: len(id.Rivals) > 0 || e.Working(), Rivals: id.Rivals,
 	}, errors.Join(err, formerErr)
 }
@@ -167,19 +168,20 @@ func (e *Examiner) weigh(own, other side) bool {
 	}
 	switch judge(own, other) {
 	case giveWay:
-		doubt := store.Forked(fmt.Sprintf("%q has another history, so a voter was rolled back: "+
-			"the cluster goes on with that history, and has lost acknowledged writes that this disk may still hold", other.Name), other.History)
-		doubt.Rivals = other.urls()
-		e.Stop(doubt)
+		e.Stop(givingWay(other))
 	case standOff:
 		e.beginStandoff(other)
 	case stay:
-		e.reminders.Do(func() {
-			e.Logger.Error("another member has another history, so a voter was rolled back: this member keeps to its own",
-				"other", other.Name, "forkedAt", epoch.ForkPoint(own.History, other.History), "hasLeader", own.Working, "otherHasLeader", other.Working)
-		})
+		e.Store.ReportFork(other.Name, "forkedAt", epoch.ForkPoint(own.History, other.History), "hasLeader", own.Working, "otherHasLeader", other.Working)
 	}
 	return true
+}
+
+func givingWay(other side) *store.Doubt {
+	doubt := store.Forked(fmt.Sprintf("%q has another history, so a voter was rolled back: "+
+		"the cluster goes on with that history, and has lost acknowledged writes that this disk may still hold", other.Name), other.History)
+	doubt.Rivals = other.urls()
+	return doubt
 }
 
 // InStandoff reports whether this member waits for an operator to choose a side.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -159,15 +158,18 @@ func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	save := func(v compat.Version) error {
-		id.Version = max(id.Version, v)
-		return d.SaveIdentity(id)
-	}
 	mark := file.Flushed()
-	if err := save(id.Version); err != nil || mark.Index == 0 {
+	if err := d.SaveIdentity(id); err != nil || mark.Index == 0 {
 		return err
 	}
-	applier := apply.New(file, save)
+	applier := apply.New(file, func(batch backend.Reader) error {
+		version, err := state.ClusterVersion(batch)
+		if err != nil {
+			return err
+		}
+		id.Version = max(id.Version, version)
+		return d.SaveIdentity(id)
+	})
 	group, running := errgroup.WithContext(ctx)
 	running, stop := context.WithCancel(running)
 	group.Go(func() error { return applier.Run(running, apply.Unobserved{}) })

@@ -77,10 +77,10 @@ func (n *Node) handle(ready raft.Ready) {
 				voteRequests = append(voteRequests, m)
 			}
 		case raftpb.MsgApp:
-			nameEpochs(m, own)
+			nameHistory(m, own, ready.Entries)
 			n.send(m)
 		case raftpb.MsgSnap:
-			nameEpochs(m, own)
+			nameHistory(m, own, ready.Entries)
 			n.offerFile(m)
 		default:
 			n.send(m)

@@ -2,7 +2,7 @@ package raftnode
 
 // Raft takes for granted that a leader has every committed entry, and that a term has one
 // leader. Voters whose disks were rolled back can break both. So a leader's first entry
-// opens an epoch, and each append, offer and read index names the leader's epochs. A follower
+// opens an epoch, and each append, offer and read index names the leader's epochs and digest. A follower
 // compares those with its own before raft sees the message. If they have forked, it
 // cannot follow, and its disk may be the only copy of acknowledged writes.
 
@@ -37,13 +37,17 @@ func (n *Node) openEpoch(ready raft.Ready) {
 	}
 }
 
-// nameEpochs adds the leader's epochs to an append or an offer. Raft, and so the third release, passes over that field.
-func nameEpochs(m *raftpb.Message, own epoch.History) {
+// nameHistory adds the leader's epochs to an append or an offer, and its digest at the entry which that goes on from.
+// Raft, and so the third release, passes over that field. The digests have yet to take the unsaved entries.
+func nameHistory(m *raftpb.Message, own epoch.History, unsaved []*raftpb.Entry) {
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		m.Context = own.Since(m.GetIndex()).Append(nil)
+		if saved := own.Last - uint64(len(unsaved)); saved < m.GetIndex() && m.GetIndex() <= own.Last {
+			own.Digests = datadir.Digest(own.Digests.Only(saved), unsaved[:m.GetIndex()-saved])
+		}
+		m.Context = own.Since(m.GetIndex()).DigestedAt(m.GetIndex()).Append(nil)
 	case raftpb.MsgSnap:
-		m.Context = own.Append(nil)
+		m.Context = own.DigestedAt(m.GetSnapshot().GetMetadata().GetIndex()).Append(nil)
 		m.Snapshot.Data, _ = binary.Append(nil, binary.BigEndian, own.Landmarks()) // fixed-size fields cannot fail
 	}
 }
@@ -56,6 +60,10 @@ func (n *Node) checkLeader(m *raftpb.Message) error {
 	var forked bool
 	if leader, err := epoch.Decode(m.GetContext()); err == nil {
 		forked = n.forksFrom(leader.Leading())
+		if repeated := n.repeatedBy(m); len(repeated) > 0 && !forked {
+			leader.Digests = datadir.Digest(leader.Digests, repeated)
+			forked = n.forksFrom(leader.Leading())
+		}
 	} else {
 		forked = slices.ContainsFunc(landmarksOf(m), func(l epoch.Landmark) bool { return n.forksFrom(epoch.Entry(l.Index, l.Term, 0)) })
 	}
@@ -64,6 +72,15 @@ func (n *Node) checkLeader(m *raftpb.Message) error {
 	}
 	return store.Forked("the leader has another history than this replica: "+
 		"other voters' disks were rolled back, and the cluster has lost acknowledged writes that this disk still holds", epoch.History{})
+}
+
+// repeatedBy returns the entries of an append that raft would pass over, as the log has their indexes and terms.
+func (n *Node) repeatedBy(m *raftpb.Message) []*raftpb.Entry {
+	own, entries := n.Store.History(), m.GetEntries()
+	if i := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return own.At(e.GetIndex()).Term != e.GetTerm() }); i >= 0 {
+		return entries[:i]
+	}
+	return entries
 }
 
 func (n *Node) forksFrom(other epoch.History) bool {
@@ -91,9 +108,10 @@ func landmarksOf(m *raftpb.Message) []epoch.Landmark {
 // A leader's read index is in its own epoch, unless it has the third release and is applying a long command. Then the file must
 // not be past the index, and some of that leader's entries must be committed here.
 func (n *Node) sharesHistory(t testimony) bool {
-	if !n.forksFrom(epoch.Entry(t.Commit, t.Term, t.Epoch)) {
+	leader := epoch.Entry(t.Commit, t.Term, t.Epoch)
+	if leader.Digests = t.digest; !n.forksFrom(leader) {
 		return true
 	}
 	own := n.Store.History()
-	return own.At(own.Committed).Is(epoch.Epoch{Term: t.Term, ID: t.Epoch}) && n.Store.Applier.Applied() <= t.Commit
+	return len(t.digest.Sums) == 0 && own.At(own.Committed).Is(epoch.Epoch{Term: t.Term, ID: t.Epoch}) && n.Store.Applier.Applied() <= t.Commit
 }

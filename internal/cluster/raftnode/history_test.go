@@ -73,12 +73,17 @@ func TestALeaderThatLacksCommittedEntriesConfirmsNoRead(t *testing.T) {
 }
 
 // appendOf returns the first count entries of a leader in term 2 whose epoch has this ID, from index on.
-func (r *rig) appendOf(id, count, index uint64) *raftpb.Message {
+// Those at the changed indexes are not the usual ones.
+func (r *rig) appendOf(id, count, index uint64, changed ...uint64) *raftpb.Message {
 	m := entriesAfter(1, 1, 2, count, 1)
 	m.Entries[0].Data = state.OpenEpoch(id, 1)
-	leader := datadir.Extend(r.Store.History().Through(1), m.Entries)
+	for _, i := range changed {
+		m.Entries[i-2].Data = storetest.Put(1000 + i)
+	}
+	all := m.Entries
+	leader := datadir.Extend(r.Store.History().Through(1), all)
 	m.Type, m.Index, m.LogTerm, m.Entries = raftpb.MsgApp.Enum(), new(index-1), new(leader.At(index-1).Term), m.Entries[index-2:]
-	nameEpochs(m, leader)
+	nameHistory(m, leader, all)
 	return m
 }
 
@@ -104,6 +109,44 @@ func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
 	r.await(func() bool { return len(r.polls.waiting) == 1 })
 	for i, id := range []uint64{99, 72} {
 		frame := testimony{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
+		must(t, r.servePoll(2, frame[0], frame[1:]))
+	}
+	storetest.Equal(t, "read index", <-outcome, 4)
+}
+
+// The node was left out of the revert, and has the leader's lost entries up to 5.
+func TestALeaderThatWasRevertedWithItsMemoryIsNotFollowed(t *testing.T) {
+	for name, c := range map[string]struct {
+		count, from, changed uint64
+		forked               bool
+	}{
+		"an append after the fork":            {6, 6, 4, true},
+		"a probe after the fork":              {3, 5, 4, true},
+		"an append that ends within the log":  {3, 3, 4, true},
+		"an append that passes the log's end": {6, 3, 5, true},
+		"a revert to after the log's end":     {6, 3, 6, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
+			r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, c.count, c.from, c.changed))
+			storetest.Equal(t, "forked", errors.Is(context.Cause(r.ctx), epoch.ErrForked), c.forked)
+		})
+	}
+}
+
+func TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead(t *testing.T) {
+	r := newRig(t)
+	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{Commit: new(uint64(3))})
+	outcome := make(chan uint64)
+	go func() {
+		index, _ := r.ReadIndex(t.Context())
+		outcome <- index
+	}()
+	r.await(func() bool { return len(r.polls.waiting) == 1 })
+	for i, digest := range []epoch.Digests{epoch.DigestAt(3, 99), r.Store.History().Digests} {
+		frame := testimony{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: 72, digest: digest, voters: []uint64{1, 2, 3}}.frame()
 		must(t, r.servePoll(2, frame[0], frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)
@@ -136,7 +179,7 @@ func TestABlankMemberKeepsToTheHistoryThatAdmittedIt(t *testing.T) {
 	must(t, disk.UpdateIdentity(func(id *datadir.Identity) { id.Admitted = epoch.Entry(9, 2, 72) }))
 	for id, want := range map[uint64]bool{72: false, 99: true} {
 		probe := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(9))}
-		nameEpochs(probe, epoch.Entry(5, 2, id))
+		nameHistory(probe, epoch.Entry(5, 2, id), nil)
 		storetest.Equal(t, "forked", errors.Is((&Node{Options: Options{Store: disk.Store}}).checkLeader(probe), epoch.ErrForked), want)
 	}
 }

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/swapline/swapline/internal/epoch"
 )
 
 const (
@@ -47,16 +49,22 @@ type testimony struct {
 	Commit uint64
 	// Epoch is the ID of the epoch that it leads, if that has one.
 	Epoch uint64
+	// digest is the leader's at Commit, from cluster version 4.
+	digest epoch.Digests
 	// voters is the leader's configuration, whose majority counts.
 	voters []uint64
 	at     time.Time
 }
 
-// frame ends with the voters. An epoch's ID follows them after a zero, which no voter is. Only a cluster that has left the third release behind has one.
+// frame ends with the voters. The epoch's ID and the digest follow them after a zero, which no voter is.
+// Only a cluster that has left the third release behind has those.
 func (t testimony) frame() []byte {
 	frame := appendNumbers(appendNumbers([]byte{frameAnswer}, t.Boot, t.Number, t.Term, t.Commit), t.voters...)
+	if sum, known := t.digest.At(t.Commit); known {
+		return appendNumbers(frame, raft.None, t.Epoch, uint64(sum))
+	}
 	if t.Epoch != 0 {
-		frame = appendNumbers(frame, raft.None, t.Epoch)
+		return appendNumbers(frame, raft.None, t.Epoch)
 	}
 	return frame
 }
@@ -233,13 +241,17 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 		n.drive(func() {
 			t := n.testify(question{numbers[0], numbers[1]})
 			if t.Commit != 0 {
-				t.Epoch = n.Store.History().Newest().ID
+				own := n.Store.History()
+				t.Epoch, t.digest = own.Newest().ID, own.Digests.Only(t.Commit)
 			}
 			n.links.send(from, t.frame())
 		})
 	case kind == frameAnswer && len(numbers) >= 4:
 		t := testimony{question: question{numbers[0], numbers[1]}, Term: numbers[2], Commit: numbers[3]}
-		if end := len(numbers) - 2; end >= 4 && numbers[end] == raft.None {
+		if end := 4 + slices.Index(numbers[4:], raft.None); end >= 4 && end+1 < len(numbers) {
+			if end+2 < len(numbers) {
+				t.digest = epoch.DigestAt(t.Commit, epoch.Digest(numbers[end+2]))
+			}
 			t.Epoch, numbers = numbers[end+1], numbers[:end]
 		}
 		if len(numbers) > 4 {

@@ -165,7 +165,7 @@ func (n *Node) refillAppend(r *refill, prev uint64, entries []*raftpb.Entry) (m 
 				Type: raftpb.MsgApp.Enum(), From: &n.id, To: &r.to, Term: &r.term,
 				Index: &prev, LogTerm: &prevTerm, Entries: entries, Commit: new(status.GetCommit()),
 			}
-			nameEpochs(m, n.Store.History())
+			nameHistory(m, n.Store.History(), nil)
 		}
 	})
 	return m

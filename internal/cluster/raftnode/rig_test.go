@@ -113,7 +113,7 @@ func (r *rig) hear(kind raftpb.MessageType, from, term uint64, m *raftpb.Message
 	m.Type, m.From, m.To, m.Term = &kind, &from, &r.id, &term
 	// The played members' own epochs have no IDs, but they know the node's.
 	if prev := r.Store.History().At(m.GetIndex()); kind == raftpb.MsgApp && m.Context == nil && prev.ID != 0 && prev.Term == m.GetLogTerm() {
-		nameEpochs(m, datadir.Extend(r.Store.History().Through(m.GetIndex()), m.GetEntries()))
+		nameHistory(m, datadir.Extend(r.Store.History().Through(m.GetIndex()), m.GetEntries()), m.GetEntries())
 	}
 	r.drive(func() { r.receive(m) })
 }

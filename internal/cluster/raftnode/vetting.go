@@ -90,7 +90,7 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello.Testimony = n.witness.Testify(conn.Remote.Member)
-	hello.History = n.Store.History()
+	hello.History = n.Store.History().Undigested()
 	var answer verdict
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[verdict](conn)
@@ -150,10 +150,14 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	}
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello, err := peer.ReadJSON[greeting](conn)
+	from := conn.Remote.Member
+	// The third release hangs up on a later version, which a sole voter raises by itself. Whoever lists this member was one since this one joined.
+	if err != nil && conn.SoughtFromEarlierVersion() && n.joiner.Alone() {
+		n.forks.MeetStranger(from, n.Store.Identity().Since)
+	}
 	if err != nil || conn.Remote.Cluster == 0 {
 		return greeting{}, false
 	}
-	from := conn.Remote.Member
 	// Counters and members of two histories say nothing about each other.
 	if hello.History.Last != 0 && n.forks.Bars(from, hello.Since, hello.History) {
 		_ = peer.WriteJSON(conn, verdictForked) // or it greets again
@@ -167,6 +171,8 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	switch {
 	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
 		return greeting{}, false // it would leave, and a crash could make this node need it again
+	case answer != verdictWelcome && hello.History.Last == 0 && n.forks.MeetStranger(from, hello.Since):
+		return greeting{}, false
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):
 		answer = verdictRolledBack

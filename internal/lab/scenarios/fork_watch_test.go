@@ -4,6 +4,8 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
+	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // watchThroughARollback has a reader first reach only a neighbour, whose file is past its index and short of its revision.
@@ -66,6 +69,53 @@ func (s *stage) watchThroughARollback(flags ...string) {
 	if response := <-after; len(response.Events) != 1 {
 		t.Errorf("a new watch got %+v, want the next write", response)
 	}
+}
+
+const forkSeen = "swapline_fork_seen"
+
+// The voter's disk and counter are those of a run without the later writes, and it has answered before the reader is back.
+func TestVotersThatAreAllRevertedWithTheirCountersLoseNoWrite(t *testing.T) {
+	s := start(t, 1)
+	r := s.rollBackUnder(s.startReader(), 0, 0)
+	if s.metric(r.voter, forkSeen) != 0 {
+		t.Error("the voter reports a fork before it has met one")
+	}
+	r.overtake()
+	s.run(r.reader)
+	s.awaitMetric(r.voter, forkSeen, 1)
+	s.awaitLog(r.voter, "may lack acknowledged writes")
+	s.kept(r.reader, "*")
+
+	left, err := pb.NewKVClient(r.voter.Conn()).Range(s.within(patience), &pb.RangeRequest{Key: []byte("lost/"), RangeEnd: []byte("lost0"), CountOnly: true})
+	s.must(err)
+	var fault error
+	if left.Count != lostWrites {
+		fault = fmt.Errorf("the cluster has %d of %d acknowledged writes", left.Count, lostWrites)
+	}
+	knownbug.Fails(t, fault)
+}
+
+// Its request is that of a new client of the new history.
+func TestWatchThatResumesAfterARollbackSkipsNoEvent(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	disk := s.picture(voter)
+	s.fill(voter, "lost/", lostWrites, 1)
+	seen := s.put(voter, "saved", "before the rollback")
+	voter.Kill()
+	s.must(disk.RollBack())
+	s.run(voter)
+	s.put(voter, "saved", "after the rollback")
+	s.fill(voter, "new/", 2*lostWrites, 1)
+	s.put(voter, "saved", "later")
+
+	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{voter.ClientURL}})
+	response := <-client.Watch(s.within(patience), "saved", clientv3.WithRev(seen+1))
+	var fault error
+	if len(response.Events) > 0 && string(response.Events[0].Kv.Value) == "later" {
+		fault = errors.New("the watch goes on without the first write after the rollback")
+	}
+	knownbug.Fails(t, fault)
 }
 
 // startReader adds a read replica, and waits until it serves.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -61,6 +62,57 @@ func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogStandsOff(t *testing.T) {
 	m.Heal()
 	m.awaitLog(first, standoff)
 	m.serveNothing(first)
+}
+
+// outgrowThirdRelease returns a reverted first voter on this build, still cut off from its old peers, which run the third release.
+func outgrowThirdRelease(t *testing.T, flags ...string) (m *mixed, first *node, peers []*node) {
+	m = startReleased(t, 1)
+	first, disk := m.growPictured()
+	peers = m.Others(first)
+	first.Kill()
+	m.Partition(cluster.Reset, first)
+	m.must(disk.RollBack())
+	m.builds.Store(first.Index, m.current)
+	flags = append(flags, joinOnly, m.everyVoter())
+	m.startWith(first, flags...)
+	for i := range 200 {
+		m.put(first, "unseen", fmt.Sprint(i))
+	}
+	m.must(first.Terminate(m.within(patience)))
+	m.startWith(first, flags...)
+	m.expect("saved", "alone", first)
+	m.expect("saved", "together", peers...)
+	return m, first, peers
+}
+
+func TestFirstVoterThatOutgrewPeersOfTheThirdReleaseGivesWay(t *testing.T) {
+	for name, flags := range map[string][]string{"having raised its version": nil, "at their version": {holdThird}} {
+		t.Run(name, func(t *testing.T) {
+			m, first, peers := outgrowThirdRelease(t, flags...)
+			m.Heal()
+			m.awaitGivingWay(first)
+			m.whole(m.Nodes()...)
+			m.kept(first, "*/state/state-*.db")
+			m.neverDoubted(peers...)
+		})
+	}
+}
+
+// Those peers greet it exactly as the members of a false history would greet a sound cluster.
+func TestRevertedVoterThatWasGivenMembersGivesWayToTheThirdRelease(t *testing.T) {
+	m, first, peers := outgrowThirdRelease(t, holdThird)
+	added := m.nextNode()
+	m.builds.Store(added.Index, m.current)
+	m.Partition(cluster.Reset, first, added)
+	m.must(m.tryToGrow(added))
+	m.Heal()
+	m.awaitMetric(first, forkSeen, 1)
+	m.expect("saved", "together", peers...)
+	var fault error
+	if got, err := m.tryGet(first, "saved", false); err == nil && got != "together" {
+		fault = fmt.Errorf("with its peers in reach, it still answers %q", got)
+	}
+	knownbug.Fails(t, fault)
 }
 
 const (

@@ -36,6 +36,7 @@ var (
 	UnmarkedKey       = []byte("unmarked") // present after a change of members at the third version
 	EpochsKey         = []byte("epochs")   // present from the fourth version on
 	FormerKey         = []byte("former")   // likewise
+	DigestKey         = []byte("digest")   // likewise
 	AlarmsKey         = []byte("alarms")
 	CompactedKey      = []byte("compacted") // present once there has been a compaction at revision 0
 	JobKey            = []byte("job")       // these three are present while there is a job

@@ -15,6 +15,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/trouble"
@@ -25,6 +26,7 @@ import (
 type Entry struct {
 	Index, Term uint64
 	Command     state.Command
+	Fingerprint epoch.Digest
 	// Done, if set, gets the result once reads can see it. It must not block,
 	// and must see to it that the result is finished or discarded.
 	Done func(state.Result)
@@ -66,8 +68,8 @@ type swap struct {
 type Applier struct {
 	progress
 	backend *backend.Handle
-	// noteVersion is told of a cluster version before the file holds it.
-	noteVersion func(compat.Version) error
+	// noteVersion is shown a batch that sets the cluster version, before the file holds that.
+	noteVersion func(backend.Reader) error
 	swaps       chan swap
 	wake        wait.Signal
 
@@ -82,7 +84,7 @@ type Applier struct {
 }
 
 // New returns an Applier that continues from what the backend holds.
-func New(b *backend.Handle, noteVersion func(compat.Version) error) *Applier {
+func New(b *backend.Handle, noteVersion func(backend.Reader) error) *Applier {
 	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
 	a.advance(a.mark().Index)
 	return a
@@ -129,7 +131,7 @@ func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, 
 	if err := state.BeginRecords(b, cluster); err != nil {
 		return err
 	}
-	if err := a.noteVersion(version); err != nil {
+	if err := a.noteVersion(b); err != nil {
 		return err
 	}
 	if err := b.Commit(); err != nil {
@@ -265,8 +267,11 @@ func (o *outcome) add(b *backend.Batch, e Entry, apply applyFunc) error {
 func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Observer) (err error) {
 	entries, effects, results := t.entries[:out.entries], out.effects, out.results
 	t.entries = t.entries[len(entries):]
+	if err := extendDigest(b, entries); err != nil {
+		return err
+	}
 	if effects.Version != 0 {
-		if err := a.noteVersion(effects.Version); err != nil {
+		if err := a.noteVersion(b); err != nil {
 			return err
 		}
 	}

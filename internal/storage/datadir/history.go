@@ -13,6 +13,7 @@ import (
 )
 
 // Extend returns a history after its log has taken consecutive entries, in place of any from the same index on.
+// Its digests end before them: see [Digest].
 func Extend(h epoch.History, entries []*raftpb.Entry) epoch.History {
 	if len(entries) == 0 {
 		return h
@@ -27,6 +28,14 @@ func Extend(h epoch.History, entries []*raftpb.Entry) epoch.History {
 		h.Last = e.GetIndex()
 	}
 	return h
+}
+
+// Digest adds consecutive entries to digests, as [epoch.Digests.Add] does.
+func Digest(d epoch.Digests, entries []*raftpb.Entry) epoch.Digests {
+	for _, e := range entries {
+		d = d.Add(e.GetIndex(), e.GetData())
+	}
+	return d
 }
 
 // History returns the cluster that wrote a closed disk's storage file, and the entries that the
@@ -63,6 +72,7 @@ func (d Disk) withLog(h epoch.History) (epoch.History, error) {
 			return h, err
 		}
 		h = Extend(h, entries)
+		h.Digests = Digest(h.Digests, entries)
 	}
 	outline, err := raftlog.Survey(d.Log(), raftlog.Position{Index: index, Term: term})
 	if err != nil {

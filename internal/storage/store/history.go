@@ -17,7 +17,10 @@ import (
 // history is that of the file and the log together. It is kept in memory, so that comparing reads no disk.
 type history struct {
 	mu    sync.Mutex
-	known epoch.History
+	known epoch.History // but for its digests
+	// digests cover the log. They are summed from an arbitrary start, and mean nothing to a peer until the file has anchored them.
+	digests  epoch.Digests
+	anchored bool
 
 	// unsaved is set when the identity may lack landmarks that the log no longer has.
 	unsaved, saving atomic.Bool
@@ -30,6 +33,31 @@ func (h *history) update(change func(epoch.History) epoch.History) {
 	h.known = change(h.known)
 }
 
+// anchor takes the file's digest, if it has one.
+func (h *history) anchor(file epoch.Digests) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.anchored {
+		h.digests, h.anchored = h.digests.Anchor(file)
+	}
+}
+
+// restart takes a file's history, and the digests of a log that has the file's last entry.
+func (h *history) restart(file epoch.History, logged epoch.Digests) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.known = file.Undigested()
+	h.digests, h.anchored = logged.Anchor(file.Digests)
+}
+
+// trim learns that the log drops its entries up to index.
+func (h *history) trim(index uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.digests = h.digests.Since(index)
+	h.unsaved.Store(true)
+}
+
 // History returns which entries this disk has, in its file or its log. A member that has none yet
 // takes those of the leader that admitted it, so that the other side of a fork cannot take it over.
 func (s *Store) History() epoch.History {
@@ -38,13 +66,18 @@ func (s *Store) History() epoch.History {
 	if s.history.known.Last == 0 {
 		return s.Identity().Admitted
 	}
-	return s.history.known
+	known := s.history.known
+	if s.history.anchored {
+		known.Digests = s.history.digests
+	}
+	return known
 }
 
 // Append adds entries and hard state to the log, as [raftlog.Log.Append] does, and to the history.
 func (s *Store) Append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 	s.history.update(func(h epoch.History) epoch.History {
 		s.Log.Append(entries, hard)
+		s.history.digests = datadir.Digest(s.history.digests, entries)
 		if h = datadir.Extend(h, entries); hard != nil {
 			h.Committed = min(hard.GetCommit(), h.Last)
 		}
@@ -60,20 +93,24 @@ func (s *Store) Recall(landmarks []epoch.Landmark) {
 }
 
 // restartHistory takes that of a file. Its last entry is the last of the log, or of the part of the log that is yet to be added.
-func (s *Store) restartHistory(file backend.Reader, logged []epoch.Landmark) error {
+func (s *Store) restartHistory(file backend.Reader, logged []epoch.Landmark, digests epoch.Digests) error {
 	own, err := state.Epochs(file)
-	s.history.update(func(epoch.History) epoch.History { return own.Recall(logged).Recall(s.Identity().Landmarks) })
+	s.history.restart(own.Recall(logged).Recall(s.Identity().Landmarks), digests)
 	return err
 }
 
-// loadHistory reads the history from the file and the log, which continues from that. It reads each term's first entry.
+// loadHistory reads the history from the file and the log, which continues from that.
 func (s *Store) loadHistory(logged []epoch.Landmark) error {
 	view := s.Backend.Pin()
 	defer view.Release()
-	if err := s.restartHistory(view, logged); err != nil || view.Mark().Index == 0 {
+	digests, err := s.loggedDigests()
+	if err != nil {
 		return err
 	}
-	h := s.History()
+	if err := s.restartHistory(view, logged, digests); err != nil || view.Mark().Index == 0 {
+		return err
+	}
+	h := s.History().Undigested()
 	if newest := h.Newest(); newest.Opened != 0 && newest.First >= s.FirstIndex() {
 		first, err := s.Log.Entries(newest.First, newest.First+1, 0)
 		if err != nil {
@@ -93,6 +130,21 @@ func (s *Store) loadHistory(logged []epoch.Landmark) error {
 	h.Committed, h.Last = s.Log.HardState().GetCommit(), s.LastIndex()
 	s.history.update(func(epoch.History) epoch.History { return h })
 	return nil
+}
+
+// loggedDigests reads the whole log, which must be at rest.
+func (s *Store) loggedDigests() (epoch.Digests, error) {
+	const pieceBytes = 4 << 20
+	next, end := s.FirstIndex(), s.LastIndex()+1
+	digests := epoch.DigestAt(next-1, 0)
+	for next < end {
+		entries, err := s.Log.Entries(next, end, pieceBytes)
+		if err != nil {
+			return epoch.Digests{}, err
+		}
+		digests, next = datadir.Digest(digests, entries), next+uint64(len(entries))
+	}
+	return digests, nil
 }
 
 // loggedTerms returns where each term begins in the log, which must be at rest. The epochs have no IDs.

@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,10 +42,18 @@ func TestLandmarksOutlastTheLog(t *testing.T) {
 
 // lead commits and applies a leader's first entry.
 func lead(d storetest.Disk, term, id uint64) {
-	index, applied := d.LastIndex()+1, make(chan struct{})
+	index := d.LastIndex() + 1
 	entry := &raftpb.Entry{Index: &index, Term: &term, Data: state.OpenEpoch(id, 1)}
 	d.Append([]*raftpb.Entry{entry}, &raftpb.HardState{Term: &term, Commit: &index})
-	d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
+	applyEntries(d, entry)
+}
+
+func applyEntries(d storetest.Disk, entries ...*raftpb.Entry) {
+	commands, applied := make([]apply.Entry, len(entries)), make(chan struct{})
+	for i, e := range entries {
+		commands[i] = apply.FromLog(e)
+	}
+	d.Applier.Enqueue(commands, func([]state.Member) { close(applied) })
 	<-applied
 }
 
@@ -58,16 +67,43 @@ func TestHistoryCoversTheFileAndTheLogsUncommittedEnd(t *testing.T) {
 	}
 	must(t, d.Log.Sync())
 	d.Trim(3, store.NoHold)
-	const want = "{[{1 1 7 0} {2 2 72 1} {3 3 73 1} {4 5 75 1}] 3 4}"
-	storetest.Equal(t, "the history", fmt.Sprint(d.History()), want)
+	digest := epoch.Fingerprint(2, state.OpenEpoch(72, 1)) + epoch.Fingerprint(3, state.OpenEpoch(73, 1)) + epoch.Fingerprint(4, state.OpenEpoch(75, 1))
+	want := fmt.Sprintf("{[{1 1 7 0} {2 2 72 1} {3 3 73 1} {4 5 75 1}] 3 4 {4 [%d]}}", digest)
+	storetest.Equal(t, "the history", fmt.Sprint(d.History().DigestedAt(4)), want)
 
 	d.Stop()
 	_, closed, err := d.Dir.Live().History()
 	must(t, err)
-	storetest.Equal(t, "that of the closed disk", fmt.Sprint(closed), want)
+	storetest.Equal(t, "that of the closed disk", fmt.Sprint(closed.DigestedAt(4)), want)
 	d, err = reopen(t, d)
 	must(t, err)
-	storetest.Equal(t, "that after a restart", fmt.Sprint(d.History()), want)
+	storetest.Equal(t, "that after a restart", fmt.Sprint(d.History().DigestedAt(4)), want)
+}
+
+// The version is raised at index 4, the first that the digest covers.
+func TestDigestsDependOnNoBatchRestartOrSwap(t *testing.T) {
+	var entries []*raftpb.Entry
+	for i, command := range []state.Command{storetest.Put(2), storetest.Put(3), state.RaiseVersion(state.EpochsSince), storetest.Put(5), storetest.Put(6)} {
+		entries = append(entries, &raftpb.Entry{Index: new(uint64(2 + i)), Term: new(uint64(2)), Data: command})
+	}
+	want := datadir.Digest(epoch.DigestAt(3, 0), entries[2:])
+	for size := range len(entries) {
+		d := storetest.FoundAt(t, compat.Third, store.Retention{}, self)
+		d.Append(entries, &raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(6))})
+		storetest.Equal(t, "digests at the third version", len(d.History().Digests.Sums), 0)
+		for batch := range slices.Chunk(entries, size+1) {
+			applyEntries(d, batch...)
+		}
+		storetest.Equal(t, "digests", fmt.Sprint(d.History().Digests.Since(3)), fmt.Sprint(want))
+		must(t, errors.Join(d.Log.Sync(), d.Backend.Flush(t.Context())))
+		d, err := reopen(t, d)
+		must(t, err)
+		storetest.Equal(t, "those after a restart", fmt.Sprint(d.History().Digests.Since(3)), fmt.Sprint(want))
+
+		other := storetest.FoundAt(t, compat.Third, store.Retention{}, self)
+		must(t, other.Swap(t.Context(), other.StageFrom(t, d)))
+		storetest.Equal(t, "those after a swap", fmt.Sprint(other.History().Digests), fmt.Sprint(want.Only(6)))
+	}
 }
 
 func TestAFileBringsItsLastEpochs(t *testing.T) {

@@ -106,7 +106,7 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 	if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 		return fmt.Errorf("reset the log to index %d: %w", mark.Index, err)
 	}
-	if err := s.restartHistory(file.View(), s.History().Landmarks()); err != nil {
+	if err := s.restartHistory(file.View(), s.History().Landmarks(), epoch.DigestAt(mark.Index, 0)); err != nil {
 		return err
 	}
 	return s.Applier.Install(ctx, file)

@@ -60,7 +60,7 @@ func (s *Store) Trim(applied, hold uint64) {
 		s.flushSoon()
 	}
 	if upTo >= s.FirstIndex() {
-		s.history.unsaved.Store(true)
+		s.history.trim(upTo)
 		s.Log.Trim(upTo)
 	}
 	s.saveLandmarks()

@@ -25,6 +25,16 @@ func (s *Store) NoteVersion(v compat.Version) error {
 	return err
 }
 
+// versionRaised is shown the batch that does that, with which the file's digest may begin.
+func (s *Store) versionRaised(batch backend.Reader) error {
+	digest, err := state.Digest(batch)
+	if err != nil {
+		return err
+	}
+	s.history.anchor(digest)
+	return s.noteVersionOf(batch)
+}
+
 // noteVersionOf is NoteVersion for a file that was opened or received.
 func (s *Store) noteVersionOf(file backend.Reader) error {
 	v, err := state.ClusterVersion(file)
