@@ -38,7 +38,26 @@ Naming the faults brought rare failures back well enough: one went from 1 seed i
 | Both sides of a fork admit one blank disk, which then answers from the false history | 1 in several hundred of the full mix | A blank member is held to the history that admitted it |
 | A watcher that resumes a lost history below the floor is told that the floor is 1 | 1 of 32 of `revert-all-voters`; 7 of 8 with a check for it | It is told the floor |
 | A client with a token that is sent away from its only endpoint waits 558 ms for a read's refusal | 1 of 48 | [Mended](bug-client-that-is-sent-away-waits-for-reads.md#the-absence-added-to-a-reads-own-limit) |
-| A copy of a voter's volume starts while that voter is cut off, and takes its place. The original then sets its disk aside, and a cluster of three waits for an operator | 1 in over 1,000 | Left. Peers cannot tell that from a volume that was moved. No disk is deleted. `wrong-volume` now runs on sound links |
+| A copy of a voter's volume starts while that voter is cut off, and takes its place. The original then sets its disk aside, and a cluster of three waits for an operator | 1 in over 1,000 | [A known issue](#a-copy-beside-a-silent-original) |
+
+## A copy beside a silent original
+
+Seed 1798 started one voter on an image of another's volume, while link noise hid the original. `wrong-volume` has run on sound links since. The case was then staged on real processes,
+with the original as leader and as follower, once each for both builds:
+
+| | 9055fe2 | Now |
+|---|---|---|
+| While the original is cut off | The copy and the third voter serve | They wait, since the copy has no counter |
+| When it returns | It sets its disk aside, and is refused its place | It sets its disk aside, and the wait goes on |
+| If the copy is then wiped | No majority | No majority |
+
+So the displacement is old, and the wait is new. The wait is right: the original and the overwritten disk could have saved a write after the image was taken.
+`TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` expects the fault, and then requires that the README's remedy brings back all three voters with their data. Two fixes were considered, and neither was built.
+
+- **Refuse an ID at another member's address.** Voters whose volumes were exchanged look the same, and are promised to resume.
+- **Let the proven original win.** Its counter shows that its disk was not reverted, but not that the copy has promised nothing under their ID.
+
+**Wrong turn.** At first 9055fe2 did not serve during the cut either. That cut was the test proxy's black hole, which still acknowledges packets, so probably the link to the original never timed out. With resets it served.
 
 ## False alarms
 

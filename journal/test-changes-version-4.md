@@ -55,7 +55,7 @@ It is new, and three things in it were changed after a seed failed.
 | Change | Verdict |
 |---|---|
 | Seeds with logins dropped *a replica does not freeze*, for a read that waited 558 ms | Too wide: it excused a freeze of any length in a third of the seeds. The wait has been mended, and the whole verdict is back |
-| `wrong-volume` runs only on sound links | It stands. To its peers, a copy that starts while the original is cut off is a moved volume, which they must take. But no test now shows that this case loses no write |
+| `wrong-volume` runs only on sound links | It stands. To its peers, a copy that starts while the original is cut off is a moved volume, which they must take. `TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` now has that case |
 | On slow hardware one write in 16 is a job, and not one in 4 | It stands. That share is the rig's own exaggeration, and no promise is judged less |
 
 ## As strict
