@@ -15,7 +15,7 @@ A read replica was then fed on top of its lost writes, which a test of `follow` 
 |---|---|
 | A request for a feed | The replica's last entry. An upstream that is behind compares once it gets there |
 | An append or an offer | The entry that it goes on from. The follower also adds up the entries that raft would pass over |
-| A read index | That index. One that is below what the asker had committed confirms nothing |
+| A read index | That index. One that is below what the asker had committed confirms nothing. A read replica that is behind holds its feed to the digest, as lost entries may still lie in its socket |
 
 ## Options
 

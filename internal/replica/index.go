@@ -62,6 +62,9 @@ func (u upstream) askIndex(ctx context.Context, to peer.Address, run uint64, hea
 	if err == nil && !epoch.Confirms(own, theirs, index) || err != nil && route.Relayed(ctx) && !u.health.InTouch() {
 		return 0, raftnode.ErrNotLeader
 	}
+	if err == nil && u.follower != nil && !u.follower.Promise(theirs) {
+		return 0, raftnode.ErrNotLeader
+	}
 	return index, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -98,6 +99,24 @@ func TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites(t *tes
 	storetest.Equal(t, "a fork once the leader has passed it", leader.forksFrom(reader), true)
 	storetest.Equal(t, "the end of a feed that began before", leader.recompare(&downstream{ahead: reader}), errForked)
 	storetest.Equal(t, "a fork from a replica that only lags", leader.forksFrom(lagging), false)
+}
+
+// The replica has the entries up to 9 when it gets the read index 11. The next three are still in its socket.
+func TestNoLostEntryIsTakenAfterTheReadIndexOfARevertedLeader(t *testing.T) {
+	leader := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	commitPuts(leader, 2, 12, 2)
+	for tenth, want := range map[uint64]error{10: nil, 0: errForked} {
+		d := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+		commitPuts(d, 2, 9, 2)
+		s := &session{Follower: New(Options{Store: d.Store, Metrics: prometheus.NewRegistry()})}
+		storetest.Equal(t, "the read index holds", s.Promise(leader.History().DigestedAt(11)), true)
+		var unread []*raftpb.Entry
+		for i, value := range []uint64{tenth, 11, 12} {
+			unread = append(unread, &raftpb.Entry{Index: new(uint64(10 + i)), Term: new(uint64(2)), Data: storetest.Put(value)})
+		}
+		storetest.Equal(t, "taking them", s.take(t.Context(), unread), want)
+		storetest.Equal(t, "they are logged", d.LastIndex() == 12, want == nil)
+	}
 }
 
 func TestARevertWithMemoryShowsAfterTheLogIsTrimmed(t *testing.T) {
