@@ -109,8 +109,8 @@ func Serve(ctx context.Context, opts Options) error {
 		s.streams.close(rpctypes.ErrGRPCStopped)
 		s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped) // those that were on their way
 	}).Stop()
-	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
+	deadline, stop := s.replica.Grace(drainTimeout)
+	defer stop()
 	front.Shutdown(deadline)
 	err = group.Wait()
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportTimeout)

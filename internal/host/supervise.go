@@ -24,7 +24,7 @@ const (
 	minRestartPause = 100 * time.Millisecond
 	maxRestartPause = 10 * time.Second
 	// stopTimeout is how long a replica has to hand over and drain.
-	stopTimeout = 15 * time.Second
+	stopTimeout = 30 * time.Second
 )
 
 // Share is one host's part of a layout.

@@ -46,6 +46,16 @@ func (p *Path) lastJob() time.Time {
 	return p.opts.File.LastLong()
 }
 
+// Grace returns a context that ends after limit. As for a write, that counts anew after a job, but from latest at the latest.
+func (p *Path) Grace(limit time.Duration, latest time.Time) (_ context.Context, stop func()) {
+	return withLimit(context.Background(), time.Now(), limit, func() time.Time {
+		if last := p.lastJob(); last.Before(latest) {
+			return last
+		}
+		return latest
+	})
+}
+
 // RunJobs proposes the steps of the state's job whenever this replica leads, until ctx ends.
 // It keeps nothing between two rounds, so it finishes another leader's job as it does its own.
 func (p *Path) RunJobs(ctx context.Context) {
