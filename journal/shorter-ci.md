@@ -9,11 +9,14 @@ Two holes went with it. With a changed server, a scenario printed `ok (cached)`.
 |---|---|
 | Every scenario needs a tag | They run real processes in real time, and were most of `go test ./...`. The simulator, the demo and a short torture run stay there |
 | `.ci/processes` builds each test binary once, with all tags, and runs only the tests that the tags add | Nothing runs twice, and no list of tests is kept by hand |
-| Each such test is a process of its own, two to a lane of four cores | A heavy test can starve one neighbour and no more. A queue balances the lanes, where fixed shards would not |
+| Each such test is a process of its own, on a lane of four cores | A heavy test starves no other. A queue balances the lanes, where fixed shards would not |
 | `clustertest.Binary` looks at each source of the server | Go's test cache sees that. The same stamp spares each of 490 processes a `go build` |
 | Package `trouble` names the points for faults inside a process | Tests used to edit source text for those. The edits broke twice in 20 minutes while the server was being reworked |
 
-**Result.** 790 s, in one run from a fresh clone: lint and release 63 s side by side, the tests 67 s beside the race detector's 306 s, the crash points 112 s, and 486 tests on processes 300 s.
+**Result.** 790 s with two tests to a lane, in one run from a fresh clone: lint and release 63 s side by side, the tests 67 s beside the race detector's 306 s, the crash points 112 s, and 486 tests on processes 300 s.
+All passed, but `TestRepliesOfAFloodOfWritesAllArrive` fails with about one core, which a heavy neighbour could leave it. So each test has a lane to itself, for about five minutes more.
+
+`go test ./...` takes 171 s on four cores, where it took eight minutes. On two cores without root, and with an empty build cache, it took 459 s.
 
 **What failed.** The crash points first went through the same queue. They are one test with 960 cases, which then had four cores, and had started a quarter of its cases after eight minutes. They have a step of their own.
 
