@@ -114,7 +114,7 @@ func (o *overlay) find(b Bucket, key []byte, hash uint64) *node {
 	if word, mask := o.series.filter.bits(hash); word.Load()&mask != mask {
 		return nil
 	}
-	return o.lists[b].find(key, hash)
+	return o.lists[b].table.Load().find(key, hash)
 }
 
 func (o *overlay) get(b Bucket, key []byte) (change, bool) {
@@ -126,33 +126,32 @@ func (o *overlay) get(b Bucket, key []byte) (change, bool) {
 	return change{}, false
 }
 
-// from yields a bucket's changes in key order, from key on.
-func (o *overlay) from(b Bucket, key []byte) iter.Seq[change] {
-	return func(yield func(change) bool) {
-		if o.lists[b] == nil {
-			return
-		}
-		n := o.find(b, key, hashKey(key)) // a scan goes on from a key that it has found
-		if n == nil {
-			n = o.lists[b].seek(key, new([maxHeight]*node))
-		}
-		for ; n != nil; n = n.next.Load() {
-			if c, ok := n.at(o.edition); ok && !yield(c) {
-				return
-			}
-		}
-	}
+// A cursor is one of a bucket's changes in an edition. Past the last, its key is nil.
+type cursor struct {
+	change
+	node    *node
+	edition uint32
 }
 
-// seek returns the first change after key, or at it if inclusive. Its key is
-// nil if there is none.
-func (o *overlay) seek(b Bucket, key []byte, inclusive bool) change {
-	for c := range o.from(b, key) {
-		if inclusive || !bytes.Equal(c.key, key) {
-			return c
+// seek returns the first change at or after key.
+func (o *overlay) seek(b Bucket, key []byte) cursor {
+	c := cursor{edition: o.edition}
+	if o.lists[b] != nil {
+		c.moveTo(o.lists[b].seek(key, new([maxHeight]*node)))
+	}
+	return c
+}
+
+func (c *cursor) advance() { c.moveTo(c.node.next.Load()) }
+
+// moveTo passes over the nodes that only other editions have changed.
+func (c *cursor) moveTo(n *node) {
+	for c.node, c.change = n, (change{}); c.node != nil; c.node = c.node.next.Load() {
+		var changed bool
+		if c.change, changed = c.node.at(c.edition); changed {
+			return
 		}
 	}
-	return change{}
 }
 
 // put is the change that sets key to value, which may be empty.
@@ -182,7 +181,13 @@ func (o *overlay) gained(b Bucket, from, to []byte) (sum int64) {
 }
 
 // all yields a bucket's changes in key order.
-func (o *overlay) all(b Bucket) iter.Seq[change] { return o.from(b, nil) }
+func (o *overlay) all(b Bucket) iter.Seq[change] {
+	return func(yield func(change) bool) {
+		for c := o.seek(b, nil); c.key != nil && yield(c.change); {
+			c.advance()
+		}
+	}
+}
 
 // len returns at least the number of a bucket's changes.
 func (o *overlay) len(b Bucket) int {

@@ -36,7 +36,7 @@ func TestAnEditionOfAnOverlayNeverChanges(t *testing.T) {
 			if at := slices.IndexFunc(want, func(c change) bool { return string(c.key) > string(key) }); at >= 0 {
 				next = want[at]
 			}
-			if got := o.seek(bucket, key, false); string(got.key) != string(next.key) {
+			if got := o.seek(bucket, append(slices.Clip(key), 0)); string(got.key) != string(next.key) {
 				t.Errorf("edition %d has %s after %s, want %s", o.edition, got.key, key, next.key)
 			}
 		}

@@ -122,8 +122,8 @@ func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []
 		return ErrPinExpired
 	}
 	m := merger{
-		layers: l, bucket: b, to: to, visit: visit, turn: cores.Turn{Rank: cores.Deferrable},
-		nextUpper: l.upper.seek(b, from, true), nextLower: l.lower.seek(b, from, true),
+		layers: l, to: to, visit: visit, turn: cores.Turn{Rank: cores.Deferrable},
+		nextUpper: l.upper.seek(b, from), nextLower: l.lower.seek(b, from),
 	}
 	if !l.mortal { // the applier's
 		m.turn.Rank = cores.Upkeep
@@ -148,10 +148,9 @@ func (l *layers) expired() bool { return l.mortal && l.base.expired.Load() }
 // A merger puts the overlays' changes between the stored entries of a scan.
 type merger struct {
 	*layers
-	bucket               Bucket
 	to                   []byte
 	visit                func(key, value []byte, weight uint32) bool
-	nextUpper, nextLower change
+	nextUpper, nextLower cursor
 	turn                 cores.Turn
 	done                 bool
 	err                  error
@@ -164,16 +163,16 @@ func (m *merger) reach(key, value []byte, weight uint32) bool {
 		if m.turn.Step(); m.expired() {
 			m.err = ErrPinExpired
 		}
-		c := earlier(earlier(m.nextUpper, m.nextLower), change{key: key, value: value, weight: weight})
+		c := earlier(earlier(m.nextUpper.change, m.nextLower.change), change{key: key, value: value, weight: weight})
 		m.done = m.err != nil || c.key == nil || m.to != nil && bytes.Compare(c.key, m.to) >= 0 || c.value != nil && !m.visit(c.key, c.value, c.weight)
 		if m.done {
 			return false
 		}
 		if bytes.Equal(m.nextUpper.key, c.key) {
-			m.nextUpper = m.upper.seek(m.bucket, c.key, false)
+			m.nextUpper.advance()
 		}
 		if bytes.Equal(m.nextLower.key, c.key) {
-			m.nextLower = m.lower.seek(m.bucket, c.key, false)
+			m.nextLower.advance()
 		}
 		if bytes.Equal(key, c.key) {
 			return true

@@ -2,24 +2,19 @@ package backend
 
 import (
 	"bytes"
-	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 )
 
-const (
-	// maxHeight suits millions of keys, as one node in four reaches the next level.
-	maxHeight = 11
-	// leastSlots is the size of a new list's hash table, which is never over half full.
-	leastSlots = 64
-)
+// maxHeight suits millions of keys, as one node in four reaches the next level.
+const maxHeight = 11
 
 // A skipList holds keys in order, and finds one by its hash. One goroutine adds to
 // it while any number read it, and nothing is ever removed or copied.
 type skipList struct {
 	head  node
-	slots atomic.Pointer[[]atomic.Pointer[node]]
+	table atomic.Pointer[nodeTable]
 	count atomic.Int64
 
 	// finger is the writer's: the last node that was added, and at each level above it the last one before it.
@@ -45,13 +40,9 @@ type version struct {
 	gained  int8
 }
 
-var keySeed = maphash.MakeSeed()
-
-func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
-
 func newSkipList() *skipList {
 	l := &skipList{head: node{higher: make([]atomic.Pointer[node], maxHeight-1)}}
-	l.slots.Store(new(make([]atomic.Pointer[node], leastSlots)))
+	l.table.Store(new(make(nodeTable, leastSlots)))
 	for level := range l.finger {
 		l.finger[level] = &l.head
 	}
@@ -73,16 +64,6 @@ func (n *node) at(edition uint32) (change, bool) {
 		}
 	}
 	return change{}, false
-}
-
-// find returns a key's node, or nil.
-func (l *skipList) find(key []byte, hash uint64) *node {
-	slots := *l.slots.Load()
-	for i := hash; ; i++ {
-		if n := slots[i&uint64(len(slots)-1)].Load(); n == nil || bytes.Equal(n.key, key) {
-			return n
-		}
-	}
 }
 
 // seek returns the first node at or after key, or nil. It leaves in before the
@@ -118,22 +99,9 @@ func (l *skipList) add(key []byte, hash uint64) *node {
 		l.finger[level] = n
 	}
 
-	slots := *l.slots.Load()
-	if 2*l.count.Add(1) <= int64(len(slots)) {
-		place(slots, n, hash)
-		return n
+	table := *l.table.Load()
+	if table.place(n, hash); !table.holds(l.count.Add(1)) {
+		l.table.Store(new(table.doubled()))
 	}
-	larger := make([]atomic.Pointer[node], 4*len(slots))
-	for each := l.head.next.Load(); each != nil; each = each.next.Load() {
-		place(larger, each, hashKey(each.key))
-	}
-	l.slots.Store(&larger)
 	return n
-}
-
-func place(slots []atomic.Pointer[node], n *node, hash uint64) {
-	for slots[hash&uint64(len(slots)-1)].Load() != nil {
-		hash++
-	}
-	slots[hash&uint64(len(slots)-1)].Store(n)
 }

@@ -247,7 +247,7 @@ func (s *scanner) emit(key, encodedCell []byte) {
 
 // join returns a whole key. Keys share allocations, which grow as the scan goes on.
 func (s *scanner) join(prefix, suffix []byte) []byte {
-	const least, most = 256, 16 << 10
+	const least, most = 96, 16 << 10
 	if size := len(prefix) + len(suffix); size >= cap(s.keys)-len(s.keys) {
 		s.keys = make([]byte, 0, max(size, min(2*cap(s.keys), most), least))
 	}
