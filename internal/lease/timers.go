@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -235,7 +236,7 @@ func (t *Timers) finishRebuild() error {
 // expireDue ends the leases that are due, and reports whether to look again at once.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	now, applied, committed := t.look()
-	if len(t.due(now, nil, 1)) == 0 || !t.opts.IsLeader() {
+	if len(t.due(now, 1)) == 0 || !t.opts.IsLeader() {
 		t.cutoff = nil
 		return false
 	}
@@ -257,17 +258,22 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	return t.now()-at >= checkInterval
 }
 
-// expireAll ends the leases that were due at a time, oldest first. A batch that fails holds up no other.
+// expireAll ends the leases that were due at a time: the oldest first if they fit
+// one batch, and otherwise in the file's order. A batch that fails holds up no other.
 func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
+	all := t.due(at, math.MaxInt)
+	if len(all) > expiryBatch {
+		slices.SortFunc(all, func(a, b timer) int { return state.CompareLeaseIDs(a.ID, b.ID) })
+	}
 	var batches errgroup.Group
 	batches.SetLimit(expiriesInFlight)
-	for last := (*timer)(nil); ctx.Err() == nil && t.opts.IsLeader(); {
-		due := t.due(min(at, t.now()), last, expiryBatch)
-		if len(due) == 0 {
+	for some := range slices.Chunk(all, expiryBatch) {
+		if ctx.Err() != nil || !t.opts.IsLeader() {
 			break
 		}
-		last = &due[len(due)-1]
-		batches.Go(func() error { return t.expire(ctx, due) })
+		if due := t.stillDue(at, some); len(due) > 0 {
+			batches.Go(func() error { return t.expire(ctx, due) })
+		}
 	}
 	return batches.Wait()
 }
@@ -312,26 +318,35 @@ func (t *Timers) now() time.Duration {
 	return t.clock.now()
 }
 
-// due returns up to so many of the timers that had run out at a time. It starts after one of them, unless that is nil.
-func (t *Timers) due(at time.Duration, after *timer, most int) (due []timer) {
+// due returns up to so many of the timers that had run out at a time, oldest first.
+func (t *Timers) due(at time.Duration, most int) (due []timer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
-		at -= grace
-	}
-	if after == nil {
-		after = new(timer)
-	}
-	t.byDeadline.Ascend(*after, func(running timer) bool {
-		if running.deadline > at {
+	last := t.lastDeadline(at)
+	t.byDeadline.Scan(func(running timer) bool {
+		if running.deadline > last {
 			return false
 		}
-		if running != *after {
-			due = append(due, running)
-		}
+		due = append(due, running)
 		return len(due) < most
 	})
 	return due
+}
+
+// stillDue drops the timers to which an outage or a late member has given more time since they were found due.
+func (t *Timers) stillDue(at time.Duration, due []timer) []timer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := t.lastDeadline(at)
+	return slices.DeleteFunc(due, func(running timer) bool { return running.deadline > last })
+}
+
+// lastDeadline returns the latest deadline that counts as passed, both at a time and now. It needs t.mu.
+func (t *Timers) lastDeadline(at time.Duration) time.Duration {
+	if at = min(at, t.clock.now()); t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
+		return at - grace
+	}
+	return at
 }
 
 func (t *Timers) count() int {

@@ -37,9 +37,10 @@ func decodeStamps(body []byte) ([]LeaseStamp, error) {
 // Expiries is [Expire] in commands of at most [StepWork] each, going by r. A lease that is more has one to itself.
 func Expiries(r backend.Reader, stamps []LeaseStamp) (commands []Command, err error) {
 	first, work := 0, int64(0)
-	for i, s := range stamps {
+	keys := scanRun(r, schema.LeaseKeysBucket, stamps)
+	for i := range stamps {
 		guess := newGuess(r, StepWork)
-		if err := guess.rehearseEnd(s.ID); err != nil && guess.work <= StepWork {
+		if err := guess.rehearseEnd(keys.list(i)); err != nil && guess.work <= StepWork {
 			return nil, err
 		}
 		if work += guess.work; work > StepWork && i > first {
@@ -59,15 +60,20 @@ func (u *update) expire(body []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, s := range stamps {
-		if err := u.once(writeWork, func() error { return u.beginExpiry(s) }); err != nil {
+	leases := &leaseRun{r: u.r, stamps: stamps}
+	keys := leases
+	if u.job == nil { // a step needs only some of them
+		leases, keys = scanRun(u.r, schema.LeaseBucket, stamps), scanRun(u.r, schema.LeaseKeysBucket, stamps)
+	}
+	for i, s := range stamps {
+		if err := u.once(writeWork, func() error { return u.beginExpiry(leases, i) }); err != nil {
 			return err
 		}
 		err := u.scan(func(from []byte) error {
 			if u.expiring == 0 && !u.guessing {
 				return nil
 			}
-			return u.deleteKeysOf(s.ID, from)
+			return u.deleteKeysOf(s.ID, keys.list(i), from)
 		})
 		if err != nil {
 			return err
@@ -79,9 +85,10 @@ func (u *update) expire(body []byte) error {
 	return nil
 }
 
-// beginExpiry ends a lease, unless it has been renewed.
-func (u *update) beginExpiry(s LeaseStamp) error {
-	if l, err := findLease(u.r, s.ID); l.TTL == 0 || l.Renewed != s.Renewed {
+// beginExpiry ends the lease of stamp i, unless it has been renewed.
+func (u *update) beginExpiry(leases *leaseRun, i int) error {
+	s := leases.stamps[i]
+	if l, err := leases.lease(i); l.TTL == 0 || l.Renewed != s.Renewed {
 		return err
 	}
 	u.dropLease(s.ID)

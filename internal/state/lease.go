@@ -164,7 +164,7 @@ func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, er
 	if err := u.once(0, func() error { _, err := requireLease(u.r, req.ID); return err }); err != nil {
 		return nil, err
 	}
-	if err := u.scan(func(from []byte) error { return u.deleteKeysOf(req.ID, from) }); err != nil {
+	if err := u.scan(func(from []byte) error { return u.deleteKeysOf(req.ID, listOf(u.r, req.ID), from) }); err != nil {
 		return nil, err
 	}
 	err := u.once(writeWork, func() error { u.dropLease(req.ID); return u.show() })
@@ -172,9 +172,9 @@ func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, er
 }
 
 // deleteKeysOf deletes a lease's keys from a key on. They have their revision to themselves.
-func (u *update) deleteKeysOf(id int64, from []byte) error {
+func (u *update) deleteKeysOf(id int64, keys keySource, from []byte) error {
 	return u.deleteAll(0, from, func(from []byte, visit func(*version) (bool, error)) error {
-		_, err := listOf(u.r, id).each(schema.Span{From: from}, func(key []byte) (bool, error) {
+		return keys.eachFrom(from, func(key []byte) (bool, error) {
 			if err := u.reach(key, true); err != nil {
 				return false, err
 			}
@@ -190,7 +190,6 @@ func (u *update) deleteKeysOf(id int64, from []byte) error {
 			}
 			return visit(&v)
 		})
-		return err
 	})
 }
 

@@ -94,12 +94,15 @@ func listOf(r backend.Reader, id int64) keyList { return keyList{r, leaseKey(id,
 
 // each visits the keys of a span in order, and reports whether it came to the end.
 func (l keyList) each(s schema.Span, visit func(key []byte) (more bool, err error)) (more bool, _ error) {
-	entries := schema.Span{From: slices.Concat(l.prefix, s.From), To: schema.PrefixEnd(l.prefix)}
+	from, to := l.prefix, schema.PrefixEnd(l.prefix)
+	if len(s.From) > 0 {
+		from = slices.Concat(l.prefix, s.From)
+	}
 	if s.To != nil {
-		entries.To = slices.Concat(l.prefix, s.To)
+		to = slices.Concat(l.prefix, s.To)
 	}
 	more = true
-	err := schema.Scan(l.r, schema.LeaseKeysBucket, entries, func(entry, _ []byte) (_ bool, err error) {
+	err := schema.Scan(l.r, schema.LeaseKeysBucket, schema.Span{From: from, To: to}, func(entry, _ []byte) (_ bool, err error) {
 		more, err = visit(entry[len(l.prefix):])
 		return more, err
 	})

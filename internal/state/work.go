@@ -58,8 +58,9 @@ func (c Command) Work(r backend.Reader, limit int64) int64 {
 	q.countsTasks = version >= JobsSince
 	if e.kind == kindExpire {
 		stamps, _ := decodeStamps(e.body)
-		for _, s := range stamps {
-			if q.rehearseEnd(s.ID) != nil {
+		keys := scanRun(r, schema.LeaseKeysBucket, stamps)
+		for i := range stamps {
+			if q.rehearseEnd(keys.list(i)) != nil {
 				break
 			}
 		}
@@ -122,7 +123,7 @@ func (q *query) rehearse(req proto.Message) error {
 			return q.eachCurrent(req.Key, req.RangeEnd, func(v *version) (bool, error) { return true, q.exertForDeletion(v.key) })
 		})
 	case *pb.LeaseRevokeRequest:
-		return q.rehearseEnd(req.ID)
+		return q.rehearseEnd(listOf(q.r, req.ID))
 	case *pb.TxnRequest:
 		return q.rehearseTxn(req)
 	case *pb.AuthRoleDeleteRequest:
@@ -136,12 +137,11 @@ func (q *query) rehearse(req proto.Message) error {
 }
 
 // rehearseEnd counts the work of ending a lease.
-func (q *query) rehearseEnd(id int64) error {
+func (q *query) rehearseEnd(keys keySource) error {
 	if err := q.exertForTask(writeWork + readWork); err != nil {
 		return err
 	}
-	_, err := listOf(q.r, id).each(schema.Span{}, func(key []byte) (bool, error) { return true, q.exertForDeletion(key) })
-	return err
+	return keys.eachFrom(nil, func(key []byte) (bool, error) { return true, q.exertForDeletion(key) })
 }
 
 // rehearseRoleChange counts the rewriting of a role, which is one entry with all its permissions.
