@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -56,7 +57,7 @@ type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
 	call     *rpc.Stream
-	short    atomic.Bool // it has renewed a short lease
+	shortest atomic.Int64 // the least TTL of the short leases that it has renewed, or zero
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
 
@@ -92,7 +93,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 // endOn ends the stream if there is an error. etcd's Go client picks the endpoint
 // of its next stream blindly, so one with a short lease is kept from picking this one.
 func (k *keepAliveStream) endOn(err error) {
-	if errors.Is(err, lease.ErrCannotRenew) && clients.Of(k.call).ReopensKeepAlives && k.short.Swap(false) {
+	if errors.Is(err, lease.ErrCannotRenew) && clients.Of(k.call).ReopensKeepAlives && k.shortest.Swap(0) != 0 {
 		k.call.EndAndSendAway(err, absentAfter, k.replica.Renewer().Failing)
 	} else if err != nil {
 		k.call.End(replica.AsStatus(err))
@@ -150,10 +151,16 @@ func (k *keepAliveStream) begin(one *keepAlive) {
 }
 
 func (k *keepAliveStream) caller() lease.Caller {
-	if clients.Of(k.call).ReopensKeepAlives {
-		return lease.Caller{Pace: paceOf(k.call)}
+	c, client := lease.Caller{Pace: paceOf(k.call)}, clients.Of(k.call)
+	if !client.ReopensKeepAlives {
+		c.Patience = leastPatience
+	} else if ttl := time.Duration(k.shortest.Load()) * time.Second; ttl > 0 {
+		c.Spare = ttl*2/3 - client.KeepAliveTick
+		if !followsLogin(k.call) { // or its next stream would have to queue for one
+			c.Pause = client.KeepAliveTick
+		}
 	}
-	return lease.Caller{Pace: paceOf(k.call), Patience: leastPatience}
+	return c
 }
 
 // firstImpression goes by this replica's file, however old that is. It needs no peer and no applier.
@@ -216,8 +223,8 @@ func (k *keepAliveStream) send(id, ttl, revision int64) error {
 		}
 		k.gone[id] = time.Now()
 	}
-	if ttl > 0 && ttl <= shortTTL {
-		k.short.Store(true)
+	if ttl > 0 && ttl <= cmp.Or(k.shortest.Load(), shortTTL) {
+		k.shortest.Store(ttl)
 	}
 	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})
 }

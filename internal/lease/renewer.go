@@ -31,21 +31,32 @@ const (
 	patientTimeout = 20 * time.Second
 	// leastTry is how long a batch has even at a replica that seems partitioned. An answer ends that verdict.
 	leastTry = 50 * time.Millisecond
+	// afterElection is how long a new leader has to answer what has waited for it.
+	afterElection = 150 * time.Millisecond
+	// margin is how long before its holder would give up a keep-alive is meant to be answered, here or elsewhere.
+	margin = 600 * time.Millisecond
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients
 // reconnect on its code, usually to another replica.
 var ErrCannotRenew = status.Error(codes.Unavailable, "swapline: this replica cannot renew leases now")
 
-var errPartitioned = errors.New("this replica is partitioned from the cluster")
+var (
+	errPartitioned = errors.New("this replica is partitioned from the cluster")
+	errNoTime      = errors.New("a short lease cannot wait any longer for the leader's answer")
+)
 
 // RenewerOptions connects a Renewer to its replica.
 type RenewerOptions struct {
 	// Commit puts one renewal of these leases through the log. It tries until ctx ends, and may commit twice, which only lengthens them.
-	Commit  func(ctx context.Context, all []state.KeepAlive) (state.Result, error)
+	// Unless due is zero, the answer is needed by then.
+	Commit  func(ctx context.Context, all []state.KeepAlive, due time.Time) (state.Result, error)
 	Verdict func() *health.Verdict
 	// CommitTime returns how long the voters' disks and the distance to them make any commit take.
 	CommitTime func() time.Duration
+	// LastCommit returns how long the last one took. Without it, no caller is sent away for lack of time. That suits
+	// a read replica: on its longer path, a commit that has just become slow would leave a holder no second try.
+	LastCommit func() time.Duration
 	Spacing    batch.Spacing
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
@@ -60,6 +71,8 @@ type Renewer struct {
 	stop    context.CancelFunc
 	room    *semaphore.Weighted // for the weight of the keep-alives that are under way
 	failing atomic.Bool
+	// deserted counts the batches that go on without some of their callers.
+	deserted atomic.Int32
 
 	renewed, failed prometheus.Counter
 }
@@ -69,13 +82,17 @@ type Caller struct {
 	Pace batch.Pace
 	// Patience is how long they are tried at least, though the replica is partitioned or has no room.
 	Patience time.Duration
+	// Spare, unless it is zero, is how long the client can do without an answer before it gives
+	// its lease up. Pause is how much of that it spends after a refusal, before it tries elsewhere.
+	// It is zero if a refusal may cost more than time that is known.
+	Spare, Pause time.Duration
 }
 
 type renewal struct {
-	// firmUntil is when its caller's patience ends.
-	firmUntil time.Time
-	all       []state.KeepAlive
-	done      func(ttls []int64, revision int64, err error)
+	Caller
+	came time.Time
+	all  []state.KeepAlive
+	done func(ttls []int64, revision int64, err error)
 }
 
 func weight(all []state.KeepAlive) (sum int64) {
@@ -103,7 +120,7 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 // lease's TTL in seconds (0 if the lease is gone, or state.Unsettled) or with
 // ErrCannotRenew. done must not block.
 func (r *Renewer) Renew(c Caller, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
-	one := renewal{time.Now().Add(c.Patience), all, done}
+	one := renewal{c, time.Now(), all, done}
 	if r.running.Err() != nil || !r.takeRoom(one) {
 		r.fail(one)
 		return
@@ -115,7 +132,7 @@ func (r *Renewer) takeRoom(one renewal) bool {
 	if r.room.TryAcquire(weight(one.all)) {
 		return true
 	}
-	ctx, cancel := context.WithDeadline(r.running, one.firmUntil)
+	ctx, cancel := context.WithDeadline(r.running, one.came.Add(one.Patience))
 	defer cancel()
 	return r.room.Acquire(ctx, weight(one.all)) == nil
 }
@@ -131,8 +148,8 @@ func (r *Renewer) Await(c Caller, all []state.KeepAlive) (ttls []int64, revision
 	return ttls, revision, err
 }
 
-// Failing reports whether a renewal has failed since the last that succeeded.
-func (r *Renewer) Failing() bool { return r.failing.Load() }
+// Failing reports whether a renewal has failed since the last that succeeded, or one that was refused still has no answer.
+func (r *Renewer) Failing() bool { return r.failing.Load() || r.deserted.Load() > 0 }
 
 // Run returns once ctx has ended and every renewal has been answered.
 func (r *Renewer) Run(ctx context.Context) {
@@ -158,7 +175,7 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 		defer cancel()
 		r.watch(ctx, began, renewals)
 	})
-	result, err := r.opts.Commit(ctx, all)
+	result, err := r.opts.Commit(ctx, all, r.due(renewals))
 	if cancel(); !watcher.Stop() {
 		<-watched
 	}
@@ -177,9 +194,51 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 	}
 }
 
-// watch returns when a batch has had its time. Before that it sends away the clients whom the verdict
-// redirects, and clears their done. The batch goes on without them, since its answer would end that verdict.
+// due returns when the most pressed of a batch's callers needs its answer. It is zero if none is pressed, or if haste would only add to an overload.
+// A path that has just grown longer makes the voters late too, but then shows in the time that any commit takes.
+func (r *Renewer) due(renewals []renewal) (due time.Time) {
+	for _, one := range renewals {
+		if one.Spare == 0 {
+			continue
+		}
+		if needed := one.came.Add(one.Spare - margin); due.IsZero() || needed.Before(due) {
+			due = needed
+		}
+	}
+	if due.IsZero() || r.opts.Verdict().SlowElsewhere && r.opts.CommitTime() < margin {
+		return time.Time{}
+	}
+	return due
+}
+
+// limit returns how long a caller waits before it is sent away, and why. With no error, it waits as long as its batch.
+// A caller that is only short of time waits for least, at least.
+func (r *Renewer) limit(c Caller, verdict *health.Verdict, least time.Duration) (_ time.Duration, why error) {
+	if verdict.ForStream(health.Renewal) == health.Redirect {
+		return c.Patience, errPartitioned
+	}
+	limit := c.Spare - c.Pause - margin
+	if c.Pause == 0 || limit <= 0 || r.opts.LastCommit == nil || noBetterElsewhere(verdict) {
+		return 0, nil
+	}
+	// A verdict would come too late. A wrong guess costs the client only its pause, if a commit still fits in after that.
+	last := r.opts.LastCommit()
+	if limit = max(limit, least, r.opts.CommitTime(), 2*last); limit+c.Pause+last >= c.Spare {
+		return 0, nil
+	}
+	return limit, errNoTime
+}
+
+func noBetterElsewhere(v *health.Verdict) bool { return v.SlowElsewhere || v.Electing }
+
+// watch returns when a batch has had its time. Before that it sends away the callers who have reached
+// their limits, and clears their done. The batch goes on without them, since its fate decides the verdict.
 func (r *Renewer) watch(ctx context.Context, began time.Time, renewals []renewal) {
+	var (
+		deserted     int32
+		excusedUntil time.Time
+	)
+	defer func() { r.deserted.Add(-deserted) }()
 	for {
 		verdict, next := r.opts.Verdict(), began.Add(commitTimeout+r.opts.CommitTime())
 		if verdict.SlowElsewhere {
@@ -189,14 +248,15 @@ func (r *Renewer) watch(ctx context.Context, began time.Time, renewals []renewal
 			return
 		}
 		for i, one := range renewals {
-			switch {
-			case verdict.ForStream(health.Renewal) != health.Redirect:
-			case time.Until(one.firmUntil) <= 0:
-				r.warn(errPartitioned)
+			switch limit, why := r.limit(one.Caller, verdict, excusedUntil.Sub(one.came)); {
+			case why == nil, one.done == nil:
+			case time.Since(one.came) >= limit:
+				r.deserted.Add(1 - deserted)
+				r.warn(why)
 				r.fail(one)
-				renewals[i].done = nil
-			case one.firmUntil.Before(next):
-				next = one.firmUntil
+				renewals[i].done, deserted = nil, 1
+			case one.came.Add(limit).Before(next):
+				next = one.came.Add(limit)
 			}
 		}
 		select {
@@ -204,6 +264,9 @@ func (r *Renewer) watch(ctx context.Context, began time.Time, renewals []renewal
 		case <-time.After(time.Until(next)):
 		case <-ctx.Done():
 			return
+		}
+		if noBetterElsewhere(verdict) {
+			excusedUntil = time.Now().Add(afterElection)
 		}
 	}
 }

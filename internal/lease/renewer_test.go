@@ -25,7 +25,7 @@ const batchSpacing = 10 * time.Millisecond
 func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRenewer(RenewerOptions{
-			Commit: func(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
+			Commit: func(ctx context.Context, all []state.KeepAlive, _ time.Time) (state.Result, error) {
 				return state.Result{TTLs: state.LeaseIDs(all), Revision: 7}, gate(ctx)
 			},
 			Spacing:    batch.Spacing{Prompt: batchSpacing},
@@ -133,4 +133,44 @@ func TestPartitionedReplicaGivesUpAsSoonAsEachCallerAllows(t *testing.T) {
 		}
 		callers.Wait()
 	})
+}
+
+func TestHolderOfAShortLeaseIsSentAwayWhileItCanStillRenewElsewhere(t *testing.T) {
+	const ms = time.Millisecond
+	short := Caller{Spare: 1500 * ms, Pause: 500 * ms}
+	for name, c := range map[string]struct {
+		Caller
+		slowElsewhere    bool
+		lastCommit, want time.Duration
+	}{
+		"quick commits":            {Caller: short, want: 400 * ms},
+		"slow commits":             {Caller: short, lastCommit: 300 * ms, want: 600 * ms},
+		"no time for two commits":  {Caller: short, lastCommit: 400 * ms, want: commitTimeout},
+		"no time for the pause":    {Caller: Caller{Spare: 800 * ms, Pause: 500 * ms}, want: commitTimeout},
+		"a move of unknown length": {Caller: Caller{Spare: 1500 * ms}, want: commitTimeout},
+		"as slow elsewhere":        {Caller: short, slowElsewhere: true, want: patientTimeout},
+	} {
+		withRenewer(t, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, func(t *testing.T, r *Renewer) {
+			began, verdict := time.Now(), new(health.Verdict)
+			verdict.SlowElsewhere = c.slowElsewhere
+			r.opts.Verdict, r.opts.LastCommit = func() *health.Verdict { return verdict }, func() time.Duration { return c.lastCommit }
+			if _, _, err := r.Await(c.Caller, []state.KeepAlive{{ID: 1}}); !errors.Is(err, ErrCannotRenew) || time.Since(began) != c.want {
+				t.Errorf("%s: got %v after %v, want a refusal after %v", name, err, time.Since(began), c.want)
+			}
+		})
+	}
+}
+
+func TestHolderOfAShortLeaseSitsOutAnElection(t *testing.T) {
+	const ms = time.Millisecond
+	for election, want := range map[time.Duration]time.Duration{700 * ms: 700*ms + afterElection, 1200 * ms: commitTimeout} {
+		withRenewer(t, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, func(t *testing.T, r *Renewer) {
+			began := time.Now()
+			r.opts.Verdict = changing(election, func(v *health.Verdict) { v.Electing = true }, func(*health.Verdict) {})
+			r.opts.LastCommit = func() time.Duration { return 0 }
+			if _, _, err := r.Await(Caller{Spare: 1500 * ms, Pause: 500 * ms}, []state.KeepAlive{{ID: 1}}); err == nil || time.Since(began) != want {
+				t.Errorf("an election of %v: got %v after %v, want a refusal after %v", election, err, time.Since(began), want)
+			}
+		})
+	}
 }

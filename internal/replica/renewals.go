@@ -30,10 +30,14 @@ const (
 type renewals struct{ *Replica }
 
 func (r renewals) wireRenewer() {
-	r.renewer = lease.NewRenewer(lease.RenewerOptions{
+	options := lease.RenewerOptions{
 		Commit: r.carry, Verdict: r.Verdict, CommitTime: r.commitTime, Spacing: r.spacing(renewalLingers),
 		Logger: r.config.Logger, Metrics: r.config.Metrics,
-	})
+	}
+	if len(r.config.Follow) == 0 {
+		options.LastCommit = func() time.Duration { return r.lanes.renewals.Progress().Usual }
+	}
+	r.renewer = lease.NewRenewer(options)
 }
 
 func (r renewals) commitTime() time.Duration {
@@ -59,7 +63,7 @@ func (r renewals) wireMember() {
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
 // it to the next hop's renewer, so batches merge on the way up.
-func (r renewals) carry(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
+func (r renewals) carry(ctx context.Context, all []state.KeepAlive, due time.Time) (state.Result, error) {
 	if r.node != nil {
 		defer r.watchLateness()()
 	} else {
@@ -67,7 +71,7 @@ func (r renewals) carry(ctx context.Context, all []state.KeepAlive) (state.Resul
 	}
 	command := state.KeepAlives(all)
 	return route.Ask(ctx, r.courier, route.Query[state.Result]{
-		Lane: r.lanes.renewals,
+		Lane: r.lanes.renewals, Due: due,
 		Here: func(ctx context.Context) (state.Result, error) {
 			result := r.writes.Renew(ctx, all)
 			return result, result.Err

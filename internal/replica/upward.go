@@ -45,12 +45,14 @@ func (r *Replica) sending(method peer.Method, pace batch.Pace, body []byte) func
 	}
 }
 
-// callUp makes a call for the leader, whose body starts with a callHeader. It marks one that goes
-// to a relay. A relay of the third release takes that for a read replica's, and passes it on too.
+// callUp makes a call for the leader, whose body starts with a callHeader. It marks one that a member sends to a relay.
+// A relay of the third release takes that for a read replica's, and passes it on too. A read replica is
+// nobody's relay, so its calls cannot go in circles, and its standby has no cause to refuse them.
 func (r *Replica) callUp(ctx context.Context, to peer.Address, method peer.Method, body []byte) ([]byte, error) {
 	if route.Relayed(ctx) {
-		body[0] = body[0]&^fromVoter | relayed
-		r.metrics.relayed.Inc()
+		if r.metrics.relayed.Inc(); r.node != nil {
+			body[0] = body[0]&^fromVoter | relayed
+		}
 	}
 	return r.network.Call(ctx, to, method, body)
 }

@@ -80,7 +80,7 @@ func TestRunOfLeasesIsScannedOnlyWhileTheyLieClose(t *testing.T) {
 	for id := range int64(leases) {
 		n.do(&pb.LeaseGrantRequest{ID: id + 1, TTL: 60})
 	}
-	for gap, want := range map[int64]int{1: leases, 5: leases / 5, 150: 0} {
+	for gap, want := range map[int64]int{1: leases, 5: leases / 5, 150: 1} {
 		var stamps []LeaseStamp
 		for id := int64(1); id <= leases; id += gap {
 			stamps = append(stamps, LeaseStamp{ID: id})

@@ -15,6 +15,8 @@ type Profile struct {
 	ReopensWatches bool
 	// ReopensKeepAlives is set if it does the same for keep-alives, and hides the error from its caller.
 	ReopensKeepAlives bool
+	// KeepAliveTick is how often such a client looks for leases with a third of their TTL gone, and how long it pauses before it opens the next stream.
+	KeepAliveTick time.Duration
 	// LogsInForEachStream is set if a login precedes each lasting stream, with endpoints taken in turn.
 	LogsInForEachStream bool
 	// WatchRetry and KeepAliveRetry fall shortly before it opens such a stream again after a refusal.
@@ -31,7 +33,7 @@ var (
 	// A watch it tries again and again, and calls that had to wait go first.
 	etcdGo = Profile{
 		ReopensWatches: true, ReopensKeepAlives: true, LogsInForEachStream: true,
-		WatchRetry: 100 * time.Millisecond, KeepAliveRetry: 470 * time.Millisecond,
+		WatchRetry: 100 * time.Millisecond, KeepAliveRetry: 470 * time.Millisecond, KeepAliveTick: 500 * time.Millisecond,
 	}
 	// python-etcd3 takes a refused watch for an open one.
 	python = Profile{MissesRefusedWatches: true}

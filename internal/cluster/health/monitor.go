@@ -102,6 +102,9 @@ func (m *Monitor) look() (calm bool) {
 	if now.Reason = m.reach(way, now.SlowElsewhere); now.Reason == Relayed && m.opts.Routes.LeaderlessFor() > m.opts.ElectionTimeout {
 		m.relayedAt = time.Now()
 	}
+	if now.Reason == Searching && !way.Leading {
+		now.Electing, _ = m.opts.Judge.justHeardFrom(m.opts.Judge.fresh().situation)
+	}
 	now.Reason = max(now.Reason, m.opts.Distrust())
 	now.leaderless = m.timeouts(m.opts.Routes.LeaderlessFor())
 	now.unled = min(now.leaderless, m.timeouts(time.Since(m.relayedAt)))

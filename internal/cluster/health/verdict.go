@@ -90,6 +90,8 @@ type standing struct {
 	HasLeader bool
 	// SlowElsewhere is set if a holder of a lease would fare no better at another replica.
 	SlowElsewhere bool
+	// Electing is set on a follower that hears most voters, none of whom hears a leader.
+	Electing bool
 	// unled and leaderless count the whole election timeouts with no way to a leader, and with none of its own.
 	unled, leaderless int
 }

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ type Query[T any] struct {
 	Patience time.Duration
 	// Lane, if set, lets the query go through relays.
 	Lane *Lane
+	// Due, if set, is when the answer is needed. A relay is asked in time for that, though nothing seems wrong.
+	Due time.Time
 }
 
 // An answer is the outcome of one attempt at a query.
@@ -51,7 +54,7 @@ func Ask[T any](ctx context.Context, c Courier, q Query[T]) (T, error) {
 }
 
 // race always tries the straight way, and relays beside it once that seems broken. So a wrong
-// guess costs only a second call. Whichever way answers first is the table's way from then on.
+// guess costs only a second call. Whichever way answers first, past the head start, is the table's way from then on.
 func (q Query[T]) race(ctx context.Context, c Courier) answer[T] {
 	began := q.Lane.enter()
 	defer q.Lane.leave(began)
@@ -64,7 +67,7 @@ func (q Query[T]) race(ctx context.Context, c Courier) answer[T] {
 	if !c.Routes.broken() {
 		headStart = q.Lane.patience()
 	}
-	defer time.AfterFunc(headStart, func() {
+	defer time.AfterFunc(min(headStart, q.spare()), func() {
 		if a, ok := q.roundabout(ctx, c.Routes, began); ok {
 			relayed.Store(&a)
 			cancel()
@@ -73,8 +76,9 @@ func (q Query[T]) race(ctx context.Context, c Courier) answer[T] {
 
 	a := q.straight(ctx, c)
 	if other := relayed.Load(); a.err != nil && other != nil {
-		a = *other
-		c.Routes.prefer(a.relay)
+		if a = *other; time.Since(began) >= headStart || c.Routes.broken() {
+			c.Routes.prefer(a.relay)
+		}
 	} else if a.err == nil {
 		c.Routes.preferred.Store(nil)
 	}
@@ -82,6 +86,14 @@ func (q Query[T]) race(ctx context.Context, c Courier) answer[T] {
 		q.Lane.noteAnswer(a.took)
 	}
 	return a
+}
+
+// spare returns how much longer a relay can be left unasked.
+func (q Query[T]) spare() time.Duration {
+	if q.Due.IsZero() {
+		return math.MaxInt64
+	}
+	return time.Until(q.Due) - q.Lane.Progress().Usual
 }
 
 func (q Query[T]) straight(ctx context.Context, c Courier) (a answer[T]) {
@@ -110,14 +122,14 @@ func (q Query[T]) straight(ctx context.Context, c Courier) (a answer[T]) {
 }
 
 // roundabout tries one relay after another, the preferred one first, until one answers or ctx ends.
-// A way that is only slow gets no more load.
+// A way that is only slow gets no more load, but for one relay of a query that has no time to spare.
 func (q Query[T]) roundabout(ctx context.Context, routes *Table, began time.Time) (answer[T], bool) {
 	var busy, failed []peer.Address
 	answers := make(chan answer[T])
 	for {
 		q.Lane.Overdue.Raise()
 		pause := failurePause
-		if routes.broken() || !q.Lane.onlySlow(began) {
+		if routes.broken() || !q.Lane.onlySlow(began) || len(busy) == 0 && q.spare() <= 0 {
 			if relay, ok := routes.relayForQuery(slices.Concat(busy, failed)); ok {
 				busy, pause = append(busy, relay), q.Lane.patience()
 				go q.askRelay(ctx, routes, relay, answers)

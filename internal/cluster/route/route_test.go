@@ -172,3 +172,21 @@ func TestQueryThatLaterOnesHavePassedTakesARelay(t *testing.T) {
 		stuck.Wait()
 	})
 }
+
+func TestQueryThatIsDueTakesOneRelayInTimeAndLeavesTheRouteAlone(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		const trip, due = patience / 2, patience * 3 / 4
+		ask := func() (peer.Address, error) {
+			return Ask(r.Life, r.Courier, Query[peer.Address]{Lane: r.lane, Due: time.Now().Add(due), There: func(ctx context.Context, to peer.Address) (peer.Address, error) {
+				wait.Sleep(ctx, trip)
+				return r.call(ctx, to)
+			}})
+		}
+		expect(t, ask, leader, due)
+		r.fail(errSilent, leader)
+		expect(t, ask, first, due+time.Millisecond)
+		if _, _, preferred := r.Routes.Relay(); preferred || r.called(second) != 0 {
+			t.Errorf("a relay is preferred: %t, and the second had %d calls", preferred, r.called(second))
+		}
+	})
+}

@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // loseUpstreamFarAway lengthens every round trip to 240 ms, and soon pauses the read replica's upstream, which it returns.
@@ -50,11 +48,9 @@ func TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway(t *testing.T
 		time.Sleep(125 * time.Millisecond)
 	}
 	defer s.loseUpstreamFarAway(replica).Resume()
-	var fault error
 	select {
 	case id := <-lost:
-		fault = fmt.Errorf("the holder of lease %d gave it up", id)
+		t.Errorf("the holder of lease %d gave it up", id)
 	case <-time.After(5 * time.Second):
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
