@@ -85,6 +85,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [clients-in-the-dark](clients-in-the-dark.md) | Why only a client's own pings save its lease when a zone goes silent |
 | [lease-clock](lease-clock.md) | A clock that always gains, a grace in place of a slowdown, and mass expiries |
 | [one-route-one-verdict](one-route-one-verdict.md) | Relays for every call, one table of what a replica does with a call, and five ways to lose a short lease |
+| [short-lease-budget](short-lease-budget.md) | Asking a relay and moving a holder by the time that its lease has left |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |

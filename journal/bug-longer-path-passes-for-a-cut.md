@@ -14,8 +14,8 @@ allowed two. It is also no longer rounded up to a whole second when little is ad
 
 **Cost.** A queue or a pause passes for distance, for up to 6 s. A read replica that is really cut off just then says so up to 4 s later. A distant one waits longer for a commit.
 
-**Open.** The move and the first commit take over 2 s at that distance, so a lease of 3 s with no other endpoint can still be lost, as in the second release.
+**Left over.** The move and the first commit take over 2 s at that distance, so a lease of 3 s with no other endpoint could still be lost, as in the second release.
 A search that is running when the old feed times out starts again. Keeping it would save about 0.4 s, which by reckoning is too little, so that was not built.
-`TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway` is expected to fail.
+A standby voter that is [asked in time](short-lease-budget.md) mended it.
 
 **Tests.** `TestReadReplicaWhosePathHasJustGrownKeepsItsKeepAliveStreamsWhileItMoves` failed without the fix. `TestReplicaThatHasJustBecomeDistantIsNotCutOffWhileItMoves` has the rule.

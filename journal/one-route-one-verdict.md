@@ -20,8 +20,8 @@ A relayed read index is believed only with the relay's history, or while the mem
 
 A read replica keeps a connection open to one standby voter while it renews leases. At round trips of 240 ms the dial alone would use up the budget.
 
-**Open.** That is not always enough. With ten copies of `TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway` on four cores, 7 of 30 runs lost a lease while a call waited for twice the last answer's time
-before it took a relay. With an eighth more in place of twice, 2 of 30 did. By reckoning the margin is about 200 ms, and slow syncs lengthen the wait. Sending a distant replica's keep-alives both ways at once was not tried.
+That was not enough. With ten copies of `TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway` on four cores, 7 of 30 runs lost a lease while a call waited for twice the last answer's time
+before it took a relay. With an eighth more in place of twice, 2 of 30 did. [Going by the holder's deadline](short-lease-budget.md) mended it.
 
 ## The verdict
 
@@ -42,7 +42,7 @@ Each was found with Go clients on real processes: twelve behind the test proxy, 
 | 3 to 11 of 30, in about one run of ten, at a leader whose packets were dropped | It never heard of its successor, and counted itself as the leader that it heard. Two other rules were changed on a guess before a trace showed that | Only another member's bytes count. The verdict came after 0.6 to 1.0 s, where it had taken up to 1.9 s |
 | 1 of 30, in 5 of 16 runs on crowded cores | Probably the absence, which began only 30 ms before the client's next try | It is centred on that try. 1 of 80 such runs still lost one lease, with the verdict in time and no trace of that client |
 
-The margin is about 170 ms, so a machine that stalls for that long at that moment can still lose a lease of 3 s. A TTL of 4 s has a second more.
+That left a margin of about 170 ms. [It is now 600](short-lease-budget.md).
 
 ## What stayed
 
