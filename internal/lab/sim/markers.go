@@ -90,14 +90,17 @@ func (o operator) watchFor(d time.Duration, saved marker, machines ...*machine) 
 
 // watchMarkers opens a watch from a revision, or from now if that is zero.
 func (o operator) watchMarkers(ctx context.Context, m *machine, from int64) pb.Watch_WatchClient {
-	o.requireAbsent(marker{}, m) // for a token
+	m.conn().token.Store(nil)    // one that has been idle for over its TTL may end at any moment
+	o.requireAbsent(marker{}, m) // for a new one
 	watch, err := pb.NewWatchClient(m.conn()).Watch(ctx)
 	o.must(err)
 	o.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
 		CreateRequest: &pb.WatchCreateRequest{Key: []byte(markerKey + "/"), RangeEnd: []byte(markerKey + "0"), StartRevision: from},
 	}}))
-	_, err = watch.Recv()
-	o.must(err)
+	created, err := watch.Recv()
+	if o.must(err); created.Canceled {
+		o.must(fmt.Errorf("%s refuses a watch: %s", m.name, created.CancelReason))
+	}
 	return watch
 }
 
