@@ -93,6 +93,17 @@ The stories were written with these faults in mind. So this shows that they work
 
 Seeds 2000 to 2499 ran after the last of these fixes to the server. None lost a write or gave a wrong answer. One failed, as the last false alarm of the first kind, and passes since its story was mended.
 
+Seeds 3000 to about 3400 then passed, all from 3121 on with the whole verdict on freezes. Of seeds 10000 to 11999, which are 47 simulated hours, two failed. None lost a write or gave a wrong answer.
+
+Seeds 11349 and 11465 said that a watcher heard nothing after a quiet swap. I first searched the hub for a stall, but there had been no watcher. The story passed over a refused create.
+Once it reported those, both seeds failed with `invalid auth token`, within 13 and 8 runs. By their schedules the operator's token had been idle for about 33 s, with a TTL of 30 s, so it was free to end.
+The story now logs in first, and the two seeds passed 80 and 32 runs.
+
+A read had accepted that token just before. By reading, the report of that use moves the token clock before it extends the session, and so can end a token in the last of its slack.
+That is left: the token had outlived its TTL, and another order would need a new kind of command.
+
+The fixed seeds and stories of `go test` passed 23 runs of 23, and 7 of 7 under the race detector.
+
 ## Speed
 
 The full mix runs at 19 to 26 times real time, which is 3 to 4.5 s of CPU for a seed. The race detector makes that about ten times as long, so it gets two seeds.
