@@ -39,3 +39,22 @@ Four batches of 1,024 are in flight, with no pause. Handing over all that are du
 | 14.9, 8.9, 11.0 s | 2.3, 3.7, 3.0 s |
 
 The applier alone needs 2.2 to 2.8 s for them on that machine.
+
+### A cheaper expiry
+
+A profile of those three replicas showed 12 µs of applying for each lease, and no one hot spot: four writes to the overlay, two lookups and a scan. The leader scanned each lease's keys twice more, to weigh the command.
+Each row adds to the one above, and is one profiled run of the same workload.
+
+| Change | One applier's processor time | The last lease was late by |
+|---|---|---|
+| None | 2.44 s | 2.9 s |
+| The overlay's table keeps the hashes, and a scan keeps its place in the overlay | 2.24 s | 2.8 s |
+| More than one batch of due leases is sorted by ID, and one scan serves a whole run of them (`state/leaserun.go`) | 1.35 s | 1.6 s |
+
+The table had been a quarter of the profile, and was expected to give most of that back. It did not, probably since each new key still misses the processor's cache once.
+The sorting and the single scan were not timed apart. The scan gives up where under one lease in eight is due, so scattered leases still need a lookup each.
+
+Alternate runs with no profiler, on four cores of a busy machine: 2.1, 2.0 and 1.6 s, against 2.4 and 2.6 s before. Half a second of each is the slack that every lease has.
+
+An entry gives the same records, events and hash as before (`TestLeasesEndInOneRunAsTheyDoOneByOne`). But of over 1,024 leases that are overdue at once, the oldest no longer ends first.
+The most that is left is the overlay's inserts, and the timers' map.
