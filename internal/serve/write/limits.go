@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -24,6 +25,8 @@ const (
 	stepTime = 10 * time.Millisecond
 	// stepPause follows a round of steps that failed.
 	stepPause = 20 * time.Millisecond
+	// longestYield is how long a round of steps waits for renewals.
+	longestYield = 250 * time.Millisecond
 )
 
 const (
@@ -33,6 +36,8 @@ const (
 	windowOverhead = 4 << 10
 	// MaxBatchCost lets any two pieces into the window together.
 	MaxBatchCost = windowBytes / 2
+	// stepCost is what a step takes of the window.
+	stepCost = state.StepWork * MaxBatchCost / state.LongWork
 	// renewalReserve is the part of the overlay that writes leave to renewals. It holds
 	// a large fleet's for as long as a leader whose flusher hangs takes to hand over.
 	renewalReserve = 6 << 20
