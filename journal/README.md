@@ -352,6 +352,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-space-alarm-stays-after-deleting-everything](bug-space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use |
 | [bug-space-alarm-stays-on-an-empty-store](bug-space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted |
 | [bug-starting-replica-refuses-watch-with-token](bug-starting-replica-refuses-watch-with-token.md) | A replica that had just started refused a watch that had a token |
+| [bug-steps-crowd-out-keepalives](bug-steps-crowd-out-keepalives.md) | On a starved leader, steps took the applier from keep-alives |
 | [bug-stop-cuts-off-nodes-progress](bug-stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's |
 | [bug-strangers-change-reaches-the-leader](bug-strangers-change-reaches-the-leader.md) | A stranger's change of members reached the leader's vetting |
 | [bug-strays-of-a-reverted-voter-go-on](bug-strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on if they missed its giving way |

@@ -64,3 +64,25 @@ The tables that moved to package `epoch` and to `join` have the same rows. The r
 or exact times. The torture rig was split for the simulator with the same faults, weights and waits, and it gained lost counters,
 small jobs and more ways to lose a right. Tests that edited source text use package `trouble`, with the same hooks.
 The fleet's proxy starts lying only after the join, and each lie must still be caught by its own message.
+
+## A second review, from `5c8536a` to `c596942`
+
+Another model, which wrote none of these changes, read the difference in the same way. No test was deleted, and no limit, timing or seed was loosened.
+
+| Change | Verdict |
+|---|---|
+| `TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway` became a known bug | Weaker for a while. The fault was then mended, and the test is as it was |
+| `TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites` is an ordinary test, with a real store's history | Stricter. What remains of the bug, after the log is trimmed, has a test that is expected to fail |
+| The simulator judges freezes in seeds with logins | Stricter |
+| `TestHistoryCoversTheFileAndTheLogsUncommittedEnd` expects a digest | Stricter. The epochs and indexes are the same |
+| The test of metrics covers the dashboard, and matches whole names | Stricter |
+| `--wal-dir`, `--pre-vote` and `--unsafe-no-fsync` are no longer expected to be refused, and `ETCD_CLIENT_CERT_AUTH` is read | The product changed on purpose. Refusals are tested with other flags, and `TestTuningIsNoticedAndDangerIsRefused` tests notices |
+| `TestEveryFlagOfEtcdIsKnownByName` looks each flag up in the table, where it used to have each refused | A little narrower: it shows that every flag is known, and only samples show what then happens |
+| `TestInspect` compares `largestPut` with itself | As strict for the older fields. `TestFreezingEtcdAndConfirmingItsLastState` expects the new one's exact value |
+| Every scenario is behind a tag | All still run in CI. Those that had no tag no longer run with the race detector, which reached their clients but not their servers |
+| CI gives each test on processes four cores to itself | No assertion changed, but chance contention no longer exercises them. [One loss](bug-steps-crowd-out-keepalives.md) showed only on shared cores |
+| Helpers and calls in raftnode, the renewer, the overlay, the load client and the test of Kubernetes | As strict: renames, moves and new signatures |
+| The simulator's operator logs in afresh before it watches, and fails if the watch is refused | Stricter. An idle token may rightly end, and the refusal used to go unnoticed there |
+
+One unchanged test has become tighter by accident. An expiry now gives its 0 at once, so `TestExpiryOfAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder` makes one turn,
+and allows its answers about 50 ms. It failed once, at 59 ms, with three other tests on its cores.
