@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
@@ -29,6 +31,16 @@ func (r *run) sample(ctx context.Context, replica *testbed.Replica, trace *Trace
 			trace.Samples = append(trace.Samples, Sample{r.now(), usage})
 		}
 	}
+}
+
+// stolenSeconds is how long this virtual machine's processors have waited for its host's, or zero if that is not known.
+func stolenSeconds() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal.Steal
 }
 
 // stopOnCrash ends the script once a replica has died by itself.

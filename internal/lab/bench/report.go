@@ -115,6 +115,14 @@ func (r *Result) writeTrouble(out io.Writer) {
 	if r.KeptIn != "" {
 		fmt.Fprintln(out, "Data and logs are kept in", r.KeptIn)
 	}
+	r.writeDoubts(out)
+}
+
+// writeDoubts names what is in the latencies and is no fault of the servers.
+func (r *Result) writeDoubts(out io.Writer) {
+	if r.StolenCores > tolerableSteal {
+		fmt.Fprintf(out, "This machine's host kept %.1f processors waiting, which is in the latencies.\n", r.StolenCores)
+	}
 	if r.Summary.Lagged {
 		fmt.Fprintln(out, "The load generator fell behind, which is in the latencies. Give it more cores or --workers.")
 	}
@@ -190,9 +198,7 @@ func (r *Result) Brief() string {
 	for _, gate := range failed(r.Summary.Gates) {
 		fmt.Fprintf(out, "  FAILED %s: %s\n", gate.Name, gate.Detail)
 	}
-	if r.Summary.Lagged {
-		fmt.Fprintln(out, "  the load generator fell behind, which is in the latencies")
-	}
+	r.writeDoubts(out)
 	return out.String()
 }
 

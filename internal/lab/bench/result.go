@@ -37,6 +37,8 @@ type Result struct {
 	Elections   int      `json:"elections"`        // terms that passed
 	Broken      string   `json:"broken,omitempty"` // why the run could not be finished
 	KeptIn      string   `json:"kept_in,omitempty"`
+	// StolenCores is how many processors, on average, were kept waiting by the machine's host.
+	StolenCores float64 `json:"stolen_cores,omitempty"`
 	// Casualty names the replica that the mishap struck, and Defragmented says how that request ended.
 	Casualty     string `json:"casualty,omitempty"`
 	Defragmented string `json:"defragmented,omitempty"`

@@ -198,7 +198,9 @@ func (r *run) measure(ctx context.Context) (err error) {
 		}
 		workers.Go(func() { r.sampleDisk(script, r.bed.Device, &r.result.Device) })
 	}
+	stolen := stolenSeconds()
 	broken := r.follow(script)
+	r.result.StolenCores = (stolenSeconds() - stolen) / r.now().Seconds()
 	r.result.Timeline.end(r.now())
 	stop(nil)
 	workers.Wait()

@@ -19,6 +19,8 @@ const (
 	// tolerableLag is the 99th percentile of the load generator's own lag above
 	// which it colours the latencies.
 	tolerableLag = 10 * time.Millisecond
+	// tolerableSteal is the same for the processors that a host keeps waiting.
+	tolerableSteal = 0.5
 )
 
 // Summary is the figures of a run, and its verdict.

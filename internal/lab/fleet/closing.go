@@ -19,7 +19,7 @@ func (s *shard) stop() *record.Record {
 	s.ending.Store(true)
 	s.do(func() {
 		s.sources, s.plan.Pace = slices.DeleteFunc(s.sources, func(source *source) bool { return !source.lasting }), Pace{}
-		s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
+		s.noteCores()
 	})
 	s.await(func() int { return s.inFlight })
 

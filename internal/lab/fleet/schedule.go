@@ -112,6 +112,10 @@ func (s *shard) scatter(number, count int) int {
 
 func (s *shard) pickAgent() *agent { return s.agents[s.random.IntN(len(s.agents))] }
 
+func (s *shard) noteCores() {
+	s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
+}
+
 // processCPU is the processor time that this process has used.
 func processCPU() time.Duration {
 	var used unix.Timespec

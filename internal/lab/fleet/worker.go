@@ -138,7 +138,10 @@ func (s *shardService) Surge(_ bool, _ *bool) error {
 
 func (s *shardService) Peek(_ bool, reply *record.Record) error {
 	*reply = *record.New()
-	s.shard.do(func() { reply.Merge(s.shard.record) })
+	s.shard.do(func() {
+		s.shard.noteCores()
+		reply.Merge(s.shard.record)
+	})
 	return nil
 }
 
