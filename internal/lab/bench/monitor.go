@@ -60,7 +60,7 @@ type tally struct {
 	file     testbed.Bytes
 }
 
-// census reads every replica's counters, and on its first use begins the traces.
+// census reads every replica's counters.
 func (r *run) census(ctx context.Context) []tally {
 	if r.Copy != 0 {
 		return nil
@@ -70,9 +70,6 @@ func (r *run) census(ctx context.Context) []tally {
 	tallies := make([]tally, len(r.bed.Replicas))
 	var group sync.WaitGroup
 	for i, replica := range r.bed.Replicas {
-		if i == len(r.result.Replicas) {
-			r.result.Replicas = append(r.result.Replicas, Trace{Name: replica.Name, Victim: replica == r.victim, Leader: replica == r.leader})
-		}
 		if replica.Node == nil || replica.Node.Running() {
 			group.Go(func() { tallies[i] = count(ctx, replica) })
 		}

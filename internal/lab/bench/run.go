@@ -186,18 +186,20 @@ func (r *run) measure(ctx context.Context) (err error) {
 	if err := r.startTraffic(ctx); err != nil {
 		return err
 	}
-	before := r.census(ctx)
 	script, stop := context.WithCancelCause(ctx)
 	workers := &r.background
 	if r.Copy == 0 {
 		workers.Go(func() { r.compactRegularly(script) })
 		workers.Go(func() { r.stopOnCrash(script, stop) })
+		r.result.Replicas = make([]Trace, len(r.bed.Replicas))
 		for i, replica := range r.bed.Replicas {
+			r.result.Replicas[i] = Trace{Name: replica.Name, Victim: replica == r.victim, Leader: replica == r.leader}
 			workers.Go(func() { r.sample(script, replica, &r.result.Replicas[i]) })
 			workers.Go(func() { r.sampleDisk(script, replica.Disk, &r.result.Replicas[i].Disk) })
 		}
 		workers.Go(func() { r.sampleDisk(script, r.bed.Device, &r.result.Device) })
 	}
+	before := r.census(ctx) // after sampling has begun, since a busy replica may be slow to answer
 	stolen := stolenSeconds()
 	broken := r.follow(script)
 	r.result.StolenCores = (stolenSeconds() - stolen) / r.now().Seconds()
