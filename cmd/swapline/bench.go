@@ -211,7 +211,4 @@ func openResults(paths []string) ([]*bench.Result, error) {
 // orders from its parent, on standard input.
 type benchWorkerCommand struct{}
 
-func (benchWorkerCommand) Run() error {
-	fleet.UseHugePages()
-	return fleet.Work(os.Stdin, os.Stdout)
-}
+func (benchWorkerCommand) Run() error { return fleet.Work(os.Stdin, os.Stdout) }

@@ -18,10 +18,12 @@ const (
 	mostWarmBytes   = 1 << 30
 )
 
-// UseHugePages asks for them under the first two gigabytes of a worker process's heap, which take no memory
-// until they are used. A worker's time goes to first touches of thousands of connections' state.
-func UseHugePages() {
-	_ = unix.Madvise(make([]byte, 2<<30), unix.MADV_HUGEPAGE) // without them it is only slower
+func warmBytes(keys int) int { return min(keys*warmBytesPerKey, mostWarmBytes) }
+
+// useHugePages asks for them under the heap that a shard is about to use.
+// A worker's time goes to first touches of thousands of connections' state.
+func useHugePages(keys int) {
+	_ = unix.Madvise(make([]byte, 2*warmBytes(keys)), unix.MADV_HUGEPAGE) // without them it is only slower
 	runtime.GC()
 }
 
@@ -29,7 +31,7 @@ func UseHugePages() {
 // the first use of memory, and a collection.
 func warmHeap(keys int) {
 	dataset.Text(0, 0)
-	fresh := make([]byte, min(keys*warmBytesPerKey, mostWarmBytes))
+	fresh := make([]byte, warmBytes(keys))
 	for i := 0; i < len(fresh); i += os.Getpagesize() {
 		fresh[i] = 1
 	}

@@ -89,6 +89,8 @@ type shardService struct {
 }
 
 func (s *shardService) Join(a Assignment, _ *bool) (err error) {
+	keys := a.Data.Keys() / a.Count
+	useHugePages(keys)
 	s.mu.Lock()
 	if s.closed {
 		err = rpc.ErrShutdown
@@ -99,7 +101,7 @@ func (s *shardService) Join(a Assignment, _ *bool) (err error) {
 	if err != nil {
 		return err
 	}
-	defer warmHeap(len(s.shard.keys))
+	defer warmHeap(keys)
 	return s.shard.join()
 }
 
