@@ -162,7 +162,7 @@ var validRequests = map[string]proto.Message{
 func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
-	anonymous := h.watch(h.client(lagging), "theirs")
+	anonymous := readAhead(h.watch(h.client(lagging), "theirs"))
 	root := h.login("root", leader)
 	h.throughSwap(lagging, root, func() {
 		h.enableAuth(h.client(leader))
@@ -172,7 +172,7 @@ func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
 	h.expectConfined(lagging, root)
 
 	machine := h.login("machine", lagging)
-	responses := h.watch(machine, "mine/b")
+	responses := readAhead(h.watch(machine, "mine/b"))
 	must(root.UserChangePassword(h.ctx, "machine", password)) // voids the stream's token; the client gets another
 	must(root.Put(h.ctx, "mine/b", "allowed"))
 	h.expectValues(responses, "allowed")
@@ -186,6 +186,19 @@ func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
 	must(root.Put(h.ctx, "quiet", "still allowed"))
 	h.expectEnd(responses, rpctypes.ErrGRPCPermissionDenied)
 	h.expectValues(beside, "still allowed")
+}
+
+// readAhead takes each response as it comes. Go's client drops a watch's last error if an
+// earlier response, such as the progress before a move, lies unread for 250 ms.
+func readAhead(responses clientv3.WatchChan) clientv3.WatchChan {
+	taken := make(chan clientv3.WatchResponse, 100)
+	go func() {
+		defer close(taken)
+		for response := range responses {
+			taken <- response
+		}
+	}()
+	return taken
 }
 
 // expectEnd requires a watch to end with an error, and with no event before it.
