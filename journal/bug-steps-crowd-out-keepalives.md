@@ -33,5 +33,5 @@ still ends. `TestStepsYieldToQueuingKeepAlivesButGoOn` saw 135 rounds without th
 **Cost.** By reckoning, a job beside a queue of keep-alives that never clears deletes under 8,000 keys a second, and writes wait for it. Distance can keep that many in the log too.
 A job was slow on busy cores already: 3 million keys beside 8 loops took 60 s, against the third release's 19 s.
 
-**Open.** Three runs of six still lost leases, where the third release lost none in its one. No test holds this, since it needs a machine that is starved by just so much.
+**Open.** Three runs of six still lost leases, where the third release lost none in its one. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` holds this.
 Cheaper keep-alives would move the limit, and so might merging those for one lease that wait together. Neither was tried.
