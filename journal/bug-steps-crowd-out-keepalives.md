@@ -33,5 +33,22 @@ still ends. `TestStepsYieldToQueuingKeepAlivesButGoOn` saw 135 rounds without th
 **Cost.** By reckoning, a job beside a queue of keep-alives that never clears deletes under 8,000 keys a second, and writes wait for it. Distance can keep that many in the log too.
 A job was slow on busy cores already: 3 million keys beside 8 loops took 60 s, against the third release's 19 s.
 
-**Open.** Three runs of six still lost leases, where the third release lost none in its one. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` holds this.
+**What remains needs no job.** The guess was that steps still took too much. Controls with a sleep in place of the deletion refuted it.
+The machine was busier than for the runs above, so compare only within this table. It counts the leases that the client gave up, one figure for each run.
+
+| Build | 24 loops | The leader alone is paused for 55 ms in each 60 |
+|---|---|---|
+| `2a77805`, 500,000 keys deleted | 22,113, 33,835, 8,043, 2,498, 19,772 | 16,734 |
+| `2a77805`, no deletion | 2,647, 20,390, 7,718, 21,111, 11,476, 4,096, 26, 19,157 | 24,417, 21,747, 19,675, 20,857 |
+| Third release, 500,000 keys deleted | 2,521, 895, 0, 5,226, 8,586 | 7,198 |
+| Third release, no deletion | 0, 0, 1,401, 0 | 15,367, 15,308, 24,255, 19,283 |
+
+So the limit is the capacity for keep-alives, and no change to how steps yield can end the loss. The third release has such a limit too, and its one clean run misled.
+But beside busy loops it does clearly better: with no deletion it lost leases in one run of four, against eight of eight. The last three of those eight alternated with its four.
+After its deletions, at most 168 of the leases that were given up had expired when the run ended. In `2a77805` nearly all had.
+
+**Open.** Capacity on shared cores has fallen since the third release, and the cause is not known. With only the leader starved the two are close, so look at the follower's share too.
 Cheaper keep-alives would move the limit, and so might merging those for one lease that wait together. Neither was tried.
+
+`TestManyShortLeasesOutlastAJobOnAStarvedLeader` is expected to fail. It pauses the leader, since busy loops would starve other tests.
+A leader that ran for a sixth of the time lost nothing in one run, so it gets a twelfth.
