@@ -7,6 +7,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 
 | Entry | About |
 |---|---|
+| [status](status.md) | Where the work stands: what is open, and what was last checked |
 | [research](research.md) | What public failures, raft's contract and early measurements taught before any code |
 | [known-failures](known-failures.md) | 35 failures of similar systems, each with the test or the reason that rules it out |
 

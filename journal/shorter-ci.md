@@ -20,5 +20,8 @@ All passed, but `TestRepliesOfAFloodOfWritesAllArrive` fails with about one core
 
 **What failed.** The crash points first went through the same queue. They are one test with 960 cases, which then had four cores, and had started a quarter of its cases after eight minutes. They have a step of their own.
 
+With the detector in its servers, `TestAuthChangesReachOpenWatchesAndSurviveASwap` failed once in two runs: its watch ended with no error. bcrypt now kept the replica cut off for 14 s, so the watch was moved, and got a progress response.
+Go's client drops the last error if such a response lies unread for 250 ms. A pause of 1 s before the read gave the same failure. The test now reads ahead, with the same assertions, and passed with that pause.
+
 **Not done.** CI runs the scenarios without the race detector, since their limits on time and memory do not allow for it. `RACE=true .ci/processes` turns it on.
 In CI, whole servers meet the detector in the simulator, the demo, torture and the benchmark's tests. The longest step is now the detector on `state` and `btree`, at about four minutes each.
