@@ -19,13 +19,14 @@ The third release is level with that. An earlier generator gave it 125,000, 105,
 
 ## Open losses and wrong answers
 
-Each has a row in the README, and a test that is expected to fail. These four have not been shown impossible to fix:
+Each has a row in the README, and a test that is expected to fail. These five have not been shown impossible to fix:
 
 1. **Starved voters lose short leases,** with 40,000 leases of 3 s and a sixth of a core. With no job it showed in 8 runs of 8, against 1 of 4 on the third release, so it is probably a regression.
    The cause is not found, and the follower's path is the next suspect: [bug-steps-crowd-out-keepalives](bug-steps-crowd-out-keepalives.md).
 2. **A first voter that is reverted with its counter, beside peers of the third release,** goes unexposed if it was given members or trimmed its log. That release caught some of these.
 3. **A majority that is reverted with its memory** goes unexposed to a replica that returns after the log was trimmed. Comparing the two files could often show it.
 4. **A first login waits for a long write** under a leader of the third release, since the reserve of sessions is gone.
+5. **A read replica that differs serves until its audit,** even if it starts while a voter is in dispute: [two races](bug-resume-outlasts-its-election.md).
 
 The README's other rows of that kind cannot be detected from inside, or are a client's doing. Node's repeated write after a leader's failure waits for writes whose fate is known.
 
@@ -40,6 +41,7 @@ The README's other rows of that kind cannot be detected from inside, or are a cl
 
 - The generator offers 500,000 machines' load from eight cores, but reads replies too late to judge the proxied and direct fleets there. It cannot keep up with reconnections under TLS. Keep it off the core that takes disk interrupts.
 - By reckoning, a client that is sent away can still wait over 500 ms for a read if the leader is over 50 ms away.
+- A Go program that leaves a moved watch's progress unread for 250 ms can see that watch close with no error.
 - A start now reads the whole log for its digest. That has not been timed.
 - `raftnode.Node` has 98 methods and `Replica` 87. The guards for `--initial-cluster-state new` all remain.
 - The image, the manifests and the dashboard have not run in a container, a kubelet or Grafana. The export has met only etcd 3.7.

@@ -88,7 +88,7 @@ func (s *standstill) attend(ctx context.Context) {
 	defer s.waiving.Store(false)
 	resumed := n.Store.Dir.ResumeRequests()
 	var logged time.Time
-	for wait.Sleep(ctx, standstillPoll) {
+	for s.pause(ctx) {
 		switch voters, waited := s.voters(), time.Since(began); {
 		case voters == nil:
 			return
@@ -107,6 +107,21 @@ func (s *standstill) attend(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// pause waits for the next look, which is due at once if the route changes. A leader
+// that came and went between two looks would leave a waiver in force for the next wait.
+func (s *standstill) pause(ctx context.Context) (leaderless bool) {
+	way, valid := s.node.Routes.Get()
+	if way.Leader == raft.None {
+		select {
+		case <-valid.Done():
+		case <-ctx.Done():
+		case <-time.After(standstillPoll):
+		}
+		way, _ = s.node.Routes.Get()
+	}
+	return way.Leader == raft.None && ctx.Err() == nil
 }
 
 func (s *standstill) waive(because string) {

@@ -1,0 +1,16 @@
+# One `swapline resume` covered a second reboot
+
+**Found by** `TestResumeLetsABareMajorityGoOnOnce`, in one run of CI.
+
+**How it showed.** After `resume`, a leader was elected and rebooted 30 ms later. It was elected again with an unproven disk, and nobody had asked for that.
+
+**Cause.** The waiting voter looked for a leader every 200 ms. It missed that one, so its waiver stayed in force.
+
+**Fix.** It also looks whenever the route to the leader changes.
+
+## A second race in the same run, which is open
+
+`TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer` got the tampered value. The read replica started 40 ms after one voter entered its dispute, and 200 ms before its own upstream had a verdict. It served for half a second.
+
+The test had been moved from the second release to the third. Beside the second, a starting read replica asked every voter for disputes. At cluster version 3 no build has done so, and the moved test passed only when the audit won the race.
+It is now a known issue, and the test also requires that the dispute begins and that no wrong answer follows. Asking every voter at each start would close it, at the price of stopping sound read replicas too. That was not tried.
