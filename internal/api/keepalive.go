@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/api/clients"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
@@ -52,7 +53,7 @@ const (
 )
 
 // A keepAliveStream sends each keep-alive to the log as it arrives, so that none
-// waits for another's answer. It gives the answers in order.
+// waits for another's answer. It gives the answers in order, except as mayPass allows.
 type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
@@ -80,7 +81,6 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
 	k.asked.Init(func(asked []*keepAlive) {
 		k.endOn(k.answer(asked))
-		k.forgetGoneBefore(asked[len(asked)-1].came)
 		for _, one := range asked {
 			if one.charged {
 				k.call.Account().Add(-keepAliveBytes)
@@ -181,23 +181,37 @@ func (k *keepAliveStream) firstImpression(id int64) standing {
 
 // answer answers up to the first keep-alive that the client may not make.
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
+	newest, passing := asked[len(asked)-1].came, false
 	for ; len(asked) > 0; asked = asked[1:] {
 		next := asked[0]
 		next.done.Wait()
 		if next.ttl > 0 && k.saidGoneSince(next) { // its answer may be the older of the two
 			next.ttl, next.retried = state.Unsettled, false
 		}
-		for next.err == nil && next.ttl == state.Unsettled {
+		for next.err == nil && next.ttl == state.Unsettled && !passing {
 			next.err = k.settle(asked)
+			passing = next.ttl == state.Unsettled && k.mayPass()
 		}
 		if next.err != nil {
 			return next.err
 		}
-		if err := k.send(next.id, next.ttl, next.revision); err != nil {
+		if next.ttl == state.Unsettled {
+			k.asked.Push(&keepAlive{id: next.id, came: next.came, ttl: next.ttl, retried: true, charged: next.charged})
+			next.charged = false
+		} else if err := k.send(next.id, next.ttl, next.revision); err != nil {
 			return err
 		}
 	}
+	if !passing {
+		k.forgetGoneBefore(newest)
+	}
 	return nil
+}
+
+// mayPass reports whether keep-alives that stay unsettled go to the back of the queue. Only a leader
+// of the third release leaves one so for long, and the client would give up the leases behind it.
+func (k *keepAliveStream) mayPass() bool {
+	return k.replica.Version() < compat.Fourth && clients.Of(k.call).MatchesKeepAlivesByID
 }
 
 // saidGoneSince reports whether the stream has sent a TTL of 0 for a keep-alive's lease since that keep-alive came.

@@ -1,15 +1,17 @@
 package replica
 
-// What only replicas of the third release ask for.
+// What only replicas of the third release ask for, or have.
 
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -33,4 +35,26 @@ func (r renewals) serveIDs(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return result.AppendBinary(nil)
+}
+
+// lenders are such members. Each keeps sessions open for the logins that come while
+// a long command holds up the log, and only they put such a command into it.
+type lenders struct{ replica *Replica }
+
+// borrowToken is for a login whose password has been checked. It asks
+// one member at a time, since each that answers gives up a session.
+func (l lenders) borrowToken(ctx context.Context, claim, password string) (token string, found bool) {
+	if l.replica.store.Version() >= compat.Fourth {
+		return "", false
+	}
+	body, _ := json.Marshal(struct { // it always encodes
+		Claim    string
+		Password []byte
+	}{claim, []byte(password)})
+	for _, m := range l.replica.otherMembers() {
+		if reply, err := l.replica.askMember(ctx, m, peer.CallDraw, body); err == nil && len(reply) > 0 {
+			return string(reply), true
+		}
+	}
+	return "", false
 }

@@ -11,7 +11,7 @@ import (
 func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	keeper := token.NewKeeper(token.Options{
 		TTL: ttl, Pin: r.PinLocal, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: r.wall,
-		Member: func() uint64 { return r.store.Identity().Member },
+		Member: func() uint64 { return r.store.Identity().Member }, Borrow: lenders{r}.borrowToken,
 	})
 	r.tokens.Store(keeper)
 	return keeper

@@ -55,6 +55,8 @@ type Options struct {
 	// CaughtUp reports whether the file has been up to date since the start.
 	CaughtUp func() bool
 	Commit   func(context.Context, state.Command) state.Result
+	// Borrow, unless it is nil, looks for a token that needs no new session.
+	Borrow func(ctx context.Context, claim, password string) (token string, found bool)
 	// Wall is the wall clock.
 	Wall func() time.Time
 }
@@ -95,7 +97,7 @@ func NewKeeper(opts Options) *Keeper {
 // Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
 func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, error) {
 	if auth.NeedsSession(answer) {
-		return k.open(ctx, answer, k.prove(answer, password))
+		return k.openOrBorrow(ctx, answer, password)
 	}
 	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
 		claim := auth.ClaimIn(answer)
@@ -108,6 +110,27 @@ func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, er
 		}
 	}
 	return answer, nil
+}
+
+// openOrBorrow takes a borrowed token if the log is slow to open a session.
+func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	borrowed := make(chan string, 1)
+	defer time.AfterFunc(openWait, func() {
+		for again := k.opts.Borrow != nil; again; again = wait.Sleep(ctx, openWait) {
+			if token, found := k.opts.Borrow(ctx, claim, password); found {
+				borrowed <- token
+				cancel()
+				return
+			}
+		}
+	}).Stop()
+	token, err := k.open(ctx, claim, k.prove(claim, password))
+	if len(borrowed) > 0 {
+		return <-borrowed, nil
+	}
+	return token, err
 }
 
 func (k *Keeper) prove(claim, password string) string {

@@ -17,6 +17,8 @@ type Profile struct {
 	ReopensKeepAlives bool
 	// KeepAliveTick is how often such a client looks for leases with a third of their TTL gone, and how long it pauses before it opens the next stream.
 	KeepAliveTick time.Duration
+	// MatchesKeepAlivesByID is set if it cannot see the order of their answers.
+	MatchesKeepAlivesByID bool
 	// LogsInForEachStream is set if a login precedes each lasting stream, with endpoints taken in turn.
 	LogsInForEachStream bool
 	// WatchRetry and KeepAliveRetry fall shortly before it opens such a stream again after a refusal.
@@ -32,7 +34,7 @@ var (
 	// etcd's Go client pauses for 500 ms before a keep-alive stream (retryConnWait in its lease.go).
 	// A watch it tries again and again, and calls that had to wait go first.
 	etcdGo = Profile{
-		ReopensWatches: true, ReopensKeepAlives: true, LogsInForEachStream: true,
+		ReopensWatches: true, ReopensKeepAlives: true, MatchesKeepAlivesByID: true, LogsInForEachStream: true,
 		WatchRetry: 100 * time.Millisecond, KeepAliveRetry: 470 * time.Millisecond, KeepAliveTick: 500 * time.Millisecond,
 	}
 	// python-etcd3 takes a refused watch for an open one.

@@ -25,7 +25,7 @@ const (
 	CallBeat          Method = 60  // the beat that you would send a downstream now
 	CallScan          Method = 70  // one piece of a range in key order
 	CallEndScan       Method = 71  // no more pieces will be asked for
-	_                 Method = 80  // the third release asks for a token, and goes on without one
+	CallDraw          Method = 80  // a token from your reserve; only the third release has one
 	CallClaim         Method = 99  // how far does your disk go? for a read replica
 	CallReply         Method = 103 // the result that you hold for my write; from cluster version 4
 	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here

@@ -3,15 +3,22 @@
 package scenarios
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
@@ -74,8 +81,74 @@ func TestLoginPassesALongWriteUnderALeaderOfTheThirdRelease(t *testing.T) {
 	long := s.longWrite(old, 3*holderTTL) // the test does not wait for its end
 	s.admitHolders(old)
 	admin := s.holderAt(old, "root")
+	granted, err := admin.Grant(s.within(patience), 600)
+	s.must(err)
+	s.awaitMetric(old, "swapline_sessions_reserved", 64)
 	go func() { _, _ = clientv3.RetryKVClient(admin.Client).Txn(t.Context(), long) }()
 	time.Sleep(holderTTL / 4)
-	_, fault := s.logInHolder(upgraded)
+	holder, err := s.logInHolder(upgraded)
+	s.must(err)
+	for _, n := range s.Nodes() {
+		s.must(tryFor(holder, holderTTL, func(ctx context.Context) error { return renewOnce(ctx, n, int64(granted.ID)) }))
+	}
+	_, err = pb.NewAuthClient(upgraded.Conn()).Authenticate(s.within(patience), &pb.AuthenticateRequest{Name: "holder", Password: "wrong"})
+	if !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+		t.Errorf("a wrong password got %v", err)
+	}
+}
+
+func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testing.T) {
+	s, upgraded, old, _ := startHalfUpgraded(t)
+	s.lead(old)
+	s.grant(old, bystanderLease, 600)
+	s.grant(old, crowdLease, 3)
+	var abandoned atomic.Bool
+	var renewing errgroup.Group
+	renewing.Go(func() error { return renewUntil(t.Context(), old, crowdLease, &abandoned) })
+	s.fillCrowd(old, 400_000, crowdLease)
+	abandoned.Store(true)
+	s.must(renewing.Wait())
+	s.eventually("the expiry begins", func() error {
+		if s.metric(old, "etcd_server_proposals_committed_total") > s.metric(old, "etcd_server_proposals_applied_total") {
+			applied := s.metric(old, "etcd_server_proposals_applied_total")
+			if time.Sleep(100 * time.Millisecond); s.metric(old, "etcd_server_proposals_applied_total") == applied {
+				return nil
+			}
+		}
+		return errors.New("not yet")
+	})
+	ctx := metadata.AppendToOutgoingContext(s.within(3*patience), rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+	stream, err := pb.NewLeaseClient(upgraded.Conn()).LeaseKeepAlive(ctx)
+	s.must(err)
+	for _, id := range []int64{crowdLease, bystanderLease, crowdLease, bystanderLease} {
+		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+	}
+	s.must(stream.CloseSend())
+	var got []leaseAnswer
+	for reply, err := stream.Recv(); !errors.Is(err, io.EOF); reply, err = stream.Recv() {
+		s.must(err)
+		got = append(got, leaseAnswer{reply.ID, reply.TTL})
+	}
+	if want := []leaseAnswer{{bystanderLease, 600}, {bystanderLease, 600}, {crowdLease, 0}, {crowdLease, 0}}; !slices.Equal(got, want) {
+		t.Errorf("the answers are %v, want %v", got, want)
+	}
+}
+
+func TestShortLeaseOutlivesALongWriteThatAnUpgradedLeaderInherits(t *testing.T) {
+	s, upgraded, old, _ := startHalfUpgraded(t)
+	s.lead(old)
+	s.fillCrowd(old, 50_000, 0)
+	long := s.longWrite(old, 4*holderTTL) // the test does not wait for its end
+	h := s.holderAt(upgraded, "")
+	h.hold(5, 2)
+	go func() { _, _ = pb.NewKVClient(old.Conn()).Txn(t.Context(), long) }()
+	time.Sleep(holderTTL / 4)
+	old.Kill()
+	var fault error
+	select {
+	case id := <-h.lost:
+		fault = fmt.Errorf("the holder gave up lease %d", id)
+	case <-time.After(2 * holderTTL):
+	}
 	knownbug.FailsAtTimes(t, fault)
 }
