@@ -45,10 +45,11 @@ type report struct {
 	Disputed bool
 	// Cleared is the index of the last dispute that its state has come through.
 	Cleared uint64
-	// Last is the index at which its log ends, synced or not.
-	Last uint64
-	// Unproven is set until its disk is proven, and Waiving while it lets any majority elect.
-	Unproven, Waiving bool
+	// Last is the index at which its log ends, synced or not, and LastTerm that entry's term.
+	Last, LastTerm uint64
+	// Unproven is set until its disk is proven.
+	Unproven bool
+	Waiver   waiver
 	// Epoch is the ID of the epoch of the entry Committed.
 	Epoch uint64
 }
@@ -169,7 +170,7 @@ func (n *Node) report() report {
 		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
-		Last: n.Store.LastIndex(), Unproven: !n.prover.proven.Load(), Waiving: n.standstill.waiving.Load(),
+		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 	}
 }
 

@@ -29,9 +29,15 @@ type standstill struct {
 	node *Node
 	// reason is set once the wait has lasted an election timeout.
 	reason atomic.Pointer[error]
-	// waiving lets any majority elect, until the wait is over. Peers hear of it in reports.
-	waiving atomic.Bool
+	// waiver is this voter's, which peers hear of in reports. It is used inside drive.
+	waiver waiver
 }
+
+// A waiver lets any majority elect one leader. It is the term after the latest in the waiting voters' logs, or zero for none.
+// A leader first appends an entry of its own term, so each log that it reaches shows the waiver to be spent.
+type waiver uint64
+
+func (w waiver) covers(lastTerm uint64) bool { return lastTerm < uint64(w) }
 
 // Standstill says why a majority that runs elects no leader, or returns nil.
 func (n *Node) Standstill() error {
@@ -46,14 +52,25 @@ func (n *Node) Standstill() error {
 }
 
 // waived reports whether this voter or a peer lets any majority elect. Only the voter
-// with the longest log can win, and the operator need not know which that is.
+// with the longest log can win, and the operator need not know which that is. It is called inside drive.
 func (s *standstill) waived() bool {
+	widest := s.waiver
 	for _, r := range s.heard() {
-		if r.Waiving {
-			return true
-		}
+		widest = max(widest, r.Waiver)
 	}
-	return s.waiving.Load()
+	return widest.covers(s.ownTerm())
+}
+
+// ownTerm returns the term in which this voter's log ends. It is called inside drive.
+func (s *standstill) ownTerm() uint64 { return s.node.positionOf(s.node.Store.LastIndex()).Term }
+
+// latestTerm returns the latest term in which the log of this voter or a connected peer ends.
+func (s *standstill) latestTerm() (term uint64) {
+	s.node.drive(func() { term = s.ownTerm() })
+	for _, r := range s.heard() {
+		term = max(term, r.LastTerm)
+	}
+	return term
 }
 
 // heard returns the last report of each peer that is connected.
@@ -78,27 +95,37 @@ func (s *standstill) run(ctx context.Context) {
 	}
 }
 
-// attend returns once there is no standstill.
+// attend returns once there is no standstill, or a log shows that there has been a leader since it began.
 func (s *standstill) attend(ctx context.Context) {
 	n, began := s.node, time.Now()
 	if s.voters() == nil {
 		return
 	}
 	defer s.reason.Store(nil)
-	defer s.waiving.Store(false)
-	resumed := n.Store.Dir.ResumeRequests()
-	var logged time.Time
-	for s.pause(ctx) {
+	defer n.drive(func() { s.waiver = 0 })
+	resumed, next := n.Store.Dir.ResumeRequests(), waiver(s.latestTerm()+1)
+	var (
+		logged  time.Time
+		waiving bool
+	)
+	waive := func(because string) {
+		n.Logger.Warn("going on without the absent voters: if a running voter's disk was reverted, acknowledged writes may be lost", "because", because)
+		waiving = n.drive(func() {
+			s.waiver = next
+			n.hurryElection(raft.None, campaignDelay)
+		})
+	}
+	for wait.Sleep(ctx, standstillPoll) {
 		switch voters, waited := s.voters(), time.Since(began); {
-		case voters == nil:
+		case voters == nil, !next.covers(s.latestTerm()):
 			return
-		case s.waiving.Load():
+		case waiving:
 		case resumed():
-			s.waive("an operator ran `swapline resume`")
+			waive("an operator ran `swapline resume`")
 		case n.UnprovenWait > 0 && waited > n.UnprovenWait:
-			s.waive("--unproven-wait has passed")
+			waive("--unproven-wait has passed")
 		case n.joiner.AllEmptied(ctx, voters[proof.Absent]): // every disk that is left takes part
-			s.waive("they have lost their disks")
+			waive("they have lost their disks")
 		case waited > n.ElectionTimeout:
 			reason := s.explain(voters)
 			if s.reason.Store(&reason); time.Since(logged) > standstillReminder {
@@ -107,27 +134,6 @@ func (s *standstill) attend(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// pause waits for the next look, which is due at once if the route changes. A leader
-// that came and went between two looks would leave a waiver in force for the next wait.
-func (s *standstill) pause(ctx context.Context) (leaderless bool) {
-	way, valid := s.node.Routes.Get()
-	if way.Leader == raft.None {
-		select {
-		case <-valid.Done():
-		case <-ctx.Done():
-		case <-time.After(standstillPoll):
-		}
-		way, _ = s.node.Routes.Get()
-	}
-	return way.Leader == raft.None && ctx.Err() == nil
-}
-
-func (s *standstill) waive(because string) {
-	s.node.Logger.Warn("going on without the absent voters: if a running voter's disk was reverted, acknowledged writes may be lost", "because", because)
-	s.waiving.Store(true)
-	s.node.drive(func() { s.node.hurryElection(raft.None, campaignDelay) })
 }
 
 // voters sorts the voters by how this node hears them. It returns nil unless they have no leader, and are a majority that must wait.
