@@ -299,6 +299,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-read-replica-refuses-behind-a-long-command](bug-read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command |
 | [bug-read-replica-serves-before-its-audit](bug-read-replica-serves-before-its-audit.md) | A read replica of the wrong side answered until it was audited |
 | [bug-read-replica-serves-while-it-fetches-after-a-dispute](bug-read-replica-serves-while-it-fetches-after-a-dispute.md) | A read replica that missed a dispute served while it fetched a file |
+| [bug-read-replica-starts-beside-a-dispute](bug-read-replica-starts-beside-a-dispute.md) | A read replica that started beside a voter in dispute served until its audit |
 | [bug-read-replica-slips-past-the-comparison-of-terms](bug-read-replica-slips-past-the-comparison-of-terms.md) | A read replica with lost writes got past the comparison of terms |
 | [bug-read-replica-stays-after-a-rollback](bug-read-replica-stays-after-a-rollback.md) | A read replica did not follow a restore to the first release |
 | [bug-read-replica-still-applying-lost-writes](bug-read-replica-still-applying-lost-writes.md) | A read replica that was still applying lost writes passed the comparison of terms |

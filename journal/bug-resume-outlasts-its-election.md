@@ -8,9 +8,9 @@
 
 **Fix.** It also looks whenever the route to the leader changes.
 
-## A second race in the same run, which is open
+## A second race in the same run
 
 `TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer` got the tampered value. The read replica started 40 ms after one voter entered its dispute, and 200 ms before its own upstream had a verdict. It served for half a second.
 
 The test had been moved from the second release to the third. Beside the second, a starting read replica asked every voter for disputes. At cluster version 3 no build has done so, and the moved test passed only when the audit won the race.
-It is now a known issue, and the test also requires that the dispute begins and that no wrong answer follows. Asking every voter at each start would close it, at the price of stopping sound read replicas too. That was not tried.
+It was a known issue until [every start asked the members](bug-read-replica-starts-beside-a-dispute.md).

@@ -1,8 +1,12 @@
 package follow
 
-// What a read replica learns of the voters' audits. It comes down the tree.
+// What a read replica learns of the voters' audits. It comes down the tree, and at a start the members are asked too.
 
 import (
+	"context"
+	"sync"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
@@ -25,4 +29,41 @@ func (f *Follower) Ballots(own raftnode.Ballot) (ballots map[uint64]raftnode.Bal
 		return nil, nil
 	}
 	return map[uint64]raftnode.Ballot{p.Path[0]: p.Audit}, p.Path[:1]
+}
+
+// learnDisputes keeps a file from being served after a start, if it has missed the audit of a dispute that is still open.
+// It takes a search that has found a route, before that is used. Only the first counts: from then on, the replica takes part in the audits.
+//
+// The tree's news alone would not do: it takes a moment, and the third release passes none on.
+func (f *Follower) learnDisputes(ctx context.Context, s *search) {
+	if f.learnedDisputes {
+		return
+	}
+	if f.learnedDisputes = true; f.received.Load() == 0 {
+		return // no replica in dispute sends a file
+	}
+	f.Auditor.VotersDiffer(s.disputed)
+	var asking sync.WaitGroup
+	for _, m := range f.members() {
+		for _, url := range m.PeerURLs {
+			asking.Go(func() {
+				to := peer.Address{URL: url, Member: m.ID}
+				ctx, cancel := context.WithTimeout(ctx, f.Network.Stretch(to, handshakeTimeout, askTrips))
+				defer cancel()
+				if b := f.beatOf(ctx, to); b != nil {
+					f.Auditor.VotersDiffer(max(b.Dispute, b.Cleared))
+				}
+			})
+		}
+	}
+	asking.Wait()
+}
+
+// beatOf asks a replica for its present beat, and returns nil if none comes.
+func (f *Follower) beatOf(ctx context.Context, replica peer.Address) *beat {
+	frame, _ := f.Network.Call(ctx, replica, peer.CallBeat, nil) // no frame is no beat
+	if b, _, err := decodeFrame(frame); err == nil {
+		return b
+	}
+	return nil
 }

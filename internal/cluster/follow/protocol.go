@@ -127,6 +127,8 @@ type Position struct {
 	Strained bool
 	// Audit is the latest hash on which a majority of the voters agreed.
 	Audit raftnode.Ballot
+	// Disputed, unless it is zero, says that the voter at the top hears a member that is in dispute at that index.
+	Disputed uint64 `json:",omitempty"`
 	// Cleared is the index of the last dispute that the voters have settled.
 	Cleared uint64 `json:",omitempty"`
 }

@@ -61,8 +61,8 @@ type search struct {
 	// voters counts those that declined, and disputes has the index of each that is in dispute.
 	voters   int
 	disputes []uint64
-	// cleared is the index of the last settled dispute that any answer named.
-	cleared uint64
+	// disputed and cleared are the indexes of the last open dispute, and the last settled one, that any answer passed on.
+	disputed, cleared uint64
 }
 
 // level is the replicas at one depth that have yet to be asked, and how many have declined.
@@ -161,7 +161,7 @@ func (s *search) settles(o outcome) bool {
 		return false
 	}
 	a := o.feed.answer
-	s.cleared = max(s.cleared, a.Beat.Cleared)
+	s.disputed, s.cleared = max(s.disputed, a.Beat.Disputed), max(s.cleared, a.Beat.Cleared)
 	if a.Accepted && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
 		return true
 	}

@@ -37,13 +37,16 @@ func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) 
 }
 
 // AnyDisputed reports whether this member's state is in dispute, or that of one heard from lately.
-func (n *Node) AnyDisputed() bool {
+func (n *Node) AnyDisputed() bool { return n.PeerDisputed() != 0 || n.Store.Disputed() }
+
+// PeerDisputed returns an index at which a member that was heard from lately is in dispute, or zero if none is.
+func (n *Node) PeerDisputed() (index uint64) {
 	for _, r := range n.peers.recent(health.ReportLifetime) {
 		if r.Disputed {
-			return true
+			index = max(index, cmp.Or(r.Ballot.Index, r.Applied, 1)) // it has no ballot after a restart
 		}
 	}
-	return n.Store.Disputed()
+	return index
 }
 
 // Cleared returns the index of the last dispute that this member has come through, or one heard from lately.

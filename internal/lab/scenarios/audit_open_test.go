@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 const auditSeldom = "--corrupt-check-time=1h"
@@ -118,4 +119,16 @@ func TestReadReplicaThatWasCutOffForADisputeAnswersNothingWhileItFetchesAFile(t 
 	}
 	s.Heal()
 	s.expect("key", "right", reader)
+}
+
+// The changed value has a valid checksum, as it does if it went wrong in memory.
+func TestReplicaThatDiffersGivesNoWrongAnswerBeforeAnAudit(t *testing.T) {
+	s := start(t, 3, auditSeldom)
+	wrong := s.Node(0)
+	s.put(wrong, "key", "right")
+	s.expect("key", "right", s.Nodes()...)
+	s.tamper(wrong, "key", "wrong")
+	s.run(wrong)
+	s.whole(wrong)
+	knownbug.Fails(t, s.wrongAnswer(wrong))
 }

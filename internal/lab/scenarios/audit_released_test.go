@@ -8,13 +8,15 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The first release kept no record of the files that it took, so two of its disks that agree may be one and its copy.
@@ -91,9 +93,45 @@ func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *t
 	m.disputed(upgraded)
 	m.run(reader)
 	m.awaitAnswerOrDispute(reader)
-	knownbug.FailsAtTimes(t, m.wrongAnswer(reader)) // it depends on how soon its upstream has a verdict
+	m.must(m.wrongAnswer(reader))
 	m.disputed(reader)
 	m.must(m.wrongAnswer(reader))
+}
+
+// The voters have restarted, so they have no verdict to pass on until the leader's next audit.
+func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.T) {
+	for name, upgraded := range map[string]bool{"under the third release": false, "out of that voter's reach": true} {
+		t.Run(name, func(t *testing.T) {
+			m := startReleased(t, 3, auditOften)
+			differing, others := m.Node(0), m.Voters()[1:]
+			m.put(differing, "key", "right")
+			right, wrong := m.addReader(), m.addReader()
+			if m.roll(m.current, right, wrong); upgraded {
+				m.roll(m.current, others...)
+			} else {
+				m.roll(m.current, differing)
+			}
+			m.converged(m.Nodes()...)
+			m.must(right.Terminate(m.within(patience)))
+			m.tamper(wrong, "key", "wrong")
+			m.tamper(differing, "key", "wrong")
+			m.run(differing)
+			m.disputed(differing)
+			m.restartAllWith(auditSeldom, m.Voters()...)
+			m.expect("key", "right", others...)
+			m.disputed(differing)
+			if upgraded {
+				m.SetLinks([]*node{wrong}, []*node{differing}, cluster.Link{Cut: cluster.Reset})
+				time.Sleep(health.ReportLifetime) // for the others to hear of the dispute
+			}
+
+			m.run(right, wrong)
+			m.awaitAnswerOrDispute(wrong)
+			m.must(m.wrongAnswer(wrong))
+			m.expect("key", "right", right)
+			m.disputed(wrong)
+		})
+	}
 }
 
 func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *testing.T) {
