@@ -38,3 +38,14 @@ Nor can `swapline accept` compare two such disks whose logs end at different ind
 
 **Tests.** `TestDigestsShowAForkWithinAnEpoch` (epoch), `TestDigestsDependOnNoBatchRestartOrSwap` (store), `TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites` (follow),
 `TestALeaderThatWasRevertedWithItsMemoryIsNotFollowed` and `TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead` (raftnode). None reverts a real process's memory.
+
+## What the digest costs a start
+
+A start reads the whole log again for its digest. This times `store.Open` on 2 GiB of random entries, the most that a log holds for a peer, on two cores and a busy disk. Each cell has two runs.
+
+| Entries | Open, log in the page cache | Open, log evicted | The digest's pass alone, cached |
+|---|---|---|---|
+| 8.4 million of 256 bytes | 2.8, 3.2 s | 4.0, 4.9 s | 2.0 to 2.4 s |
+| 131,000 of 16 KiB | 1.3, 1.7 s | 1.7, 3.7 s | 1.0 to 1.4 s |
+
+The pass is about two thirds of a cached open. It was left as it is: the log usually holds at most 512 MiB. A log that does not fit in memory would be read from the disk twice, which was not timed.
