@@ -156,7 +156,6 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Unlisted:              set.InitialCluster == "",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
-		SmallJobs:             smallJobs(),
 		FanOut:                int(set.FanOut),
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,
@@ -185,5 +184,6 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 	if peers := s.Certificates.Peer; peers != nil {
 		c.PeerServerTLS, c.PeerClientTLS, c.PeerCertificates = peers.Server(), peers.Client, peers
 	}
+	tuneForTests(&c)
 	return c
 }

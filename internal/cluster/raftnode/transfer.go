@@ -7,6 +7,8 @@ package raftnode
 //     while every voter holds its log for it. Leaders may change meanwhile.
 //  3. It shows raft the staged file as a MsgSnap from the current leader.
 //  4. Only if raft hands that snapshot back does the writer swap the file in.
+//
+// One that has the entries, but is too slow to apply them, fetches a file unasked: see overtake.go.
 
 import (
 	"cmp"
@@ -67,6 +69,10 @@ type transfer struct {
 	needs uint64
 	// offer is the leader's last, which speaks for the entries that the file skips.
 	offer *raftpb.Message
+	// unasked is set if the log has the entries, and the file only spares the applier them.
+	unasked bool
+	// overtaking is set while such a file is being committed and published.
+	overtaking bool
 	// cancel is set while a file is being fetched.
 	cancel context.CancelFunc
 	// staged waits for raft's answer, and accepted for the writer.
@@ -87,7 +93,9 @@ type fetchedFile struct {
 	append *raftpb.Message
 }
 
-func (t *transfer) busy() bool { return t.cancel != nil || t.staged != nil || t.swapping }
+func (t *transfer) busy() bool {
+	return t.cancel != nil || t.staged != nil || t.swapping || t.overtaking
+}
 
 func (t *transfer) takeAccepted() *fetchedFile {
 	file := t.accepted
@@ -119,15 +127,20 @@ func (n *Node) takeOffer(m *raftpb.Message) {
 		})
 		return
 	}
-	n.transfer.offer = m
+	n.transfer.offer, n.transfer.unasked = m, false
 	if n.transfer.busy() {
 		return
 	}
 	// Raft only takes a file whose membership lists this node.
 	needs := max(oldest.GetIndex(), n.Store.Identity().Since)
+	n.Logger.Info("behind the trimmed log: fetching a file", "have", status.GetCommit(), "need", needs)
+	n.startFetch(needs)
+}
+
+// startFetch gets a file at that index or later, and stages it.
+func (n *Node) startFetch(needs uint64) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	n.transfer.needs, n.transfer.cancel = needs, cancel
-	n.Logger.Info("behind the trimmed log: fetching a file", "have", status.GetCommit(), "need", needs)
 	n.announce()
 	n.tasks.Go(func() {
 		defer cancel()
@@ -213,6 +226,8 @@ func (n *Node) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) 
 func (n *Node) steerTransfer(status raft.BasicStatus) {
 	t := &n.transfer
 	switch {
+	case t.unasked && t.busy():
+		overtaker{n}.steer(status)
 	case t.cancel != nil && status.GetCommit() >= t.needs:
 		t.cancel() // a new leader had the entries after all
 	case t.staged != nil:
@@ -220,6 +235,8 @@ func (n *Node) steerTransfer(status raft.BasicStatus) {
 	case t.replaying && n.Store.LastIndex() >= n.Health.Newest():
 		t.replaying = false
 		n.Logger.Info("caught up after the swap", "index", n.Store.LastIndex())
+	case !t.busy():
+		overtaker{n}.consider(status)
 	}
 }
 
@@ -242,10 +259,15 @@ func (n *Node) showFile(status raft.BasicStatus) {
 		n.settle()
 	}
 	if n.transfer.staged != nil {
-		n.Logger.Info("the fetched file is no longer needed", "index", mark.Index)
-		n.transfer.staged = nil
-		n.tasks.Go(func() { file.Discard() })
+		n.dropStaged()
 	}
+}
+
+func (n *Node) dropStaged() {
+	file := n.transfer.staged
+	n.Logger.Info("the fetched file is no longer needed", "index", file.Mark().Index)
+	n.transfer.staged = nil
+	n.tasks.Go(file.Discard)
 }
 
 // beginSwap takes raft's order to store the staged file. Later appends wait.
@@ -284,9 +306,9 @@ func (n *Node) endSwap(file *fetchedFile) {
 // for this node, or zero.
 func (n *Node) needsLogAfter() uint64 {
 	switch t := &n.transfer; {
-	case t.busy():
+	case t.busy() && !t.unasked && !t.overtaking:
 		return t.needs
-	case t.replaying:
+	case t.busy() || t.replaying:
 		return n.writer.synced.Load()
 	}
 	return 0

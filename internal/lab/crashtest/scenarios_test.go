@@ -5,9 +5,11 @@ package crashtest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,6 +127,9 @@ func swapScenarios() []scenario {
 		{name: "install over a divergent log", voters: 3, prepare: diverge, points: slices.Concat(
 			at("install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
 		)},
+		{name: "install ahead of a slow applier", voters: 3, prepare: applySlowly, points: at(
+			"stage.sync", "install.rename", "install.syncdir", "retire.remove",
+		)},
 		{name: "install on a read replica", voters: 1, prepare: followAndFallBehind, points: slices.Concat(
 			at("stage.sync", "install.rename", "install.syncdir"), passes(2, "log.write", "log.sync"),
 		)},
@@ -193,6 +198,42 @@ func fallBehind(r *rig) func() {
 	r.serve()
 	r.lag()
 	return r.start
+}
+
+// applySlowly restarts a follower, before the log has left it behind, with an applier that cannot keep up with the load.
+// Its next start is an ordinary one.
+func applySlowly(r *rig) func() {
+	r.serve()
+	r.victim = r.other(r.leader())
+	r.converge()
+	r.victim.Kill()
+	return func() {
+		r.must(r.victim.StartWith(nil, []string{"APPLY_PAUSE=500ms", "MOST_UNAPPLIED=5"}))
+		r.await("its return", func(ctx context.Context) error {
+			if _, err := r.ledger.write(ctx, r.victim, valueBytes); r.victim.Running() {
+				return err
+			}
+			return nil
+		})
+		r.startLoad()
+	}
+}
+
+// It acknowledges every entry in time, so raft never offers it a file.
+func TestASlowApplierIsOvertakenByFiles(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	applySlowly(r)()
+	r.await("three files that it was not offered", func(ctx context.Context) error {
+		log := r.victim.Log()
+		if unasked := strings.Count(log, "swap: publish") - strings.Count(log, "behind the trimmed log"); unasked < 3 {
+			return fmt.Errorf("it has taken %d", unasked)
+		}
+		return nil
+	})
+	member := r.memberOnDisk()
+	r.converge()
+	r.wantMember(member)
 }
 
 func followAndFallBehind(r *rig) func() {

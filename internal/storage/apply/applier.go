@@ -60,8 +60,9 @@ type task struct {
 const maxBatchBytes = 4 << 20
 
 type swap struct {
-	file *backend.Staged
-	done chan struct{}
+	file   *backend.Staged
+	commit func() error
+	done   chan error
 }
 
 // Applier feeds one backend.
@@ -99,14 +100,13 @@ func (a *Applier) Enqueue(entries []Entry, done func(members []state.Member)) {
 	a.wake.Raise()
 }
 
-// Install publishes a committed file, ahead of any queued entries, and
-// returns once reads see it.
-func (a *Applier) Install(ctx context.Context, file *backend.Staged) error {
-	s := swap{file, make(chan struct{})}
+// Install publishes a file, ahead of any queued entries, and returns once reads see it. It first
+// calls commit, between two batches, unless that is nil because the file is committed already.
+func (a *Applier) Install(ctx context.Context, file *backend.Staged, commit func() error) error {
+	s := swap{file, commit, make(chan error, 1)}
 	select {
 	case a.swaps <- s:
-		<-s.done
-		return nil
+		return <-s.done
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -166,13 +166,19 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 }
 
 func (a *Applier) install(s swap, observer Observer) {
+	if s.commit != nil {
+		if err := s.commit(); err != nil {
+			s.done <- err
+			return
+		}
+	}
 	a.backend.Install(s.file)
 	observer.Swapped()
 	view := a.backend.Pin()
 	defer view.Release()
 	a.advance(view.Mark().Index)
 	a.handover.Swapped(view)
-	close(s.done)
+	s.done <- nil
 }
 
 // applyNext applies one batch of the oldest task.

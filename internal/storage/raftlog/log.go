@@ -244,6 +244,19 @@ func (l *Log) KeepFrom(bytes int64) uint64 {
 	return l.trimmed
 }
 
+// Weight returns about the bytes that the synced entries after one index, through another, take on disk.
+func (l *Log) Weight(after, through uint64) (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.spans[l.spans.before(after+1):] {
+		if s.last > through {
+			break
+		}
+		bytes += s.end - s.start
+	}
+	return bytes
+}
+
 // Counter returns a durable number that grows by one with each Sync that
 // carries entries, a new term or a new vote. It is 0 in a new log.
 func (l *Log) Counter() uint64 {

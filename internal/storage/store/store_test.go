@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -124,4 +126,43 @@ func TestTrimmingSparesWhatTheFileOrAPeerNeeds(t *testing.T) {
 	storetest.Equal(t, "first index under a hold", d.FirstIndex(), 13)
 	d.Trim(30, store.NoHold)
 	storetest.Equal(t, "first index", d.FirstIndex(), 29)
+}
+
+func TestAHoldIsSizedByTheFileAndTheDisk(t *testing.T) {
+	const GiB = 1 << 30
+	for name, c := range map[string]struct{ file, log, free, want int64 }{
+		"a small file":             {GiB / 8, GiB, 100 * GiB, 2 * GiB},
+		"a large file":             {32 * GiB, GiB, 100 * GiB, 64 * GiB},
+		"a disk of unknown size":   {32 * GiB, GiB, math.MaxInt64, 64 * GiB},
+		"a small disk":             {32 * GiB, GiB, 7 * GiB, 6 * GiB},
+		"the same, later":          {32 * GiB, 6 * GiB, 2 * GiB, 6 * GiB},
+		"the file has grown on it": {32 * GiB, 4 * GiB, 0, 3 * GiB},
+	} {
+		storetest.Equal(t, name, store.MostHeld(c.file, c.log, c.free), c.want)
+	}
+}
+
+func TestAFileOvertakesTheApplierAndLeavesTheLog(t *testing.T) {
+	d := storetest.Found(t, store.Retention{}, self)
+	logPuts(d, 2, 30, 2)
+	must(t, d.Log.Sync())
+	must(t, d.Overtake(t.Context(), d.Stage(t, 20, 2, self), 5))
+	storetest.Equal(t, "applied", d.Applier.Applied(), 20)
+
+	d, err := reopen(t, d)
+	must(t, err)
+	storetest.Equal(t, "applied, first, last and origin", [...]uint64{d.Applier.Applied(), d.FirstIndex(), d.LastIndex(), d.Origin()}, [...]uint64{20, 2, 30, 5})
+}
+
+func TestAFileThatTheApplierHasPassedChangesNothing(t *testing.T) {
+	d := storetest.Found(t, store.Retention{}, self)
+	logPuts(d, 2, 30, 2)
+	file := d.Stage(t, 20, 2, self)
+	defer file.Discard()
+	<-enqueuePuts(d, 2, 25, 2, nil)
+	if err := d.Overtake(t.Context(), file, 5); !errors.Is(err, backend.ErrStale) {
+		t.Errorf("overtaking gave %v", err)
+	}
+	<-enqueuePuts(d, 26, 30, 2, nil)
+	storetest.Equal(t, "applied and origin", [...]uint64{d.Applier.Applied(), d.Origin()}, [...]uint64{30, self.ID})
 }

@@ -109,7 +109,26 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 	if err := s.restartHistory(file.View(), s.History().Landmarks(), epoch.DigestAt(mark.Index, 0)); err != nil {
 		return err
 	}
-	return s.Applier.Install(ctx, file)
+	return s.Applier.Install(ctx, file, nil)
+}
+
+// Overtake is steps 3 and 4 for a file whose entries the log has, and knows to be committed. The log goes on
+// as it is, so a restart finds what it would if the applier had got there itself. origin is for [Store.NoteOrigin].
+// After an error the old file goes on, unless the store has failed, and the caller must discard the new one.
+func (s *Store) Overtake(ctx context.Context, file *backend.Staged, origin uint64) error {
+	if err := s.requireContinuation(file.View()); err != nil {
+		return err
+	}
+	index := file.Mark().Index
+	return s.Applier.Install(ctx, file, func() error {
+		if s.Applier.Applied() >= index {
+			return backend.ErrStale
+		}
+		if err := errors.Join(s.NoteOrigin(origin, index), s.versionRaised(file.View())); err != nil {
+			return err
+		}
+		return file.Commit()
+	})
 }
 
 // AlignLog makes the log continue from the storage file. The file is ahead

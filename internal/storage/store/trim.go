@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 const (
@@ -13,9 +15,12 @@ const (
 	// these bounds: past that, sending the file is cheaper than the log.
 	minRetained = 64 << 20
 	maxRetained = 512 << 20
-	// maxHeld caps the log while a peer that is catching up holds it. It is
-	// over five minutes of the Tidewater writes.
-	maxHeld = 2 << 30
+	// A peer that is catching up may hold heldFiles times the storage file, or leastHeld if that is more.
+	// One that could ever follow the log takes a file faster than the log grows, so it needs under one.
+	heldFiles = 2
+	leastHeld = 2 << 30
+	// A hold leaves free one part in spareShare of the room that the log could take.
+	spareShare = 4
 	// flushTimeout bounds the wait for a flush that trimming asked for.
 	flushTimeout = 10 * time.Second
 )
@@ -25,12 +30,18 @@ const NoHold = math.MaxUint64
 
 // Retention sets how much log is kept. With Every at zero it is kept by size.
 // Otherwise it is cut back to its last Keep entries after each Every entries.
-type Retention struct{ Every, Keep uint64 }
+type Retention struct {
+	Every, Keep uint64
+	// MostUnapplied is for tests. More entries than that outweigh any file.
+	MostUnapplied uint64
+}
 
 type trimmer struct {
 	Retention
 	lastCut, target uint64
-	measured        time.Time // when the log's size was last taken, which is not free
+	// mayHold is the oldest index that a peer may hold.
+	mayHold  uint64
+	measured time.Time // when the log's size was last taken, which is not free
 
 	flushing atomic.Bool
 	flushes  sync.WaitGroup
@@ -41,20 +52,15 @@ type trimmer struct {
 // can. It does not block, and must not be called concurrently.
 func (s *Store) Trim(applied, hold uint64) {
 	t := &s.trimmer
-	switch {
-	case t.Every == 0 && time.Since(t.measured) < time.Second:
+	if time.Since(t.measured) >= time.Second {
+		s.measureLog(hold)
+	} else if t.Every == 0 {
 		return
-	case t.Every == 0:
-		t.measured = time.Now()
-		_, inUse := s.Backend.Size()
-		t.target = s.Log.KeepFrom(min(max(inUse, minRetained), maxRetained))
-	case applied >= t.lastCut+t.Every:
+	}
+	if t.Every != 0 && applied >= t.lastCut+t.Every {
 		t.lastCut, t.target = applied, applied-min(applied, t.Keep)
 	}
-	upTo := min(t.target, applied)
-	if hold < upTo {
-		upTo = min(upTo, max(hold, s.Log.KeepFrom(maxHeld)))
-	}
+	upTo := min(t.target, applied, max(hold, t.mayHold))
 	if flushed := s.Backend.Flushed().Index; flushed < upTo {
 		upTo = flushed
 		s.flushSoon()
@@ -64,6 +70,34 @@ func (s *Store) Trim(applied, hold uint64) {
 		s.Log.Trim(upTo)
 	}
 	s.saveLandmarks()
+}
+
+func (s *Store) measureLog(hold uint64) {
+	t := &s.trimmer
+	t.measured, t.mayHold = time.Now(), 0
+	_, inUse := s.Backend.Size()
+	if t.Every == 0 {
+		t.target = s.Log.KeepFrom(min(max(inUse, minRetained), maxRetained))
+	}
+	if hold < t.target {
+		t.mayHold = s.Log.KeepFrom(mostHeld(inUse, s.Log.Weight(0, math.MaxUint64), vfs.Free(s.Dir.Live().Log())))
+	}
+}
+
+// mostHeld returns how many bytes of log a peer may hold, given those of the file, of the log, and free on its disk.
+func mostHeld(file, log, free int64) int64 {
+	room := log + min(free, math.MaxInt64-log)
+	return min(max(heldFiles*file, leastHeld), room-room/spareShare)
+}
+
+// OutweighsFile reports whether it is cheaper to fetch a file than to apply the log as far as index.
+func (s *Store) OutweighsFile(index uint64) bool {
+	applied := s.Applier.Applied()
+	if most := s.trimmer.MostUnapplied; most != 0 {
+		return index > applied+most
+	}
+	_, inUse := s.Backend.Size()
+	return s.Log.Weight(applied, index) > max(inUse, maxRetained)
 }
 
 func (s *Store) flushSoon() {

@@ -1,5 +1,0 @@
-//go:build !crashpoints
-
-package server
-
-func smallJobs() int { return 0 }
