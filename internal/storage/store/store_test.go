@@ -7,7 +7,9 @@ import (
 	"os"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
@@ -126,6 +128,34 @@ func TestTrimmingSparesWhatTheFileOrAPeerNeeds(t *testing.T) {
 	storetest.Equal(t, "first index under a hold", d.FirstIndex(), 13)
 	d.Trim(30, store.NoHold)
 	storetest.Equal(t, "first index", d.FirstIndex(), 29)
+}
+
+func TestAPeerHoldsTheLogUntilThatIsTwiceTheFile(t *testing.T) {
+	d := storetest.Found(t, store.Retention{Every: 10, Keep: 2}, self)
+	writeAndTrim := func(count int, request proto.Message) {
+		command, err := state.Internal(request)
+		must(t, err)
+		for range count {
+			entry, applied := &raftpb.Entry{Index: new(d.LastIndex() + 1), Term: new(uint64(1)), Data: command}, make(chan struct{})
+			d.Append([]*raftpb.Entry{entry}, nil)
+			d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
+			<-applied
+		}
+		must(t, errors.Join(d.Log.Sync(), d.Backend.Flush(t.Context())))
+		for range 2 {
+			d.ShrinkLeastHeld()
+			d.Trim(d.LastIndex(), 1)
+		}
+	}
+	value := make([]byte, 100<<10)
+	writeAndTrim(20, &pb.PutRequest{Key: []byte("key"), Value: value})
+	onlyLogged := &pb.PutRequest{Key: []byte("key"), Value: value, Lease: 404}
+	writeAndTrim(15, onlyLogged)
+	storetest.Equal(t, "first index, with a log of under two files", d.FirstIndex(), 2)
+	writeAndTrim(40, onlyLogged)
+	if kept := d.LastIndex() - d.FirstIndex(); kept < 38 || kept > 46 {
+		t.Errorf("%d entries are held, and the file has 20", kept)
+	}
 }
 
 func TestAHoldIsSizedByTheFileAndTheDisk(t *testing.T) {

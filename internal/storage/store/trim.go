@@ -38,6 +38,7 @@ type Retention struct {
 
 type trimmer struct {
 	Retention
+	leastHeld       int64 // the constant, except in tests
 	lastCut, target uint64
 	// mayHold is the oldest index that a peer may hold.
 	mayHold  uint64
@@ -80,14 +81,14 @@ func (s *Store) measureLog(hold uint64) {
 		t.target = s.Log.KeepFrom(min(max(inUse, minRetained), maxRetained))
 	}
 	if hold < t.target {
-		t.mayHold = s.Log.KeepFrom(mostHeld(inUse, s.Log.Weight(0, math.MaxUint64), vfs.Free(s.Dir.Live().Log())))
+		t.mayHold = s.Log.KeepFrom(t.mostHeld(inUse, s.Log.Weight(0, math.MaxUint64), vfs.Free(s.Dir.Live().Log())))
 	}
 }
 
 // mostHeld returns how many bytes of log a peer may hold, given those of the file, of the log, and free on its disk.
-func mostHeld(file, log, free int64) int64 {
+func (t *trimmer) mostHeld(file, log, free int64) int64 {
 	room := log + min(free, math.MaxInt64-log)
-	return min(max(heldFiles*file, leastHeld), room-room/spareShare)
+	return min(max(heldFiles*file, t.leastHeld), room-room/spareShare)
 }
 
 // OutweighsFile reports whether it is cheaper to fetch a file than to apply the log as far as index.
