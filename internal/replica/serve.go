@@ -25,6 +25,7 @@ func (r *Replica) servePeers() {
 		peer.CallScan:          r.reads.ServeScan,
 		peer.CallEndScan:       r.reads.ServeEndScan,
 		peer.CallReply:         r.writes.ServeReply,
+		peer.CallFate:          r.writes.ServeFate,
 		peer.CallHoldersQueue:  r.holders.serve,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,

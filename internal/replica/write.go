@@ -18,13 +18,11 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// usualCallBytes has room for a batch of a fleet's writes.
-const usualCallBytes = 16 << 10
-
 func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
-		File: writtenFile{r.store}, CommitTime: renewals{r}.commitTime, SmallJobs: r.config.SmallJobs,
+		File: writtenFile{r.store}, Ledger: r.store.Applier.Ledger(), Witnesses: witnesses{r},
+		CommitTime: renewals{r}.commitTime, SmallJobs: r.config.SmallJobs,
 		Show: r.reads.ShowIndex, Forwarded: r.metrics.forwardedWrites,
 	})
 	metric.In(r.config.Metrics).GaugeFunc("swapline_job_running", "1 while a large write is being applied in steps, and other writes of keys wait.",
@@ -93,7 +91,7 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 			return nil, route.ErrUnknown
 		}
 	}
-	return result.Reply, result.Err
+	return result.Message(), result.Err
 }
 
 func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
@@ -102,17 +100,34 @@ func (u upstream) Propose(ctx context.Context, commands []state.Command) ([]stat
 	}
 	logged, version := make([]state.Command, len(commands)), u.store.Version()
 	for i, command := range commands {
+		if command.Stamped() && version < state.StampsSince { // its sender has applied the raise first
+			return nil, raftnode.ErrNotLeader
+		}
 		logged[i] = command.WithoutTokens(version)
 	}
 	return u.node.Propose(ctx, logged)
 }
 
-func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) ([]byte, error) {
-	body := peer.AppendList(append(peer.Borrow(usualCallBytes), u.callHeader(pace)...), commands)
+func (u upstream) Forward(ctx context.Context, to peer.Address, pace batch.Pace, payload write.Payload) ([]byte, error) {
+	header := u.callHeader(pace)
+	body := payload.AppendTo(append(peer.Borrow(len(header)+payload.MostBytes()), header...))
 	defer peer.Return(body) // the call has copied it
 	return u.callUp(ctx, to, peer.CallWrite, body)
 }
 
 func (u upstream) FetchReply(ctx context.Context, from peer.Address, body []byte) ([]byte, error) {
 	return u.network.Call(ctx, from, peer.CallReply, body)
+}
+
+// witnesses implements [write.Witnesses].
+type witnesses struct{ *Replica }
+
+func (w witnesses) Committed() uint64 { return max(w.store.Applier.Applied(), w.health.Newest()) }
+
+func (w witnesses) Following() bool { return w.health.Following() }
+
+func (w witnesses) Trusted() bool { return w.Verdict().TrustsFile() }
+
+func (w witnesses) AskFate(ctx context.Context, witness peer.Address, question []byte) ([]byte, error) {
+	return w.network.Call(ctx, witness, peer.CallFate, question)
 }

@@ -58,7 +58,7 @@ func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) upda
 }
 
 // Apply applies the log entry at index to b and sets b's mark. An empty command
-// changes nothing that clients see. Without wantReply the result may lack its Reply.
+// changes nothing that clients see. Without wantReply the result may lack a reply that is not [Plain].
 // With it, the result may be unfinished, and needs a [Handover].
 //
 // A refusal is in the result. An error means that this replica cannot go on: its
@@ -126,7 +126,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 		if s, err = decodeStep(e.body); err == nil {
 			err = u.takeStep(s)
 		}
-	case kindAudit:
+	case kindAudit, kindClose:
 	case kindRaiseVersion:
 		err = u.raiseVersion(e.body)
 	case kindHoldVersion:

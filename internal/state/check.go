@@ -18,6 +18,9 @@ func (c Command) Check(cluster compat.Version) error {
 	if len(c) < commandPrefix {
 		return schema.ErrMalformed
 	}
+	if _, ok := c.Stamp(); ok != c.Stamped() {
+		return schema.ErrMalformed
+	}
 	switch k := kind(c[1]); {
 	case !c.known(), k == kindMembers: // a change of members must come in an entry of its own type
 		return schema.ErrMalformed

@@ -19,7 +19,7 @@ import (
 
 // A Command is one log entry, and the wire form of a forwarded request. It is three
 // bytes (the cluster version that brought its kind, the kind, and flags); the
-// token, the common name and a random secret, each after its length; and the body.
+// token, the common name and a random secret, each after its length; the body; and perhaps a [Stamp].
 type Command []byte
 
 const (
@@ -30,6 +30,7 @@ const (
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
 	flagWide    = 1 << 3 // likewise, for the first two
 	flagJob     = 1 << 4 // means nothing before JobsSince
+	flagStamped = 1 << 7 // never set before StampsSince
 )
 
 // An envelope is a Command taken apart. Its slices point into the command.
@@ -88,7 +89,7 @@ func (c Command) open() (envelope, error) {
 		// Refusing it would let this replica drift from those that understand it.
 		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", vfs.ErrVersion, c[0], c[1])
 	}
-	d := schema.Decoder{Rest: c[commandPrefix:]}
+	d := schema.Decoder{Rest: c[commandPrefix : len(c)-c.stampBytes()]}
 	e := envelope{kind: kind(c[1]), grows: c.Grows()}
 	if e.kind == kindBoundedTxn {
 		e.kind, e.bounded = kindTxn, true

@@ -91,6 +91,14 @@ func FuzzCommand(f *testing.F) {
 			t.Fatalf("hashes: %x before, %x with a reply, %x without; error %v", before, hash, blindHash, result.Err)
 		}
 		checkRoundTrip(t, result)
+		if plain := Command(cmd); plain.Check(compat.Newest) == nil && !plain.Stamped() {
+			stamp := Stamp{Batch: 1 << 60, Place: 300, Scope: Scope{Term: 1, After: 1 << 40}, Witnessed: true}
+			cmd = plain.AppendStamped(nil, stamp)
+			got, _ := Command(cmd).WithoutTokens(compat.Newest).Stamp()
+			if _, stampedHash := apply(true); got != stamp || stampedHash != hash {
+				t.Fatalf("the stamp came back as %+v, and made the hash %x in place of %x", got, stampedHash, hash)
+			}
+		}
 		if c, req, err := Command(cmd).Decode(); err == nil {
 			if err := n.queryError(c, req); err != nil && !isRefusal(err) {
 				t.Fatal(err)
@@ -105,7 +113,7 @@ func checkRoundTrip(t *testing.T, want Result) {
 	var got Result
 	wantError(t, got.UnmarshalBinary(encoded), nil)
 	wantError(t, got.Err, want.Err)
-	if got.Index != want.Index || got.Revision != want.Revision || !proto.Equal(got.Reply, want.Reply) ||
+	if got.Index != want.Index || got.Revision != want.Revision || !proto.Equal(got.Reply, want.Message()) ||
 		!slices.Equal(got.TTLs, want.TTLs) || len(got.Members) != len(want.Members) {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}

@@ -58,6 +58,7 @@ func (r Result) AwaitJob(ctx context.Context) Result {
 // the claim of ctx, if it has one, and waits for room until ctx ends.
 func (r Result) Finish(ctx context.Context) Result {
 	if r = r.AwaitJob(ctx); r.unread == nil {
+		r.Reply = r.Message()
 		return r
 	}
 	for claim := memory.ClaimOf(ctx); ; {
@@ -68,6 +69,18 @@ func (r Result) Finish(ctx context.Context) Result {
 			return r.with(nil, errReplyWouldNotFit)
 		}
 	}
+}
+
+// FinishWithin reads a reply of up to so many bytes, with no claim and no wait for a job. Any other result stays unfinished.
+func (r Result) FinishWithin(ctx context.Context, bytes int) Result {
+	if r.unread == nil {
+		return r
+	}
+	reply, err := r.unread.read(query{ctx: ctx, mostBytes: bytes})
+	if err != nil {
+		return r
+	}
+	return r.with(reply, nil)
 }
 
 func (r Result) with(reply proto.Message, err error) Result {

@@ -35,5 +35,8 @@ func (c Command) keepAlivesWithoutTokens(cluster compat.Version) Command {
 	if !changed {
 		return c
 	}
+	if stamp, ok := c.Stamp(); ok {
+		return KeepAlives(all).AppendStamped(nil, stamp)
+	}
 	return KeepAlives(all)
 }

@@ -47,6 +47,7 @@ const (
 	kindHoldVersion kind = 57
 	kindStep        kind = 66
 	kindOpenEpoch   kind = 61
+	kindClose       kind = 72
 )
 
 // since returns the cluster version that brought the kind.
@@ -106,6 +107,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindHoldVersion:    {},
 	kindStep:           {},
 	kindOpenEpoch:      {},
+	kindClose:          {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -55,7 +56,7 @@ func (qr *Querier) QueryBy(ctx context.Context, deadline time.Time, refusal erro
 
 // hold accounts for a read that is about to hold that many bytes.
 func (q *query) hold(bytes int) error {
-	if bytes > maxReplyBytes {
+	if bytes > cmp.Or(q.mostBytes, maxReplyBytes) {
 		return errReplyTooLarge
 	}
 	encoded := 2 * int64(bytes) // the reply is held twice while it is encoded

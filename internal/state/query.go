@@ -39,6 +39,7 @@ type query struct {
 	replyBytes int
 	lists      *listMemory   // nil if nothing is remembered between requests
 	claim      *memory.Claim // nil if the reply is not for a client
+	mostBytes  int           // of the reply, if that is less than any reply may have
 }
 
 // Query answers a read from r alone, after authorising it against r.

@@ -16,6 +16,7 @@ type Result struct {
 	Index    uint64
 	Revision int64         // the store's, after the command
 	Reply    proto.Message // its header has only the revision
+	Plain    Plain         // stands for Reply until [Result.Finish] or [Result.Message]
 	TTLs     []int64       // of Renew, one for each ID; 0 if the lease is gone
 	Members  []Member      // of ChangeMembers, all of them
 	Err      error         // a gRPC status
@@ -25,7 +26,12 @@ type Result struct {
 	unread *unreadReply
 }
 
-const resultVersion = 1
+// The first byte of an encoded result.
+const (
+	resultVersion = 1
+	// plainResult is understood by whoever stamps a command.
+	plainResult = 2
+)
 
 var errMalformedResult = errors.New("state: malformed result, or one of an unknown version")
 
@@ -45,6 +51,7 @@ func (r Result) AppendBinary(b []byte) ([]byte, error) {
 	if r.Members != nil {
 		members = encodeJSON(r.Members)
 	}
+	r.Reply = r.Message()
 	k := replyKind(r.Reply)
 	if k == kindNone && r.Reply != nil {
 		return nil, schema.ErrUnknownRequest
@@ -52,13 +59,24 @@ func (r Result) AppendBinary(b []byte) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(append(schema.AppendBytes(b, members), byte(k)), r.Reply)
 }
 
-// UnmarshalBinary is the inverse of AppendBinary. It keeps none of data.
+// AppendPlain is AppendBinary in a few bytes, for a result that is [Plain] and whose command was stamped.
+func (r *Result) AppendPlain(b []byte) []byte {
+	return schema.AppendInt(schema.AppendInt(schema.AppendInt(append(b, plainResult), int64(r.Index)), r.Revision), int64(r.Plain))
+}
+
+// UnmarshalBinary is the inverse of AppendBinary and AppendPlain. It keeps none of data.
 func (r *Result) UnmarshalBinary(data []byte) error {
 	d := schema.Decoder{Rest: data}
-	if d.Uint() != resultVersion {
+	form := d.Uint()
+	*r = Result{Index: d.Uint(), Revision: d.Int()}
+	if form == plainResult {
+		if r.Plain = Plain(d.Uint()); r.Plain != 0 {
+			return nil
+		}
+	}
+	if form != resultVersion {
 		return errMalformedResult
 	}
-	*r = Result{Index: d.Uint(), Revision: d.Int()}
 	if code, message := codes.Code(d.Uint()), d.Bytes(); code != codes.OK {
 		r.Err = status.Error(code, string(message))
 	}

@@ -29,8 +29,11 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 			err = o.branch.each(u.txnOp)
 		}
 	}
+	if err == nil && u.job == nil {
+		result.Plain = o.plain()
+	}
 	switch o.deleted = u.deleted; {
-	case err != nil, !u.wantReply:
+	case err != nil, !u.wantReply, result.Plain != 0:
 	case u.replyReads, u.job != nil:
 		result.unread = &unreadReply{outcome: o}
 	default:

@@ -29,6 +29,7 @@ const (
 	CallClaim         Method = 99  // how far does your disk go? for a read replica
 	CallReply         Method = 103 // the result that you hold for my write; from cluster version 4
 	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here
+	CallFate          Method = 121 // what became of this batch of writes? From cluster version 4
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

@@ -20,62 +20,71 @@ var (
 	errUnknown = rpctypes.ErrGRPCTimeout
 )
 
-// proposal is a request that waits for the entry at its index.
-type proposal struct {
-	term uint64
-	done func(state.Result)
-}
-
-// Propose replicates commands in one batch, and returns their results once
-// they are applied here. Both the error and a result's can be ErrNotLeader.
-// The caller must finish or discard each result.
+// Propose replicates commands in one batch, and returns their results once they are applied here. Both the error
+// and a result's can be ErrNotLeader, and a result can be [state.OutOfScope]. The caller must finish or discard each.
 func (n *Node) Propose(ctx context.Context, commands []state.Command) ([]state.Result, error) {
-	entries := make([]*raftpb.Entry, len(commands))
+	entries, all := make([]*raftpb.Entry, len(commands)), make([]raftpb.Entry, len(commands))
 	for i, command := range commands {
-		entries[i] = &raftpb.Entry{Data: command}
+		all[i].Data, entries[i] = command, &all[i]
 	}
 	return n.propose(ctx, entries, n.changes.admitWrites)
 }
 
 // propose lets vet refuse the entries, in the very state in which the leader would take them.
 func (n *Node) propose(ctx context.Context, entries []*raftpb.Entry, vet func(raft.BasicStatus) error) ([]state.Result, error) {
-	results, refusal := newResults(len(entries)), ErrNotLeader
+	var (
+		refusal = ErrNotLeader
+		p       *proposal
+		misfits []int
+		open    state.Scope
+	)
 	n.drive(func() {
-		status, first := n.raft.BasicStatus(), n.Store.LastIndex()+1
+		status, last := n.raft.BasicStatus(), n.Store.LastIndex()
 		if status.RaftState != raft.StateLeader {
 			return
 		}
 		if refusal = vet(status); refusal != nil {
 			return
 		}
+		scopes := n.scopes // a marker that raft drops closes nothing
+		entries, misfits = scopes.sift(entries, status.GetTerm(), last)
+		if open = (state.Scope{Term: status.GetTerm(), After: status.GetCommit()}); len(entries) == 0 {
+			return
+		}
 		if n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.id, Entries: entries}) != nil {
 			refusal = ErrNotLeader
 			return
 		}
-		for i := range entries {
-			n.await(first+uint64(i), proposal{status.GetTerm(), func(r state.Result) { results.set(i, r) }})
-		}
+		p = newProposal(status.GetTerm(), last+1, len(entries))
+		n.proposals, n.scopes = append(n.proposals, p), scopes
 	})
 	if refusal != nil {
 		return nil, refusal
 	}
+	results, err := n.await(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	for _, place := range misfits {
+		results = slices.Insert(results, place, state.OutOfScope(open))
+	}
+	return results, nil
+}
+
+// await returns the results of a proposal, which may be nil.
+func (n *Node) await(ctx context.Context, p *proposal) ([]state.Result, error) {
+	if p == nil {
+		return nil, nil
+	}
 	select {
-	case <-results.complete:
-		return results.all, nil
+	case <-p.complete:
+		return p.results, nil
 	case <-ctx.Done():
 	case <-n.ctx.Done():
 	}
-	results.abandon()
-	n.metrics.proposalsFailed.Add(float64(len(entries)))
+	p.abandon()
+	n.metrics.proposalsFailed.Add(float64(len(p.results)))
 	return nil, errUnknown
-}
-
-func (n *Node) await(index uint64, p proposal) {
-	// An entry that was overwritten here may survive on a peer, and win yet.
-	if earlier, ok := n.proposals[index]; ok {
-		earlier.done(state.Result{Err: errUnknown})
-	}
-	n.proposals[index] = p
 }
 
 // apply hands committed entries to the applier, in runs that end at each change of
@@ -97,20 +106,8 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 	entries := make([]apply.Entry, len(run))
 	for i, e := range run {
 		entries[i] = apply.FromLog(e)
-		p, ok := n.proposals[e.GetIndex()]
-		if !ok {
-			continue
-		}
-		delete(n.proposals, e.GetIndex())
-		// Another leader's entry took the index, or raft blanked a second
-		// membership change: the proposal can never be applied.
-		if p.term != e.GetTerm() || len(e.GetData()) == 0 {
-			p.done(state.Result{Err: ErrNotLeader})
-		} else {
-			entries[i].Done = p.done
-		}
 	}
-	n.refuseProposalsBefore(entries[len(entries)-1].Term)
+	n.proposals.match(entries)
 	last := entries[len(entries)-1].Index
 	n.storage.handed.Store(last)
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
@@ -128,26 +125,8 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 	})
 }
 
-// refuseProposalsBefore ends the proposals that an entry of this term has shut
-// out by committing ahead of them: terms never fall along a log.
-func (n *Node) refuseProposalsBefore(term uint64) {
-	if term == n.committedTerm {
-		return
-	}
-	n.committedTerm = term
-	for index, p := range n.proposals {
-		if p.term < term {
-			delete(n.proposals, index)
-			p.done(state.Result{Err: ErrNotLeader})
-		}
-	}
-}
-
 // abandonRequests gives up on all that waits for raft.
 func (n *Node) abandonRequests() {
 	n.polls.abandon()
-	for _, p := range n.proposals {
-		p.done(state.Result{Err: errUnknown})
-	}
-	clear(n.proposals)
+	n.proposals.abandon()
 }

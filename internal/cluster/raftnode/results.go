@@ -1,44 +1,102 @@
 package raftnode
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
 )
 
-// results gathers those of the entries that were proposed together.
-type results struct {
-	all      []state.Result
+// A proposal is entries that this node has appended together, and their results.
+type proposal struct {
+	term, first uint64
+	// next is the first that has not been handed to the applier. It is used inside drive.
+	next     uint64
 	complete chan struct{}
 
 	mu        sync.Mutex
+	results   []state.Result
 	missing   int
 	abandoned bool
 }
 
-func newResults(entries int) *results {
-	return &results{all: make([]state.Result, entries), complete: make(chan struct{}), missing: entries}
+func newProposal(term, first uint64, entries int) *proposal {
+	return &proposal{term: term, first: first, next: first, results: make([]state.Result, entries), complete: make(chan struct{}), missing: entries}
 }
 
-func (r *results) set(i int, result state.Result) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.abandoned {
+func (p *proposal) end() uint64 { return p.first + uint64(len(p.results)) }
+
+func (p *proposal) applied(result state.Result) { p.set(result.Index, result) }
+
+func (p *proposal) set(index uint64, result state.Result) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.abandoned {
 		result.Discard()
 		return
 	}
-	r.all[i] = result
-	if r.missing--; r.missing == 0 {
-		close(r.complete)
+	p.results[index-p.first] = result
+	if p.missing--; p.missing == 0 {
+		close(p.complete)
+	}
+}
+
+// fail ends the entries before an index that have not been handed over.
+func (p *proposal) fail(before uint64, err error) {
+	for ; p.next < min(before, p.end()); p.next++ {
+		p.set(p.next, state.Result{Err: err})
 	}
 }
 
 // abandon discards the results, those to come too, since each may pin a view.
-func (r *results) abandon() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.abandoned = true
-	for _, result := range r.all {
-		result.Discard()
+func (p *proposal) abandon() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.abandoned = true
+	for i := range p.results {
+		p.results[i].Discard()
 	}
+}
+
+// proposals are those that wait for their commit. Two may have the same index, since
+// an entry that was overwritten here may survive on a peer, and win yet.
+type proposals []*proposal
+
+// match has the applier report each proposal in a run of committed entries, and refuses those that the run shuts out.
+func (all *proposals) match(run []apply.Entry) {
+	first, last := run[0].Index, run[len(run)-1]
+	*all = slices.DeleteFunc(*all, func(p *proposal) bool {
+		if p.next <= last.Index {
+			p.fail(first, errUnknown)
+			for done := p.applied; p.next < p.end() && p.next <= last.Index; p.next++ {
+				// Another leader's entry may have taken the index, or raft may have blanked a second change of members.
+				if e := &run[p.next-first]; e.Term == p.term && len(e.Command) > 0 {
+					e.Done = done
+				} else {
+					p.set(p.next, state.Result{Err: ErrNotLeader})
+				}
+			}
+		}
+		if p.term < last.Term { // terms never fall along a log
+			p.fail(p.end(), ErrNotLeader)
+		}
+		return p.next == p.end()
+	})
+}
+
+// abandon gives up on all of them.
+func (all *proposals) abandon() {
+	for _, p := range *all {
+		p.fail(p.end(), errUnknown)
+	}
+	*all = nil
+}
+
+// entries counts those that are not yet committed.
+func (all *proposals) entries() (count int) {
+	for _, p := range *all {
+		count += int(p.end() - p.next)
+	}
+	return count
 }

@@ -84,7 +84,7 @@ func (n *Node) upkeep() {
 	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
 	n.announce()
 	n.saveEvidence()
-	n.metrics.observe(status, len(n.proposals), n.isLearner())
+	n.metrics.observe(status, n.proposals.entries(), n.isLearner())
 }
 
 func (n *Node) trim() {

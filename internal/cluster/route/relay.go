@@ -55,6 +55,15 @@ func (t *Table) relays() []Relay {
 	return t.Relays()
 }
 
+// Peers returns the replicas that this one knows to be in touch with the leader: the relays, and the next hops.
+func (t *Table) Peers() (peers []peer.Address) {
+	for _, relay := range t.relays() {
+		peers = append(peers, relay.Address)
+	}
+	way, _ := t.Get()
+	return slices.DeleteFunc(append(peers, way.Upstream, way.Voter), func(a peer.Address) bool { return a.URL == "" })
+}
+
 // through makes a call to a relay, which is no longer preferred if it fails.
 func (t *Table) through(ctx context.Context, relay peer.Address, call func(context.Context) error) error {
 	t.relaying.Add(1)

@@ -27,6 +27,7 @@ func Check(h *History) *Report {
 	c.traceTime()
 	c.tracePresent()
 	c.checkWrites()
+	c.checkFates()
 	c.checkReplies()
 	c.checkRealTime()
 	c.checkNeverBack()

@@ -159,6 +159,13 @@ var doctorings = []doctoring{
 	{"one delete of unknown outcome applies twice", WritesOnce, func(s *story) { deleteTwice(s, Span{Key: "k/z"}) }},
 	{"a write fails with a code that clients resend on", WritesOnce, func(s *story) { s.named["unknown put"].Outcome = Resend }},
 
+	{"a write ends unknown beside a leader that fails", KnownFate, func(s *story) {
+		s.add("loss", 60, 90, Record{Node: 1, Fault: &Fault{Name: "lose-leader", Patience: time.Second}})
+	}},
+	{"a write ends unknown at the leader that fails", "", func(s *story) {
+		s.add("loss", 60, 90, Record{Fault: &Fault{Name: "lose-leader", Patience: time.Second}})
+	}},
+
 	{"a read is stale", Linearizable, func(s *story) { s.move("racing read", 41, 45) }},
 	{"a comparison alone is stale", Linearizable, func(s *story) { s.move("comparison", 41, 45) }},
 	{"a read sees a write before it is sent", Linearizable, func(s *story) { s.move("unknown put", 111, 112) }},

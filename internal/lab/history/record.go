@@ -187,6 +187,8 @@ type Hash struct {
 type Fault struct {
 	Name   string
 	Detail string `json:",omitzero"`
+	// Patience is set if no other node was in trouble. Clients of those waited that long for a write, and none may have got an unknown outcome sooner.
+	Patience time.Duration `json:",omitzero"`
 }
 
 // digestPrefix is how much of a value stays readable in a history.

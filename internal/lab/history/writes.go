@@ -31,6 +31,25 @@ func (c *checker) checkWrites() {
 	}
 }
 
+// checkFates requires the other replicas to know what became of their writes, while one alone fails.
+func (c *checker) checkFates() {
+	for _, f := range c.Records {
+		if f.Fault == nil || f.Fault.Patience == 0 {
+			continue
+		}
+		for _, r := range c.Records {
+			during := f.Call <= r.Return && r.Return <= f.Return && r.Return-r.Call < f.Fault.Patience
+			if during && r.Node != f.Node && r.Outcome == Unknown && r.Txn != nil && r.Txn.mayWrite() {
+				c.fail(KnownFate, r, "only node %d had failed", f.Node)
+			}
+		}
+	}
+}
+
+func (t *Txn) mayWrite() bool {
+	return slices.ContainsFunc(slices.Concat(t.Then, t.Else), func(op Op) bool { return op.Verb != Get })
+}
+
 func (m *causes) index(r *Record) {
 	var puts, deletes bool
 	for _, op := range slices.Concat(r.Txn.Then, r.Txn.Else) {

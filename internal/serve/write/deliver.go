@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/ledger"
 )
 
 // maxCallBytes bounds one call's share of a batch.
@@ -47,6 +48,8 @@ type delivery struct {
 	writes []write
 	// apart delivers the lanes that have left the batch.
 	apart sync.WaitGroup
+	// offered is the scope that the leader has named, in refusing this replica's.
+	offered state.Scope
 }
 
 // part gives each lane of the batch a delivery of its own, and reports whether there were several.
@@ -79,46 +82,29 @@ func (d *delivery) run(ctx context.Context) {
 	} else {
 		err = d.propose(ctx)
 	}
-	for _, w := range d.writes {
-		d.finish(w, failed(err))
+	d.fail(d.writes, err)
+}
+
+func (p *Path) fail(writes []write, err error) {
+	for _, w := range writes {
+		p.finish(w, failed(err))
 	}
 }
 
-func (d *delivery) forward(ctx context.Context, to peer.Address) error {
-	d.part()
-	commands := d.wanted()
-	if len(commands) == 0 {
-		return nil
-	}
-	d.opts.Forwarded.Add(float64(len(commands)))
-	reply, err := d.opts.Upstream.Forward(ctx, to, d.Pace, commands)
-	if err != nil {
-		return err
-	}
-	results, err := decodeResults(reply, len(commands))
-	if err != nil {
-		return err
-	}
-	return d.settle(results, &to)
-}
-
-// wanted drops the writes whose callers have given up, and returns the others' commands.
-func (d *delivery) wanted() []state.Command {
-	commands := make([]state.Command, 0, len(d.writes))
+// dropAbandoned drops the writes whose callers have given up.
+func (d *delivery) dropAbandoned() {
 	d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-		if w.request.ctx.Err() != nil {
+		gone := w.request.ctx.Err() != nil
+		if gone {
 			d.finish(w, failed(route.ErrUnknown))
-			return true
 		}
-		commands = append(commands, w.command)
-		return false
+		return gone
 	})
-	return commands
 }
 
 // settle gives each write its result, but keeps those that were refused for another attempt.
-// The results are from a hop, or else from the log.
-func (d *delivery) settle(results []state.Result, hop *peer.Address) (err error) {
+// The results are from a hop, or else from the log. attempt is set if this replica has stamped them.
+func (d *delivery) settle(results []state.Result, hop *peer.Address, attempt *ledger.Attempt) (err error) {
 	// A client that goes on to read or watch here must find its write.
 	var newest uint64
 	for i, w := range d.writes {
@@ -130,16 +116,22 @@ func (d *delivery) settle(results []state.Result, hop *peer.Address) (err error)
 
 	again := d.writes[:0]
 	for i, w := range d.writes {
-		switch result := results[i]; {
+		result := &results[i]
+		switch open, misfit := result.OpenScope(); {
+		case result.Err == nil:
+			d.finish(w, outcome{Result: *result})
+		case misfit && !w.command.Stamped():
+			d.offered = open
+			fallthrough
 		case route.Refused(result.Err):
 			again, err = append(again, w), rpctypes.ErrGRPCNotLeader
 		case errors.Is(result.Err, state.ErrBehindJob):
 			w.lane = ordinary // even a grant, if its ID is the one that is expiring
 			again = append(again, w)
 		case errors.Is(result.Err, errReplyHeld):
-			d.finish(w, outcome{result, hop})
+			d.finish(w, outcome{*result, w.remoteReply(hop, attempt)})
 		default:
-			d.finish(w, outcome{Result: result})
+			d.finish(w, outcome{Result: *result})
 		}
 	}
 	d.writes = again

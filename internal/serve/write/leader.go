@@ -125,9 +125,12 @@ func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) error {
 	if err := d.awaitQuota(ctx, leading); err != nil {
 		return err
 	}
-	commands := d.wanted()
-	if len(commands) == 0 {
+	if d.dropAbandoned(); len(d.writes) == 0 {
 		return nil
+	}
+	commands := make([]state.Command, len(d.writes))
+	for i := range d.writes {
+		commands[i] = d.writes[i].command
 	}
 	if asJob {
 		commands[0] = commands[0].AsJob()
@@ -136,7 +139,7 @@ func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) error {
 	if err != nil {
 		return err
 	}
-	return d.settle(results, nil)
+	return d.settle(results, nil, nil)
 }
 
 // awaitQuota holds back a batch that would add to a full file, until compaction has made room or the alarm is raised.

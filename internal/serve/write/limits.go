@@ -17,6 +17,11 @@ const (
 	jobsLimit = 10 * time.Minute
 	// replyPatience is how long the results of a forwarded batch wait for one whose reply is being read.
 	replyPatience = 20 * time.Millisecond
+	// fatePoll is how often a batch that has no reply looks at the ledger. Once its scope
+	// is over it asks a peer every askPause, and gives each askLimit and a round trip.
+	fatePoll = 10 * time.Millisecond
+	askPause = 30 * time.Millisecond
+	askLimit = 200 * time.Millisecond
 	// flushPoll is how often writes that wait for the flusher look again.
 	flushPoll = 2 * time.Millisecond
 	// quotaPoll is how often writes that wait for the quota do.

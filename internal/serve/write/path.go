@@ -3,7 +3,7 @@
 // and proposes a batch or passes it to the next hop.
 //
 // Invariants:
-//  1. A write is only sent again after a definite refusal.
+//  1. A write is only sent again after a definite refusal, or once the log proves that it can never be applied.
 //  2. Every write that is taken gets exactly one result.
 //  3. Keep-alives and logins wait for no room that other writes hold, and for no job.
 //  4. The work that a leader has proposed and not applied is bounded, for every kind of command.
@@ -24,6 +24,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -38,8 +39,8 @@ const (
 type Upstream interface {
 	// Propose commits commands on the leader.
 	Propose(ctx context.Context, commands []state.Command) ([]state.Result, error)
-	// Forward has the next hop call [Path.Serve] with an encoded list of the commands.
-	Forward(ctx context.Context, to peer.Address, pace batch.Pace, commands []state.Command) (reply []byte, err error)
+	// Forward has the next hop call [Path.Serve] with the encoded payload.
+	Forward(ctx context.Context, to peer.Address, pace batch.Pace, payload Payload) (reply []byte, err error)
 	// FetchReply has a hop call [Path.ServeReply].
 	FetchReply(ctx context.Context, from peer.Address, body []byte) ([]byte, error)
 }
@@ -70,12 +71,14 @@ type Quota interface {
 
 // Options connects a Path to its replica.
 type Options struct {
-	Courier  route.Courier
-	Upstream Upstream
-	Quota    Quota
-	Memory   *memory.Pool
-	Spacing  batch.Spacing
-	File     File
+	Courier   route.Courier
+	Upstream  Upstream
+	Quota     Quota
+	Memory    *memory.Pool
+	Spacing   batch.Spacing
+	File      File
+	Ledger    *ledger.Ledger
+	Witnesses Witnesses
 	// CommitTime returns how long the disks and the distance between the voters make any commit take.
 	CommitTime func() time.Duration
 	// SmallJobs is for tests. One command in so many becomes a job, whatever its size, and steps start at one key.
@@ -107,6 +110,7 @@ type write struct {
 	size    int // as weighed
 	lane    lane
 	drawn   bool // for a job: see Options.SmallJobs
+	place   int  // in the call that last carried it
 	account *memory.Account
 	request *request
 	// outcome is the write's place among the request's.
@@ -148,7 +152,7 @@ func (r *request) await() bool {
 	go func() {
 		<-r.done
 		for _, o := range r.outcomes {
-			o.Discard()
+			o.discard()
 		}
 	}()
 	return false
@@ -195,7 +199,7 @@ func (p *Path) Serve(ctx context.Context, body []byte) ([]byte, error) {
 	r.relayed = true
 	p.submit(r, commands)
 	<-r.done
-	return p.encodeOutcomes(ctx, r.outcomes), nil
+	return p.encodeOutcomes(ctx, commands, r.outcomes), nil
 }
 
 // Drain returns once every write has its result. It is for shutting down.

@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
@@ -33,15 +34,19 @@ type hop struct {
 
 func (h *hop) Propose(_ context.Context, commands []state.Command) (results []state.Result, _ error) {
 	for _, command := range commands {
-		results = append(results, h.propose(command))
+		if command.Closes() {
+			results = append(results, state.Result{})
+		} else {
+			results = append(results, h.propose(command))
+		}
 	}
 	return results, nil
 }
 
-func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, commands []state.Command) ([]byte, error) {
+func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, payload Payload) ([]byte, error) {
 	call, sent := context.WithCancel(ctx)
 	defer sent()
-	return h.next.Serve(call, peer.AppendList(nil, commands))
+	return h.next.Serve(call, payload.AppendTo(nil))
 }
 
 func (h *hop) FetchReply(ctx context.Context, _ peer.Address, body []byte) ([]byte, error) {
@@ -52,6 +57,14 @@ func (h *hop) FetchReply(ctx context.Context, _ peer.Address, body []byte) ([]by
 
 func (*hop) Undecided() bool { return false }
 
+func (*hop) Committed() uint64 { return 0 }
+func (*hop) Following() bool   { return true }
+func (*hop) Trusted() bool     { return true }
+
+func (*hop) AskFate(context.Context, peer.Address, []byte) ([]byte, error) {
+	return nil, peer.ErrNotSent
+}
+
 func (h *hop) path(t *testing.T) *Path {
 	routes := route.NewTable()
 	routes.Set(route.Route{Leader: 1, Leading: h.next == nil, Upstream: peer.Address{URL: "next"}})
@@ -59,7 +72,7 @@ func (h *hop) path(t *testing.T) *Path {
 		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
 		Show: func(index uint64) { h.shown = max(h.shown, index) },
-		File: &h.file, CommitTime: func() time.Duration { return 0 },
+		File: &h.file, Ledger: new(ledger.Ledger), Witnesses: h, CommitTime: func() time.Duration { return 0 },
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})
 	t.Cleanup(p.Drain)

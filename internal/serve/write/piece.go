@@ -8,7 +8,7 @@ import (
 type lane int
 
 const (
-	// renewals are keep-alives, logins and reports of tokens. They wait only for each other.
+	// renewals are keep-alives, logins, reports of tokens and markers. They wait only for each other.
 	renewals lane = iota
 	// passing commands, such as grants, share their room with the next lane, but pass a job.
 	passing
@@ -20,7 +20,7 @@ const (
 
 func laneOf(command state.Command) lane {
 	switch {
-	case command.Renews():
+	case command.Renews(), command.Closes():
 		return renewals
 	case command.WaitsForJob():
 		return ordinary

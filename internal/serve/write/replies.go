@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -25,21 +26,44 @@ const (
 	smallReplyBytes = 64 << 10
 	// replyCopies of a fetched reply are held: as it came, decoded, and encoded again.
 	replyCopies = 3
+	// plainResultBytes is about the size of a plain result.
+	plainResultBytes = 16
 )
 
 // errReplyHeld stands between replicas for a result that is to be fetched. No client sees it.
 var errReplyHeld = status.Error(codes.Unavailable, "swapline: the reply is held")
 
-// An outcome is a write's result as the log or the next hop gave it. It needs [Path.complete] or Discard.
+// An outcome is a write's result as the log or the next hop gave it. It needs [Path.complete] or discard.
 type outcome struct {
 	state.Result
-	// holder, if set, has the result.
+	remote *remoteReply // set if the result is not here yet
+}
+
+// A remoteReply says where the result of a write that was applied can be had. At least one of the two is set.
+type remoteReply struct {
 	holder *peer.Address
+	// attempt is retained until the outcome is completed or discarded.
+	attempt *ledger.Attempt
+	place   int
+}
+
+func (w write) remoteReply(holder *peer.Address, attempt *ledger.Attempt) *remoteReply {
+	if attempt == nil || w.command.Stamped() {
+		return &remoteReply{holder: holder}
+	}
+	attempt.Retain()
+	return &remoteReply{holder, attempt, w.place}
+}
+
+func (o outcome) discard() {
+	if o.Discard(); o.remote != nil && o.remote.attempt != nil {
+		o.remote.attempt.Release()
+	}
 }
 
 func failed(err error) outcome { return outcome{Result: state.Result{Err: err}} }
 
-func (o outcome) incomplete() bool { return o.holder != nil || o.Unfinished() }
+func (o outcome) incomplete() bool { return o.remote != nil || o.Unfinished() }
 
 // complete waits for the write's job, if it began one, and gets its reply. That is charged to the claim of ctx.
 func (p *Path) complete(ctx context.Context, o outcome) state.Result {
@@ -50,36 +74,55 @@ func (p *Path) complete(ctx context.Context, o outcome) state.Result {
 	defer stop()
 	ctx, cancel := withLimit(ctx, time.Now(), p.limit(), p.lastJob)
 	defer cancel()
-	if o.holder == nil {
+	switch {
+	case o.remote == nil:
 		return o.Finish(ctx)
+	case o.remote.attempt == nil:
+		return p.fetch(ctx, *o.remote.holder, o.Index)
 	}
-	result, err := p.fetch(ctx, *o.holder, o.Index)
-	if err != nil {
+	defer o.discard()
+	return p.recover(ctx, o.remote, o.Index)
+}
+
+// recover gets a result from its holder or, if that fails, from an applier that has met the write.
+func (p *Path) recover(ctx context.Context, r *remoteReply, index uint64) state.Result {
+	found := func() bool { return r.attempt.HasResult(r.place) }
+	if r.holder != nil {
+		_, valid := p.opts.Courier.Routes.Get()
+		call, end := p.untilFound(ctx, valid, r.attempt, found)
+		result := p.fetch(call, *r.holder, index)
+		if end(); !unknown(result) {
+			return result
+		}
+	}
+	if !p.investigate(ctx, r.attempt, found) {
 		return state.Result{Err: route.ErrUnknown}
 	}
-	return result
+	result, _ := r.attempt.Take(r.place)
+	return result.Finish(ctx)
 }
 
 // A replyRequest is the body of [peer.CallReply]. The answer is the encoded result if that
 // has at most Room bytes. Otherwise it is a zero, which begins no result, and the size in 8 bytes.
 type replyRequest struct{ Index, Room uint64 }
 
-func (p *Path) fetch(ctx context.Context, holder peer.Address, index uint64) (result state.Result, _ error) {
+func (p *Path) fetch(ctx context.Context, holder peer.Address, index uint64) (result state.Result) {
+	lost := state.Result{Err: route.ErrUnknown}
 	for ask := (replyRequest{index, smallReplyBytes}); ; {
 		body, _ := binary.Append(nil, binary.BigEndian, ask) // it has a fixed size
 		answer, err := p.opts.Upstream.FetchReply(ctx, holder, body)
 		if err != nil {
-			return result, err
+			return lost
 		}
 		if len(answer) != 1+8 || answer[0] != 0 {
-			err := result.UnmarshalBinary(answer)
-			return result, err
+			if result.UnmarshalBinary(answer) != nil {
+				return lost
+			}
+			return result
 		}
 		ask.Room = binary.BigEndian.Uint64(answer[1:])
-		if claim := memory.ClaimOf(ctx); claim != nil {
-			if err := claim.Await(ctx, replyCopies*int64(ask.Room)); err != nil {
-				return result, err
-			}
+		if claim := memory.ClaimOf(ctx); claim != nil && claim.Await(ctx, replyCopies*int64(ask.Room)) != nil {
+			return lost
 		}
 	}
 }
@@ -146,13 +189,18 @@ func (p *Path) AwaitFetched(ctx context.Context) {
 }
 
 // encodeOutcomes returns the answer to a forwarded batch. The call's context ends once that has been sent.
-func (p *Path) encodeOutcomes(call context.Context, outcomes []outcome) []byte {
+func (p *Path) encodeOutcomes(call context.Context, commands []state.Command, outcomes []outcome) []byte {
 	encoded, replies := make([][]byte, len(outcomes)), map[int]*heldReply{}
 	account := p.opts.Memory.NewAccount()
-	for i, o := range outcomes {
-		if o.incomplete() {
-			replies[i] = p.prepare(o, account)
-		} else {
+	plain := make([]byte, 0, plainResultBytes*len(outcomes))
+	for i := range outcomes {
+		switch o, start := &outcomes[i], len(plain); {
+		case o.incomplete():
+			replies[i] = p.prepare(*o, account)
+		case o.Plain != 0 && commands[i].Stamped():
+			plain = o.AppendPlain(plain)
+			encoded[i] = plain[start:]
+		default:
 			encoded[i] = encodeResult(o.Result)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/trouble"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -27,8 +28,8 @@ type Entry struct {
 	Index, Term uint64
 	Command     state.Command
 	Fingerprint epoch.Digest
-	// Done, if set, gets the result once reads can see it. It must not block,
-	// and must see to it that the result is finished or discarded.
+	// Done, if set, gets the result, which has the entry's index, once reads can see it.
+	// It must not block, and must see to it that the result is finished or discarded.
 	Done func(state.Result)
 }
 
@@ -78,6 +79,7 @@ type Applier struct {
 	queue []*task // bounded by its producers, who wait for done
 
 	handover state.Handover
+	recorder ledger.Recorder
 	turn     cores.Turn // restarts when the queue empties
 
 	long      atomic.Uint64 // the index of the long command that is being applied, or zero
@@ -87,8 +89,17 @@ type Applier struct {
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle, noteVersion func(backend.Reader) error) *Applier {
 	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
-	a.advance(a.mark().Index)
+	a.skipTo(a.mark())
 	return a
+}
+
+// Ledger knows the fate of forwarded writes.
+func (a *Applier) Ledger() *ledger.Ledger { return &a.recorder.Ledger }
+
+// skipTo goes on from a state whose entries were not applied here.
+func (a *Applier) skipTo(mark backend.Mark) {
+	a.recorder.SkipTo(mark)
+	a.advance(mark.Index)
 }
 
 // Enqueue schedules entries, which must follow the ones before. It never
@@ -137,7 +148,7 @@ func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, 
 	if err := b.Commit(); err != nil {
 		return err
 	}
-	a.advance(a.mark().Index)
+	a.skipTo(a.mark())
 	return nil
 }
 
@@ -176,7 +187,7 @@ func (a *Applier) install(s swap, observer Observer) {
 	observer.Swapped()
 	view := a.backend.Pin()
 	defer view.Release()
-	a.advance(view.Mark().Index)
+	a.skipTo(view.Mark())
 	a.handover.Swapped(view)
 	s.done <- nil
 }
@@ -205,7 +216,7 @@ func (a *Applier) applyNext(ctx context.Context, observer Observer) error {
 func (a *Applier) skipInstalled(entries []Entry) []Entry {
 	for len(entries) > 0 && entries[0].Index <= a.Applied() {
 		if done := entries[0].Done; done != nil {
-			done(state.Result{Err: rpctypes.ErrGRPCTimeout})
+			done(state.Result{Index: entries[0].Index, Err: rpctypes.ErrGRPCTimeout})
 		}
 		entries = entries[1:]
 	}
@@ -221,7 +232,7 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 	case first == t.long:
 		return a.applyLong(ctx, t, observer)
 	}
-	b, out := a.backend.Begin(), outcome{}
+	b, out := a.backend.Begin(), a.newOutcome()
 	for i, e := range t.entries {
 		if e.Index == t.long || i > 0 && e.Command.Compacts() { // replies are read from a view before the compaction
 			break
@@ -237,7 +248,7 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 			break
 		}
 	}
-	return a.publish(b, t, &out, observer)
+	return a.publish(ctx, b, t, &out, observer)
 }
 
 // provedLong makes the task's entry i begin a job. One from before there were jobs is applied by itself.
@@ -256,13 +267,22 @@ type outcome struct {
 	entries int
 	effects state.Effects
 	results []state.Result // of those that have a Done
+	// recorder is shown each of them.
+	recorder *ledger.Recorder
+}
+
+func (a *Applier) newOutcome() outcome {
+	a.recorder.Begin()
+	return outcome{recorder: &a.recorder}
 }
 
 func (o *outcome) add(b *backend.Batch, e Entry, apply applyFunc) error {
-	result, err := apply(b, e.Index, e.Term, e.Command, e.Done != nil, &o.effects)
+	wanted := o.recorder.Expect(e.Command) || e.Done != nil
+	result, err := apply(b, e.Index, e.Term, e.Command, wanted, &o.effects)
 	if err != nil {
 		return fmt.Errorf("apply entry %d: %w", e.Index, err)
 	}
+	o.recorder.Record(&result, e.Done != nil)
 	if o.entries++; e.Done != nil {
 		o.results = append(o.results, result)
 	}
@@ -270,7 +290,7 @@ func (o *outcome) add(b *backend.Batch, e Entry, apply applyFunc) error {
 }
 
 // publish ends a batch, and takes its entries off the task.
-func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Observer) (err error) {
+func (a *Applier) publish(ctx context.Context, b *backend.Batch, t *task, out *outcome, observer Observer) (err error) {
 	entries, effects, results := t.entries[:out.entries], out.effects, out.results
 	t.entries = t.entries[len(entries):]
 	if err := extendDigest(b, entries); err != nil {
@@ -292,7 +312,8 @@ func (a *Applier) publish(b *backend.Batch, t *task, out *outcome, observer Obse
 		observer.Audited(view)
 	}
 	a.advance(view.Mark().Index)
-	a.handover.Published(view, &effects, results)
+	a.handover.Published(view, &effects, a.recorder.AppendUnfinished(results))
+	a.recorder.Publish(ctx, view.Mark().Index, view.Mark().Term)
 	for _, e := range entries {
 		if e.Done != nil {
 			e.Done(results[0])

@@ -62,7 +62,7 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 	if err != nil {
 		return err
 	}
-	var out outcome
+	out := a.newOutcome()
 	if err := out.add(b, e, state.Apply); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 			return err
 		}
 	}
-	return a.publish(b, t, &out, observer)
+	return a.publish(ctx, b, t, &out, observer)
 }
 
 // applyFunc is state.Apply or state.ApplyShort.

@@ -1,0 +1,39 @@
+package raftnode
+
+import (
+	"fmt"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+func TestAProposalThatWasOverwrittenHereAndWinsElsewhereGetsItsResult(t *testing.T) {
+	first, second := newProposal(2, 10, 2), newProposal(4, 10, 1)
+	all := proposals{first, second}
+	run := []apply.Entry{{Index: 10, Term: 2, Command: storetest.Put(1)}, {Index: 11, Term: 5}}
+	all.match(run)
+	run[0].Done(state.Result{Index: 10})
+	<-first.complete
+	<-second.complete
+	storetest.Equal(t, "the outcomes", fmt.Sprint(first.results[0].Err, first.results[1].Err, second.results[0].Err), fmt.Sprint(nil, ErrNotLeader, ErrNotLeader))
+	storetest.Equal(t, "entries that still wait", all.entries(), 0)
+}
+
+func TestAStampedCommandIsProposedOnlyInItsScope(t *testing.T) {
+	in := func(term, after uint64) state.Command {
+		return storetest.Put(1).AppendStamped(nil, state.Stamp{Scope: state.Scope{Term: term, After: after}})
+	}
+	var entries []*raftpb.Entry
+	for _, command := range []state.Command{
+		storetest.Put(1), in(3, 5), in(2, 5), in(4, 5), in(3, 11),
+		state.Close(state.Scope{Term: 3, After: 5}), in(3, 4), in(3, 5), in(3, 6),
+	} {
+		entries = append(entries, &raftpb.Entry{Data: command})
+	}
+	admitted, refused := new(scopes).sift(entries, 3, 10)
+	storetest.Equal(t, "the count admitted, and the places refused", fmt.Sprint(len(admitted), refused), "4 [2 3 4 6 7]")
+}

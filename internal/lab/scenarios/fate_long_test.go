@@ -1,0 +1,143 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/trouble"
+)
+
+// countThrough has clients of each node write keys of their own all through a story, in turn with a plain reply
+// and with one that is read. Every write must succeed, and find in the key's version that each before it was applied once.
+func (s *stage) countThrough(story func(), nodes ...*node) {
+	s.t.Helper()
+	const clientsEach = 16
+	var clients errgroup.Group
+	ctx := s.within(patience)
+	told, end := context.WithCancel(ctx)
+	defer end()
+	for _, n := range nodes {
+		for i := range clientsEach {
+			key, kv := fmt.Appendf(nil, "count/%s/%d/%d", n.Name, i, time.Now().UnixNano()), pb.NewKVClient(n.Conn())
+			clients.Go(func() error {
+				for count, last := int64(2), false; !last; count += 2 {
+					last = told.Err() != nil
+					put, err := kv.Put(ctx, &pb.PutRequest{Key: key})
+					if err != nil {
+						return fmt.Errorf("write %d of %s: %w", count-1, key, err)
+					}
+					reply, err := kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
+						{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, PrevKv: true}}},
+						{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}},
+					}})
+					if err != nil {
+						return fmt.Errorf("write %d of %s: %w", count, key, err)
+					}
+					if before := reply.Responses[0].GetResponsePut().PrevKv; before.GetModRevision() != put.Header.Revision {
+						return fmt.Errorf("write %d got revision %d, and left %v", count-1, put.Header.Revision, before)
+					}
+					if got := reply.Responses[1].GetResponseRange().Kvs[0]; got.Version != count || got.ModRevision != reply.Header.Revision {
+						return fmt.Errorf("write %d got revision %d, and left %v", count, reply.Header.Revision, got)
+					}
+				}
+				return nil
+			})
+		}
+	}
+	time.Sleep(300 * time.Millisecond)
+	story()
+	end()
+	s.must(clients.Wait())
+}
+
+var leaderFailures = map[string]func(s *stage, leader *node){
+	"killed": func(_ *stage, leader *node) { leader.Kill() },
+	"silent": func(s *stage, leader *node) { s.Partition(cluster.BlackHole, leader) },
+}
+
+// replaceLeader makes the leader fail, and waits until a survivor takes a write.
+func (s *stage) replaceLeader(fail func(*stage, *node), leader, survivor *node) {
+	s.t.Helper()
+	fail(s, leader)
+	s.put(survivor, "after", "")
+}
+
+func TestNoWriteEndsUnknownWhenTheLeaderFails(t *testing.T) {
+	t.Parallel()
+	for name, fail := range leaderFailures {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 3)
+			leader, survivors := s.roles()
+			survivors = append(survivors, s.addReadReplicas(2)...)
+			s.countThrough(func() { s.replaceLeader(fail, leader, survivors[0]) }, survivors...)
+		})
+	}
+}
+
+func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
+	t.Parallel()
+	for name, fail := range leaderFailures {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 5, shortLog...)
+			leader, followers := s.roles()
+			victim := followers[0]
+			s.fill(leader, "k/", fileBytes>>16, 1<<16)
+			s.beginTransfer(victim)
+			s.countThrough(func() { s.replaceLeader(fail, leader, victim) }, victim)
+			if s.metric(victim, installs) != 0 {
+				t.Fatal("the swap ended too soon for this test")
+			}
+		})
+	}
+}
+
+func TestNoWriteEndsUnknownWhenTheLeadersDiskOrApplierHangs(t *testing.T) {
+	t.Parallel()
+	for _, part := range []trouble.Name{"log.sync", "applier"} {
+		t.Run(string(part), func(t *testing.T) {
+			s := startTroubled(t, cluster.Options{Size: 3})
+			leader, survivors := s.roles()
+			s.countThrough(func() {
+				s.trouble(leader, part)
+				s.awaitLog(leader, "handing over the lead")
+				s.put(survivors[0], "after", "")
+			}, survivors...)
+		})
+	}
+}
+
+func TestNoWriteEndsUnknownWhenItsLinkBreaksAndTheLeaderStays(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	s.countThrough(func() {
+		for range 10 {
+			s.SetLink(followers[0], leader, cluster.Link{Cut: cluster.Reset})
+			time.Sleep(20 * time.Millisecond)
+			s.Heal()
+			time.Sleep(100 * time.Millisecond)
+		}
+	}, followers[0])
+}
+
+func TestNoWriteEndsUnknownWhenTheReplicaThatPassesItOnDies(t *testing.T) {
+	s := start(t, 3)
+	_, followers := s.roles()
+	reader := s.addReadReplicas(1)[0]
+	s.countThrough(func() {
+		i := slices.IndexFunc(followers, func(n *node) bool { return s.metric(n, "swapline_downstream_replicas") > 0 })
+		if i < 0 {
+			t.Fatal("no follower feeds the read replica")
+		}
+		followers[i].Kill()
+		s.put(reader, "after", "")
+	}, reader)
+}

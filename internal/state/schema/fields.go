@@ -1,0 +1,47 @@
+package schema
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// Fields goes through a protobuf message without building it. It takes varints and byte strings, and no other type.
+type Fields struct {
+	Rest []byte
+	// Bad is set once a field is cut short or of another type.
+	Bad bool
+
+	// These describe the field that Next has found. A byte string, which points into the message, is never nil.
+	Number protowire.Number
+	Uint   uint64
+	Bytes  []byte
+}
+
+// Next moves to the next field, and reports whether there is one.
+func (f *Fields) Next() bool {
+	if len(f.Rest) == 0 {
+		return false
+	}
+	number, form, tag := protowire.ConsumeTag(f.Rest)
+	size := -1
+	switch f.Number, f.Uint, f.Bytes = number, 0, nil; {
+	case tag < 0:
+	case form == protowire.VarintType:
+		f.Uint, size = protowire.ConsumeVarint(f.Rest[tag:])
+	case form == protowire.BytesType:
+		f.Bytes, size = protowire.ConsumeBytes(f.Rest[tag:])
+	}
+	if size < 0 {
+		f.Rest, f.Bad = nil, true
+		return false
+	}
+	f.Rest = f.Rest[tag+size:]
+	return true
+}
+
+// AppendUintField adds a varint to a protobuf message.
+func AppendUintField(b []byte, number protowire.Number, v uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, number, protowire.VarintType), v)
+}
+
+// AppendBytesField adds a byte string to a protobuf message.
+func AppendBytesField(b []byte, number protowire.Number, v []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, number, protowire.BytesType), v)
+}
