@@ -36,8 +36,9 @@ Only the last was built. The others were weighed by argument.
 
 | Check | Result |
 |---|---|
-| The five `TestNoWrite…EndsUnknown…` scenarios | Pass. On `a8a9fc5`, BEFORE |
-| The simulator, whose seeds now all end with `lose-leader` | SIM |
+| The five `TestNoWrite…EndsUnknown…` scenarios | Pass: a leader that is killed, silent or hung, also during a swap; a link that breaks; an upstream that dies |
+| The simulator, whose seeds now all end with `lose-leader` | 12 of 12 pass |
+| The same with a planted bug: no stamps; resending at once; trusting one's own applier after a file | Found by seeds 1, 1 and 2 |
 
 ## Still unknown
 
