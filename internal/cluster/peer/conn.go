@@ -25,7 +25,7 @@ type Conn struct {
 
 	network  *Network
 	opening  hello // what the dialler asked for
-	earlier  bool  // the dialler's disk is at an earlier version than this listener's
+	stranger bool  // see OutdatedStranger
 	traffic  traffic
 	source   io.Reader // of reader
 	reader   *bufio.Reader
@@ -65,8 +65,8 @@ func (c *Conn) readSocket(p []byte) (int, error) {
 	return n, err
 }
 
-// SoughtFromEarlierVersion reports whether a replica at an earlier cluster version has dialled this member by its ID.
-func (c *Conn) SoughtFromEarlierVersion() bool { return c.earlier && c.opening.To != 0 }
+// OutdatedStranger reports whether a link's dialler is unlisted and at an earlier cluster version, and was not told of the later one.
+func (c *Conn) OutdatedStranger() bool { return c.stranger }
 
 // OnBytes has the reading goroutine, which must be the caller, call f whenever
 // bytes arrive. That tells a large frame on a slow link from a silent peer.

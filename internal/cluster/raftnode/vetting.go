@@ -151,10 +151,6 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello, err := peer.ReadJSON[greeting](conn)
 	from := conn.Remote.Member
-	// The third release hangs up on a later version, which a sole voter raises by itself. Whoever lists this member was one since this one joined.
-	if err != nil && conn.SoughtFromEarlierVersion() && n.joiner.Alone() {
-		n.forks.MeetStranger(from, n.Store.Identity().Since)
-	}
 	if err != nil || conn.Remote.Cluster == 0 {
 		return greeting{}, false
 	}
@@ -163,7 +159,10 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 		_ = peer.WriteJSON(conn, verdictForked) // or it greets again
 		return greeting{}, false
 	}
-	if err := n.witness.Check(from, hello.Testimony); err != nil {
+	// The third release names no history. It gets no link in a standoff, nor once the version is raised, however far behind this file is.
+	third := hello.History.Last == 0
+	barred := third && (conn.OutdatedStranger() || n.forks.InStandoff())
+	if err := n.witness.Check(from, hello.Testimony); err != nil && !barred {
 		n.yield(err)
 		return greeting{}, false
 	}
@@ -171,7 +170,8 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	switch {
 	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
 		return greeting{}, false // it would leave, and a crash could make this node need it again
-	case answer != verdictWelcome && hello.History.Last == 0 && n.forks.MeetStranger(from, hello.Since):
+	case (barred || third && answer != verdictWelcome) && n.forks.MeetStranger(ctx, from, hello.Since, hello.PeerURLs),
+		barred && answer == verdictWelcome:
 		return greeting{}, false
 	case answer != verdictWelcome:
 	case n.witness.RolledBack(from, hello.Testimony):

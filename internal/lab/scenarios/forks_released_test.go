@@ -8,7 +8,6 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -86,7 +85,7 @@ func outgrowThirdRelease(t *testing.T, flags ...string) (m *mixed, first *node, 
 }
 
 func TestFirstVoterThatOutgrewPeersOfTheThirdReleaseGivesWay(t *testing.T) {
-	for name, flags := range map[string][]string{"having raised its version": nil, "at their version": {holdThird}} {
+	for name, flags := range bothVersions {
 		t.Run(name, func(t *testing.T) {
 			m, first, peers := outgrowThirdRelease(t, flags...)
 			m.Heal()
@@ -98,22 +97,46 @@ func TestFirstVoterThatOutgrewPeersOfTheThirdReleaseGivesWay(t *testing.T) {
 	}
 }
 
-// Those peers greet it exactly as the members of a false history would greet a sound cluster.
-func TestRevertedVoterThatWasGivenMembersGivesWayToTheThirdRelease(t *testing.T) {
-	m, first, peers := outgrowThirdRelease(t, holdThird)
-	added := m.nextNode()
-	m.builds.Store(added.Index, m.current)
-	m.Partition(cluster.Reset, first, added)
-	m.must(m.tryToGrow(added))
-	m.Heal()
-	m.awaitMetric(first, forkSeen, 1)
-	m.expect("saved", "together", peers...)
-	var fault error
-	if got, err := m.tryGet(first, "saved", false); err == nil && got != "together" {
-		fault = fmt.Errorf("with its peers in reach, it still answers %q", got)
+// With no log to show who was removed, the peers' terms show that they never were.
+func TestFirstVoterThatTrimmedItsLogGivesWayToTheThirdRelease(t *testing.T) {
+	for name, flags := range bothVersions {
+		t.Run(name, func(t *testing.T) {
+			m, first, peers := outgrowThirdRelease(t, append(flags, "--snapshot-count=8", "--snapshot-catchup-entries=2")...)
+			m.fill(first, "later/", 50, 1) // a start forgets what was trimmed
+			m.awaitMetric(first, "swapline_log_first_index", 100)
+			m.Heal()
+			m.awaitGivingWay(first)
+			m.whole(m.Nodes()...)
+			m.kept(first, "*/state/state-*.db")
+			m.neverDoubted(peers...)
+		})
 	}
-	knownbug.Fails(t, fault)
 }
+
+// Those peers greet it exactly as the members of a false history would greet a sound cluster. So its side stops, and keeps its disks for an operator.
+func TestRevertedVoterThatWasGivenMembersGivesWayToTheThirdRelease(t *testing.T) {
+	for name, flags := range bothVersions {
+		t.Run(name, func(t *testing.T) {
+			m, first, peers := outgrowThirdRelease(t, flags...)
+			side := []*node{first, m.nextNode(), m.nextNode()}
+			m.Partition(cluster.Reset, side...)
+			for _, added := range side[1:] {
+				m.builds.Store(added.Index, m.current)
+				m.must(m.tryToGrow(added))
+			}
+			m.Heal()
+			m.awaitMetric(first, forkSeen, 1)
+			for _, n := range side {
+				m.awaitLog(n, standoff)
+			}
+			m.serveNothing(side...)
+			m.expect("saved", "together", peers...)
+			m.neverDoubted(peers...)
+		})
+	}
+}
+
+var bothVersions = map[string][]string{"having raised its version": nil, "at their version": {holdThird}}
 
 const (
 	standoff  = "nothing shows which is the original"
