@@ -335,6 +335,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-reverted-first-voter-goes-on-beside-its-peers](bug-reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned |
 | [bug-reverted-first-voter-outgrows-its-peers](bug-reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered |
 | [bug-reverted-first-voter-serves-alone](bug-reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called |
+| [bug-reverts-that-went-unexposed](bug-reverts-that-went-unexposed.md) | Reverts went unexposed behind a trimmed log, and beside peers of the third release |
 | [bug-reverted-volume-forgets-writes](bug-reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write |
 | [bug-revisions-repeat-after-a-start-in-the-future](bug-revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future |
 | [bug-revisions-repeat-after-quick-second-restore](bug-revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession |

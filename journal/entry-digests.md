@@ -34,7 +34,7 @@ A wrong guess: the digest was meant to begin after the entry that raises the ver
 ## Left
 
 Digests reach as far back as the log. A replica that returns behind the trimmed log takes a file as any laggard does. Its reads are right, but its watchers go on, and its lost writes are not kept.
-Nor can `swapline accept` compare two such disks whose logs end at different indexes.
+Nor can `swapline accept` compare two such disks whose logs end at different indexes. Both were [fixed later](bug-reverts-that-went-unexposed.md).
 
 **Tests.** `TestDigestsShowAForkWithinAnEpoch` (epoch), `TestDigestsDependOnNoBatchRestartOrSwap` (store), `TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites` (follow),
 `TestALeaderThatWasRevertedWithItsMemoryIsNotFollowed` and `TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead` (raftnode). None reverts a real process's memory.

@@ -47,7 +47,7 @@ The same function compares both kinds. The runs and eras in the log's note are g
 That release's members name no history in a greeting. At first that let a reverted first voter, once it had outgrown their counters, tell them that they were removed.
 Now a member of which neither the file nor the log has a trace gets no verdict, and a sole voter gives way to it. A sole voter raises its version by itself, after which those peers hang up before they greet.
 So the same check runs when a member at an earlier version dials it by its ID for a link, and hangs up.
-With other voters it only reports the fork, as the strays of a false history greet a sound cluster in the same way. With a trimmed log it cannot tell them from removed members. The third release's list of runs covered some of both.
+With other voters it only reports the fork, as the strays of a false history greet a sound cluster in the same way. With a trimmed log it cannot tell them from removed members. The third release's list of runs covered some of both. [Asking the peer](bug-reverts-that-went-unexposed.md) has since replaced this.
 
 ## Left
 

@@ -4,8 +4,6 @@ package state
 // be compared with any other history, wherever a swap or a backup takes it.
 
 import (
-	"encoding/binary"
-
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state/schema"
@@ -52,42 +50,6 @@ func Epochs(r backend.Reader) (epoch.History, error) {
 	return h, err
 }
 
-// Digest returns that of the file's entries. One from before the fourth version has none.
-func Digest(r backend.Reader) (epoch.Digests, error) {
-	index, sum, err := loadDigest(r)
-	if index == 0 {
-		return epoch.Digests{}, err
-	}
-	return epoch.DigestAt(index, sum), nil
-}
-
-// ExtendDigest brings the digest up to b's last entry. sumAfter adds up the fingerprints of b's entries after an index.
-func ExtendDigest(b *backend.Batch, sumAfter func(index uint64) epoch.Digest) error {
-	index, sum, err := loadDigest(b)
-	if index != 0 {
-		storeDigest(b, sum+sumAfter(index))
-	}
-	return err
-}
-
-func loadDigest(r backend.Reader) (index uint64, sum epoch.Digest, err error) {
-	stored, err := r.Get(schema.MetaBucket, schema.DigestKey)
-	if stored == nil {
-		return 0, 0, err
-	}
-	if len(stored) != digestSize {
-		return 0, 0, schema.Damaged("malformed digest")
-	}
-	return binary.BigEndian.Uint64(stored), epoch.Digest(binary.BigEndian.Uint32(stored[8:])), nil
-}
-
-const digestSize = 8 + 4
-
-func storeDigest(b *backend.Batch, sum epoch.Digest) {
-	stored := binary.BigEndian.AppendUint64(make([]byte, 0, digestSize), b.Mark().Index)
-	b.Put(schema.MetaBucket, schema.DigestKey, binary.BigEndian.AppendUint32(stored, uint32(sum)))
-}
-
 // recordEpoch adds an epoch, and forgets the oldest if there are too many.
 func recordEpoch(b *backend.Batch, e epoch.Epoch) error {
 	if version, err := ClusterVersion(b); err != nil || version < EpochsSince {
@@ -110,6 +72,8 @@ func BeginRecords(b *backend.Batch, id uint64) error {
 	}
 	mark := b.Mark()
 	storeFormer(b, Former{Since: mark.Index})
-	storeDigest(b, 0)
+	if err := beginDigest(b); err != nil {
+		return err
+	}
 	return recordEpoch(b, epoch.Epoch{First: mark.Index, Term: mark.Term, ID: id})
 }

@@ -91,7 +91,7 @@ func (h *hasher) addHistory(revision int64) error {
 
 func (h *hasher) addBucket(b backend.Bucket) error {
 	return schema.Scan(h.r, b, schema.Span{}, func(key, value []byte) (bool, error) {
-		if b != schema.MetaBucket || !bytes.Equal(key, schema.SweepKey) {
+		if b != schema.MetaBucket || !bytes.Equal(key, schema.SweepKey) && !bytes.HasPrefix(key, schema.ClosedDigests.From) {
 			h.add(key, value, int64(b))
 		}
 		return true, h.step()

@@ -28,8 +28,7 @@ func (r request) history() epoch.History {
 // and only one that was reverted with its memory, and so goes on in that epoch, can meet a replica that has more of it.
 func (s *Server) forksFrom(theirs epoch.History) bool {
 	way, _ := s.Routes.Get()
-	own := s.Store.History()
-	relation := epoch.Compare(own, theirs)
+	relation := epoch.Compare(s.Store.DigestedFor(s.Store.History(), theirs), theirs)
 	return relation == epoch.Forked || relation == epoch.Ahead && way.Leading && theirs.Newest().Term == way.Term
 }
 

@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/epoch"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -125,9 +123,5 @@ func TestARevertWithMemoryShowsAfterTheLogIsTrimmed(t *testing.T) {
 	storetest.Must(t, d.Log.Sync())
 	storetest.Must(t, d.Backend.Flush(t.Context()))
 	d.Trim(30, store.NoHold)
-	var fault error
-	if !leader.forksFrom(reader) {
-		fault = errors.New("the leader takes the replica for one that lags, and would send it a file")
-	}
-	knownbug.Fails(t, fault)
+	storetest.Equal(t, "a fork", leader.forksFrom(reader), true)
 }

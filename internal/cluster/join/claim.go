@@ -35,6 +35,9 @@ type Claim struct {
 	Store    state.StoreID `json:",omitempty"`
 	Cluster  uint64        `json:",omitempty"`
 	History  epoch.History `json:",omitzero"`
+
+	// forked is set if the file of the founder that heard the claim shows another history.
+	forked bool
 }
 
 func (c Claim) history() epoch.History {
@@ -82,7 +85,7 @@ func (c *claims) collect(ctx context.Context, through surveyor, readers []state.
 	asking.SetLimit(askedAtOnce)
 	for _, r := range readers {
 		asking.Go(func() error {
-			claim, err := ask[Claim](ctx, through, r.URL, peer.CallClaim)
+			claim, err := ask[Claim](ctx, through, r.URL, peer.CallClaim, nil)
 			if err == nil {
 				c.hear(r.URL, claim)
 			}
@@ -113,12 +116,11 @@ func (s situation) highestClaimed() (revision int64) {
 // requireClaimsMet refuses the best of the accepted disks if it lacks what a read replica has claimed.
 func requireClaimsMet(best Standing, claims []Claim) error {
 	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
-		switch rank(best.history(), c.history()) {
-		case epoch.Equal, epoch.Behind:
-		case epoch.Forked:
+		switch is := rank(best.history(), c.history()); {
+		case is == epoch.Forked || c.forked:
 			return notYetf("the read replica %s is at revision %d, and a rollback has parted its history from that of %q at revision %d: "+
 				"to keep only the read replica's, %s; to keep only the founder's, %s", c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)
-		default:
+		case is != epoch.Equal && is != epoch.Behind:
 			return notYetf("the read replica %s, at revision %d, has entries that %q may lack at revision %d: to keep them, %s; to go on without them, %s",
 				c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)
 		}

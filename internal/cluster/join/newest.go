@@ -43,7 +43,11 @@ func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (dat
 		}
 	}
 	for _, other := range all[1:] {
-		if is := rank(all[0].History, other.History); other.cluster != all[0].cluster || is != epoch.Equal && is != epoch.Behind {
+		best, err := all[0].disk.DigestedFor(all[0].History, other.History)
+		if err != nil {
+			return "", err
+		}
+		if is := rank(best, other.History); other.cluster != all[0].cluster || is != epoch.Equal && is != epoch.Behind {
 			return "", fmt.Errorf("%v and %v may each have writes that the other lacks: "+
 				"move the one that you do not want out of %s, and accept again", all[0], other, dir.Path())
 		}

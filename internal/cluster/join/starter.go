@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/store"
@@ -69,6 +70,10 @@ func (s *starter) situation() situation {
 	now := s.opened
 	now.disk, now.now, now.newCluster, now.newStore = *s.store.Identity(), trouble.Wall(), datadir.NewID(), state.NewStoreID()
 	now.listening, now.claims = s.listener.listening(), s.claims.all()
+	for url, c := range now.claims {
+		c.forked = epoch.Compare(s.store.DigestedFor(now.disk.Accepted, c.History), c.History) == epoch.Forked
+		now.claims[url] = c
+	}
 	var recent bool
 	if now.inviters, recent = s.listener.invitation(); recent {
 		now.invited = s.listener.obstacle()
@@ -225,10 +230,13 @@ func (s *starter) standing() (Standing, error) {
 	return standing, nil
 }
 
-func (s *starter) serveStanding(context.Context, peer.Identity, []byte) ([]byte, error) {
+func (s *starter) serveStanding(_ context.Context, _ peer.Identity, request []byte) ([]byte, error) {
 	standing, err := s.standing()
 	if err != nil {
 		return nil, err
+	}
+	if theirs, err := epoch.Decode(request); err == nil && standing.Accepted {
+		standing.History = s.store.DigestedFor(standing.History, theirs)
 	}
 	return json.Marshal(standing)
 }

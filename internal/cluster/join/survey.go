@@ -32,19 +32,20 @@ type answer struct {
 // survey returns the answers at these URLs, whatever their clusters.
 func (s surveyor) survey(ctx context.Context, urls []string) []answer {
 	answers := make([]answer, len(urls))
+	accepted := s.store.Identity().Accepted.Append(nil) // a disk with more answers with the digest that this can be compared with
 	var asking sync.WaitGroup
 	for i, url := range urls {
 		answers[i].url, answers[i].asked = url, time.Now()
-		asking.Go(func() { answers[i].Standing, _ = ask[Standing](ctx, s, url, peer.CallStanding) })
+		asking.Go(func() { answers[i].Standing, _ = ask[Standing](ctx, s, url, peer.CallStanding, accepted) })
 	}
 	asking.Wait()
 	return slices.DeleteFunc(answers, func(a answer) bool { return a.ID == 0 })
 }
 
-func ask[Reply Standing | Claim](ctx context.Context, s surveyor, url string, method peer.Method) (reply Reply, err error) {
+func ask[Reply Standing | Claim](ctx context.Context, s surveyor, url string, method peer.Method, request []byte) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.callTimeout(url))
 	defer cancel()
-	body, err := s.network.Inquire(ctx, url, method)
+	body, err := s.network.Tell(ctx, url, method, request)
 	if err != nil {
 		return reply, err
 	}

@@ -45,6 +45,10 @@ var (
 	SweepKey          = []byte("sweep") // belongs to one file; not replicated
 )
 
+// ClosedDigests are the keys of MetaBucket that hold the digests before those in DigestKey.
+// When they are pruned depends on a replica's batches, so they are not hashed.
+var ClosedDigests = Span{From: []byte("~digests/"), To: []byte("~digests0")}
+
 // MaxKeyBytes limits keys and the names of users and roles.
 // It leaves room under backend.MaxKeySize, as some buckets put a prefix before them.
 const MaxKeyBytes = 32_000

@@ -31,6 +31,8 @@ type Entry struct {
 	// Done, if set, gets the result, which has the entry's index, once reads can see it.
 	// It must not block, and must see to it that the result is finished or discarded.
 	Done func(state.Result)
+
+	revision int64 // the file's, once the entry is applied
 }
 
 // Observer is told of each change, on the applier and before any waiter. Only
@@ -239,7 +241,7 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 		}
 		a.turn.Step()
 		trouble.Hang(trouble.HungApplier)
-		if err := out.add(b, e, state.ApplyShort); errors.Is(err, state.ErrLong) {
+		if err := out.add(b, &t.entries[i], state.ApplyShort); errors.Is(err, state.ErrLong) {
 			return t.provedLong(b, i) // the next batch starts again
 		} else if err != nil {
 			return err
@@ -276,13 +278,14 @@ func (a *Applier) newOutcome() outcome {
 	return outcome{recorder: &a.recorder}
 }
 
-func (o *outcome) add(b *backend.Batch, e Entry, apply applyFunc) error {
+func (o *outcome) add(b *backend.Batch, e *Entry, apply applyFunc) error {
 	wanted := o.recorder.Expect(e.Command) || e.Done != nil
 	result, err := apply(b, e.Index, e.Term, e.Command, wanted, &o.effects)
 	if err != nil {
 		return fmt.Errorf("apply entry %d: %w", e.Index, err)
 	}
 	o.recorder.Record(&result, e.Done != nil)
+	e.revision = b.Mark().Revision
 	if o.entries++; e.Done != nil {
 		o.results = append(o.results, result)
 	}

@@ -24,13 +24,9 @@ func FromLog(e *raftpb.Entry) Entry {
 
 // extendDigest adds a batch's entries to the file's digest.
 func extendDigest(b *backend.Batch, entries []Entry) error {
-	return state.ExtendDigest(b, func(after uint64) (sum epoch.Digest) {
-		for i := range entries {
-			if entries[i].Index > after {
-				sum += entries[i].Fingerprint
-			}
-		}
-		return sum
+	return state.ExtendDigest(b, entries[0].Index, func(index uint64) state.Fingerprint {
+		e := &entries[index-entries[0].Index]
+		return state.Fingerprint{Sum: e.Fingerprint, Revision: e.revision}
 	})
 }
 

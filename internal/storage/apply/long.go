@@ -63,7 +63,7 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 		return err
 	}
 	out := a.newOutcome()
-	if err := out.add(b, e, state.Apply); err != nil {
+	if err := out.add(b, &t.entries[0], state.Apply); err != nil {
 		return err
 	}
 	if version > compat.First { // no leader of the first release held reads back

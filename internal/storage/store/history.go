@@ -73,6 +73,14 @@ func (s *Store) History() epoch.History {
 	return known
 }
 
+// DigestedFor prepares this disk's history for a comparison with one that may end before the log begins.
+func (s *Store) DigestedFor(own, other epoch.History) epoch.History {
+	view := s.Backend.Pin()
+	defer view.Release()
+	own, _ = state.DigestedFor(view, own, other) // the store is told of a failed read
+	return own
+}
+
 // Append adds entries and hard state to the log, as [raftlog.Log.Append] does, and to the history.
 func (s *Store) Append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 	s.history.update(func(h epoch.History) epoch.History {

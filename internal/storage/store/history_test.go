@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/compat"
@@ -158,4 +159,77 @@ func TestABlankDiskHasTheHistoryThatAdmittedItUntilItsFirstFile(t *testing.T) {
 	storetest.Equal(t, "its last index after a restart", d.History().Last, 2)
 	must(t, d.Swap(t.Context(), d.Stage(t, 9, 2, self)))
 	storetest.Equal(t, "that after the swap", d.History().Last, 9)
+}
+
+// run commits and applies commands in the term 2, a few at a time.
+func run(d storetest.Disk, count int, command func(index uint64) state.Command) {
+	var entries []*raftpb.Entry
+	for index := d.LastIndex() + 1; len(entries) < count; index++ {
+		entries = append(entries, &raftpb.Entry{Index: &index, Term: new(uint64(2)), Data: command(index)})
+	}
+	d.Append(entries, &raftpb.HardState{Term: new(uint64(2)), Commit: new(d.LastIndex() + uint64(count))})
+	for batch := range slices.Chunk(entries, 50) {
+		applyEntries(d, batch...)
+	}
+}
+
+func blank(uint64) state.Command { return nil }
+
+// The donor's leader may have been reverted with its memory, so the epochs are the same.
+func TestAFileShowsAForkWithinAnEpochAtAnyDistance(t *testing.T) {
+	oneLost := func(index uint64) state.Command {
+		if index == 200 {
+			return storetest.Put(0)
+		}
+		return storetest.Put(index)
+	}
+	for name, c := range map[string]struct {
+		theirs  func(index uint64) state.Command
+		idle    int
+		refused bool
+	}{
+		"the same entries":                    {storetest.Put, 0, false},
+		"the same entries, and an idle while": {storetest.Put, 300, false},
+		"one other entry":                     {oneLost, 0, true},
+		"one other entry, and an idle while":  {oneLost, 300, true},
+		"no revisions in place of those lost": {blank, 0, true},
+	} {
+		d, donor := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+		run(d, 300, storetest.Put)
+		run(donor, 300, c.theirs)
+		run(d, c.idle, blank)
+		run(donor, 600, blank)
+		run(donor, 600, storetest.Put)
+		file := d.StageFrom(t, donor)
+		storetest.Equal(t, name, errors.Is(store.RequireContinuation(d.Store, file.View()), epoch.ErrForked), c.refused)
+		file.Discard()
+	}
+}
+
+func TestAFileKeepsDigestsOnlyWhileItKeepsTheirRevisions(t *testing.T) {
+	d, laggard := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+	kept := func(index uint64) bool {
+		view := d.Backend.Pin()
+		defer view.Release()
+		got, err := state.DigestAt(view, index)
+		must(t, err)
+		return len(got.Sums) > 0 && slices.Equal(got.Sums, d.History().Digests.Only(index).Sums)
+	}
+	run(laggard, 200, storetest.Put)
+	run(d, 1000, storetest.Put)
+	run(d, 1000, blank)
+	storetest.Equal(t, "kept at a revision", kept(200), true)
+	storetest.Equal(t, "kept in an idle while", kept(1500), false)
+
+	run(d, 1, func(uint64) state.Command {
+		command, err := state.Internal(&pb.CompactionRequest{Revision: 900})
+		must(t, err)
+		return command
+	})
+	run(d, 300, blank)
+	storetest.Equal(t, "kept at a compacted revision", kept(700), false)
+	storetest.Equal(t, "kept at the compaction", kept(900), true)
+	file := laggard.StageFrom(t, d)
+	defer file.Discard()
+	must(t, store.RequireContinuation(laggard.Store, file.View()))
 }

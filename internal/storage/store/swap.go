@@ -59,8 +59,15 @@ func (s *Store) requireContinuation(file backend.Reader) error {
 	view := s.Backend.Pin()
 	defer view.Release()
 	own, before, after := s.History(), view.Mark(), file.Mark()
+	lacks, err := state.LacksRevisions(file, view)
+	for _, index := range [...]uint64{own.Committed, own.Last} { // the log goes further than the view, and need not end in revisions
+		earlier, readErr := state.DigestedFor(file, theirs, own.DigestedAt(index))
+		lacks, err = lacks || epoch.Compare(own, earlier) == epoch.Forked, errors.Join(err, readErr)
+	}
 	switch relation := epoch.Compare(own, theirs); {
-	case relation == epoch.Forked || after.Index >= before.Index && after.Revision < before.Revision:
+	case err != nil:
+		return err
+	case lacks || relation == epoch.Forked || after.Index >= before.Index && after.Revision < before.Revision:
 		return Forked("this disk has writes that a newer file lacks, as after a rollback of the voters' disks", epoch.History{})
 	case relation == epoch.Unknown && own.At(own.Committed).ID != 0:
 		return Forked(fmt.Sprintf("this disk has missed over %d elections, so nothing shows that the cluster has gone on from it", epoch.Kept), epoch.History{})

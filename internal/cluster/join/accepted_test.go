@@ -1,0 +1,61 @@
+package join
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/apply"
+	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/storage/store/storetest"
+)
+
+// acceptedAt returns the starter of an accepted disk whose entries, all of one epoch, end at last. The tenth puts this value.
+func acceptedAt(t *testing.T, last, tenth uint64) *starter {
+	disk, logger := storetest.Found(t, store.Retention{}, state.Member{ID: 1}), slog.New(slog.DiscardHandler)
+	for index := uint64(2); index <= last; index++ {
+		entry, applied := &raftpb.Entry{Index: &index, Term: new(uint64(2)), Data: storetest.Put(index)}, make(chan struct{})
+		if index == 10 {
+			entry.Data = storetest.Put(tenth)
+		}
+		disk.Append([]*raftpb.Entry{entry}, &raftpb.HardState{Term: entry.Term, Commit: &index})
+		disk.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
+		<-applied
+	}
+	storetest.Must(t, errors.Join(disk.Log.Sync(), disk.Backend.Flush(t.Context())))
+	disk.Stop()
+	_, err := Accept(t.Context(), disk.Dir.Path(), AcceptOptions{}, logger)
+	storetest.Must(t, err)
+	disk, err = storetest.Open(t, disk.Dir.Path(), store.Retention{})
+	storetest.Must(t, err)
+	network := peer.New(peer.Options{Identity: func() peer.Identity { return peer.Identity{} }, Logger: logger, Metrics: prometheus.NewRegistry()})
+	t.Cleanup(network.Close)
+	return New(Settings{}, disk.Store, network, logger).starter
+}
+
+func TestAcceptedDisksThatForkedWithinAnEpochAreNotRankedByLength(t *testing.T) {
+	longer := acceptedAt(t, 300, 10)
+	for tenth, forked := range map[uint64]bool{10: false, 0: true} {
+		shorter, err := acceptedAt(t, 20, tenth).standing()
+		storetest.Must(t, err)
+		reply, err := longer.serveStanding(t.Context(), peer.Identity{}, shorter.History.Append(nil))
+		var best Standing
+		storetest.Must(t, errors.Join(err, json.Unmarshal(reply, &best)))
+		_, err = choose([]Standing{shorter, best})
+		storetest.Equal(t, "the founder is refused", err != nil, forked)
+
+		longer.claims.heard = map[string]Claim{"reader": {History: shorter.History}}
+		storetest.Equal(t, "its claim is refused", requireClaimsMet(best.undigested(), []Claim{longer.situation().claims["reader"]}) != nil, forked)
+	}
+}
+
+func (s Standing) undigested() Standing {
+	s.History = s.History.Undigested()
+	return s
+}
