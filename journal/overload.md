@@ -126,3 +126,29 @@ With five processes on four cores the queue is also the kernel's, where a yield 
 
 **Recovery.** In the squeeze above, the longest attempt was 861 ms before and 584 ms at `39fa1de`. 11,560 linearizable reads failed
 before, and none after. Both were back under 20 ms in the next second, with no election or lost lease.
+
+## A least share for writes
+
+Far past its capacity a replica refused nearly all writes: 140 a second were left of 6,000. There were two causes.
+
+- The throttle bounds writes in progress, and a queue that reads alone keep standing took that to 8, each of which lasted hundreds of milliseconds.
+- A method's queue started 16 handlers and then rested for up to 200 ms, which is 80 calls a second.
+
+| Floor | Verdict |
+|---|---|
+| The rate that was served before the overload | Not built. A replica that starts under overload has none |
+| A share of the writes offered | Not built. It grows with a flood of writes, which it should stop |
+| One write for each 16 calls of any kind | Chosen. It follows the machine and the load, and is about a quarter of the calls' cost |
+
+The queue now rests for 30 ms at most once a shortage has lasted, and then starts one more handler for each 125 µs that it waited.
+
+Three replicas on two cores with 300 connections hold 30,000 reads and 3,000 writes a second. One run of 4 s each, with two cores for the load, which were full in the last two:
+
+| Load | Build | Linearizable reads answered a second | Writes a second | Read p99 |
+|---|---|---|---|---|
+| Twice | a8a9fc5 | 53,900 | 5,560 | 172 ms |
+| Twice | One in 16 | 53,900 | 5,980 | 135 ms |
+| Four times | a8a9fc5 | 107,900 | 2,100, and still falling | 1.25 s |
+| Four times | One in 16 | 66,100 | 6,590 | 2.36 s |
+
+At four times the load that share was too large: writes got twice their held rate, and reads were refused for it. So it now shrinks to one in 32 as the queue's delay nears 300 ms.

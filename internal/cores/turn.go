@@ -113,10 +113,10 @@ func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
 	return waited + time.Since(began), true
 }
 
-// GiveWay is for one goroutine that hands out deferrable work. It lets every other
-// run that is ready, and then rests as that work would. It reports whether it found a
+// GiveWay is for one goroutine that hands out clients' work. It lets every other
+// run that is ready, and then rests as upkeep would. It reports whether it found a
 // shortage that has outlasted its onset.
 func GiveWay() (lasting bool) {
-	owed, _ := Deferrable.rest(yield())
+	owed, _ := Upkeep.rest(yield())
 	return owed > 0
 }

@@ -160,6 +160,7 @@ func (s *Stream) admit(requestSize int) bool {
 		return false
 	}
 	c.handlers++
+	c.parser.calls++
 	if !s.streaming() {
 		c.unary++
 	}

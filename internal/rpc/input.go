@@ -20,6 +20,7 @@ type pass struct {
 	now      time.Time  // when it began
 	wait     admit.Wait // of the calls that it finds
 	sawEager bool       // it has found a client that cannot afford pacing
+	calls    int        // that it has admitted
 	offered  int        // calls that inline handlers have been offered
 }
 

@@ -14,6 +14,10 @@ import (
 // about a millisecond of work.
 const startedTogether = 16
 
+// In a lasting shortage one more starts for each waitPerTask that the queue has had to
+// wait, which is a third of a processor or so. It would otherwise get next to nothing.
+const waitPerTask = 125 * time.Microsecond
+
 // A Queue keeps a crowd of tasks out of Go's run queue. That has no priorities, so
 // work that takes several turns on a processor would wait for the whole crowd at
 // each. A Queue starts a few tasks, lets everything else that is ready run, and then
@@ -96,8 +100,12 @@ type dispatcher Queue
 func (d *dispatcher) Run() {
 	q := (*Queue)(d)
 	for {
+		began, due := time.Now(), startedTogether
 		lasting := q.giveWay()
-		for started := 0; started < startedTogether; {
+		if lasting {
+			due += int(min(time.Since(began), SlowDelay) / waitPerTask)
+		}
+		for started := 0; started < due; {
 			next, ok := q.next()
 			switch {
 			case !ok:

@@ -103,3 +103,17 @@ func TestOneClientsFloodGetsNoOtherRefused(t *testing.T) {
 		time.Sleep(time.Second) // for the dispatcher to end
 	})
 }
+
+func TestAQueueKeepsALeastShareInALastingShortage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender := &client{queue: crowdedQueue(t, 30*time.Millisecond, true)}
+		for range 100 { // 4,000 a second
+			sender.send(40, Call)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if sender.settled.Wait(); sender.refused.Load() > 0 {
+			t.Errorf("%d calls were refused", sender.refused.Load())
+		}
+		time.Sleep(time.Second) // for the dispatcher to end
+	})
+}

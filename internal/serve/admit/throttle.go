@@ -8,7 +8,7 @@ import (
 
 // A write costs every replica several times what a read costs one, and refusing
 // a read costs nearly as much as answering it. So when reads queue for a
-// processor, it is writes that give way.
+// processor, it is writes that give way, down to a least share.
 const (
 	// SlowDelay is a long wait. A queue stands once every delay for standingTime has been longer.
 	// A collection or a burst delays some reads, but not all for that long.
@@ -18,6 +18,11 @@ const (
 	// second at 50 ms each. A longer one leaves less, down to leastWrites.
 	mildWrites  = 64
 	leastWrites = 8
+	// Whatever the limit, one write passes for each callsPerWrite calls that arrive. That is about a
+	// quarter of their cost. It takes up to twice as many as the queue's delay nears a read's limit,
+	// where more writes would only get reads refused. At most mostPasses are saved up.
+	callsPerWrite = 16
+	mostPasses    = 1024
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
 	mostWrites = 8192
 	// For shortFor after the sockets were slow, a read is refused no sooner than refusalDelay.
@@ -45,6 +50,8 @@ type Throttle struct {
 	mu        sync.Mutex
 	writes    int // in progress
 	limit     int // zero for none
+	calls     int // that no write has used to pass the limit
+	price     int // of passing it, in calls
 	changed   time.Time
 	lastSlow  time.Time         // in the sockets
 	slowSince [places]time.Time // zero if the last delay was short
@@ -70,7 +77,17 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	case now.Sub(*since) >= standingTime:
 		half := min(t.writes, cmp.Or(t.limit, mostWrites)) / 2
 		t.limit = max(half, int(mildWrites*SlowDelay/delay), leastWrites)
+		t.price = min(max(int(callsPerWrite*delay/(3*SlowDelay)), callsPerWrite), 2*callsPerWrite)
 		t.changed, *since = now, now
+	}
+}
+
+// NoteCalls counts calls of any class that have just arrived.
+func (t *Throttle) NoteCalls(n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.limit > 0 {
+		t.calls = min(t.calls+n, mostPasses*callsPerWrite)
 	}
 }
 
@@ -93,7 +110,10 @@ func (t *Throttle) BeginWrite(now time.Time) bool {
 		}
 	}
 	if t.limit > 0 && t.writes >= t.limit {
-		return false
+		if t.calls < t.price {
+			return false
+		}
+		t.calls -= t.price
 	}
 	t.writes++
 	return true

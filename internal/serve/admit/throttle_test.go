@@ -90,3 +90,24 @@ func TestALateGreetingCountsAsAWaitOfTheReadsThatFollowIt(t *testing.T) {
 	storetest.Equal(t, "the pause before a refusal", th.RefusalPause(now, now), 0)
 	storetest.Equal(t, "the delay later", th.SocketDelay(now.Add(2*heldFor)), 0)
 }
+
+func TestWritesKeepALeastShareOfTheCallsWhileAQueueStands(t *testing.T) {
+	for delay, want := range map[time.Duration]int{2 * SlowDelay: 100, time.Minute: 50} {
+		var th Throttle
+		now := time.Now()
+		th.NoteCalls(1e6) // calm saves nothing up
+		for range 4 {
+			now = now.Add(standingTime)
+			th.Note(InSockets, delay, now)
+		}
+		passing := func() (n int) {
+			for th.BeginWrite(now) {
+				n++
+			}
+			return n
+		}
+		storetest.Equal(t, "writes within the limit", passing(), th.limit)
+		th.NoteCalls(100 * callsPerWrite)
+		storetest.Equal(t, "writes beside other calls, at a delay of "+delay.String(), passing(), want)
+	}
+}
