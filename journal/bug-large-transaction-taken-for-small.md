@@ -20,4 +20,5 @@ With 4 MiB over a relay's link of 12 MiB/s, all 3 tries were refused, and 2 of 3
 **Test.** `TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched` (lab/scenarios) failed in both runs without the fix, and passed in all 18 with it.
 
 A model-run test of the fix read 1, 2 and 8 values of 64 KiB over slow links. All 24 tries were answered at 1 and 4 MiB/s, and all 12 were refused at 400 KiB/s.
-`TestLargeTransactionOfSingleKeysCrossesAVerySlowLink` shows that, and is expected to fail. Waiting for every reply would take the 500 ms limit from small transactions, so a fix needs the helper to send the size first.
+Waiting for every reply would take the 500 ms limit from small transactions. So a helper now sends the size of a reply of 16 KiB or more ahead of it, as an empty piece, which the third release ignores.
+`TestLargeTransactionOfSingleKeysCrossesAVerySlowLink` passes with that.

@@ -25,4 +25,4 @@ the first list of 375 KB took 6.9 s with its retries, in each of eight runs. Its
 
 **Tests.** `TestASilentPeerDelaysNoForwardedListByOver500ms` failed without the fix. `TestAForwardedListCrossesASlowLink` and `TestASlowReplyIsNoSilence` hold the other side.
 
-A model-run test of the fix tried halting links and peers of the second release, and found [two](bug-halting-followers-refuse-every-sorted-list.md) [bugs](bug-cancelled-piece-loses-a-second-release-pin.md). `TestAHaltingPeerThatGoesSilentDelaysNoListByOver500ms` shows the wait that is left, and is expected to fail.
+A model-run test of the fix tried halting links and peers of the second release, and found [two](bug-halting-followers-refuse-every-sorted-list.md) [bugs](bug-cancelled-piece-loses-a-second-release-pin.md). The wait that was left [has since been mended](small-lists.md#halting-peers).

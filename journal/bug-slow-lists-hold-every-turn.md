@@ -10,7 +10,7 @@
 
 **Cost.** More than 64 calls can be on their way when processors are full, and memory may then grow more.
 
-**Left.** Turns let in at least 2,560 calls a second, so a call behind about 1,300 slow ones waits over 500 ms. `TestAListBehindThousandsWaitsAtMost500ms` is expected to fail.
-A shorter wait for a turn had been tried, and let the crowd in all at once.
+**Later.** Turns let in at least 2,560 calls a second, so a call behind about 1,300 slow ones waited over 500 ms. A shorter wait for a turn had been tried, and let the crowd in all at once.
+Small lists and new watches now [take no turn](small-lists.md).
 
 **Test.** `TestSlowListsDoNotKeepTheirTurns` (serve/read) fails without the fix.

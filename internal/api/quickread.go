@@ -9,7 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// keyRead is a call as a [read.KeyRead] that is [read.Divertible].
+// keyRead is a call as a [read.KeyRead] that is [read.Divertible], or as a [read.List].
 type keyRead struct {
 	server     *server
 	call       *rpc.Stream
@@ -18,15 +18,17 @@ type keyRead struct {
 	diverted   *read.Diversion
 }
 
-// quickRead takes a Range of one key, without a goroutine.
+// quickRead takes a Range of one key, or a list as far as its round, without a goroutine.
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 	k := &keyRead{server: s, call: call}
 	request := &k.request
-	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil ||
-		len(request.RangeEnd) > 0 || isHealthCheck(request) {
+	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil || isHealthCheck(request) {
 		return false
 	}
 	k.credential = s.credentialOf(call) // now, while the headers are in the processor's cache
+	if len(request.RangeEnd) > 0 {
+		return state.InKeyOrder(request) && s.reads.ReadList(paceOf(call), consistencyOf(request.Serializable), k)
+	}
 	if !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k) {
 		s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
 	}
@@ -40,6 +42,11 @@ func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 }
 
 func (k *keyRead) Divert(d *read.Diversion) { k.diverted = d }
+
+func (k *keyRead) Proceed(consistency read.Consistency) {
+	k.request.Serializable = consistency == read.Serializable
+	k.call.Continue(func() (proto.Message, error) { return nil, k.server.list(k.call.Context(), &k.request, nil) })
+}
 
 func (k *keyRead) Deliver() {
 	if k.diverted == nil {

@@ -16,6 +16,9 @@ type KeyReply struct {
 	kvs    [1]*mvccpb.KeyValue
 	room   []byte
 	window backend.Window
+	// The rest is for a list.
+	found []sizedVersion
+	keys  []byte
 }
 
 // keyReplyRoom holds all but the rare large value.
@@ -29,13 +32,17 @@ func (a *KeyReply) Query(r backend.Reader, c Credential, req *pb.RangeRequest) (
 	if err := mayQuery(r, c, req); err != nil {
 		return nil, err
 	}
-	if *a = (KeyReply{room: a.room}); a.room == nil {
-		a.room = make([]byte, keyReplyRoom)
-	}
+	a.reset()
 	k := keyspaceOf(r)
-	a.window = backend.NewWindow(a.room)
 	k.window = &a.window
 	return a.fill(k, req)
+}
+
+func (a *KeyReply) reset() {
+	if *a = (KeyReply{room: a.room, found: a.found[:0], keys: a.keys[:0]}); a.room == nil {
+		a.room = make([]byte, keyReplyRoom)
+	}
+	a.window = backend.NewWindow(a.room)
 }
 
 func (k keyspace) rangeOne(req *pb.RangeRequest) (*pb.RangeResponse, error) {

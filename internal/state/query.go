@@ -36,6 +36,7 @@ type query struct {
 	job        *job // nil unless this is a step
 	ctx        context.Context
 	steps      int
+	mostSteps  int // of a small list; zero for any other read
 	replyBytes int
 	lists      *listMemory   // nil if nothing is remembered between requests
 	claim      *memory.Claim // nil if the reply is not for a client
@@ -116,7 +117,10 @@ func (k keyspace) header() *pb.ResponseHeader { return &pb.ResponseHeader{Revisi
 
 // step counts one entry read, and fails once the request has been abandoned.
 func (q *query) step() error {
-	if q.steps++; q.steps%stepsPerPoll != 0 {
+	if q.steps++; q.steps == q.mostSteps {
+		return ErrNotSmall
+	}
+	if q.steps%stepsPerPoll != 0 {
 		return nil
 	}
 	return status.FromContextError(q.ctx.Err()).Err()

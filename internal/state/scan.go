@@ -116,14 +116,8 @@ func (qr *Querier) Scan(ctx context.Context, r backend.Counter, c Credential, re
 		if len(keys)+size > cap(keys) {
 			return false, nil
 		}
-		key, before := v.key, len(keys)
-		if err := s.project(req, v); err != nil {
-			return false, err
-		}
-		if keys = appendKeyValue(keys, v); len(keys) != before+size || !bytes.Equal(key, v.key) {
-			return false, schema.Damaged("a record differs from its index entry")
-		}
-		return true, nil
+		keys, err = s.appendKey(keys, v, size)
+		return err == nil, err
 	})
 	if err == nil && at.Measure {
 		if s.Left -= int64(len(keys)); first {
@@ -154,6 +148,18 @@ func (s *scanner) begin(c Credential) (err error) {
 	s.Head, s.from = s.revision, s.req.Key
 	s.Revision, err = s.resolve(s.req.Revision)
 	return err
+}
+
+// appendKey reads a version's value, and adds it to a reply's keys. The index has given its encoded size.
+func (s *scanner) appendKey(keys []byte, v *version, size int) ([]byte, error) {
+	key, before := v.key, len(keys)
+	if err := s.project(s.req, v); err != nil {
+		return keys, err
+	}
+	if keys = appendKeyValue(keys, v); len(keys) != before+size || !bytes.Equal(key, v.key) {
+		return keys, schema.Damaged("a record differs from its index entry")
+	}
+	return keys, nil
 }
 
 // measure adds up the rest of the scan from the index, which has each value's length.

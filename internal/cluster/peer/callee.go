@@ -213,6 +213,9 @@ func (c *callee) run(j job) {
 		reply.number, reply.body = int64(s.Code()), []byte(s.Message())
 		reply.body = reply.body[:min(len(reply.body), PieceSize)]
 	}
+	if j.request.method == CallRead && len(reply.body) >= AnnouncedSize {
+		c.conn.notify(message{kind: kindPiece, id: id, number: int64(len(reply.body))})
+	}
 	if err := c.conn.send(j.ctx, reply); err != nil {
 		// Every call that ran gets an answer: a goodbye would disown one that had none.
 		c.conn.notify(message{kind: kindReply, id: id, number: int64(codes.Unavailable), body: []byte("the reply was cut short")})

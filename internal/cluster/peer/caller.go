@@ -64,7 +64,7 @@ func (n *Network) Prepare(to Address, m Method) {
 // ErrUnwanted ends a call whose reply was not admitted.
 var ErrUnwanted = errors.New("peer: the reply is larger than its caller has room for")
 
-// CallWithin is Call for a reply of unknown size. As it arrives, admit is asked about its size so far.
+// CallWithin is Call for a reply of unknown size. As it arrives, admit is asked about its size, as far as that is known.
 // That happens on another goroutine, one call at a time, and only until CallWithin returns. It must not block.
 func (n *Network) CallWithin(ctx context.Context, to Address, m Method, body []byte, admit func(size int) bool) ([]byte, error) {
 	return n.call(ctx, linkKey{from: n.options.Identity(), to: to, urgent: m.urgent()}, m, body, nil, admit)
@@ -328,7 +328,7 @@ func (l *link) deliver(m message) error {
 	case c == nil: // abandoned
 	case c.pieces.size+len(m.body) > maxReply:
 		return tooLarge(c.pieces.size+len(m.body), maxReply)
-	case c.admit != nil && !c.admit(c.pieces.size+len(m.body)):
+	case c.admit != nil && !c.admit(max(c.pieces.size+len(m.body), m.announced())):
 		c.err = ErrUnwanted
 		delete(l.pending, m.id)
 		close(c.done)

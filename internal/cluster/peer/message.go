@@ -15,6 +15,8 @@ const (
 	// PieceSize is the longest that a large body keeps a small call waiting:
 	// half a millisecond at 1 Gbit/s for each piece ahead of it.
 	PieceSize = 64 << 10
+	// AnnouncedSize is the least reply to a CallRead whose size is sent ahead of it, so that its caller knows what it waits for.
+	AnnouncedSize = 16 << 10
 	// pieceBacklog is how much may be queued, here and again in the kernel,
 	// before the next piece waits.
 	pieceBacklog = 2 * PieceSize
@@ -30,7 +32,7 @@ const (
 type kind uint8
 
 const (
-	kindPiece   kind = 1 // the start of a body that a later request or reply with this ID finishes
+	kindPiece   kind = 1 // the start of a body that a later request or reply with this ID finishes; number, if set, is its whole size
 	kindRequest kind = 2 // number is the timeout in nanoseconds, or zero
 	kindCancel  kind = 3
 	kindReply   kind = 4 // number is a gRPC code; unless it is OK, the body is its message
@@ -57,6 +59,14 @@ func (m message) header() (h [messageHeader]byte) {
 	binary.LittleEndian.PutUint64(h[2:], m.id)
 	binary.LittleEndian.PutUint64(h[10:], uint64(m.number))
 	return h
+}
+
+// announced returns the size of the whole body if a piece states it, and otherwise zero.
+func (m message) announced() int {
+	if m.kind != kindPiece {
+		return 0
+	}
+	return int(min(m.number, maxReply))
 }
 
 func decodeMessage(frame []byte) (message, error) {

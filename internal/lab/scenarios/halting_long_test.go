@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // halt outlasts a list's patience with a peer, and neither a connection's nor a feed's.
@@ -96,5 +95,5 @@ func TestAHaltingPeerThatGoesSilentDelaysNoListByOver500ms(t *testing.T) {
 		f.list(f.behind, prefix("small/"))
 	}
 	f.list(f.behind, prefix("k"))
-	knownbug.FailsAtTimes(t, f.listPastSilentPeers(500*time.Millisecond))
+	f.must(f.listPastSilentPeers(500 * time.Millisecond))
 }

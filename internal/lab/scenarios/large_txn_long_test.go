@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The reply takes over 300 ms on the link.
@@ -20,9 +19,11 @@ func TestLargeTransactionOfSingleKeysIsAnsweredWhileAFileIsFetched(t *testing.T)
 	}
 }
 
-// The start of the reply, which would show that it is large, takes 250 ms.
+// The reply's first piece takes 250 ms, so only its announced size shows in time that it is large.
 func TestLargeTransactionOfSingleKeysCrossesAVerySlowLink(t *testing.T) {
-	knownbug.FailsAtTimes(t, readLargeValuesWhileFetching(t, cluster.Link{BytesPerSecond: 256 << 10, PacketBytes: 1500}))
+	if err := readLargeValuesWhileFetching(t, cluster.Link{BytesPerSecond: 256 << 10, PacketBytes: 1500}); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // readLargeValuesWhileFetching returns an error if a transaction is refused at every try.

@@ -19,10 +19,10 @@ const (
 	crowdPatience = 3 * time.Second
 )
 
-// A crowd is calls of one kind that come by the thousand to a replica that has been away: its
-// watchers find their history gone, list their keys and watch again. If they all shared a round,
-// they would wake together, and reads of one key would wait behind them for processors and links.
-// So while the file lags they take turns. The channel has an element for each turn in use.
+// A crowd is the large lists that come by the thousand to a replica that has been away, when its
+// watchers find their history gone. If they all shared a round, they would wake together, and reads of
+// one key would wait behind them for processors and links. So while the file lags they take turns.
+// Small lists need none: they are riders. The channel has an element for each turn in use.
 type crowd chan struct{}
 
 // awaitTurn refuses nothing: if ctx or its patience ends, the call goes on without a turn.

@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"runtime"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -97,12 +95,4 @@ func TestSlowListsDoNotKeepTheirTurns(t *testing.T) {
 	if waited := waitBehind(t, 500); waited > 200*time.Millisecond {
 		t.Errorf("a list waited %v for its turn", waited)
 	}
-}
-
-func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
-	var fault error
-	if waited := waitBehind(t, 4000); waited > 500*time.Millisecond {
-		fault = fmt.Errorf("a list waited %v for its turn", waited)
-	}
-	knownbug.Fails(t, fault)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -197,6 +198,12 @@ func (k *keyReads) answerEach(try func(*backend.View, *state.KeyReply, KeyRead) 
 	k.deliver(answered)
 }
 
+// ask takes its answers at once, since only a job that is not small is with several helpers at a time.
+func (k *keyReads) ask(ctx context.Context, helper peer.Address, index uint64) (take func()) {
+	k.offer(ctx, helper, index)
+	return nil
+}
+
 // offer stays with one helper for as long as it answers.
 func (k *keyReads) offer(ctx context.Context, helper peer.Address, index uint64) {
 	for answered := 1; answered > 0 && len(k.reads) > 0; k.deliver(answered) {
@@ -206,20 +213,8 @@ func (k *keyReads) offer(ctx context.Context, helper peer.Address, index uint64)
 
 // call makes one call to a helper, and returns how many of the first reads that answered.
 func (k *keyReads) call(ctx context.Context, helper peer.Address, index uint64) int {
-	commands := make([]state.Command, len(k.reads))
-	for i, read := range k.reads {
-		var err error
-		if commands[i], err = state.Request(read.Request()); err != nil {
-			return 0
-		}
-	}
-	network, header := k.reader.network, binary.BigEndian.AppendUint64(nil, index)
-	reply, err := network.Call(ctx, helper, peer.CallReadKeys, peer.AppendList(header, commands))
+	results, err := k.reader.askEach(ctx, helper, index, len(k.reads), func(i int) (state.Credential, proto.Message) { return k.reads[i].Request() })
 	if err != nil {
-		return 0
-	}
-	results, err := peer.SplitList[[]byte](reply)
-	if err != nil || len(results) > len(k.reads) {
 		return 0
 	}
 	for i, encoded := range results {
@@ -231,4 +226,25 @@ func (k *keyReads) call(ctx context.Context, helper peer.Address, index uint64) 
 		k.reads[i].Answer(answer, result.Err)
 	}
 	return len(results)
+}
+
+var errTooManyAnswers = errors.New("a helper gave more answers than it was asked for")
+
+// askEach makes one call to a helper for n reads, and returns the encoded results of the first ones.
+func (r *Reader) askEach(ctx context.Context, helper peer.Address, index uint64, n int, request func(int) (state.Credential, proto.Message)) (_ [][]byte, err error) {
+	commands := make([]state.Command, n)
+	for i := range commands {
+		if commands[i], err = state.Request(request(i)); err != nil {
+			return nil, err
+		}
+	}
+	reply, err := r.network.Call(ctx, helper, peer.CallReadKeys, peer.AppendList(binary.BigEndian.AppendUint64(nil, index), commands))
+	if err != nil {
+		return nil, err
+	}
+	results, err := peer.SplitList[[]byte](reply)
+	if len(results) > n {
+		return nil, errTooManyAnswers
+	}
+	return results, err
 }

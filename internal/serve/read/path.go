@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -26,21 +27,25 @@ type job interface {
 	small() bool
 	// lookUp answers from this replica's file.
 	lookUp(ctx context.Context, deadline time.Time)
-	// offer has a helper answer at or above index, if it will.
-	offer(ctx context.Context, helper peer.Address, index uint64)
+	// ask has a helper answer at or above index, if it will. take, unless it is nil, makes that the job's answer.
+	// A job that is not small may be asked of several at once, and none of those calls may change it.
+	ask(ctx context.Context, helper peer.Address, index uint64) (take func())
 	refuse(why error)
 }
 
 // finish answers reads whose round is over: from the file if it has the round's
 // index, or else through a helper. If neither works in time, it refuses them.
 func (r *Reader) finish(ctx context.Context, round Round, j job) {
-	if round.Err == nil {
-		if round.cold || !round.Here && !r.soonReaches(ctx, round, j) {
-			r.forward(ctx, round, j)
-		}
-		if j.unanswered() > 0 && r.file.holds(round.Index) {
-			j.lookUp(ctx, round.deadline())
-		}
+	if round.Err == nil && (round.cold || !round.Here && !r.soonReaches(ctx, round, j)) {
+		r.forward(ctx, round, j)
+	}
+	r.conclude(ctx, round, j)
+}
+
+// conclude is finish without helpers.
+func (r *Reader) conclude(ctx context.Context, round Round, j job) {
+	if round.Err == nil && j.unanswered() > 0 && r.file.holds(round.Index) {
+		j.lookUp(ctx, round.deadline())
 	}
 	if j.unanswered() > 0 {
 		r.refuse(j, round.arrived, r.load.Refusal(cmp.Or(round.Err, ErrBehind)))
@@ -98,19 +103,26 @@ func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Addr
 	limit := min(round.limits.hop, round.left())
 	switch q, isQuery := j.(*query); {
 	case !j.small():
-		ctx, cancel = r.whileHeard(ctx, helper, r.helpers(turn, hop+1)...)
+		return r.offerPatiently(ctx, j, round.Index, helper, r.helpers(turn, hop+1)...)
 	case isQuery && q.mayGrow(): // another helper would only send the same large reply behind this one
-		ctx, cancel = r.whileHeard(ctx, helper, r.helpers(turn, hop+1)...)
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
 		defer time.AfterFunc(limit, func() {
 			if q.small() {
 				cancel()
 			}
 		}).Stop()
-	default:
-		ctx, cancel = context.WithTimeout(ctx, limit)
+		return r.offerPatiently(ctx, j, round.Index, helper, r.helpers(turn, hop+1)...)
 	}
+	ctx, cancel = context.WithTimeout(ctx, limit)
 	defer cancel()
-	j.offer(ctx, helper, round.Index)
+	return offerOnce(ctx, j, round.Index, helper)
+}
+
+func offerOnce(ctx context.Context, j job, index uint64, helper peer.Address) (gaveUp bool) {
+	if take := j.ask(ctx, helper, index); take != nil {
+		take()
+	}
 	return ctx.Err() != nil
 }
 
@@ -124,12 +136,49 @@ func (r *Reader) helpers(turn uint64, hop int) (helpers []peer.Address) {
 	return helpers
 }
 
-// whileHeard ends a call of any length whose helper goes silent, in time to ask another or to refuse.
+// offerPatiently ends a call of any length whose helper goes silent, in time to ask another or to refuse.
 // If the helper and all who would be asked next are halting, there is no better one, and it is waited for.
-func (r *Reader) whileHeard(ctx context.Context, helper peer.Address, next ...peer.Address) (context.Context, context.CancelFunc) {
+func (r *Reader) offerPatiently(ctx context.Context, j job, index uint64, helper peer.Address, next ...peer.Address) (gaveUp bool) {
 	if r.network.Halting(helper) && !slices.ContainsFunc(next, func(other peer.Address) bool { return !r.network.Halting(other) }) {
-		return context.WithCancel(ctx)
+		r.hedge(ctx, j, index, slices.Insert(slices.DeleteFunc(next, func(other peer.Address) bool { return other == helper }), 0, helper))
+		return ctx.Err() != nil
 	}
+	ctx, cancel := r.network.WhileHeard(ctx, helper, r.patience())
+	defer cancel()
+	return offerOnce(ctx, j, index, helper)
+}
+
+func (r *Reader) patience() peer.Patience {
 	l := limitsAt(r.upstream.Distance())
-	return r.network.WhileHeard(ctx, helper, peer.Patience{Short: l.hop, Long: l.answer})
+	return peer.Patience{Short: l.hop, Long: l.answer}
+}
+
+// hedge asks the next helper whenever one goes silent, gives none of them up, and takes the first answer.
+func (r *Reader) hedge(ctx context.Context, j job, index uint64, helpers []peer.Address) {
+	ctx, cancel := context.WithCancel(ctx)
+	answers, silences := make(chan func(), len(helpers)), make(chan struct{}, len(helpers))
+	var (
+		calls sync.WaitGroup
+		take  func()
+	)
+	silences <- struct{}{}
+	for asked, ended := 0, 0; take == nil && (asked == 0 || ended < asked); {
+		select {
+		case take = <-answers:
+			ended++
+		case <-silences:
+			if asked < len(helpers) {
+				helper := helpers[asked]
+				asked++
+				calls.Go(func() {
+					defer r.network.OnSilence(helper, r.patience(), func() { silences <- struct{}{} })()
+					answers <- j.ask(ctx, helper, index)
+				})
+			}
+		}
+	}
+	cancel()
+	if calls.Wait(); take != nil {
+		take()
+	}
 }

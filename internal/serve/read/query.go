@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type query struct {
 	isSmall    bool
 	// grown is set once a helper's reply has shown that it is not small after all.
 	grown atomic.Bool
+	// claiming guards the call's claim while the replies of several helpers arrive.
+	claiming sync.Mutex
 
 	answered bool
 	result   state.Result
@@ -125,28 +128,30 @@ func (r *Reader) query(ctx context.Context, c state.Credential, req proto.Messag
 	return state.Result{Index: view.Mark().Index, Reply: reply, Err: err}
 }
 
-func (q *query) offer(ctx context.Context, helper peer.Address, index uint64) {
+func (q *query) ask(ctx context.Context, helper peer.Address, index uint64) (take func()) {
 	command, err := state.Request(q.credential, q.request)
 	if err != nil {
-		q.refuse(err)
-		return
+		return func() { q.refuse(err) }
 	}
 	body := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(command)), index), command...)
 	admit := func(size int) bool {
-		if size >= peer.PieceSize && q.mayGrow() {
+		if size >= peer.AnnouncedSize && q.mayGrow() {
 			q.grown.Store(true)
 		}
+		q.claiming.Lock()
+		defer q.claiming.Unlock()
 		return q.small() || hasRoomFor(memory.ClaimOf(ctx), size)
 	}
 	reply, err := q.reader.network.CallWithin(ctx, helper, peer.CallRead, body, admit)
 	if errors.Is(err, peer.ErrUnwanted) {
-		q.refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+		return func() { q.refuse(rpctypes.ErrGRPCRequestTooManyRequests) }
+	} else if err != nil {
+		return nil
 	}
-	if err != nil {
-		return
-	}
-	if result, ok := q.reader.accept(reply, index); ok {
-		q.answer(result)
+	return func() {
+		if result, ok := q.reader.accept(reply, index); ok {
+			q.answer(result)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ func TestAForwardedReplyThatFindsNoRoomIsDroppedAsItArrives(t *testing.T) {
 	q := query{reader: testReader(t, nil), credential: state.Server, request: &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	q.offer(memory.WithClaim(t.Context(), &claim), peer.Address{URL: "http://" + listener.Addr().String()}, 1)
+	offerOnce(memory.WithClaim(t.Context(), &claim), &q, 1, peer.Address{URL: "http://" + listener.Addr().String()})
 	runtime.ReadMemStats(&after)
 	storetest.Equal(t, "the answer", q.result.Err, rpctypes.ErrGRPCRequestTooManyRequests)
 	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > size*7/4 { // its frames may still come, but are not joined

@@ -13,6 +13,7 @@ package read
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -113,8 +114,10 @@ type Reader struct {
 	// copying has an element for each large value that is being read.
 	copying   chan struct{}
 	coldReads coldReads
-	// listers and judged are the lists and the new watches that wait for a peer.
-	listers, judged crowd
+	// listers are the large lists that wait for a peer.
+	listers crowd
+	// rides counts the carriages that are under way.
+	rides sync.WaitGroup
 	// congestedAt is when a round last found the network congested, if one has.
 	congestedAt atomic.Pointer[time.Time]
 	remoteness  remoteness
@@ -133,7 +136,7 @@ func New(life context.Context, o Options) *Reader {
 		life: life, file: file{store: o.Store, verdict: o.Verdict},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
-		listers: make(crowd, crowdWidth), judged: make(crowd, crowdWidth),
+		listers:    make(crowd, crowdWidth),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		forwarded:  o.Forwarded,
@@ -155,5 +158,6 @@ func (r *Reader) Gather(burst func()) {
 func (r *Reader) Drain() {
 	r.local.Wait() // first, since its reads may go on to a round
 	r.rounds.Wait()
+	r.rides.Wait()
 	r.pins.Close()
 }

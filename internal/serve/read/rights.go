@@ -83,13 +83,14 @@ func (r *Reader) judge(ctx context.Context, c state.Credential, key, end []byte,
 	if fresh {
 		consistency = Linearizable
 	}
-	if r.file.lagging() && (fresh || !r.holdsPresent()) {
-		defer r.judged.awaitTurn(ctx)()
-	}
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
 	q := &query{reader: r, credential: c, request: &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, isSmall: true}
-	_, _ = r.run(ctx, q, consistency) // q has the outcome
+	if r.file.lagging() && (fresh || !r.holdsPresent()) {
+		r.ride(ctx, q)
+	} else {
+		_, _ = r.run(ctx, q, consistency) // q has the outcome
+	}
 	if txn, ok := q.result.Reply.(*pb.TxnResponse); ok {
 		r.ShowRevision(txn.GetHeader().GetRevision()) // a watch from now starts there, also before the file is found current
 	}

@@ -28,9 +28,10 @@ func (r Round) deadline() time.Time { return r.opened.Add(r.limits.answer) }
 
 func (r Round) left() time.Duration { return time.Until(r.deadline()) }
 
-// A waiter waits for a round: it is a read of one key, or else a goroutine that wants the outcome.
+// A waiter waits for a round: it is a read of one key, a rider, or else a goroutine that wants the outcome.
 type waiter struct {
 	key     KeyRead
+	rider   rider
 	outcome chan<- Round
 	// indexOnly spares the goroutine the wait for this replica to reach the index.
 	indexOnly bool
@@ -74,17 +75,20 @@ func (r *Reader) runRound(waiters []waiter, info batch.Info) {
 func (r *Reader) answerRound(waiters []waiter, info batch.Info, waited time.Duration) {
 	round := r.findIndex(len(waiters), info, waited)
 	keys, waiting := make([]KeyRead, 0, len(waiters)), waiters[:0]
+	var riders []rider
 	for _, w := range waiters {
 		switch {
 		case w.key != nil:
 			keys = append(keys, w.key)
+		case w.rider != nil:
+			riders = append(riders, w.rider)
 		case w.indexOnly:
 			w.outcome <- round
 		default:
 			waiting = append(waiting, w)
 		}
 	}
-	if len(keys)+len(waiting) == 0 {
+	if len(keys)+len(riders)+len(waiting) == 0 {
 		return
 	}
 	r.awaitFeed(round)
@@ -97,7 +101,7 @@ func (r *Reader) answerRound(waiters []waiter, info batch.Info, waited time.Dura
 	for _, w := range waiting {
 		w.outcome <- round
 	}
-	if len(keys) == 0 {
+	if r.carry(round, riders); len(keys) == 0 {
 		return
 	}
 	inShares(keys, func(share []KeyRead) { r.finish(r.life, round, &keyReads{reader: r, reads: share}) })

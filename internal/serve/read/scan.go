@@ -153,9 +153,7 @@ func (s *scan) readPiece(ctx context.Context) {
 	case s.here:
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
-		heard, cancel := s.reader.whileHeard(ctx, s.helper)
-		s.offer(heard, s.helper, s.index)
-		cancel()
+		s.reader.offerPatiently(ctx, s, s.index, s.helper)
 	case s.Diverted != nil, s.Consistency == Serializable && s.reader.holdsPresent():
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
@@ -187,7 +185,7 @@ func (s *scan) findSource(ctx context.Context, holder peer.Address) {
 			return
 		}
 		if s.answered = false; held {
-			if s.offer(ctx, holder, s.index); s.answered {
+			if offerOnce(ctx, s, s.index, holder); s.answered {
 				return
 			}
 		}
@@ -269,24 +267,29 @@ func (s *scan) borrowPieceInTime(ctx context.Context, p pieceRequest, size int) 
 	return state.Piece{}, ErrLargeValue
 }
 
-func (s *scan) offer(ctx context.Context, helper peer.Address, index uint64) {
+func (s *scan) ask(ctx context.Context, helper peer.Address, index uint64) (take func()) {
 	command, err := state.Request(s.Credential, s.Request)
 	if err != nil {
-		s.refuse(err)
-		return
+		return func() { s.refuse(err) }
+	}
+	var room []byte
+	if helper == s.helper { // only now is the list known to be long, and no other helper is asked meanwhile
+		if s.borrowed == nil {
+			s.borrowed = peer.Borrow(s.size)
+		}
+		room = s.borrowed
 	}
 	head, _ := binary.Append(nil, binary.BigEndian, [...]uint64{index, s.id, uint64(s.size - recordSlack)}) // the rest is for the cursor
-	if s.borrowed == nil && s.piece.Revision != 0 {                                                         // only now is the list known to be long
-		s.borrowed = peer.Borrow(s.size)
-	}
-	reply, err := s.reader.network.CallInto(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}), s.borrowed)
+	reply, err := s.reader.network.CallInto(ctx, helper, peer.CallScan, peer.AppendList(head, [][]byte{command, s.piece.Append(nil)}), room)
 	parts, malformed := peer.SplitList[[]byte](reply)
 	if err != nil || malformed != nil || len(parts) != 3 {
-		return
+		return nil
 	}
-	result, ok := s.reader.accept(parts[0], index)
-	if cursor, err := state.DecodeCursor(parts[1]); ok && err == nil {
-		s.helper, s.index = helper, max(index, result.Index)
-		s.answer(state.Piece{Keys: parts[2], Cursor: cursor}, result.Err)
+	return func() {
+		result, ok := s.reader.accept(parts[0], index)
+		if cursor, err := state.DecodeCursor(parts[1]); ok && err == nil {
+			s.helper, s.index = helper, max(index, result.Index)
+			s.answer(state.Piece{Keys: parts[2], Cursor: cursor}, result.Err)
+		}
 	}
 }

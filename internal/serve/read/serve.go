@@ -11,13 +11,14 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // keyRepliesBytes is where a helper stops adding answers to one reply. It is
 // asked again for the rest.
 const keyRepliesBytes = 1 << 20
 
-var errNotKeyRead = errors.New("not a read of one key")
+var errNotSmallRead = errors.New("not a small read")
 
 // ServeRead answers a read that a peer has forwarded, from this replica's own file or not at all.
 func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
@@ -51,7 +52,7 @@ func (r *Reader) claimForPeer(call context.Context) (_ *memory.Claim, settle fun
 	}
 }
 
-// ServeKeyReads is ServeRead for a list of one-key reads. It answers at least the first.
+// ServeKeyReads is ServeRead for a list of small reads. It answers at least the first.
 func (r *Reader) ServeKeyReads(ctx context.Context, body []byte) ([]byte, error) {
 	list, err := r.reachIndexIn(ctx, body)
 	if err != nil {
@@ -66,22 +67,40 @@ func (r *Reader) ServeKeyReads(ctx context.Context, body []byte) ([]byte, error)
 	defer keyReplies.Put(scratch)
 	var results [][]byte
 	for size := 0; size < keyRepliesBytes && len(results) < len(commands); {
-		c, request, err := commands[len(results)].Decode()
-		one, ok := request.(*pb.RangeRequest)
-		if err != nil || !ok || len(one.RangeEnd) > 0 {
-			return nil, errNotKeyRead
-		}
-		result := state.Result{Index: view.Mark().Index}
-		if result.Reply, result.Err = scratch.Query(view, c, one); result.Err != nil {
-			result.Reply = nil
-		}
-		encoded, err := r.encode(ctx, result)
+		encoded, err := r.serveSmall(ctx, view, scratch, commands[len(results)])
 		if err != nil {
 			return nil, err
 		}
 		results, size = append(results, encoded), size+len(encoded)
 	}
 	return peer.AppendList(nil, results), nil
+}
+
+// serveSmall returns an encoded result, which is empty for a list that is not small.
+func (r *Reader) serveSmall(ctx context.Context, view *backend.View, scratch *state.KeyReply, command state.Command) ([]byte, error) {
+	c, request, _ := command.Decode()
+	result := state.Result{Index: view.Mark().Index}
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		if len(request.RangeEnd) == 0 {
+			result.Reply, result.Err = scratch.Query(view, c, request)
+		} else {
+			result.Reply, result.Err = scratch.List(view, c, request)
+		}
+	case *pb.TxnRequest:
+		if len(request.Compare)+len(request.Success) > 0 { // it may only be authorised
+			return nil, errNotSmallRead
+		}
+		result.Reply, result.Err = state.Query(ctx, view, c, request)
+	default:
+		return nil, errNotSmallRead
+	}
+	if errors.Is(result.Err, state.ErrNotSmall) {
+		return nil, nil
+	} else if result.Err != nil {
+		result.Reply = nil
+	}
+	return r.encode(ctx, result)
 }
 
 // reachIndexIn waits for the index that a forwarded read starts with, and returns what follows it.

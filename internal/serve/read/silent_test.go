@@ -75,6 +75,8 @@ type pipedCluster struct {
 	helpers [MaxHops]pipedHelper
 	index   uint64
 	trip    time.Duration
+	// smallCalls counts the calls for small reads, which take no time.
+	smallCalls atomic.Int64
 }
 
 func (c *pipedCluster) ReadIndex(ctx context.Context, _ int, _ batch.Pace) (uint64, error) {
@@ -123,6 +125,10 @@ func leftBehind(t *testing.T, trip, work time.Duration) (*Reader, *pipedCluster)
 				return serve(ctx, body)
 			})
 		}
+		network.HandleCall(peer.CallReadKeys, func(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+			c.smallCalls.Add(1)
+			return source.ServeKeyReads(ctx, body)
+		})
 		serving.Go(func() { _ = network.Serve(t.Context(), h) }) // it ends with the test
 	}
 	r := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
@@ -146,6 +152,7 @@ var lists = map[string]func(context.Context, *Reader) error{
 		defer claim.Release()
 		return r.ScanInTurn(ctx, Scan{Credential: state.Server, Request: everyKey(), Claim: &claim}, func(state.Piece) error { return nil })
 	},
+	"a small list": func(_ context.Context, r *Reader) error { return (<-startList(r, everyKey())).err },
 	"a sorted list": func(ctx context.Context, r *Reader) error {
 		sorted := everyKey()
 		sorted.SortTarget, sorted.SortOrder = pb.RangeRequest_MOD, pb.RangeRequest_DESCEND
