@@ -31,3 +31,16 @@ It runs from the GOAWAY, so the handshakes of a distant client fall within it. I
 For 150 ms after a late greeting, a round has 65 ms and two round trips. Those two seeds then passed four times each, as did all 39 with logins among the first 99.
 
 **Cost.** Rounds are shared, so other clients of that replica get the shorter limit for that moment too. A round keeps the time for its round trips, so by reckoning the sum still passes 500 ms where the leader is over about 50 ms away.
+
+## The round trips added to it too
+
+**Found by** simulator seed 20092, with 15 ms between machines: a read at a read replica was refused after 510 to 526 ms. It showed in none of 30 further runs. With the checker's limit lowered to 425 ms it failed 7 of 16, once at 513 ms.
+
+**Cause.** As reckoned above. That replica's distance was about 57 ms, so a round after the absence of 350 ms still got 180 ms.
+
+**Fix.** After a late greeting a round ends within 100 ms, whatever the distance. The floor of two round trips stays for slow sockets, where a refusal only comes back as more load.
+Shortening the absence by the distance was not tried, as short leases need all of it.
+
+**Cost.** For 150 ms after such a greeting, a replica that is over 85 ms from its leader refuses linearizable reads. It took itself for cut off a moment before.
+
+**Test.** `TestAReadOfAClientThatWasSentAwayIsRefusedInTimeAtAnyDistance` (serve/read).

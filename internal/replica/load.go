@@ -21,6 +21,8 @@ func (r readLoad) NoteDelay(delay time.Duration) {
 
 func (r readLoad) SocketDelay() time.Duration { return r.throttle.SocketDelay(time.Now()) }
 
+func (r readLoad) Absence() time.Duration { return r.throttle.Absence(time.Now()) }
+
 func (r readLoad) RefusalPause(arrived time.Time) time.Duration {
 	return r.throttle.RefusalPause(arrived, time.Now())
 }

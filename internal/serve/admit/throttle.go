@@ -134,10 +134,21 @@ func (t *Throttle) SocketDelay(now time.Time) (delay time.Duration) {
 	if now.Sub(t.lastSlow) <= shortFor {
 		delay = min(t.laps[0], t.laps[1])
 	}
-	if now.Sub(t.released) <= heldFor {
-		delay += t.held
+	return delay + t.absence(now)
+}
+
+// Absence returns the part of SocketDelay that was imposed on purpose.
+func (t *Throttle) Absence(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.absence(now)
+}
+
+func (t *Throttle) absence(now time.Time) time.Duration {
+	if now.Sub(t.released) > heldFor {
+		return 0
 	}
-	return delay
+	return t.held
 }
 
 // RefusalPause returns how long to keep back the refusal of reads that arrived then.

@@ -51,6 +51,7 @@ func (calm) NoteRound(time.Duration, bool)        {}
 func (calm) Congested() bool                      { return false }
 func (calm) NoteDelay(time.Duration)              {}
 func (calm) SocketDelay() time.Duration           { return 0 }
+func (calm) Absence() time.Duration               { return 0 }
 func (calm) RefusalPause(time.Time) time.Duration { return 0 }
 func (calm) Refusal(why error) error              { return why }
 

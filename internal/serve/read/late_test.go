@@ -79,3 +79,36 @@ func TestSlowSocketsTakeNoTimeFromADownstreamsReadIndex(t *testing.T) {
 		}
 	})
 }
+
+type lateGreeting struct{ slowSockets }
+
+func (l lateGreeting) Absence() time.Duration { return l.delay }
+
+// silentLeader is so far away, and does not answer.
+type silentLeader struct {
+	farAhead
+	distance time.Duration
+}
+
+func (s silentLeader) Distance() time.Duration { return s.distance }
+
+func (silentLeader) ReadIndex(ctx context.Context, _ int, _ batch.Pace) (uint64, error) {
+	<-ctx.Done()
+	return 0, ErrBehind
+}
+
+func TestAReadOfAClientThatWasSentAwayIsRefusedInTimeAtAnyDistance(t *testing.T) {
+	const absence = 350 * time.Millisecond
+	for _, distance := range []time.Duration{0, 60 * time.Millisecond, 200 * time.Millisecond, ceilingRoom} {
+		synctest.Test(t, func(t *testing.T) {
+			r := testReader(t, filledDisk(t).Store)
+			r.load, r.upstream = lateGreeting{slowSockets{delay: absence}}, silentLeader{distance: distance}
+			read, sent := &testRead{request: &pb.RangeRequest{Key: []byte("key")}}, time.Now().Add(-absence)
+			r.ReadKey(batch.Prompt, Linearizable, read)
+			r.rounds.Wait()
+			if took := time.Since(sent); read.err == nil || took > ceiling {
+				t.Errorf("at a distance of %v, a read got %v after %v", distance, read.err, took)
+			}
+		})
+	}
+}

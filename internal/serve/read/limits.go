@@ -93,6 +93,14 @@ func (l limits) after(waited, distance time.Duration) limits {
 	return l
 }
 
+// afterAbsence ends a round in time for reads whose client was kept from connecting for that long, however far the
+// leader is. Their replica has just taken itself for cut off, so one more trip would rarely bring an answer.
+func (l limits) afterAbsence(absence time.Duration) limits {
+	l.answer = min(l.answer, ceiling-absence)
+	l.index = min(l.index, l.answer-applyLimit)
+	return l
+}
+
 // applyPatience is how long a round that took this long waits for the applier.
 // Forwarding would take a round trip too, and on a slow network its replies would
 // hold up the very entries that are awaited. It leaves time for one helper.

@@ -69,6 +69,8 @@ type Load interface {
 	Congested() bool
 	// SocketDelay returns how long the reads that are taken now may have waited in their sockets.
 	SocketDelay() time.Duration
+	// Absence returns how much of that they may have waited for a connection that was greeted late.
+	Absence() time.Duration
 	// RefusalPause returns how long to keep back the refusal of reads that arrived then.
 	RefusalPause(arrived time.Time) time.Duration
 	// Refusal returns the error for a read that failed for want of other replicas.

@@ -120,6 +120,9 @@ func (r *Reader) findIndex(reads int, info batch.Info, waited time.Duration) Rou
 		round.limits = limitsAt(credited)
 	}
 	round.limits, round.arrived = round.limits.after(waited, credited), round.opened.Add(-waited)
+	if waited > 0 && credited <= ceilingRoom {
+		round.limits = round.limits.afterAbsence(r.load.Absence())
+	}
 	ctx, cancel := context.WithDeadline(r.life, round.opened.Add(round.limits.index))
 	defer cancel()
 	round.Index, round.Err = r.readIndex(ctx, reads, info.Pace)
