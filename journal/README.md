@@ -331,6 +331,7 @@ One entry for each bug, fixed or open. The `leads-` entries have what was suspec
 | [bug-restart-of-all-in-long-write-loses-leases](bug-restart-of-all-in-long-write-loses-leases.md) | Token holders lost their leases when all voters restarted in a long write |
 | [bug-restore-founds-one-cluster-per-voter](bug-restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own |
 | [bug-restored-founder-leaves-older-builds-behind](bug-restored-founder-leaves-older-builds-behind.md) | A restored founder founded a cluster that older builds could not join |
+| [bug-old-leaders-long-write-costs-leases](bug-old-leaders-long-write-costs-leases.md) | A long write of the third release cost leases at upgraded replicas |
 | [bug-resume-outlasts-its-election](bug-resume-outlasts-its-election.md) | One `swapline resume` covered a second reboot |
 | [bug-retired-client-authority-opens-peer-port](bug-retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' |
 | [bug-reverted-first-voter-goes-on-beside-its-peers](bug-reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned |

@@ -6,7 +6,11 @@
 
 **Cause.** The waiting voter looked for a leader every 200 ms. It missed that one, so its waiver stayed in force.
 
-**Fix.** It also looks whenever the route to the leader changes.
+**First fix.** It also looked whenever the route to the leader changed. That only narrowed the race: the voter could still miss the leader, and peers went by its last report.
+
+**Fix.** A waiver is now a term: the one after the latest in the waiting voters' logs. A leader first appends an entry of its own term, so a voter whose log it reached takes the waiver for spent,
+whoever still reports it. The wait starts anew when any log shows a later term, and so does the time of `--unproven-wait`. Raft's own term would not do, since a campaign that fails raises it too.
+`TestAWaiverElectsOnlyOneLeader` (raftnode) fails if the term is ignored.
 
 ## A second race in the same run
 

@@ -53,7 +53,7 @@ Below version 4 there are no jobs. Keeping the remedies for that time meant keep
 A limit of a quarter of a second would have refused 5,000 keys of 4 KB.
 
 - An expiry cannot be refused, so one of over 130,000 keys waits for version 4. A late lease loses nothing, while applying it whole could lose others (`TestHugeLeaseExpiresDuringAnUpgrade`, open).
-- Under a leader of the third release, a first login at an upgraded replica waits for a long write (`TestLoginPassesALongWriteUnderALeaderOfTheThirdRelease`, open).
+- Under a leader of the third release, a first login at an upgraded replica waited for a long write. That and two more losses [brought some remedies back](bug-old-leaders-long-write-costs-leases.md).
 
 ## Mistakes
 

@@ -59,6 +59,7 @@ func (r renewals) wireMember() {
 		Expire:        r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 	r.timers.Rebuild()
+	r.heir.replica = r.Replica
 }
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands
@@ -73,7 +74,7 @@ func (r renewals) carry(ctx context.Context, all []state.KeepAlive, due time.Tim
 	return route.Ask(ctx, r.courier, route.Query[state.Result]{
 		Lane: r.lanes.renewals, Due: due,
 		Here: func(ctx context.Context) (state.Result, error) {
-			result := r.writes.Renew(ctx, all)
+			result := r.heir.renew(ctx, all)
 			return result, result.Err
 		},
 		There: r.sending(peer.CallKeepAlives, batch.PaceOf(ctx), command),

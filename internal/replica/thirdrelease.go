@@ -7,12 +7,14 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // serveIDs renews leases for such a replica that has no file yet, and so takes the cluster to be at version 1.
@@ -37,6 +39,9 @@ func (r renewals) serveIDs(ctx context.Context, body []byte) ([]byte, error) {
 	return result.AppendBinary(nil)
 }
 
+// borrowPause follows when no member has a session to lend.
+const borrowPause = 300 * time.Millisecond
+
 // lenders are such members. Each keeps sessions open for the logins that come while
 // a long command holds up the log, and only they put such a command into it.
 type lenders struct{ replica *Replica }
@@ -51,9 +56,14 @@ func (l lenders) borrowToken(ctx context.Context, claim, password string) (token
 		Claim    string
 		Password []byte
 	}{claim, []byte(password)})
-	for _, m := range l.replica.otherMembers() {
-		if reply, err := l.replica.askMember(ctx, m, peer.CallDraw, body); err == nil && len(reply) > 0 {
-			return string(reply), true
+	if heldUp(l.replica.store) { // there may be no lender left
+		defer l.replica.HoldsUpRenewals()()
+	}
+	for again := true; again; again = wait.Sleep(ctx, borrowPause) {
+		for _, m := range l.replica.otherMembers() {
+			if reply, err := l.replica.askMember(ctx, m, peer.CallDraw, body); err == nil && len(reply) > 0 {
+				return string(reply), true
+			}
 		}
 	}
 	return "", false

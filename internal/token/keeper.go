@@ -55,7 +55,7 @@ type Options struct {
 	// CaughtUp reports whether the file has been up to date since the start.
 	CaughtUp func() bool
 	Commit   func(context.Context, state.Command) state.Result
-	// Borrow, unless it is nil, looks for a token that needs no new session.
+	// Borrow, unless it is nil, looks for a token that needs no new session, at most until its context ends.
 	Borrow func(ctx context.Context, claim, password string) (token string, found bool)
 	// Wall is the wall clock.
 	Wall func() time.Time
@@ -118,12 +118,12 @@ func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string) (stri
 	defer cancel()
 	borrowed := make(chan string, 1)
 	defer time.AfterFunc(openWait, func() {
-		for again := k.opts.Borrow != nil; again; again = wait.Sleep(ctx, openWait) {
-			if token, found := k.opts.Borrow(ctx, claim, password); found {
-				borrowed <- token
-				cancel()
-				return
-			}
+		if k.opts.Borrow == nil {
+			return
+		}
+		if token, found := k.opts.Borrow(ctx, claim, password); found {
+			borrowed <- token
+			cancel()
 		}
 	}).Stop()
 	token, err := k.open(ctx, claim, k.prove(claim, password))

@@ -1,15 +1,25 @@
 package raftnode
 
-// Below cluster version 4 a long command is one entry, and the leader may be of the third
-// release. Such a leader gives the index before the command as the read index, and in return
-// no member publishes the command until that has stopped. This file keeps that bargain:
+// Below cluster version 4, a member of the third release may have put a long command into the log.
+// While the replicas apply it, none could answer a read at the commit
+// index. But a read need only cover what some replica may have shown. So the
+// leader gives the index before the command as the read index, and in return no
+// member publishes a long command until the leader has stopped doing that.
 //
-//  1. A member that has applied the command has the leader append a marker, which is an empty
-//     entry that does not open a term. A leader that is elected with one holds no reads back.
-//  2. Once the marker is committed, the member has the leader of its term lift the barrier.
+// A leader stops holding reads back, for good, at the first of these:
 //
-// A change of members after the command does both. This build holds no reads back when
-// it leads, and only answers the two calls. Read replicas take no part.
+//  1. A member has applied the command, and says so. That may be the leader.
+//  2. It proposes a change of members. Raft holds no election until a change is
+//     applied, so a member that has one to apply must not wait for a leader.
+//     (Of a change ahead of the command, raft has heard already: see Node.apply.)
+//
+// A later leader must know whether the command may have been published. So from
+// cluster version 3 a member first has the leader append a marker, which is an empty
+// entry that does not open a term, and waits until that is committed. A leader that
+// is elected with neither a marker nor a change after the command holds reads back
+// too. Below that version only the leader of the command's own term does.
+//
+// Read replicas take no part. They get an entry only once it is published upstream.
 
 import (
 	"context"
@@ -21,6 +31,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -36,12 +47,61 @@ const (
 	markedSince = compat.Third
 )
 
-// A Barrier keeps a long command unpublished while a leader's read index may lack it.
+// A Barrier keeps the read index below a long command until it may be published.
 type Barrier struct {
 	node *Node
+
+	// These are guarded by node.mu.
+	long   apply.Long // the last that this node began to apply
+	lifted uint64     // entries up to here may be published
+	// unmarked is set if it needs a marker, and the inherited entries have none for it.
+	unmarked bool
+	// inherited is where the log ended at the start, and released is the last marker or change appended since.
+	inherited, released uint64
 	// marker and markerTerm are those of the last marker that this node appended for a long command.
-	// They are guarded by node.mu.
 	marker, markerTerm uint64
+}
+
+// Raise takes a long command that the applier begins on. All before it are published.
+func (b *Barrier) Raise(long apply.Long) {
+	b.node.mu.Lock()
+	inherited := b.inherited
+	b.node.mu.Unlock()
+	unmarked := long.Version >= markedSince && b.unreleasedUpTo(long, inherited)
+	b.node.mu.Lock()
+	defer b.node.mu.Unlock()
+	b.long, b.unmarked = long, unmarked
+}
+
+// unreleasedUpTo reports whether the log is sure to have no marker or change between a long command and an index.
+func (b *Barrier) unreleasedUpTo(long apply.Long, last uint64) bool {
+	after := search{index: long.Index, term: long.Term, read: func(from, maxSize uint64) ([]*raftpb.Entry, error) {
+		return b.node.Store.Log.Entries(from, max(from, last+1), maxSize)
+	}}
+	return !after.next() && after.index >= last
+}
+
+// readIndex returns the read index of a leader that has committed in its term.
+func (b *Barrier) readIndex(term, commit uint64) uint64 {
+	// A swapped-in file may have brought the command, and its marker with it.
+	if l := b.long; l.Index > max(b.lifted, b.node.Store.Applier.Applied()) && (l.Term == term || b.unmarked) {
+		return l.Index - 1
+	}
+	return commit
+}
+
+func (b *Barrier) liftTo(index uint64) { b.lifted = max(b.lifted, index) }
+
+// appended takes the entries that have just entered the log.
+func (b *Barrier) appended(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if !state.Command(e.GetData()).Blank() && !isChange(e) {
+			continue
+		}
+		if before, err := b.node.Store.Log.Term(e.GetIndex() - 1); err != nil || releases(e, before) {
+			b.released = max(b.released, e.GetIndex())
+		}
+	}
 }
 
 // releases reports whether an entry, which follows one of that term, is a marker or a change of members.
@@ -85,7 +145,7 @@ func (b *Barrier) awaitRelease(ctx context.Context, long apply.Long, after *sear
 // liftedAfter reports whether the leader of a term has lifted its barrier, or has been replaced.
 func (b *Barrier) liftedAfter(ctx context.Context, index, term uint64) bool {
 	way, _ := b.node.Routes.Get()
-	return way.Leader != raft.None && way.Term > term || b.askLeader(ctx, peer.CallLiftBarrier, b.leadsSince, index, term)
+	return way.Leader != raft.None && way.Term > term || b.askLeader(ctx, peer.CallLiftBarrier, b.liftIfLeading, index, term)
 }
 
 // A barrierStep is what a member asks of the leader of a term, or of a later one, for the long command at an index.
@@ -106,10 +166,12 @@ func (b *Barrier) askLeader(ctx context.Context, method peer.Method, here barrie
 	return err == nil
 }
 
-func (b *Barrier) leadsSince(_, term uint64) (leading bool) {
+func (b *Barrier) liftIfLeading(index, term uint64) (leading bool) {
 	b.node.drive(func() {
 		status := b.node.raft.BasicStatus()
-		leading = status.RaftState == raft.StateLeader && status.GetTerm() >= term
+		if leading = status.RaftState == raft.StateLeader && status.GetTerm() >= term; leading {
+			b.liftTo(index)
+		}
 	})
 	return leading
 }

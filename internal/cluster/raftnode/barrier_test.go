@@ -2,10 +2,12 @@ package raftnode
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
@@ -25,6 +27,37 @@ func (r *rig) follow(last *raftpb.Entry, commit uint64) {
 	last.Index, last.Term = new(uint64(3)), new(uint64(1))
 	m.Entries = append(m.Entries, last)
 	r.hear(raftpb.MsgApp, 2, 1, m)
+}
+
+func TestNewLeaderHoldsReadsBackOnlyIfNobodyCanHavePublished(t *testing.T) {
+	const held, commit = 1, 4
+	for name, c := range map[string]struct {
+		version compat.Version
+		last    *raftpb.Entry
+		want    uint64
+	}{
+		"keep-alives follow":  {compat.Third, &raftpb.Entry{Data: state.KeepAlives(nil)}, held},
+		"a marker follows":    {compat.Third, &raftpb.Entry{}, commit},
+		"a change follows":    {compat.Third, changeEntry(t), commit},
+		"no marker is needed": {compat.Second, &raftpb.Entry{Data: state.KeepAlives(nil)}, commit},
+	} {
+		for _, restarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restarted: ", restarted), func(t *testing.T) {
+				r := newRig(t)
+				r.follow(proto.CloneOf(c.last), 1)
+				if restarted {
+					r.drive(func() { r.Barrier.inherited, r.Barrier.released = r.Store.LastIndex(), 0 })
+				}
+				r.Barrier.Raise(apply.Long{Index: 2, Term: 1, Version: c.version})
+				r.stand()
+				r.sync()
+				r.hear(raftpb.MsgVoteResp, 2, 2, &raftpb.Message{})
+				r.drive(func() { storetest.Equal(t, "the read index", r.Barrier.readIndex(2, commit), c.want) })
+				r.acknowledge(commit)
+				r.drive(func() { storetest.Equal(t, "the read index afterwards", r.Barrier.readIndex(2, commit), commit) })
+			})
+		}
+	}
 }
 
 func TestLongCommandIsPublishedOnlyOnceItsMarkerIsCommitted(t *testing.T) {

@@ -109,6 +109,7 @@ func (n *Node) append(m *raftpb.Message) {
 		return
 	}
 	n.writer.append(m.GetEntries(), hardState(m))
+	n.Barrier.appended(m.GetEntries())
 	var promises []*raftpb.Message
 	for _, response := range m.GetResponses() {
 		switch {
@@ -219,6 +220,7 @@ func (n *Node) publishRoute() {
 	}
 	if now.Leading != before.Leading || now.Term != before.Term {
 		n.termStart = n.Store.LastIndex()
+		n.Barrier.liftTo(n.Barrier.released)
 		clear(n.offers)
 	}
 	if now.Leader != raft.None && now.Term != n.ledTerm {

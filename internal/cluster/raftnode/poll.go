@@ -45,7 +45,7 @@ type question struct{ Boot, Number uint64 }
 type testimony struct {
 	question
 	Term uint64
-	// Commit is zero unless the member leads and has committed in its term.
+	// Commit is zero unless the member leads and has committed in its term. A Barrier may lower it.
 	Commit uint64
 	// Epoch is the ID of the epoch that it leads, if that has one.
 	Epoch uint64
@@ -186,7 +186,7 @@ func (n *Node) testify(q question) testimony {
 		return t
 	}
 	if t.voters = n.voters; status.GetCommit() >= n.termStart {
-		t.Commit = status.GetCommit()
+		t.Commit = n.Barrier.readIndex(t.Term, status.GetCommit())
 	}
 	return t
 }

@@ -5,7 +5,6 @@ package scenarios
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -23,6 +22,8 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
+
+const appliedEntries = "etcd_server_proposals_applied_total"
 
 // startHalfUpgraded runs three voters, of which only old has the third release.
 func startHalfUpgraded(t *testing.T) (s *stage, upgraded, old *node, finish func()) {
@@ -109,9 +110,9 @@ func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testi
 	abandoned.Store(true)
 	s.must(renewing.Wait())
 	s.eventually("the expiry begins", func() error {
-		if s.metric(old, "etcd_server_proposals_committed_total") > s.metric(old, "etcd_server_proposals_applied_total") {
-			applied := s.metric(old, "etcd_server_proposals_applied_total")
-			if time.Sleep(100 * time.Millisecond); s.metric(old, "etcd_server_proposals_applied_total") == applied {
+		if s.metric(old, "etcd_server_proposals_committed_total") > s.metric(old, appliedEntries) {
+			applied := s.metric(old, appliedEntries)
+			if time.Sleep(100 * time.Millisecond); s.metric(old, appliedEntries) == applied {
 				return nil
 			}
 		}
@@ -134,21 +135,22 @@ func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testi
 	}
 }
 
+// The holder has to log in again too, as its endpoint is the leader that stops.
 func TestShortLeaseOutlivesALongWriteThatAnUpgradedLeaderInherits(t *testing.T) {
 	s, upgraded, old, _ := startHalfUpgraded(t)
 	s.lead(old)
 	s.fillCrowd(old, 50_000, 0)
-	long := s.longWrite(old, 4*holderTTL) // the test does not wait for its end
-	h := s.holderAt(upgraded, "")
-	h.hold(5, 2)
-	go func() { _, _ = pb.NewKVClient(old.Conn()).Txn(t.Context(), long) }()
+	long := s.longWrite(old, 6*holderTTL) // the test does not wait for its end
+	s.admitHolders(old)
+	admin, h := s.holderAt(old, "root"), s.holderAt(old, "holder")
+	h.hold(5, 4)
+	h.SetEndpoints(old.ClientURL, upgraded.ClientURL)
+	go func() { _, _ = clientv3.RetryKVClient(admin.Client).Txn(t.Context(), long) }()
 	time.Sleep(holderTTL / 4)
+	before := s.metric(upgraded, appliedEntries)
 	old.Kill()
-	var fault error
-	select {
-	case id := <-h.lost:
-		fault = fmt.Errorf("the holder gave up lease %d", id)
-	case <-time.After(2 * holderTTL):
+	h.keeps(3 * holderTTL)
+	if s.metric(upgraded, appliedEntries) != before {
+		t.Log("the write ended before the test did")
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -42,6 +42,8 @@ type Observer interface {
 	Swapped()
 	// Audited is given the view at exactly the index of an audit marker.
 	Audited(view *backend.View)
+	// BeginsLong is called as the applier turns to a long command at cluster version 3.
+	BeginsLong(Long)
 	// MayPublish returns nil once a long command from before cluster version 4 may be published.
 	MayPublish(context.Context, Long) error
 }

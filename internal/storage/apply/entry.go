@@ -37,4 +37,5 @@ func (Unobserved) Applied(*backend.View, state.Effects) {}
 func (Unobserved) Swapped()                             {}
 func (Unobserved) Audited(*backend.View)                {}
 
+func (Unobserved) BeginsLong(Long)                        {}
 func (Unobserved) MayPublish(context.Context, Long) error { return nil }

@@ -62,12 +62,16 @@ func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) er
 	if err != nil {
 		return err
 	}
+	long := Long{e.Index, e.Term, version}
+	if version == compat.Third {
+		observer.BeginsLong(long)
+	}
 	out := a.newOutcome()
 	if err := out.add(b, &t.entries[0], state.Apply); err != nil {
 		return err
 	}
 	if version > compat.First { // no leader of the first release held reads back
-		if err := observer.MayPublish(ctx, Long{e.Index, e.Term, version}); err != nil {
+		if err := observer.MayPublish(ctx, long); err != nil {
 			return err
 		}
 	}
