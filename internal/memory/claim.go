@@ -25,6 +25,14 @@ func (c *Claim) Oversize() bool { return c.oversize }
 // LargestClaim is the most that a claim can grow to.
 func LargestClaim() int64 { return max(Limit(), least) / 2 }
 
+// Account returns the account that the claim draws on, or nil if there is no claim.
+func (c *Claim) Account() *Account {
+	if c == nil {
+		return nil
+	}
+	return c.account
+}
+
 // Pool returns the pool that the claim draws on.
 func (c *Claim) Pool() *Pool { return c.account.pool }
 

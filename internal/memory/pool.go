@@ -68,6 +68,8 @@ func (p *Pool) Portion(least, most int) int {
 type Account struct {
 	pool *Pool
 	held atomic.Int64
+	// borrowed is what shared accounts hold for this one's holder.
+	borrowed atomic.Int64
 }
 
 // NewAccount returns an empty account. It needs no closing once it is empty again.
@@ -99,6 +101,33 @@ func (a *Account) tryWithin(n, size int64) bool {
 	}
 	a.Add(-n) // another came first
 	return false
+}
+
+// TryFor is Try on an account that many share, for one of them. Within it the pool's rule holds again: the borrower
+// must leave the account as much room to grow as it had borrowed. A nil borrower is held only to the account's share.
+func (a *Account) TryFor(borrower *Account, n int64) bool {
+	if borrower == nil {
+		return a.Try(n)
+	}
+	room := (a.pool.size-a.pool.Used()-a.held.Load())/2 - n
+	if !fair(borrower.borrowed.Load(), room) || !a.Try(n) {
+		return false
+	}
+	borrower.borrowed.Add(n)
+	return true
+}
+
+// AddFor is Add for a borrower, which may be nil.
+func (a *Account) AddFor(borrower *Account, n int64) {
+	if a.Add(n); borrower != nil {
+		borrower.borrowed.Add(n)
+	}
+}
+
+// BorrowsMuch reports whether shared accounts hold a sizeable part of the pool for this one, which may be nil.
+func (a *Account) BorrowsMuch() bool {
+	const share = 32
+	return a != nil && a.borrowed.Load() > a.pool.size/share
 }
 
 func (p *Pool) bulkSize() int64 { return p.size - p.size/4 }

@@ -17,7 +17,8 @@ const (
 	// MaxStampBytes is the most that a Stamp adds to a command.
 	MaxStampBytes = 8 + binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
 
-	// A stamp ends in one byte: its own length, and this bit.
+	// A stamp ends in one byte: its own length, and these bits.
+	stampHeavy     = 1 << 6
 	stampWitnessed = 1 << 7
 )
 
@@ -33,6 +34,8 @@ type Stamp struct {
 	Scope
 	// Witnessed asks every replica to keep the reply for a while, since the sender may get a file in place of the entry.
 	Witnessed bool
+	// Heavy says that the command's client has very many writes waiting, so a hop that is short of memory refuses it first.
+	Heavy bool
 }
 
 // Stamped reports whether the command says that it has a stamp.
@@ -43,7 +46,7 @@ func (c Command) stampBytes() int {
 	if !c.Stamped() {
 		return 0
 	}
-	if size := int(c[len(c)-1] &^ stampWitnessed); size > 8 && size <= len(c)-commandPrefix {
+	if size := int(c[len(c)-1] &^ (stampHeavy | stampWitnessed)); size > 8 && size <= len(c)-commandPrefix {
 		return size
 	}
 	return 0
@@ -57,7 +60,8 @@ func (c Command) Stamp() (s Stamp, ok bool) {
 	}
 	end := c[len(c)-size:]
 	d := schema.Decoder{Rest: end[8 : size-1]}
-	s = Stamp{binary.BigEndian.Uint64(end), uint32(d.Uint()), Scope{d.Uint(), d.Uint()}, end[size-1]&stampWitnessed != 0}
+	s = Stamp{Batch: binary.BigEndian.Uint64(end), Place: uint32(d.Uint()), Scope: Scope{d.Uint(), d.Uint()}}
+	s.Witnessed, s.Heavy = end[size-1]&stampWitnessed != 0, end[size-1]&stampHeavy != 0
 	return s, !d.Bad
 }
 
@@ -72,6 +76,9 @@ func (c Command) AppendStamped(b []byte, s Stamp) []byte {
 	last := byte(len(b) - start + 1)
 	if s.Witnessed {
 		last |= stampWitnessed
+	}
+	if s.Heavy {
+		last |= stampHeavy
 	}
 	return append(b, last)
 }

@@ -42,7 +42,7 @@ func (p Payload) AppendTo(b []byte) []byte {
 			continue
 		}
 		stamp, start := *p.stamp, len(b)
-		stamp.Place = uint32(place)
+		stamp.Place, stamp.Heavy = uint32(place), p.writes[place].heavy
 		b = command.AppendStamped(append(b, make([]byte, lengthBytes)...), stamp)
 		size := len(b) - start - lengthBytes
 		b[start], b[start+1], b[start+2], b[start+3] = byte(size)|0x80, byte(size>>7)|0x80, byte(size>>14)|0x80, byte(size>>21)

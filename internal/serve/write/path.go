@@ -29,10 +29,11 @@ import (
 )
 
 const (
-	// overhead is about what a waiting write holds besides its bytes.
-	overhead = 2 << 10
-	// smallWeight is the most that a small write weighs. It has about 7 KiB.
-	smallWeight = 16 << 10
+	// overhead is about what a client's waiting write holds besides its bytes, and relayedOverhead another replica's.
+	overhead        = 2 << 10
+	relayedOverhead = 512
+	// smallBytes is the most that a small write has.
+	smallBytes = 7 << 10
 )
 
 // Upstream is where a batch goes from here.
@@ -95,9 +96,11 @@ type Path struct {
 	// accounts hold the weight of the writes that are not yet answered. Large writes
 	// cannot spend the share of small ones, nor those that wait for a job that of another lane.
 	accounts [lanes]struct{ small, large *memory.Account }
-	window   window
-	job      jobWatch
-	held     heldReplies
+	// heavy borrows from those for all the clients that other replicas find heavy. One of this replica's borrows for itself.
+	heavy  *memory.Account
+	window window
+	job    jobWatch
+	held   heldReplies
 	// unanswered counts the calls of Commit, of the lane that waits for a job.
 	unanswered atomic.Int64
 	// owed counts the replies that are being held or sent.
@@ -106,13 +109,15 @@ type Path struct {
 
 // write is one command on its way to the log.
 type write struct {
-	command state.Command
-	size    int // as weighed
-	lane    lane
-	drawn   bool // for a job: see Options.SmallJobs
-	place   int  // in the call that last carried it
-	account *memory.Account
-	request *request
+	command  state.Command
+	size     int // as weighed
+	lane     lane
+	drawn    bool // for a job: see Options.SmallJobs
+	place    int  // in the call that last carried it
+	heavy    bool // see [state.Stamp]
+	account  *memory.Account
+	borrower *memory.Account
+	request  *request
 	// outcome is the write's place among the request's.
 	outcome *outcome
 }
@@ -121,8 +126,13 @@ func (w write) grows() bool { return w.command.Grows() }
 
 func (w write) renews() bool { return w.lane == renewals }
 
-// weight counts the command twice, since the message that carries it on is a copy.
-func (w write) weight() int64 { return int64(w.size+len(w.command)) + overhead }
+// weight counts a client's command twice, since the message that carries it on is a copy.
+func (w write) weight() int64 {
+	if w.request.relayed {
+		return int64(w.size) + relayedOverhead
+	}
+	return int64(w.size+len(w.command)) + overhead
+}
 
 // A request is the writes that one caller waits for.
 type request struct {
@@ -160,7 +170,7 @@ func (r *request) await() bool {
 
 // New returns a Path, which works for as long as its courier's replica lives.
 func New(opts Options) *Path {
-	p := &Path{opts: opts}
+	p := &Path{opts: opts, heavy: opts.Memory.NewAccount()}
 	for l := range lanes {
 		p.accounts[l].small, p.accounts[l].large = opts.Memory.NewAccount(), opts.Memory.NewAccount()
 	}
@@ -214,16 +224,20 @@ func (p *Path) submit(r *request, commands []state.Command) {
 // take makes writes of commands. It refuses those that not every replica could apply, and those that
 // find the queue's share of memory spent. Keep-alives and the leader's own never do: their own batching bounds them.
 func (p *Path) take(r *request, commands []state.Command) []write {
-	taken := make([]write, 0, len(commands))
+	taken, client := make([]write, 0, len(commands)), memory.ClaimOf(r.ctx).Account()
 	for i, command := range commands {
 		size, err := p.opts.File.Weigh(command)
 		w := write{command: command, size: size, lane: laneOf(command), request: r, outcome: &r.outcomes[i]}
 		w.drawn = p.opts.SmallJobs > 0 && rand.IntN(p.opts.SmallJobs) == 0
+		w.borrower, w.heavy = client, client.BorrowsMuch()
+		if stamp, _ := command.Stamp(); stamp.Heavy {
+			w.borrower = p.heavy
+		}
 		switch w.account = p.account(w); {
 		case err != nil:
 		case command.KeepsLeases() || r.own:
-			w.account.Add(w.weight())
-		case !w.account.Try(w.weight()):
+			w.account.AddFor(w.borrower, w.weight())
+		case !w.account.TryFor(w.borrower, w.weight()):
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		if err != nil {
@@ -236,14 +250,14 @@ func (p *Path) take(r *request, commands []state.Command) []write {
 }
 
 func (p *Path) account(w write) *memory.Account {
-	if w.weight() <= smallWeight {
+	if w.size <= smallBytes {
 		return p.accounts[w.lane].small
 	}
 	return p.accounts[w.lane].large
 }
 
 func (p *Path) finish(w write, o outcome) {
-	w.account.Add(-w.weight())
+	w.account.AddFor(w.borrower, -w.weight())
 	w.answer(o)
 }
 

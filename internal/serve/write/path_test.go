@@ -3,7 +3,9 @@ package write
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +17,6 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/ledger"
@@ -127,42 +128,70 @@ func TestWaitingWritesTakeOnlyTheirShareOfMemoryAndLeasesPass(t *testing.T) {
 	})
 }
 
-// writeBehind stalls a flood of one command until it has spent its share of memory, and returns the errors of some small writes that follow.
-func writeBehind(t *testing.T, flood state.Command) (refusals error) {
+// asClient returns the context of a call on a connection.
+func asClient(t *testing.T, connection *memory.Account) context.Context {
+	claim := connection.Claim()
+	return memory.WithClaim(t.Context(), &claim)
+}
+
+// writeBehind stalls a flood of one command, on a connection to the leader and to each of some followers, until it has
+// spent its share of memory. It returns the errors of some small writes that another client then makes at each.
+func writeBehind(t *testing.T, flood state.Command, followers int) (refusals error) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
 			stalled = make(chan struct{})
 			clients sync.WaitGroup
+			refused atomic.Bool
 		)
-		p := (&hop{propose: func(state.Command) state.Result {
+		replicas := []*Path{unshown((&hop{propose: func(state.Command) state.Result {
 			<-stalled
 			return state.Result{}
-		}}).path(t)
-		p.opts.Show = func(uint64) {}
-		for range poolBytes / overhead {
-			clients.Go(func() { p.Commit(t.Context(), flood) })
-			synctest.Wait()
+		}}).path(t))}
+		for range followers {
+			replicas = append(replicas, unshown((&hop{next: replicas[0]}).path(t)))
 		}
-		storetest.Equal(t, "one more of the flood", p.Commit(t.Context(), flood).Err, rpctypes.ErrGRPCRequestTooManyRequests)
+		write := func(p *Path, connection *memory.Account, command state.Command, done func(error)) {
+			clients.Go(func() { done(p.Commit(asClient(t, connection), command).Err) })
+			time.Sleep(10 * time.Microsecond)
+		}
+		for _, p := range replicas {
+			connection := p.opts.Memory.NewAccount()
+			refused.Store(false)
+			for range poolBytes / overhead {
+				write(p, connection, flood, func(err error) { refused.Store(errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)) })
+			}
+			time.Sleep(50 * time.Millisecond)
+			storetest.Equal(t, "the flood is refused", refused.Load(), true)
+		}
 		errs := make([]error, 32)
 		for i := range errs {
-			clients.Go(func() { errs[i] = p.Commit(t.Context(), storetest.Put(1)).Err })
-			synctest.Wait()
+			p := replicas[i%len(replicas)]
+			write(p, p.opts.Memory.NewAccount(), storetest.Put(1), func(err error) { errs[i] = err })
 		}
+		time.Sleep(50 * time.Millisecond)
 		close(stalled)
 		clients.Wait()
-		storetest.Equal(t, "bytes held afterwards", p.opts.Memory.Used(), 0)
+		for _, p := range replicas {
+			storetest.Equal(t, "bytes held afterwards", p.opts.Memory.Used(), 0)
+		}
 		refusals = cmp.Or(errs...)
 	})
 	return refusals
 }
 
-func TestLargeWaitingWritesGetNoSmallOneRefused(t *testing.T) {
-	large, err := state.Request(state.Credential{}, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 16<<10)})
+func putOf(t *testing.T, bytes int) state.Command {
+	put, err := state.Request(state.Credential{}, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, bytes)})
 	storetest.Must(t, err)
-	storetest.Must(t, writeBehind(t, large))
+	return put
+}
+
+func TestLargeWaitingWritesGetNoSmallOneRefused(t *testing.T) {
+	storetest.Must(t, writeBehind(t, putOf(t, 16<<10), 0))
 }
 
 func TestAFloodOfSmallWritesGetsNoOtherClientsRefused(t *testing.T) {
-	knownbug.Fails(t, writeBehind(t, storetest.Put(1)))
+	for _, followers := range []int{0, 4} {
+		storetest.Must(t, writeBehind(t, storetest.Put(1), followers))
+		storetest.Must(t, writeBehind(t, putOf(t, 6<<10), followers))
+	}
 }
