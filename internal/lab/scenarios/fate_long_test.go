@@ -22,15 +22,17 @@ func (s *stage) countThrough(story func(), nodes ...*node) {
 	s.t.Helper()
 	const clientsEach = 16
 	var clients errgroup.Group
+	longest := make([]time.Duration, len(nodes)*clientsEach)
 	ctx := s.within(patience)
 	told, end := context.WithCancel(ctx)
 	defer end()
-	for _, n := range nodes {
+	for node, n := range nodes {
 		for i := range clientsEach {
 			key, kv := fmt.Appendf(nil, "count/%s/%d/%d", n.Name, i, time.Now().UnixNano()), pb.NewKVClient(n.Conn())
 			clients.Go(func() error {
 				for count, last := int64(2), false; !last; count += 2 {
 					last = told.Err() != nil
+					began := time.Now()
 					put, err := kv.Put(ctx, &pb.PutRequest{Key: key})
 					if err != nil {
 						return fmt.Errorf("write %d of %s: %w", count-1, key, err)
@@ -42,6 +44,7 @@ func (s *stage) countThrough(story func(), nodes ...*node) {
 					if err != nil {
 						return fmt.Errorf("write %d of %s: %w", count, key, err)
 					}
+					longest[node*clientsEach+i] = max(longest[node*clientsEach+i], time.Since(began))
 					if before := reply.Responses[0].GetResponsePut().PrevKv; before.GetModRevision() != put.Header.Revision {
 						return fmt.Errorf("write %d got revision %d, and left %v", count-1, put.Header.Revision, before)
 					}
@@ -53,10 +56,11 @@ func (s *stage) countThrough(story func(), nodes ...*node) {
 			})
 		}
 	}
-	time.Sleep(300 * time.Millisecond)
+	time.Sleep(1200 * time.Millisecond) // until the followers know the leader's rhythm
 	story()
 	end()
 	s.must(clients.Wait())
+	s.t.Logf("the longest pair of writes took %v", slices.Max(longest))
 }
 
 var leaderFailures = map[string]func(s *stage, leader *node){
