@@ -10,9 +10,10 @@
 
 **Not chosen.** Counting oversize replies by their bytes would let several gigabytes be held, where one reply was.
 
-**Left.** A reply of over about 140 MB does not fit, and keeps the place while it is read. `TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting` shows that.
-A second place for unread replies was weighed and not built. It would raise the peak by a whole reply, and a second slow list would block the others as before.
-The cure is to keep only a sorted list's order, and read its values from a pinned view as the client takes them. That was not tried.
+**Later.** A reply of over about 140 MB did not fit, and kept the place while it was read. It is now written to an unnamed file and sent from there, which frees the place.
+A second place for unread replies would have raised the peak by a whole reply, and a second slow list would have blocked the others as before.
+Keeping only a sorted list's order, and reading its values from a pinned view, would have left out transactions and every reply that a peer gave. Neither was built.
+On a disk with under five times the room of such replies, one keeps the place as it did. `TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting` failed without the file.
 
 **Cost.** Such replies now count in `grpc_server_queued_bytes`, and towards the half at which stalled clients go.
 

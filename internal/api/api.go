@@ -65,6 +65,8 @@ type Options struct {
 	ClientCertAuth bool
 	// TokenTTL is how long a token from Authenticate may be idle; zero means DefaultTokenTTL.
 	TokenTTL time.Duration
+	// SpillDir is [rpc.Options.SpillDir].
+	SpillDir string
 	// Gateway, if set, serves the JSON gateway.
 	Gateway *gateway.Access
 	// HTTP serves every path but those of the gateway, /health, /livez, /readyz and /version.
@@ -81,7 +83,7 @@ func Serve(ctx context.Context, opts Options) error {
 	pages := s.httpHandler(opts.HTTP)
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: pages, Check: s.check, MaxRequest: maxMessageBytes,
-		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(),
+		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
 		Burst: s.reads.Gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {

@@ -1,8 +1,9 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
-	"errors"
+	"crypto/rand"
 	"net"
 	"net/http"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
@@ -125,16 +125,29 @@ func TestAnHTTPOnlyListenerAnswersWhileClientsHoldEveryConnection(t *testing.T) 
 
 func TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting(t *testing.T) {
 	pool := memory.NewPool(bystandersPool)
-	f := start(t, setup{Options: Options{Memory: pool}, service: service{unary: buildsOversize}})
+	f := start(t, setup{Options: Options{Memory: pool, SpillDir: t.TempDir()}, service: service{unary: buildsOversize}})
 	slow := f.raw(noWindow)
 	slow.call(unaryPath, asking(bystandersPool/2))
 	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
 	slow.sync()
 	other := pool.NewAccount().Claim()
 	defer other.Release()
-	var fault error
 	if !other.TryGrow(bystandersPool) {
-		fault = errors.New("another large reply cannot be built until that one has been read")
+		t.Error("another large reply cannot be built until that one has been read")
 	}
-	knownbug.Fails(t, fault)
+}
+
+func TestAReplyTooLargeForThePoolArrivesWholeAndLeavesNoFile(t *testing.T) {
+	body := make([]byte, 3<<20+17)
+	rand.Read(body)
+	pool := memory.NewPool(int64(len(body)))
+	f := start(t, setup{Options: Options{Memory: pool, SpillDir: t.TempDir()}, service: service{
+		unary: func(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
+			return &testpb.SimpleResponse{Payload: &testpb.Payload{Body: body}}, nil
+		},
+	}})
+	if reply := must(f.client().UnaryCall(t.Context(), asking(0))); !bytes.Equal(reply.Payload.Body, body) {
+		t.Error("the reply differs")
+	}
+	waittest.Until(t, "its file and memory to be freed", func() bool { return f.spills.bytes.Load() == 0 && pool.Used() == 0 })
 }

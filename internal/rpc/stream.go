@@ -131,9 +131,15 @@ func (s *Stream) reply(reply any, err error, hold bool) {
 	if err == nil {
 		b, err = s.encode(reply)
 	}
+	if err == nil && !hold {
+		if f := s.spill(b); f != nil {
+			b = nil
+			err = s.sendSpill(f)
+		}
+	}
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
-	if err == nil {
+	if err == nil && b != nil {
 		err = s.send(b)
 	}
 	s.end(err)

@@ -101,7 +101,7 @@ func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 		access = &gateway.Access{Origins: s.Settings.CORS, Hosts: s.Settings.HostWhitelist}
 	}
 	return s.serve(ctx, api.Options{
-		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), Gateway: access,
+		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), Gateway: access, SpillDir: s.Settings.DataDir,
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
 		Logger: s.Logger, Metrics: registry,
 	})
