@@ -40,6 +40,18 @@ Only the last was built. The others were weighed by argument.
 | The simulator, whose seeds now all end with `lose-leader` | 12 of 12 pass |
 | The same with a planted bug: no stamps; resending at once; trusting one's own applier after a file | Found by seeds 1, 1 and 2 |
 
+In those scenarios, on four cores shared by two clusters, the longest pair of writes through a survivor took:
+
+| The leader is | Sender following | Sender swapping |
+|---|---|---|
+| Killed | 59 ms | 135 ms |
+| Silent | 391 ms | 669 ms |
+| Hung in its log's sync | 81 ms | Not run |
+| Hung in its applier | 2.1 s | Not run |
+
+Each is one run, at a light load. With a link that breaks ten times it was 182 ms, and with an upstream that is killed 90 ms.
+Torture with `lose-leader` alone and two read replicas passed ten such faults, with 7,370 writes. Four ended unknown, and the checker found none at a survivor.
+
 ## Still unknown
 
 - The sender is itself cut off from every peer, stops, or was the leader and takes a file.
