@@ -23,7 +23,7 @@ In one run of the same case the replica went from 262 to 267 MB, and no put was 
 A tail holds back space in the file as a scan does. If it loses its pin and is then compacted, its stream ends with `Unavailable`.
 
 **Left.** Events that a lagging replica borrows are in no view, so they have no tail. A peer lends at most 32 MiB of one revision, and each replay of it holds a copy.
-`TestWatchersThatBorrowALargeRevisionDoNotEachHoldACopy` is expected to fail.
+`TestWatchersThatBorrowALargeRevisionDoNotEachHoldACopy` was expected to fail, until [the shelf](the-return.md) mended it.
 
 **Tests.** `TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy` (watch) failed without the fix. `TestSlowWatchersReplayAHugeRevisionInBoundedMemory` (lab/scenarios) is the case on a real process.
 The others in `watch/huge_test.go` compare tails with the events of a watcher that had room.

@@ -83,7 +83,7 @@ func (l borrowerLine) heard() { _ = l.conn.SetReadDeadline(time.Now().Add(l.sile
 
 func (l borrowerLine) ReadFrame() (frame []byte, err error) {
 	for l.heard(); len(frame) == 0 && err == nil; {
-		frame, err = l.conn.ReadFrame()
+		frame, err = l.conn.BorrowFrame()
 	}
 	return frame, err
 }

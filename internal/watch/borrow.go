@@ -6,20 +6,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // While its file is behind, a hub can borrow excerpts of a peer's history. Its
 // head then runs ahead of the file, and a cursor between the two is parked
 // until an excerpt or the file reaches it. Streams notice nothing.
+//
+// Excerpts go on the shelf, and are fetched only as fast as watchers use them.
 
 const (
-	// excerptsAhead may be waiting for the hub before the lender has to.
-	excerptsAhead = 4
+	// excerptsAhead may be waiting for their first use before the lender has to.
+	excerptsAhead = 8
 	// headTurn is the longest that excerpts for parked watchers keep current ones waiting.
 	headTurn = 50 * time.Millisecond
+	// requestTurn is how long a request waits for its watchers: for one excerpt, or in all if others have none.
+	requestTurn = 250 * time.Millisecond
 )
 
 // A loan is one round of borrowing.
@@ -36,8 +39,15 @@ type loan struct {
 // A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
 type reprieve func(revision int64) bool
 
-// borrow fetches and delivers what follows the head, and then what the earliest
-// parked watcher needs. If the peer has compacted either, the watchers below its
+// An outcome says how a request ended.
+type outcome struct {
+	next  int64 // the first revision that it did not bring
+	floor int64 // the peer's, if it has compacted that
+	more  bool  // the peer has that revision
+}
+
+// borrow fetches what follows the head, and then what the parked watchers need,
+// the earliest first. If the peer has compacted either, the watchers below its
 // floor are cancelled, unless they have a reprieve.
 func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
 	l := loan{hub: h, from: from}
@@ -47,27 +57,30 @@ func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
 			return
 		}
 		// Watchers that wait stay current, so the applier's batches reach them even if the log compacts those too.
-		if from, floor := l.serve(h.wantNext, func() {}); floor != 0 && !forHead(from) {
-			h.await(func() { h.skipTo(floor - 1); h.cancelCompacted(from, floor) })
+		if o := l.serve(h.wantNext, func() {}); o.floor != 0 && !forHead(o.next) {
+			h.await(func() { h.skipTo(o.floor - 1); h.cancelCompacted(o.next, o.floor) })
 		}
 		headServed = time.Now()
 	}
 	serveHead()
-	if from, floor := l.serve(h.wantParked(0), serveHead); floor != 0 {
-		if !forParked(from) {
-			h.await(func() { h.cancelCompacted(from, floor) })
+	o := l.serve(h.wantParked(0), serveHead)
+	if o.floor != 0 {
+		if !forParked(o.next) {
+			h.await(func() { h.cancelCompacted(o.next, o.floor) })
 		}
-		l.serve(h.wantParked(floor), serveHead)
+		o = l.serve(h.wantParked(o.floor), serveHead)
+	}
+	for o.more {
+		o = l.serve(h.wantParked(o.next+1), serveHead)
 	}
 	h.await(func() { l.head = h.head })
 	return l, l.err
 }
 
-// serve gives the hub consecutive excerpts from where choose says, and calls between after each but the last.
-// If the peer has compacted one, it returns where that was to start, and the peer's floor.
-func (l *loan) serve(choose func() (int64, bool), between func()) (from, floor int64) {
+// serve puts consecutive excerpts on the shelf, from where choose says, and calls between now and then.
+func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	if l.err != nil {
-		return 0, 0
+		return o
 	}
 	h := l.hub
 	var asked request
@@ -79,31 +92,75 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (from, floor i
 		}
 	})
 	if !wanted {
-		return 0, 0
+		return o
 	}
 	defer h.inbox.post(func() { h.promised = h.promised[:len(h.promised)-1] })
-	next, waiting := asked.Want, make(chan struct{}, excerptsAhead)
-	var useless atomic.Bool
+	ahead := readAhead{hub: h, began: time.Now(), between: between, used: wait.NewSignal()}
 	rule := func(r ruling) { h.inbox.post(func() { h.accept(asked.Claims, r) }) }
-	err := l.from(asked, rule, func(excerpt *pb.WatchResponse) bool {
-		want := next
-		waiting <- struct{}{}
-		running := h.inbox.post(func() {
-			if <-waiting; !h.take(want, excerpt) {
-				useless.Store(true)
-			}
-		})
-		l.news = l.news || len(excerpt.Events) > 0
-		wanted, next.From = excerpt.Fragment, excerpt.Header.GetRevision()+1
-		if from, floor = want.From, excerpt.CompactRevision; wanted {
-			between()
+	var refusal error
+	err := l.from(asked, rule, func(x *excerpt) bool {
+		if o = (outcome{next: x.from, floor: x.floor}); x.floor != 0 {
+			return false // borrow decides
 		}
-		return running && !useless.Load() && l.err == nil
+		if x.isLarge() && !h.shelf.hasRoom() {
+			refusal = errHugeRevision
+			return false
+		}
+		l.news, o = l.news || len(x.events) > 0, outcome{next: x.through + 1, more: x.more}
+		first := x.from == asked.Want.From
+		ahead.count(x)
+		return h.inbox.post(func() { h.shelve(x, first) }) && o.more && ahead.awaitRoom(asked.Want.From, o.next) && l.err == nil
 	})
-	if l.more = l.more || wanted; l.err == nil && !errors.Is(err, errStopped) {
-		l.err = err
+	if errors.Is(err, errStopped) {
+		err = nil
 	}
-	return from, floor
+	l.more, l.err = l.more || o.more, errors.Join(l.err, refusal, err)
+	return o
+}
+
+// A readAhead keeps one request a few excerpts ahead of the watchers that it serves.
+type readAhead struct {
+	hub     *Hub
+	began   time.Time
+	between func()
+	unused  atomic.Int32 // excerpts that no watcher has reached
+	used    wait.Signal
+}
+
+func (r *readAhead) count(x *excerpt) {
+	r.unused.Add(1)
+	x.onUse = func() { r.unused.Add(-1); r.used.Raise() }
+}
+
+// awaitRoom reports whether a request that has brought the revisions [from, end) should go on.
+// It is given up only while its watchers wait for their clients.
+func (r *readAhead) awaitRoom(from, end int64) bool {
+	h := r.hub
+	for idleSince := time.Now(); ; {
+		if r.between(); r.unused.Load() < excerptsAhead {
+			return true
+		}
+		if time.Since(r.began) >= requestTurn {
+			giveUp := true
+			h.await(func() {
+				_, othersWait := h.wantParked(0)()
+				giveUp = r.unused.Load() >= excerptsAhead && !h.isReading(from, end) && (othersWait || time.Since(idleSince) >= requestTurn)
+			})
+			if giveUp {
+				return false
+			}
+		}
+		select {
+		case <-r.used:
+		case <-time.After(headTurn):
+		}
+	}
+}
+
+// isReading reports whether a watcher is ready for a revision in [from, end) that is on the shelf.
+func (h *Hub) isReading(from, end int64) bool {
+	next, _ := h.lowestReadable(from, backend.Mark{})
+	return next < end || h.hasCurrent() && from <= h.head+1 && h.head+1 < end && h.shelf.at(h.head+1) != nil
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.
@@ -120,7 +177,7 @@ func (h *Hub) wantNext() (from int64, ok bool) {
 		h.recheckPermissions() // the hub has not been following them
 	}
 	from = math.MaxInt64
-	if int(h.behind.Load()) == h.watchers.size {
+	if !h.hasCurrent() {
 		return from, true
 	}
 	for w := range h.all {
@@ -128,42 +185,69 @@ func (h *Hub) wantNext() (from int64, ok bool) {
 			from = min(from, w.next)
 		}
 		if from <= h.head {
-			return h.head + 1, true
+			from = h.head + 1
+			break
 		}
 	}
-	return from, true
+	return from, h.shelf.at(h.head+1) == nil
 }
 
-// wantParked chooses the earliest parked cursor from least on.
+func (h *Hub) hasCurrent() bool { return int(h.behind.Load()) < h.watchers.size }
+
+// wantParked chooses the earliest cursor from least on that neither the file nor the shelf can serve.
 func (h *Hub) wantParked(least int64) func() (int64, bool) {
 	return func() (from int64, ok bool) {
 		view := h.opts.Pin()
 		defer view.Release()
-		return h.late.lowest(max(least, view.Mark().Revision+1), math.MaxInt64)
+		for from = max(least, view.Mark().Revision+1); ; {
+			if from, ok = h.late.lowest(from, math.MaxInt64); !ok {
+				return 0, false
+			}
+			x := h.shelf.at(from)
+			if x == nil {
+				return from, true
+			}
+			from = x.through + 1
+		}
 	}
 }
 
-// take reports false if the rest of the same request would be of no use.
-func (h *Hub) take(want Want, excerpt *pb.WatchResponse) bool {
-	through := excerpt.Header.GetRevision()
-	switch {
-	case want.From > through:
-		h.skipTo(through)
-	case excerpt.CompactRevision != 0: // borrow decides
-	case !want.PrevKV && h.wantPrevKV > 0: // such a watcher came meanwhile, so ask again
-		return false
-	default:
-		events := make([]state.Event, len(excerpt.Events))
-		for i, event := range excerpt.Events {
-			events[i] = state.Event{Event: event}
-		}
-		h.skipTo(want.From - 1)
-		h.deliver(nil, events, through)
-		h.pass(nil, want.From, through+1, func(d *delivery) int64 {
-			d.offerAll(events, want.From)
-			return through + 1
-		})
-		h.metrics.borrowed.Add(float64(len(events)))
+// shelve takes an excerpt. The first of a request says that no current watcher needs what comes before it.
+func (h *Hub) shelve(x *excerpt, first bool) {
+	if first {
+		h.skipTo(min(x.from-1, x.through))
 	}
+	if x.from <= x.through {
+		h.metrics.borrowed.Add(float64(len(x.events)))
+		h.shelf.put(x)
+	}
+	h.advanceFromShelf()
+}
+
+// advanceFromShelf moves the head over one excerpt, unless no watcher would take it. It reports whether it did.
+func (h *Hub) advanceFromShelf() bool {
+	x := h.shelf.at(h.head + 1)
+	if x == nil || !h.hasCurrent() {
+		return false
+	}
+	h.deliverExcerpt(x)
 	return true
+}
+
+// deliverExcerpt moves the head to the end of an excerpt that starts no later than just after it.
+func (h *Hub) deliverExcerpt(x *excerpt) {
+	if x.use(); x.through <= h.head {
+		return
+	}
+	d := delivery{hub: h, to: &h.watchers, inPlace: h.mayKeep(x)}
+	x.offerTo(&d, h.head+1, func() bool { return false })
+	h.head = x.through
+	d.finish()
+}
+
+// mayKeep reports whether streams may send an excerpt's events from where they lie. A large one found room when it came.
+func (h *Hub) mayKeep(x *excerpt) bool { return x.isLarge() || h.shelf.hasRoom() }
+
+func (h *Hub) tidyShelf() {
+	h.shelf.tidy(func(x *excerpt) bool { return h.behind.Load() == 0 && (x.through <= h.head || h.watchers.size == 0) })
 }

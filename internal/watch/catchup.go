@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/swapline/swapline/internal/state"
@@ -63,8 +64,8 @@ func (h *Hub) setBehind(w *watcher, behind bool) {
 	w.behind = behind
 }
 
-// catchUp makes one pass over a window of the file's history, and reports whether
-// another is due. Cohorts that are ahead of the file wait for it, or for a peer.
+// catchUp makes one pass over an excerpt or a window of the file's history, and reports
+// whether another is due. Cohorts that neither has wait for the file, or for a peer.
 func (h *Hub) catchUp() (more bool) {
 	if len(h.late) == 0 {
 		return false
@@ -72,19 +73,55 @@ func (h *Hub) catchUp() (more bool) {
 	view := h.opts.Pin()
 	defer view.Release()
 	mark := view.Mark()
-	gone := mark.Floor
-	for _, from := range h.promised { // the peer's view may be older than this file
+	// The peer's view may be older than this file.
+	gone, _ := h.lowestReadable(0, mark)
+	gone = min(gone, mark.Floor)
+	for _, from := range h.promised {
 		gone = min(gone, from)
 	}
 	h.cancelCompacted(0, gone)
 	// Going round like this, a long replay does not hold up a short one.
-	from, ok := h.late.lowest(max(h.sweep, mark.Floor), mark.Revision+1)
+	from, ok := h.lowestReadable(h.sweep, mark)
 	if !ok {
-		if from, ok = h.late.lowest(mark.Floor, mark.Revision+1); !ok {
+		if from, ok = h.lowestReadable(0, mark); !ok {
 			return false
 		}
 	}
-	end := min(from+passEvents, h.head+1, mark.Revision+1)
+	var end int64
+	if x := h.shelf.at(from); x != nil {
+		end = h.passOverExcerpt(x, from)
+	} else {
+		end = h.passOverFile(view, from)
+	}
+	// Watchers further on have their turn before these have another, and so do
+	// those further back, which may then join them. But newcomers must not keep them waiting for ever.
+	h.passes++
+	if h.sweep = end + 1; end > h.head {
+		h.sweep = 0
+	} else if h.passes%gatherPasses == 0 {
+		h.sweep = end
+	}
+	_, more = h.lowestReadable(0, mark)
+	return more
+}
+
+// lowestReadable returns the lowest cursor from least on whose revision is in the file or on the shelf.
+func (h *Hub) lowestReadable(least int64, file backend.Mark) (lowest int64, ok bool) {
+	lowest = math.MaxInt64
+	lookIn := func(from, through int64) {
+		if next, found := h.late.lowest(max(least, from), min(through+1, lowest)); found {
+			lowest, ok = next, true
+		}
+	}
+	lookIn(file.Floor, file.Revision)
+	for x := range h.shelf.usable {
+		lookIn(x.from, x.through)
+	}
+	return lowest, ok
+}
+
+func (h *Hub) passOverFile(view *backend.View, from int64) (end int64) {
+	end = min(from+passEvents, h.head+1, view.Mark().Revision+1)
 	budget := min(max(passEventsEach*int(h.behind.Load()), leastPassEvents), passEvents)
 	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
@@ -92,17 +129,18 @@ func (h *Hub) catchUp() (more bool) {
 		d.fail(err)
 		return end
 	})
-	// Watchers further on have their turn before these have another, and so do
-	// those further back, which may then join them. But newcomers must not keep them waiting for ever.
-	h.passes++
-	if h.sweep = end + 1; end > min(h.head, mark.Revision) {
-		h.sweep = 0
-	} else if h.passes%gatherPasses == 0 {
-		h.sweep = end
-	}
 	h.metrics.passes.Inc()
-	_, more = h.late.lowest(mark.Floor, mark.Revision+1)
-	return more
+	return end
+}
+
+func (h *Hub) passOverExcerpt(x *excerpt, from int64) (end int64) {
+	h.deliverExcerpt(x) // no cursor passes the head
+	h.pass(nil, from, x.through+1, func(d *delivery) int64 {
+		d.inPlace = h.mayKeep(x)
+		end = x.offerTo(d, from, d.full)
+		return end
+	})
+	return end
 }
 
 // pass serves the cohorts whose cursors lie in [from, end). Those that it

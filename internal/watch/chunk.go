@@ -3,6 +3,7 @@ package watch
 import (
 	"sync/atomic"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 )
 
@@ -31,18 +32,40 @@ func (l *ledger) hasRoom() bool { return l.isUnder(sharedBytes) }
 
 func (l *ledger) isUnder(limit int64) bool { return l.bytes.Load() < limit && l.account.Affords(0) }
 
-// A chunk holds consecutive encoded events of one revision, for every stream
-// that sends any of them. It is charged once, until the last of those lets go.
+// A chunk holds consecutive encoded events, of one revision or one excerpt, for every
+// stream that sends any of them. It is charged once, until the last of those lets go.
 type chunk struct {
 	bytes   []byte // never moves; only the hub's goroutine reads or changes the length
-	size    int
+	size    int    // what it counts for in a stream
+	ledger  *ledger
+	charge  int
 	holders atomic.Int32
+	// If pooled, bytes is then returned, unless a stream that has failed may have kept some.
+	pooled bool
+	kept   atomic.Bool
 }
 
-func (c *chunk) release(l *ledger) {
-	if c.holders.Add(-1) == 0 {
-		l.add(-c.size)
+func (c *chunk) chargeTo(l *ledger) *chunk {
+	c.ledger, c.charge = l, cap(c.bytes)
+	l.add(c.charge)
+	return c
+}
+
+func (c *chunk) release() {
+	if c.holders.Add(-1) > 0 {
+		return
 	}
+	if c.ledger.add(-c.charge); c.pooled && !c.kept.Load() {
+		peer.Return(c.bytes)
+	}
+}
+
+// formOf numbers the two forms of an event.
+func formOf(withPrevious bool) int {
+	if withPrevious {
+		return 1
+	}
+	return 0
 }
 
 // A tape lays events of one form, with or without previous values, into chunks.
@@ -64,15 +87,14 @@ func (t *tape) reserve(l *ledger, revision int64, bytes int) *chunk {
 		}
 		size = max(bytes, min(2*t.chunk.size, chunkBytes))
 	}
-	l.add(size)
 	t.chunk, t.revision = &chunk{bytes: make([]byte, 0, size), size: size}, revision
-	return t.chunk
+	return t.chunk.chargeTo(l)
 }
 
-// appendRun adds an event to a list of runs. It lengthens the last one if the event follows it in the same chunk.
+// appendRun adds an event to a list of runs. It lengthens the last one if the event follows it in the same chunk, up to chunkBytes.
 func appendRun(runs [][]byte, event []byte) [][]byte {
 	if n := len(runs) - 1; n >= 0 {
-		if run := runs[n]; len(run) < cap(run) && &run[:len(run)+1][len(run)] == &event[0] {
+		if run := runs[n]; len(run) < cap(run) && len(run)+len(event) <= chunkBytes && &run[:len(run)+1][len(run)] == &event[0] {
 			runs[n] = run[:len(run)+len(event)]
 			return runs
 		}

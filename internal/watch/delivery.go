@@ -9,6 +9,9 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+// inPlaceBytes is how much a watcher must take of an excerpt before it may keep all of that in memory.
+const inPlaceBytes = 16 << 10
+
 // A delivery offers a run of events, in order, to an index of watchers, and ends
 // with one response for each watcher that took any. The applier's batches, the
 // file's history and a peer's excerpts all arrive this way.
@@ -20,6 +23,8 @@ type delivery struct {
 	// Any other delivery has none, and serves the watchers that are not behind.
 	cohort *cohort
 	ahead  cohorts
+	// inPlace lets streams keep the excerpt that the events come from.
+	inPlace bool
 
 	tapes   [2]tape      // without and with previous values
 	matched [][]*watcher // by the latest event
@@ -34,7 +39,23 @@ type parcel struct {
 	takers   int
 	revision int64     // the last that the stream had room for
 	holding  [2]*chunk // the last of each tape in load
+	sharing  [2]*chunk // each form of the excerpt, if it is in load
 	load
+}
+
+// hasPaidFor reports whether w's further events in this delivery cost its stream next to nothing.
+func (p *parcel) hasPaidFor(w *watcher) bool {
+	return p.sharing[formOf(w.prevKV)] != nil && w.gathered >= inPlaceBytes && p.own < ownBytes
+}
+
+// hold adds a chunk to the load, unless it is the one that last names. It returns the bytes that were added.
+func (p *parcel) hold(last **chunk, c *chunk) int {
+	if *last == c {
+		return 0
+	}
+	c.holders.Add(1)
+	*last, p.chunks = c, append(p.chunks, c)
+	return c.size
 }
 
 // full reports whether a pass should stop. The cohorts ahead get one that starts where they are.
@@ -89,7 +110,7 @@ func (d *delivery) takes(w *watcher, event state.Event) bool {
 		return true
 	case revision < w.next:
 		return false
-	case s.parcel.revision == revision || s.out.hasRoom():
+	case s.parcel.revision == revision || s.parcel.hasPaidFor(w) || s.out.hasRoom():
 		return true
 	}
 	d.refused = append(d.refused, w)
@@ -112,10 +133,7 @@ func (s *selection) filters(event state.Event) bool {
 func (w *watcher) taking() bool { return len(w.runs) > 0 || w.tail != nil }
 
 func (d *delivery) give(w *watcher, event state.Event) {
-	revision, form, p := event.Kv.ModRevision, 0, &w.stream.parcel
-	if w.prevKV {
-		form = 1
-	}
+	revision, form, p := event.Kv.ModRevision, formOf(w.prevKV), &w.stream.parcel
 	var own, shared int
 	if !w.taking() {
 		d.takers = append(d.takers, w)
@@ -126,14 +144,11 @@ func (d *delivery) give(w *watcher, event state.Event) {
 		w.taken = 0
 	}
 	switch t := &d.tapes[form]; {
+	case d.sendsInPlace(w):
+		c, encoded := d.lent.encoded(d.place, w.prevKV)
+		own, shared = own+w.take(encoded), p.hold(&p.sharing[form], c)
 	case d.encode(t, w, event):
-		if p.holding[form] != t.chunk {
-			t.chunk.holders.Add(1)
-			p.holding[form], p.chunks, shared = t.chunk, append(p.chunks, t.chunk), t.chunk.size
-		}
-		runs := len(w.runs)
-		w.runs, w.taken = appendRun(w.runs, t.last), w.taken+t.size
-		own += (len(w.runs) - runs) * runBytes
+		own, shared = own+w.take(t.last), p.hold(&p.holding[form], t.chunk)
 	case w.tail == nil:
 		// It fills the outbox, so no later revision joins this response.
 		w.tail, own, shared = d.hub.tails.begin(d.reader.(*backend.View), w, event), own+tailBytes, streamBytes
@@ -146,6 +161,22 @@ func (d *delivery) give(w *watcher, event state.Event) {
 	if own+shared > 0 {
 		w.stream.out.charge(&p.load, own, shared)
 	}
+}
+
+// take adds an event to w's runs, and returns what that costs.
+func (w *watcher) take(encoded []byte) (own int) {
+	runs := len(w.runs)
+	w.runs, w.taken, w.gathered = appendRun(w.runs, encoded), w.taken+len(encoded), w.gathered+len(encoded)
+	return (len(w.runs) - runs) * runBytes
+}
+
+// sendsInPlace reports whether w takes enough of a peer's excerpt to be sent its events from there, and not copies.
+func (d *delivery) sendsInPlace(w *watcher) bool {
+	if d.lent == nil || !d.inPlace {
+		return false
+	}
+	_, encoded := d.lent.encoded(d.place, w.prevKV)
+	return w.gathered+len(encoded) >= inPlaceBytes
 }
 
 // encode puts the event on the tape, once however many take it. If it belongs
@@ -211,7 +242,7 @@ func (d *delivery) finish() {
 			m.load, *p = p.load, parcel{}
 		}
 		w.stream.out.queue.Push(m)
-		w.runs, w.tail, w.heard = nil, nil, true
+		w.runs, w.tail, w.gathered, w.heard = nil, nil, 0, true
 	}
 	d.hub.metrics.events.Add(float64(d.given))
 }

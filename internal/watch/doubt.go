@@ -12,8 +12,12 @@ import (
 // users and roles that have changed, and their streams are doubted: they hear nothing until
 // that peer, or a file that has caught up, has checked them. All other streams go on.
 
-// claimedRanges is about the most that a peer is asked to check at once.
-const claimedRanges = 1 << 14
+const (
+	// claimedRanges is about the most that a peer is asked to check at once.
+	claimedRanges = 1 << 14
+	// checksAtOnce is about how many watchers the hub checks before it looks for events, which takes a few milliseconds.
+	checksAtOnce = 128
+)
 
 // A checkpoint is a state that streams have been checked against.
 type checkpoint struct{ AuthRevision, Index uint64 }
@@ -97,18 +101,20 @@ func (h *Hub) decide(s *Stream, index uint64, rights auth.Rights, denial error) 
 	}
 }
 
-// settleDoubts has the file decide what it is new enough to.
+// settleDoubts has the file decide some of what it is new enough to. The hub comes back for the rest.
 func (h *Hub) settleDoubts() {
-	if len(h.doubted) == 0 {
+	if h.unsettled = false; len(h.doubted) == 0 {
 		return
 	}
 	view := h.opts.Pin()
 	defer view.Release()
+	checks := 0
 	for s := range h.doubted {
-		if view.Mark().Index < h.checked.Index {
+		if h.unsettled = checks >= checksAtOnce; h.unsettled || view.Mark().Index < h.checked.Index {
 			return
 		}
 		if view.Mark().Index >= s.grantedBy {
+			checks += len(s.watchers)
 			s.check(view)
 		}
 	}

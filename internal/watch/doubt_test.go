@@ -141,7 +141,7 @@ func (m *machine) listen() {
 func (s *rightsStory) borrowAndBreak() {
 	s.lent = s.states[max(0, len(s.states)-1-s.rng.IntN(3)*s.rng.IntN(15))].view
 	frames := s.rng.IntN(12)
-	_, _ = s.hub.borrow(func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error { // it may break
+	_, _ = s.hub.borrow(func(asked request, rule func(ruling), take func(*excerpt) bool) error { // it may break
 		return overLine(s.lender, func() error {
 			if frames--; frames < 0 {
 				return io.ErrUnexpectedEOF

@@ -17,7 +17,10 @@ const eventsField = 11
 
 // An encoder writes events as they appear inside a WatchResponse, and keeps its first error.
 type encoder struct {
-	reader backend.Reader // holds the events' previous versions; nil if the events do
+	reader backend.Reader // holds the events' previous versions; or else:
+	lent   *excerpt       // has the events encoded
+	place  int            // of the next one, in lent
+	copied []byte         // that event, once measured
 	whole  mvccpb.Event   // reused, to spare an allocation
 	size   int            // of whole
 	err    error
@@ -29,6 +32,10 @@ func (e *encoder) append(b []byte, event state.Event, withPrevious bool) []byte 
 
 // measure returns how many bytes appendMeasured will add for the event.
 func (e *encoder) measure(event state.Event, withPrevious bool) int {
+	if e.lent != nil {
+		_, e.copied = e.lent.encoded(e.place, withPrevious)
+		return len(e.copied)
+	}
 	e.whole.Type, e.whole.Kv, e.whole.PrevKv = event.Type, event.Kv, nil
 	if withPrevious {
 		e.whole.PrevKv = e.previous(event)
@@ -38,6 +45,9 @@ func (e *encoder) measure(event state.Event, withPrevious bool) int {
 }
 
 func (e *encoder) appendMeasured(b []byte) []byte {
+	if e.lent != nil {
+		return append(b, e.copied...)
+	}
 	b = protowire.AppendVarint(protowire.AppendTag(b, eventsField, protowire.BytesType), uint64(e.size))
 	b, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, &e.whole)
 	e.fail(err)
@@ -45,9 +55,6 @@ func (e *encoder) appendMeasured(b []byte) []byte {
 }
 
 func (e *encoder) previous(event state.Event) *mvccpb.KeyValue {
-	if e.reader == nil {
-		return event.PrevKv
-	}
 	previous, err := state.Previous(e.reader, event)
 	e.fail(err)
 	return previous

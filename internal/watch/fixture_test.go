@@ -132,7 +132,7 @@ func noReprieve(int64) bool { return false }
 
 // peer is a source with the whole store. It calls asked on each request, before it answers.
 func (f *fixture) peer(asked func()) source {
-	return func(r request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+	return func(r request, rule func(ruling), take func(*excerpt) bool) error {
 		asked()
 		return overLine(newLender(f.Pin), func() error { return nil }, func(line Line) error { return streamed(line, r, rule, take) })
 	}

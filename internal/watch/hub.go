@@ -88,6 +88,7 @@ type Hub struct {
 	streams  map[*Stream]struct{}
 	watchers index
 	late     cohorts // the watchers that are behind, and not known to lack room
+	shelf    shelf
 	promised []int64 // where each request to a peer that is under way began
 	sweep    int64   // where the next pass over history looks for cursors
 	passes   int
@@ -95,7 +96,8 @@ type Hub struct {
 	dependents dependents
 	checked    checkpoint // every stream that is not doubted has been checked against it
 	doubted    map[*Stream]struct{}
-	wantPrevKV int // watchers
+	unsettled  bool // the file could decide on more of those at once
+	wantPrevKV int  // watchers
 }
 
 // NewHub returns a Hub that serves nothing until Run is called.
@@ -110,6 +112,7 @@ func NewHub(opts Options) *Hub {
 		watcherPool: memory.NewPool(memory.Budget(allWatcherBytes)),
 	}
 	h.ledger.account = opts.Memory.NewAccount()
+	h.shelf.init(opts.Memory, func() bool { return h.wantPrevKV > 0 })
 	h.tails.init(opts.Pin, opts.Memory)
 	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
 	return h
@@ -149,7 +152,8 @@ func (h *Hub) Run(ctx context.Context) {
 			h.reportProgress()
 		case <-h.inbox.wake:
 			h.do(h.inbox.take())
-			if h.catchUp() {
+			borrowed, replaying := h.advanceFromShelf(), h.catchUp()
+			if h.tidyShelf(); borrowed || replaying || h.unsettled {
 				h.inbox.wake.Raise()
 				turn.Stride()
 			}
@@ -165,7 +169,7 @@ func (h *Hub) do(w work) {
 		h.advance(b)
 		b.view.Release()
 	}
-	if w.jumped || len(w.batches) > 0 {
+	if w.jumped || len(w.batches) > 0 || h.unsettled {
 		h.settleDoubts()
 	}
 	for _, task := range w.tasks {
@@ -184,6 +188,7 @@ func (h *Hub) stop(cause error) {
 		s.out.queue.Wait()
 	}
 	h.tails.pins.Close()
+	h.shelf.clear()
 }
 
 // advance takes one of the applier's batches.

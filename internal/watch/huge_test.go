@@ -26,7 +26,9 @@ func TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy(t *testing.T) {
 func TestWatchersThatBorrowALargeRevisionDoNotEachHoldACopy(t *testing.T) {
 	f := newFixture(t, 0)
 	f.lag()
-	knownbug.Fails(t, replayHugeRevision(f, f.borrow))
+	if err := replayHugeRevision(f, f.borrow); err != nil {
+		t.Error(err)
+	}
 }
 
 // replayHugeRevision starts watchers one after another, and fails if they hold too much once each has had a fragment.

@@ -80,7 +80,7 @@ func (f *fixture) lagBehindLender() {
 // stream takes one loan from that peer, and returns its requests. It calls cross as in a testLine.
 func (f *fixture) stream(cross func()) (requests []request) {
 	f.t.Helper()
-	_, err := f.hub.borrow(func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+	_, err := f.hub.borrow(func(asked request, rule func(ruling), take func(*excerpt) bool) error {
 		requests = append(requests, asked)
 		return overLine(f.lender, func() error { cross(); return nil }, func(line Line) error { return streamed(line, asked, rule, take) })
 	}, noReprieve, noReprieve)

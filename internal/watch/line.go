@@ -5,14 +5,12 @@ import (
 	"cmp"
 	"encoding/gob"
 	"errors"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // A Line is a connection between a borrower and a lender, for one request at a time.
 // Writes block while the other end is not reading, which is all the flow control there is.
 type Line interface {
+	// ReadFrame's result is the caller's, which may give it to [peer.Return].
 	ReadFrame() ([]byte, error)
 	WriteFrames(frames ...[]byte) error
 }
@@ -30,10 +28,10 @@ type request struct {
 
 // A source answers a request. It passes on the ruling, if its peer gives one,
 // and then consecutive excerpts until it has no more or take returns false.
-type source func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error
+type source func(asked request, rule func(ruling), take func(*excerpt) bool) error
 
 // streamed is the other end of [Hub.Lend]. After an error the line is out of step.
-func streamed(line Line, asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) bool) error {
 	frame, err := encode(asked)
 	if err != nil {
 		return err
@@ -48,22 +46,22 @@ func streamed(line Line, asked request, rule func(ruling), take func(*pb.WatchRe
 	if err := decode(frame, &r); err != nil || len(r.Findings) != len(asked.Claims) {
 		return cmp.Or(err, errBadRuling)
 	}
-	for rule(r); ; {
-		excerpt, err := parseExcerpt(line.ReadFrame())
+	rule(r)
+	for want := asked.Want; ; {
+		if frame, err = line.ReadFrame(); err != nil {
+			return err
+		}
+		x, err := parseExcerpt(frame, want)
 		if err != nil {
 			return err
 		}
-		if wanted := take(excerpt); !excerpt.Fragment {
-			return nil
-		} else if !wanted {
+		more := x.more
+		if want.From = x.through + 1; !take(x) && more {
 			return errStopped
+		} else if !more {
+			return nil
 		}
 	}
-}
-
-func parseExcerpt(encoded []byte, err error) (*pb.WatchResponse, error) {
-	excerpt := &pb.WatchResponse{}
-	return excerpt, cmp.Or(err, proto.Unmarshal(encoded, excerpt))
 }
 
 // encode uses gob because it keeps names that are not valid UTF-8 as they are.

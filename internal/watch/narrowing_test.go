@@ -1,43 +1,57 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
-	"sync"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
 
-// The limit is a quarter of what checking the holders takes, so it is the same on any machine.
+// Half of the holders lose what they watch. They end only once they are checked, which shows how far the checks have got.
 func TestNarrowingAWidelyHeldRoleHoldsUpNoOtherWatch(t *testing.T) {
 	const machines = 4000
 	f := newFixture(t, 0)
 	withReader(f)
-	var created sync.WaitGroup
+	var losers, keepers []*client
 	for i := range machines {
 		name := fmt.Sprint("m", i)
 		f.Do(enrol(name)...)
-		created.Add(1)
-		f.hub.Open(countingSink{partless{caller{credential: state.Credential{CommonName: name}}}, &created}).Handle(t.Context(),
-			&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: key(name)}})
+		c := f.connectAs(caller{state.Credential{CommonName: name}, true})
+		if i%2 == 0 {
+			c.watch(key("b"))
+			losers = append(losers, c)
+		} else {
+			c.watch(key("a"))
+			keepers = append(keepers, c)
+		}
 	}
-	created.Wait()
 	bystander := f.connect(state.Credential{CommonName: "root"})
 	bystander.watch(key("k"))
-	f.settle()
 
-	began := time.Now()
-	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("b")}, put("k", "v"))
-	bystander.expect("2 PUT k=v")
-	waited := time.Since(began)
-	f.hub.await(f.hub.settleDoubts)
-	var fault error
-	if all := time.Since(began); waited > all/4 {
-		fault = fmt.Errorf("a watch that does not hang on the role waited for %v of the %v that its holders' checks took", waited, all)
+	// The hub finds the change, the write and this count waiting together.
+	ended := make(chan int, 1)
+	f.hub.await(func() {
+		f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("b")}, txn(put("k", "v"), put("a", "open"), put("b", "secret")))
+		f.hub.inbox.post(func() {
+			if f.hub.head != f.Revision() {
+				t.Error("the write is not delivered yet")
+			}
+			ended <- machines + 1 - len(f.hub.streams)
+		})
+	})
+	if bystander.expect("2 PUT k=v"); <-ended > len(losers)/4 {
+		t.Error("a watch that does not hang on the role waited for over a quarter of its holders' checks")
 	}
-	knownbug.FailsAtTimes(t, fault)
+	for _, c := range keepers {
+		c.expect("2 PUT a=open")
+	}
+	for _, c := range losers {
+		if got := c.awaitEnd(); !errors.Is(got, rpctypes.ErrGRPCPermissionDenied) {
+			t.Fatalf("a stream ended with %v", got)
+		}
+	}
 }

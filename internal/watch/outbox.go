@@ -125,7 +125,10 @@ func (o *outbox) release(l load) {
 	o.bytes.Add(-int64(l.own + l.shared))
 	o.ledger.add(-l.own)
 	for _, c := range l.chunks {
-		c.release(o.ledger)
+		if o.closed.Load() {
+			c.kept.Store(true)
+		}
+		c.release()
 	}
 }
 

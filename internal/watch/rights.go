@@ -152,11 +152,20 @@ func (h *Hub) recheckPermissions() {
 // that watcher would be kinder, but etcd's clients for Go and Python pass over such
 // a cancellation in silence. A client that resumes gets its other watches back,
 // and is refused that one with the reason.
+//
+// Of a crowd, most are only doubted here, and are checked between other watchers' events.
 func (h *Hub) recheck(streams map[*Stream]struct{}) {
 	view := h.opts.Pin() // the newest, since a watcher may have been created by rights that the batch lacks
 	defer view.Release()
+	checks := checksAtOnce
 	for s := range streams {
-		s.check(view)
+		if checks > 0 {
+			checks -= len(s.watchers)
+			s.check(view)
+		} else {
+			h.doubt(s)
+			h.unsettled = true
+		}
 	}
 }
 

@@ -78,9 +78,10 @@ type watcher struct {
 
 	oneKey, mayFragment, wantsProgress bool
 
-	runs  [][]byte // of encoded events: the response being gathered by the current delivery
-	tail  *tail    // follows the runs, if it is not nil
-	taken int      // bytes that the runs have of their last revision
+	runs [][]byte // of encoded events: the response being gathered by the current delivery
+	tail *tail    // follows the runs, if it is not nil
+	// The runs have gathered so many bytes, of which taken are of their last revision.
+	gathered, taken int
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.

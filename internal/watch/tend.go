@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -188,7 +186,7 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 }
 
 func (t *tender) source(ctx context.Context, peer Peer) source {
-	return func(asked request, rule func(ruling), take func(*pb.WatchResponse) bool) error {
+	return func(asked request, rule func(ruling), take func(*excerpt) bool) error {
 		return t.cluster.UseLine(ctx, peer, func(line Line) error { return streamed(line, asked, rule, take) })
 	}
 }

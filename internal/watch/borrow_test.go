@@ -1,0 +1,121 @@
+package watch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
+)
+
+// writeBacklog writes many times what a stream may queue, and returns the events that a watcher with previous values is due.
+func (w *world) writeBacklog(name string) (events []string) {
+	const writes, valueBytes = 600, 32 << 10
+	for i := range writes {
+		revision := w.Do(put(name, strings.Repeat("v", valueBytes))).Revision
+		if events = append(events, fmt.Sprintf("%d PUT %s=vvvvvvvv", revision, name)); i > 0 {
+			events[i] += " was vvvvvvvv"
+		}
+	}
+	w.level(w.helpers[:]...)
+	return events
+}
+
+// readEvery is expect for a client that takes a response in each period.
+func (c *client) readEvery(period time.Duration, want []string) {
+	for ; len(want) > 0; time.Sleep(period) {
+		for _, event := range c.next().Events {
+			if describe(event) != want[0] {
+				c.t.Errorf("got event %q, want %q", describe(event), want[0])
+			}
+			want = want[1:]
+		}
+	}
+}
+
+func TestBacklogIsFetchedOnceForAClientThatIsSlowerThanThePeer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.connect(nobody)
+		c.watch(&pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true})
+		want := w.writeBacklog("a")
+		c.readEvery(20*time.Millisecond, want)
+		if fetched := testutil.ToFloat64(w.hub.metrics.borrowed); fetched != float64(len(want)) {
+			w.t.Errorf("%v events were fetched for a backlog of %d", fetched, len(want))
+		}
+	})
+}
+
+func TestSlowClientsBacklogHoldsUpNoOtherWatcher(t *testing.T) {
+	inWorld(t, func(w *world) {
+		slow, current, parked := w.connect(nobody), w.connect(nobody), w.connect(nobody)
+		slow.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
+		current.watch(key("b"))
+		backlog := w.writeBacklog("a")
+		done := make(chan struct{})
+		go func() { defer close(done); slow.readEvery(150*time.Millisecond, backlog) }()
+		time.Sleep(time.Second)
+		began := time.Now()
+		revision := w.Do(put("b", "1")).Revision
+		w.level(w.helpers[:]...)
+		current.expect(fmt.Sprint(revision, " PUT b=1"))
+		parked.watch(&pb.WatchCreateRequest{Key: []byte("b"), StartRevision: revision - 300})
+		parked.expect(fmt.Sprint(revision, " PUT b=1"))
+		if waited := time.Since(began); waited > 2*requestTurn { // by synctest's clock
+			w.t.Errorf("the others waited for %v", waited)
+		}
+		<-done
+	})
+}
+
+func TestBorrowedEventsAreThoseOfTheFileAndAreGivenBack(t *testing.T) {
+	f := newFixture(t, 0)
+	var requests []*pb.WatchCreateRequest
+	var borrowers []*client
+	for form := range 16 {
+		r := &pb.WatchCreateRequest{Key: []byte{"ad"[form&1]}, RangeEnd: []byte("s/101"), StartRevision: 2, PrevKv: form&2 != 0, Fragment: form&4 != 0}
+		if form&8 != 0 {
+			r.Filters = append(r.Filters, pb.WatchCreateRequest_NODELETE)
+		}
+		requests, borrowers = append(requests, r), append(borrowers, f.connect(nobody))
+		borrowers[form].watch(r)
+	}
+	f.lag()
+	f.fillLarge()
+	f.Do(put("d", "last"))
+	if err := f.borrow(); err != nil {
+		t.Fatal(err)
+	}
+	var got [][]*mvccpb.Event
+	for _, c := range borrowers {
+		got = append(got, c.through("d"))
+	}
+	f.swap()
+	for i, r := range requests {
+		c := f.connect(nobody)
+		c.watch(r)
+		sameEvents(t, got[i], c.through("d"))
+	}
+	waittest.Until(t, "the memory to be given back", func() bool { f.settle(); return f.hub.opts.Memory.Used() == 0 })
+}
+
+func FuzzParseExcerpt(f *testing.F) {
+	kv := &mvccpb.KeyValue{Key: []byte("k"), ModRevision: 2, Value: []byte("v")}
+	events, _ := proto.Marshal(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: kv, PrevKv: kv}, {Type: mvccpb.Event_DELETE, Kv: kv}}})
+	summary, _ := proto.Marshal(newResponse(noWatchID, 2))
+	for cut := range events {
+		f.Add(append(events[:cut+1:cut+1], summary...))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		x, err := parseExcerpt(frame, Want{From: 2, PrevKV: true})
+		var whole pb.WatchResponse
+		if err == nil && proto.Unmarshal(frame, &whole) == nil && len(x.events) != len(whole.Events) {
+			t.Errorf("%d events were found of %d", len(x.events), len(whole.Events))
+		}
+	})
+}

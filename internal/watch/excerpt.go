@@ -1,0 +1,203 @@
+package watch
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// The numbers of some fields: of an Event, and of a KeyValue.
+const (
+	typeField, kvField, previousField = 1, 2, 3
+	keyField, modifiedField           = 1, 3
+)
+
+var errBadExcerpt = errors.New("the peer's excerpt is malformed")
+
+// An excerpt is whole revisions of a peer's history. They stay encoded as they came, which is how clients get them.
+type excerpt struct {
+	from, through int64
+	more          bool  // the peer has later revisions
+	floor         int64 // if it is not zero, the peer has compacted from, and there are no events
+	hasPrevious   bool
+
+	events []lentEvent
+	// forms has the events end to end, without and with previous values. The first is made on demand.
+	forms [2]*chunk
+
+	// Owned by the hub's goroutine, once the excerpt is on the shelf.
+	touched time.Time
+	onUse   func() // nil once it has been called
+}
+
+// A lentEvent says where an event's parts lie in the frame. It holds no pointer, for the collector's sake.
+type lentEvent struct {
+	revision    int64
+	deleted     bool
+	key, keyEnd int32
+	// Its fields begin at body. The previous value, if there is one, is all from previous on.
+	body, previous int32
+	start, end     [2]int32 // of the whole event, in each form
+}
+
+// parseExcerpt takes over a frame that [appendExcerpt] made for a Want.
+func parseExcerpt(frame []byte, want Want) (*excerpt, error) {
+	x := &excerpt{from: want.From, hasPrevious: want.PrevKV}
+	rest := fieldReader{frame: frame, end: len(frame)}
+	eventsEnd := 0
+	for rest.next() && rest.number == eventsField {
+		event, ok := parseEvent(rest.inner())
+		if !ok {
+			return nil, errBadExcerpt
+		}
+		event.start[x.form(true)], event.end[x.form(true)] = int32(eventsEnd), int32(rest.at)
+		x.events, eventsEnd = append(x.events, event), rest.at
+	}
+	var summary pb.WatchResponse
+	if proto.Unmarshal(frame[eventsEnd:], &summary) != nil || len(summary.Events) > 0 {
+		return nil, errBadExcerpt
+	}
+	x.through, x.more, x.floor = summary.Header.GetRevision(), summary.Fragment, summary.CompactRevision
+	x.forms[x.form(true)] = &chunk{bytes: frame[:eventsEnd], size: eventsEnd, pooled: true}
+	return x, nil
+}
+
+func parseEvent(fields fieldReader) (e lentEvent, ok bool) {
+	e.body, e.previous = int32(fields.at), int32(fields.end)
+	for start := fields.at; fields.next(); start = fields.at {
+		switch fields.number {
+		case typeField:
+			e.deleted = fields.value == uint64(mvccpb.Event_DELETE)
+		case kvField:
+			for kv := fields.inner(); e.revision == 0 && kv.next(); {
+				switch kv.number {
+				case keyField:
+					e.key, e.keyEnd = int32(kv.inner().at), int32(kv.at)
+				case modifiedField:
+					e.revision = int64(kv.value)
+				}
+			}
+		case previousField:
+			e.previous = int32(start)
+			return e, e.revision > 0 && fields.at == fields.end
+		}
+	}
+	return e, e.revision > 0 && fields.at == fields.end
+}
+
+// A fieldReader goes through a message that has only varints and strings of bytes.
+type fieldReader struct {
+	frame   []byte
+	at, end int // what is left of the message
+
+	number protowire.Number
+	value  uint64 // of a varint
+	length int    // of a string, which ends where the rest begins
+}
+
+// next reports false at the end, and before a field that is malformed.
+func (r *fieldReader) next() bool {
+	number, form, tagBytes := protowire.ConsumeTag(r.frame[r.at:r.end])
+	if tagBytes < 0 {
+		return false
+	}
+	value, valueBytes := protowire.ConsumeVarint(r.frame[r.at+tagBytes : r.end])
+	at := r.at + tagBytes + valueBytes
+	switch {
+	case valueBytes < 0:
+		return false
+	case form == protowire.VarintType:
+		r.value, r.length = value, 0
+	case form == protowire.BytesType && value <= uint64(r.end-at):
+		r.value, r.length = 0, int(value)
+	default:
+		return false
+	}
+	r.number, r.at = number, at+r.length
+	return true
+}
+
+// inner reads the string of the last field.
+func (r *fieldReader) inner() fieldReader {
+	return fieldReader{frame: r.frame, at: r.at - r.length, end: r.at}
+}
+
+// form returns the place in forms of what a watcher gets.
+func (x *excerpt) form(withPrevious bool) int { return formOf(withPrevious && x.hasPrevious) }
+
+// frame returns the events as the peer sent them.
+func (x *excerpt) frame() *chunk { return x.forms[x.form(true)] }
+
+// isLarge reports whether the last revision is far larger than an excerpt should be.
+func (x *excerpt) isLarge() bool { return x.frame().size > 2*excerptBytes }
+
+// encoded returns one of the events, and the chunk in which it lies.
+func (x *excerpt) encoded(place int, withPrevious bool) (*chunk, []byte) {
+	form := x.form(withPrevious)
+	if x.forms[form] == nil {
+		x.leaveOutPrevious()
+	}
+	c, e := x.forms[form], &x.events[place]
+	return c, c.bytes[e.start[form]:e.end[form]]
+}
+
+func (x *excerpt) leaveOutPrevious() {
+	frame, size := x.frame(), 0
+	for _, e := range x.events {
+		size += protowire.SizeTag(eventsField) + protowire.SizeBytes(int(e.previous-e.body))
+	}
+	b := peer.Borrow(size)
+	for i := range x.events {
+		e := &x.events[i]
+		e.start[0] = int32(len(b))
+		b = protowire.AppendBytes(protowire.AppendTag(b, eventsField, protowire.BytesType), frame.bytes[e.body:e.previous])
+		e.end[0] = int32(len(b))
+	}
+	x.forms[0] = &chunk{bytes: b, size: size, pooled: true}
+	x.forms[0].chargeTo(frame.ledger).holders.Add(1)
+}
+
+// placeOf returns the place of the first event at or after a revision.
+func (x *excerpt) placeOf(revision int64) int {
+	place, _ := slices.BinarySearchFunc(x.events, revision, func(e lentEvent, revision int64) int { return cmp.Compare(e.revision, revision) })
+	return place
+}
+
+// endBefore drops the revisions from one on, and their memory. The excerpt must not be on the shelf yet.
+func (x *excerpt) endBefore(revision int64) {
+	x.through, x.events = revision-1, x.events[:x.placeOf(revision)]
+	frame, size := x.frame(), 0
+	if n := len(x.events); n > 0 {
+		size = int(x.events[n-1].end[x.form(true)])
+	}
+	*frame = chunk{bytes: bytes.Clone(frame.bytes[:size]), size: size}
+}
+
+// offerTo offers the events from a revision on. It stops between two revisions once
+// enough says so, and returns the first revision that it left out.
+func (x *excerpt) offerTo(d *delivery, from int64, enough func() bool) (end int64) {
+	// These are all the parts of an event that a delivery looks at.
+	event := state.Event{Event: &mvccpb.Event{Kv: &mvccpb.KeyValue{}}}
+	frame := x.frame().bytes
+	for d.lent, d.place = x, x.placeOf(from); d.place < len(x.events); d.place++ {
+		e := &x.events[d.place]
+		if last := event.Kv.ModRevision; last != 0 && e.revision > last && enough() {
+			return e.revision
+		}
+		if event.Type, event.Kv.Key, event.Kv.ModRevision = mvccpb.Event_PUT, frame[e.key:e.keyEnd], e.revision; e.deleted {
+			event.Type = mvccpb.Event_DELETE
+		}
+		d.offer(event)
+	}
+	return x.through + 1
+}
