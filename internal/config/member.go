@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -15,9 +16,12 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+var zoneName = regexp.MustCompile(`^[\w./-]{0,63}$`)
+
 // Member says who this replica is and where it can be reached.
 type Member struct {
 	Name                        string        `default:"default" help:"This replica's name."`
+	Zone                        string        `placeholder:"NAME" help:"Where it is, such as an availability zone. Files, feeds and forwarded reads stay in a zone where they can."`
 	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
 	CounterDir                  string        `placeholder:"DIR" help:"A directory on a second device, for the counter that shows whether the data's volume was reverted (default: the runtime directory, which a reboot empties)."`
 	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
@@ -40,6 +44,7 @@ type Membership struct {
 	InitialClusterToken string `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
 	Follow              URLs   `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
 	FanOut              uint8  `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
+	LeaderPriority      uint16 `placeholder:"N" help:"The fit voter with the highest priority leads (default: 0)."`
 	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
 	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
 
@@ -52,6 +57,9 @@ type Membership struct {
 func (m *Member) complete() error {
 	if m.Name == "" || strings.ContainsAny(m.Name, "=,/") {
 		return fmt.Errorf("--name %q cannot be used: give a name without '=', ',' or '/'", m.Name)
+	}
+	if !zoneName.MatchString(m.Zone) {
+		return fmt.Errorf("--zone %q cannot be used: give at most 63 letters, digits, dots, dashes, underscores and slashes", m.Zone)
 	}
 	if m.DataDir == "" {
 		m.DataDir = m.Name + ".swapline"
@@ -102,6 +110,9 @@ func (c *Membership) complete(m *Member) error {
 	}
 	if len(c.Follow) > 0 && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
+	}
+	if len(c.Follow) > 0 && c.LeaderPriority != 0 {
+		return errors.New("--follow and --leader-priority are both set: a read replica never leads")
 	}
 	voters, err := parseVoters(c.InitialCluster)
 	if err != nil {

@@ -70,8 +70,8 @@ func (u upstream) askIndex(ctx context.Context, to peer.Address, run uint64, hea
 
 // Helper takes the helpers in turn, and the way to the leader as the last resort.
 func (u upstream) Helper(turn uint64, hop int) (peer.Address, bool) {
-	if helpers := u.health.Helpers(); hop < min(len(helpers), read.MaxHops-1) {
-		return helpers[(turn+uint64(hop))%uint64(len(helpers))], true
+	if helpers := u.health.Helpers(turn); hop < min(len(helpers), read.MaxHops-1) {
+		return helpers[hop], true
 	}
 	way, _ := u.routes.Get()
 	return way.Upstream, way.Upstream.URL != ""

@@ -24,6 +24,6 @@ func newJudge(c Config, disk *store.Store, routes *route.Table) *health.Judge {
 			way, _ := routes.Get()
 			return way.Leader
 		},
-		Interval: interval, Logger: c.Logger, Metrics: c.Metrics,
+		Place: c.Place, Interval: interval, Logger: c.Logger, Metrics: c.Metrics,
 	})
 }

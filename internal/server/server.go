@@ -20,6 +20,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/api/gateway"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/config"
@@ -157,6 +158,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
 		FanOut:                int(set.FanOut),
+		Place:                 health.Place{Zone: set.Zone, Priority: set.LeaderPriority},
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,
 		ElectionTimeout:       time.Duration(set.ElectionTimeout) * time.Millisecond,
 		QuickElections:        !set.ElectionTimeoutGiven,

@@ -40,14 +40,17 @@ const (
 
 // Replica is one replica's account of itself. An unreachable one has only its ID and name.
 type Replica struct {
-	ID       string `json:"id"`
-	Name     string `json:"name"`
-	Role     Role   `json:"role"`
-	Version  string `json:"version,omitempty"`
-	Term     uint64 `json:"term"`
-	Applied  uint64 `json:"applied"`
-	Lag      uint64 `json:"lag"` // entries behind the furthest replica
-	Revision int64  `json:"revision"`
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	Zone string `json:"zone,omitempty"`
+	// LeaderPriority is the setting of that name.
+	LeaderPriority uint16 `json:"leaderPriority,omitempty"`
+	Version        string `json:"version,omitempty"`
+	Term           uint64 `json:"term"`
+	Applied        uint64 `json:"applied"`
+	Lag            uint64 `json:"lag"` // entries behind the furthest replica
+	Revision       int64  `json:"revision"`
 
 	// ClusterVersion is the cluster's version as far as the replica knows, and
 	// NewestClusterVersion the highest that its build has.

@@ -58,6 +58,7 @@ type Options struct {
 	Interval time.Duration
 	// Leader returns the leader's ID, or zero.
 	Leader  func() uint64
+	Place   Place
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -85,6 +86,7 @@ type Judge struct {
 	troubled wait.Signal
 	// leaderless is when a read replica last found most voters without a leader.
 	leaderless atomic.Pointer[time.Time]
+	leaving    atomic.Bool
 
 	mu        sync.Mutex
 	meters    [parts]meter

@@ -124,7 +124,7 @@ func TestAHungPartIsAStallAfterTwoSeconds(t *testing.T) {
 				w.expectFit("after a hiccup", "FFF")
 				w.run(stallLimit)
 				w.expectFit("after the limit", "FsF")
-				if helpers := w.members[0].Helpers(); sick.Stalled() != part || len(helpers) != 1 || helpers[0].Member != 3 {
+				if helpers := w.members[0].Helpers(0); sick.Stalled() != part || len(helpers) != 1 || helpers[0].Member != 3 {
 					t.Errorf("%v has stalled, and the helpers are %v", sick.Stalled(), helpers)
 				}
 				sick.step[part] = 0

@@ -121,24 +121,6 @@ func (j *Judge) HasBetterThan(id uint64) bool {
 	return !j.find(id).fit() && slices.ContainsFunc(j.peers, (*record).fit)
 }
 
-// Helpers returns the fit followers, to which this member can turn for a read, for
-// events or for a file. A read replica has none: it turns to its upstream.
-func (j *Judge) Helpers() []peer.Address {
-	leader := j.Leader()
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	var helpers []peer.Address
-	for _, p := range j.peers {
-		if p.address.Member != leader && p.address.URL != "" && p.fit() {
-			helpers = append(helpers, p.address)
-		}
-	}
-	if len(helpers) > 1 { // the donor's replies would queue behind the file
-		helpers = slices.DeleteFunc(helpers, func(a peer.Address) bool { return a.Member == j.donor })
-	}
-	return helpers
-}
-
 // justHeard reports whether a member's reports are arriving at every heartbeat.
 func (j *Judge) justHeard(p *record, now time.Time) bool {
 	return now.Sub(p.heard) < silentBeats*j.Interval+p.roundTrip

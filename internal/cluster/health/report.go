@@ -39,12 +39,15 @@ func (p Pace) of(part Part) time.Duration {
 // Report is what a member tells the others of its health.
 type Report struct {
 	Applied uint64
-	// Fit is set by a member that is following, and has had no stalled part for a while.
+	// Fit is set by a member that is following, and has had no stalled part for a while. One that is leaving tells the others that it is not.
 	Fit  bool
 	Late Delays
 	// Applying is how long the entry after Applied has been running, here or at a peer that began it sooner.
 	// It is not sent: peers work it out from Pace.
 	Applying time.Duration
+	// CanElect is [Judge.CanElect]. It and the Place are filled in only for other members.
+	CanElect bool
+	Place
 	Vitals
 }
 

@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -53,12 +54,18 @@ func (n *Node) voteRefused(term uint64) {
 // waiting out the election timeout, until the term moves or a leader is heard.
 func (n *Node) hurryElection(gone uint64, delay time.Duration) {
 	voters := slices.DeleteFunc(confState(n.members).GetVoters(), func(id uint64) bool { return id == gone })
-	slices.Sort(voters)
+	priority := func(id uint64) uint16 {
+		if id == n.id {
+			return n.Health.Place.Priority
+		}
+		return n.peers.placeOf(id).Priority
+	}
+	slices.SortFunc(voters, func(a, b uint64) int { return cmp.Or(cmp.Compare(priority(b), priority(a)), cmp.Compare(a, b)) })
 	rank, term := slices.Index(voters, n.id), n.raft.BasicStatus().GetTerm()
 	if rank < 0 {
 		return
 	}
-	if n.Health.Stalled() != health.NoPart {
+	if n.Health.Stalled() != health.NoPart || n.Health.Leaving() {
 		rank += len(voters)
 	}
 	// A turn lasts until its request for votes has arrived, which is a round trip and a half.
@@ -86,16 +93,21 @@ func (n *Node) votesAwaitDisks(status raft.BasicStatus) bool {
 	return status.GetTerm() > n.ledTerm && (n.writer.busy() || n.Health.AwaitsDisks())
 }
 
-// successor returns the voter best placed to lead next, if any: of the fit ones
-// or else of all, the one whose log goes furthest.
+// successor returns the voter best placed to lead next, if any: of the fit ones with
+// the highest priority, or else of all, the one whose log goes furthest.
 func (n *Node) successor() (best uint64, fit bool) {
 	var match uint64
+	var priority uint16
 	n.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
 		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) {
 			return
 		}
-		if isFit := n.Health.IsFit(id); isFit && !fit || isFit == fit && p.Match > match {
-			best, fit, match = id, isFit, p.Match
+		isFit, rank := n.Health.IsFit(id), n.peers.placeOf(id).Priority
+		if !isFit {
+			rank = 0
+		}
+		if isFit && !fit || isFit == fit && cmp.Or(cmp.Compare(rank, priority), cmp.Compare(p.Match, match)) > 0 {
+			best, fit, priority, match = id, isFit, rank, p.Match
 		}
 	})
 	return best, fit

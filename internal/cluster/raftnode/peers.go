@@ -52,6 +52,8 @@ type report struct {
 	Waiver   waiver
 	// Epoch is the ID of the epoch of the entry Committed.
 	Epoch uint64
+	// CanElect is set while it hears a majority of the voters.
+	CanElect bool
 }
 
 func (r report) frame() []byte {
@@ -81,7 +83,8 @@ type peers struct {
 
 	mu      sync.Mutex
 	reports map[uint64]heardReport
-	boots   map[uint64]uint64 // from each peer's last greeting
+	boots   map[uint64]uint64       // from each peer's last greeting
+	places  map[uint64]health.Place // likewise
 }
 
 type heardReport struct {
@@ -98,7 +101,7 @@ func (r heardReport) holds(now time.Time) bool {
 }
 
 func newPeers() *peers {
-	p := &peers{reports: map[uint64]heardReport{}, boots: map[uint64]uint64{}}
+	p := &peers{reports: map[uint64]heardReport{}, boots: map[uint64]uint64{}, places: map[uint64]health.Place{}}
 	p.ballot.Store(new(Ballot))
 	return p
 }
@@ -119,8 +122,14 @@ func (p *peers) restarted(from uint64, hello greeting) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last, met := p.boots[from]
-	p.boots[from] = hello.Boot
+	p.boots[from], p.places[from] = hello.Boot, hello.Place
 	return met && last != hello.Boot
+}
+
+func (p *peers) placeOf(id uint64) health.Place {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.places[id]
 }
 
 // sumOfBoots stands for the runs of these peers that have last greeted.
@@ -139,6 +148,7 @@ func (p *peers) forget(id uint64) {
 	defer p.mu.Unlock()
 	delete(p.reports, id)
 	delete(p.boots, id)
+	delete(p.places, id)
 }
 
 // recent returns the reports heard within the last age.
@@ -167,7 +177,7 @@ func (n *Node) report() report {
 	own, status := n.Health.Report(), n.raft.BasicStatus()
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
-		Fit: own.Fit, Late: own.Late, Vitals: own.Vitals,
+		Fit: own.Fit && !n.Health.Leaving(), Late: own.Late, Vitals: own.Vitals, CanElect: n.Health.CanElect(),
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
@@ -191,7 +201,9 @@ func (n *Node) hearReport(from uint64, r report) {
 	n.peers.record(from, r)
 	address, _ := n.links.address(from)
 	address.Member = from
-	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals})
+	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
+		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Place: n.peers.placeOf(from),
+	})
 	n.prover.hear(from, r)
 	n.learnCommit(from, r)
 }

@@ -78,6 +78,7 @@ func (n *Node) upkeep() {
 		n.changes.promoteLearners()
 		n.handOverIfStalled(status)
 	}
+	n.preference.review(status)
 	n.steerTransfer(status)
 	n.trim()
 	n.publishRoute()

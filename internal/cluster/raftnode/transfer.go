@@ -181,7 +181,7 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 // awaitHelper pauses a few times for a follower to report. After a partition,
 // the leader's link may be back a few redials before the followers'.
 func (n *Node) awaitHelper(pause func() bool) {
-	for pauses := 0; pauses < helperPauses && len(n.Health.Helpers()) == 0 && pause(); {
+	for pauses := 0; pauses < helperPauses && len(n.Health.Helpers(0)) == 0 && pause(); {
 		pauses++
 	}
 }
@@ -193,9 +193,9 @@ func (n *Node) pickDonor(start, attempt int) (peer.Address, bool) {
 	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
 		return donor, true
 	}
-	followers := n.Health.Helpers()
-	if attempt%(len(followers)+1) < len(followers) {
-		return followers[(start+attempt)%len(followers)], true
+	followers := n.Health.Helpers(uint64(start))
+	if i := attempt % (len(followers) + 1); i < len(followers) {
+		return followers[i], true
 	}
 	way, _ := n.Routes.Get()
 	return way.Upstream, way.Upstream.URL != ""

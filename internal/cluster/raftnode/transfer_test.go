@@ -14,7 +14,7 @@ func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 	r := newRig(t)
 	r.hearReport(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	r.hearReport(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
-	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers()), 2)
+	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers(0)), 2)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	for start := range 2 {
 		first, _ := r.pickDonor(start, 0)
@@ -52,10 +52,10 @@ func TestTheDonorIsAHelperOnlyIfThereIsNoOther(t *testing.T) {
 	r := newRig(t)
 	r.hearReport(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	r.Health.SetDonor(2)
-	storetest.Equal(t, "the only helper", r.Health.Helpers()[0].Member, 2)
+	storetest.Equal(t, "the only helper", r.Health.Helpers(0)[0].Member, 2)
 	r.hearReport(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
-	storetest.Equal(t, "helpers", len(r.Health.Helpers()), 1)
-	storetest.Equal(t, "the other helper", r.Health.Helpers()[0].Member, 3)
+	storetest.Equal(t, "helpers", len(r.Health.Helpers(0)), 1)
+	storetest.Equal(t, "the other helper", r.Health.Helpers(0)[0].Member, 3)
 	r.Health.SetDonor(0)
-	storetest.Equal(t, "helpers after the transfer", len(r.Health.Helpers()), 2)
+	storetest.Equal(t, "helpers after the transfer", len(r.Health.Helpers(0)), 2)
 }

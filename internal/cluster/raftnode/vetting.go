@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
@@ -32,6 +33,7 @@ type greeting struct {
 	Unpacks bool `json:",omitempty"`
 	// History is the sender's. The third release sends none.
 	History epoch.History `json:",omitzero"`
+	Place   health.Place  `json:",omitzero"`
 }
 
 // verdict is the answer to a greeting. The sender acts on it, so one on a
@@ -78,7 +80,7 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 }
 
 func (n *Node) greeting() greeting {
-	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true}
+	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true, Place: n.Health.Place}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
