@@ -25,6 +25,7 @@ type commandLine struct {
 	Init     initCommand     `cmd:"" help:"Prepare one voter to found a new store, and print the store's ID."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
+	Drain    drainCommand    `cmd:"" help:"Move the lead and the clients off a replica, and wait until it is safe to stop."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`

@@ -67,6 +67,8 @@ type Options struct {
 	TokenTTL time.Duration
 	// SpillDir is [rpc.Options.SpillDir].
 	SpillDir string
+	// KeepWatches moves no watch stream to even out the replicas.
+	KeepWatches bool
 	// Gateway, if set, serves the JSON gateway.
 	Gateway *gateway.Access
 	// HTTP serves every path but those of the gateway, /health, /livez, /readyz and /version.
@@ -90,6 +92,7 @@ func Serve(ctx context.Context, opts Options) error {
 		return err
 	}
 	s.register(front, opts)
+	drains := newDrainer(s, front, pages)
 	if opts.Gateway != nil {
 		s.mountGateway(pages, front, *opts.Gateway)
 	}
@@ -102,6 +105,10 @@ func Serve(ctx context.Context, opts Options) error {
 		group.Go(func() error { return front.Serve(listener) })
 	}
 	group.Go(func() error { s.tokens.Run(ctx); return nil })
+	group.Go(func() error { drains.run(ctx); return nil })
+	if !opts.KeepWatches {
+		group.Go(func() error { s.balanceWatches(ctx, opts.Metrics); return nil })
+	}
 	s.streams.endWhenLeaderless(ctx)
 
 	s.stopping.Store(true)

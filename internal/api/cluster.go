@@ -20,7 +20,9 @@ type clusterService struct {
 
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	list, err := query[*pb.MemberListResponse](ctx, s.server, request, consistencyOf(!request.Linearizable))
-	if err == nil {
+	if err == nil && s.discovers() {
+		list.Members, err = s.endpoints(ctx)
+	} else if err == nil {
 		err = s.replica.SettleMembers(ctx)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -154,7 +155,7 @@ func (s *server) whyUnhealthy(excusedAlarms []string, serializable bool) string 
 	if !serializable && !s.replica.Verdict().HasLeader {
 		return "RAFT NO LEADER"
 	}
-	if err == nil {
+	if err = cmp.Or(err, s.checkNotLeaving()); err == nil {
 		err = s.replica.Healthy(consistencyOf(serializable))
 	}
 	if err != nil {
@@ -207,7 +208,7 @@ func (s *server) checkNotCorrupt() error {
 }
 
 func (s *server) checkLinearizable() error {
-	if reason := s.replica.Standstill(); reason != nil {
+	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Standstill()); reason != nil {
 		return reason
 	}
 	return s.replica.Current(read.Linearizable)

@@ -66,7 +66,7 @@ func (s *server) check(call *rpc.Stream) error {
 func needsState(call *rpc.Stream) bool {
 	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
 	switch service {
-	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName:
+	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName, drainServiceName:
 		return false
 	}
 	return true

@@ -6,11 +6,14 @@ import (
 	"slices"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/watch"
 )
 
 // streams knows every long-lived stream.
@@ -18,12 +21,12 @@ type streams struct {
 	replica *replica.Replica
 
 	mu     sync.Mutex
-	open   map[*rpc.Stream]bool // true if close spares it
-	closed error                // why no more may open
+	open   map[*rpc.Stream]*watch.Stream // nil unless it is a watch, which its hub ends
+	closed error                         // why no more may open
 }
 
 func newStreams(r *replica.Replica) *streams {
-	return &streams{replica: r, open: map[*rpc.Stream]bool{}}
+	return &streams{replica: r, open: map[*rpc.Stream]*watch.Stream{}}
 }
 
 // serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
@@ -52,7 +55,7 @@ func (s *streams) add(call *rpc.Stream) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed == nil {
-		s.open[call] = false
+		s.open[call] = nil
 	}
 	return s.closed
 }
@@ -60,6 +63,9 @@ func (s *streams) add(call *rpc.Stream) error {
 func (s *streams) remove(call *rpc.Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.open[call] != nil && resumesWatches(call) {
+		s.replica.ResumableWatches.Add(-1)
+	}
 	delete(s.open, call)
 }
 
@@ -69,23 +75,48 @@ func (s *streams) all() []*rpc.Stream {
 	return slices.Collect(maps.Keys(s.open))
 }
 
-// spare leaves a stream that ends by itself to do so at a stop.
-func (s *streams) spare(call *rpc.Stream) {
+// noteWatches marks a stream as a watch.
+func (s *streams) noteWatches(call *rpc.Stream, watches *watch.Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, open := s.open[call]; open {
-		s.open[call] = true
+		if s.open[call] = watches; resumesWatches(call) {
+			s.replica.ResumableWatches.Add(1)
+		}
 	}
 }
 
-// close ends every stream that is not spared, and refuses new ones, with err.
+func resumesWatches(call *rpc.Stream) bool { return clients.Of(call).ReopensWatches }
+
+// resumableWatches returns the watch streams whose clients would resume them elsewhere.
+func (s *streams) resumableWatches() map[*rpc.Stream]*watch.Stream {
+	s.mu.Lock()
+	open := maps.Clone(s.open)
+	s.mu.Unlock()
+	maps.DeleteFunc(open, func(call *rpc.Stream, watches *watch.Stream) bool { return watches == nil || !resumesWatches(call) })
+	return open
+}
+
+// sendAway ends a stream of watches or keep-alives as a stop would. Others end by themselves.
+func (s *streams) sendAway(call *rpc.Stream) {
+	s.mu.Lock()
+	watches := s.open[call]
+	s.mu.Unlock()
+	if watches != nil {
+		watches.Move(rpctypes.ErrGRPCStopped)
+	} else if call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName {
+		call.End(rpctypes.ErrGRPCStopped)
+	}
+}
+
+// close ends every stream but the watches, and refuses new ones, with err.
 func (s *streams) close(err error) {
 	s.mu.Lock()
 	s.closed = err
 	open := maps.Clone(s.open)
 	s.mu.Unlock()
-	for call, spared := range open {
-		if !spared {
+	for call, watches := range open {
+		if watches == nil {
 			call.End(err)
 		}
 	}

@@ -47,7 +47,7 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 		}
 	}
 	watches := hub.Open(sink)
-	defer s.streams.spare(call) // at a stop, the hub ends it
+	defer s.streams.noteWatches(call, watches)
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {

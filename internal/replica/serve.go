@@ -27,6 +27,8 @@ func (r *Replica) servePeers() {
 		peer.CallReply:         r.writes.ServeReply,
 		peer.CallFate:          r.writes.ServeFate,
 		peer.CallHoldersQueue:  r.holders.serve,
+		peer.CallBranch:        r.census.ServeBranch,
+		peer.CallCensus:        r.census.Serve,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),

@@ -128,6 +128,9 @@ func (r *Replica) problems(s Status) (problems []string) {
 	if reason := r.Standstill(); reason != nil {
 		problems = append(problems, reason.Error())
 	}
+	if r.health.Leaving() {
+		problems = append(problems, "is draining or stopping")
+	}
 	if r.node != nil && r.node.NoCounter() {
 		problems = append(problems, "keeps no counter off its data volume, so each restart counts as a reboot: set --counter-dir")
 	}

@@ -39,6 +39,7 @@ type conn struct {
 	awaited    uint32 // epoll events
 	phase      phase
 	phaseStart time.Time
+	moves      moves
 	awayDelay  time.Duration // of the [Stream.SendAway] that is pending, or zero
 
 	// Input.

@@ -104,7 +104,7 @@ func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 	return s.serve(ctx, api.Options{
 		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), Gateway: access, SpillDir: s.Settings.DataDir,
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
-		Logger: s.Logger, Metrics: registry,
+		KeepWatches: !s.Settings.BalanceWatches, Logger: s.Logger, Metrics: registry,
 	})
 }
 

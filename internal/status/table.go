@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,10 +16,17 @@ import (
 // WriteTable prints a line for each replica, and then any problems.
 func (c Cluster) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tROLE\tTERM\tAPPLIED\tLAG\tREVISION\tFILE\tIN USE\tSWAP")
+	zoned := slices.ContainsFunc(c.Replicas, func(r Replica) bool { return r.Zone != "" })
+	zoneCell := func(text string) string {
+		if !zoned {
+			return ""
+		}
+		return printable(text) + "\t"
+	}
+	fmt.Fprintln(table, "NAME\tID\tROLE\t"+zoneCell("ZONE")+"TERM\tAPPLIED\tLAG\tREVISION\tFILE\tIN USE\tSWAP")
 	var problems strings.Builder
 	for _, r := range c.Replicas {
-		fmt.Fprintf(table, "%s\t%s\t%s\t", printable(r.Name), printable(r.ID), printable(string(r.Role)))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s", printable(r.Name), printable(r.ID), printable(string(r.Role)), zoneCell(r.Zone))
 		if r.Role == Unreachable {
 			fmt.Fprintln(table, "-\t-\t-\t-\t-\t-\t-")
 			continue
@@ -30,6 +38,9 @@ func (c Cluster) WriteTable(w io.Writer) error {
 		}
 	}
 	c.describeHolds(&problems)
+	if zone := c.crowdedZone(); zone != "" {
+		fmt.Fprintf(&problems, "Zone %s has so many voters that the cluster would not outlast its loss.\n", printable(zone))
+	}
 	if c.Store != "" {
 		fmt.Fprintf(table, "\nStore ID: %s\n", printable(c.Store))
 	}
@@ -37,6 +48,23 @@ func (c Cluster) WriteTable(w io.Writer) error {
 		fmt.Fprint(table, "\n", problems.String())
 	}
 	return table.Flush()
+}
+
+// crowdedZone returns a zone without whose voters there is no majority, if there is one.
+func (c Cluster) crowdedZone() string {
+	voters, byZone := 0, map[string]int{}
+	for _, r := range c.Replicas {
+		if r.Role != ReadReplica && r.Role != Learner {
+			voters++
+			byZone[r.Zone]++
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(byZone)) {
+		if zone != "" && 2*byZone[zone] >= voters {
+			return zone
+		}
+	}
+	return ""
 }
 
 func (c Cluster) describeHolds(w io.Writer) {

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
@@ -68,6 +69,9 @@ type request struct {
 	Unpacks bool
 	// Newest is the highest cluster version that the replica's build knows.
 	Newest compat.Version
+	// Zone is the replica's own. Within, if set, is the zone that the upstream must be in, and Before an inlet that the upstream's must come before.
+	Zone, Within string `json:",omitempty"`
+	Before       Inlet  `json:",omitzero"`
 }
 
 // answer accepts a request, or says where else to ask.
@@ -106,6 +110,9 @@ type beat struct {
 	Others []string `json:",omitempty"`
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
+	// Leaving is set by a sender that is about to stop.
+	Leaving bool   `json:",omitempty"`
+	Zone    string `json:",omitempty"`
 	// Voter is set by a read replica that follows one directly.
 	Voter peer.Address `json:",omitzero"`
 	// Run is the sender's, and VoterRun that voter's: see Server.Run.
@@ -125,6 +132,8 @@ type Position struct {
 	Current bool
 	// Strained is set if the replica itself is too slow for that, whatever those above it do.
 	Strained bool
+	// Inlet is set if the replica has a zone.
+	Inlet Inlet `json:",omitzero"`
 	// Audit is the latest hash on which a majority of the voters agreed.
 	Audit raftnode.Ballot
 	// Disputed, unless it is zero, says that the voter at the top hears a member that is in dispute at that index.
@@ -137,6 +146,8 @@ type Position struct {
 type ack struct {
 	// Resume, if not zero, is the index of the file that was swapped in.
 	Resume uint64
+	// Cards are those of the sender and the replicas below it, if any has changed.
+	Cards []census.Card `json:",omitempty"`
 }
 
 // After its answer an upstream sends frames that start with one of these bytes.

@@ -41,7 +41,7 @@ func (b beat) routeThrough(sender peer.Address) route.Route {
 // review looks out for a better upstream, and ends the session if it finds one.
 func (s *session) review(ctx context.Context) *feed {
 	// The top of a stale branch moves first, and takes the rest along.
-	stale, climbInterval := 0, minClimbInterval
+	stale, leaving, climbInterval := 0, 0, minClimbInterval
 	for climbAt := time.Now().Add(about(climbInterval)); ; {
 		var upstream beat
 		select {
@@ -62,9 +62,23 @@ func (s *session) review(ctx context.Context) *feed {
 		switch depth := len(upstream.Path); {
 		case stale == 1 && (upstream.Strained || upstream.heldUp), stale > 0 && stale%(staleBeats*max(depth, 1)) == 0:
 			look.request.Desperate = time.Duration(stale)*beatInterval > desperateAfter
-		case upstream.worthLeaving() && time.Now().After(climbAt):
+		case upstream.Leaving:
+			leaving++
+			look.avoid(s.feed)
+			look.request.Desperate = time.Duration(leaving)*beatInterval > desperateAfter
+		case (upstream.worthLeaving() || s.foreign(upstream)) && time.Now().After(climbAt):
 			climbInterval = min(2*climbInterval, maxClimbInterval)
 			climbAt = time.Now().Add(about(climbInterval))
+			if s.foreign(upstream) {
+				if home := s.look(ctx, s.homeward()); home != nil {
+					s.end(errBetter)
+					return home
+				} else if !upstream.worthLeaving() {
+					continue
+				}
+			} else if !upstream.Spared { // no place is high enough to leave the zone for
+				look.request.Within = s.zone()
+			}
 			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
 		default:
 			continue

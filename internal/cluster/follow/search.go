@@ -162,7 +162,7 @@ func (s *search) settles(o outcome) bool {
 	}
 	a := o.feed.answer
 	s.disputed, s.cleared = max(s.disputed, a.Beat.Disputed), max(s.cleared, a.Beat.Cleared)
-	if a.Accepted && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
+	if a.Accepted && s.request.suits(a.Beat) && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
 		return true
 	}
 	_ = o.feed.conn.Close()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -69,6 +70,9 @@ type downstream struct {
 	fetching bool
 	// moved is when it was last seen to take some of that.
 	moved time.Time
+	zone  string
+	// cards are from its last ack that had any.
+	cards []census.Card
 }
 
 // idle reports whether it has stopped taking its file. Its disk has hung, or is
@@ -81,11 +85,7 @@ func NewServer(o ServerOptions) *Server {
 	o.Network.Handle(peer.Feed, s.serve)
 	o.Network.HandleCall(peer.CallBeat, s.serveBeat)
 	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
-		func() float64 {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			return float64(len(s.below))
-		})
+		func() float64 { return float64(s.Downstreams()) })
 	return s
 }
 
@@ -114,6 +114,9 @@ func (s *Server) beat() beat {
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started), Run: s.Run}
 	b.Voters = s.Health.Summary()
 	b.Distance = s.Routes.Distance()
+	if b.Zone, b.Leaving = s.Health.Place.Zone, s.Health.Leaving(); b.Zone != "" && len(b.Path) == 1 {
+		b.Inlet = Inlet{1, b.Path[0]}
+	}
 	if open := s.Store.Dispute(); open != nil {
 		b.Dispute = open.Index
 	}
@@ -220,23 +223,28 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	sendingFile := false
 	for _, d := range s.below {
 		sendingFile = sendingFile || d.fetching && !d.idle() && d.id != id
-		if !d.fetching && d.id != id {
+		if !d.fetching && d.id != id && d.leadsTo(req.Within) {
 			reply.Below = append(reply.Below, d.url)
 		}
 	}
 	oldest := s.Store.FirstIndex() - 1
 	reply.TooOld = req.After < oldest
 	reply.Busy = reply.TooOld && sendingFile
+	if !req.suits(reply.Beat) {
+		// A replica of that zone will soon have a file to give, if it is getting one here.
+		reply.Busy = slices.ContainsFunc(s.below, func(d *downstream) bool { return d.fetching && !d.idle() && d.id != id && d.zone == req.Within })
+		return nil, reply
+	}
 	path := reply.Beat.Path
 	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
-	if spared && !req.Desperate || !reply.Beat.Current || s.placesTaken() >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
+	if spared && !req.Desperate || !reply.Beat.Current || reply.Beat.Leaving || s.placesTaken() >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
 		reply.Busy || reply.TooOld && !req.TakesFile {
 		if reply.TooOld && req.TakesFile {
 			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
 	}
-	d := &downstream{id: id, url: req.URL, unpacks: req.Unpacks, newest: req.Newest, hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
+	d := &downstream{id: id, url: req.URL, zone: req.Zone, unpacks: req.Unpacks, newest: req.Newest, hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
 	if reply.Accepted = true; reply.TooOld {
 		reply.NeedsFile, reply.Landmarks = oldest, s.Store.History().Landmarks()
 	}
@@ -279,6 +287,9 @@ func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) 
 func (s *Server) hearAck(d *downstream, a ack, resume chan<- uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if a.Cards != nil {
+		d.cards = a.Cards
+	}
 	switch sent := s.Donor.LastSent(); {
 	case !d.fetching:
 	case a.Resume != 0:

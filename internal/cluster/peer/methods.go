@@ -28,6 +28,8 @@ const (
 	CallDraw          Method = 80  // a token from your reserve; only the third release has one
 	CallClaim         Method = 99  // how far does your disk go? for a read replica
 	CallReply         Method = 103 // the result that you hold for my write; from cluster version 4
+	CallBranch        Method = 140 // your card, and those of the read replicas below you
+	CallCensus        Method = 141 // the cards of all replicas
 	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here
 	CallFate          Method = 121 // what became of this batch of writes? From cluster version 4
 )

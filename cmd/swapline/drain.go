@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const drainPoll = 100 * time.Millisecond
+
+type drainCommand struct {
+	Endpoint string `arg:"" help:"The client URL of the replica to drain."`
+	rootLogin
+	Over    time.Duration `default:"10s" help:"The time over which its clients are moved."`
+	Timeout time.Duration `default:"1m" help:"How much longer to wait until it is safe to stop."`
+}
+
+func (c *drainCommand) Help() string {
+	return `The replica hands over the lead, sends its clients and read replicas elsewhere, and takes no new ones until it is restarted.
+The command returns once it is safe to stop. It changes nothing while the other voters lack a fit majority.`
+}
+
+func (c *drainCommand) Run(ctx context.Context) error {
+	if c.Over < 0 || c.Over > api.MaxDrainTime {
+		return fmt.Errorf("--over is %v: give a time from 0 to %v", c.Over, api.MaxDrainTime)
+	}
+	security, err := c.config()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Over+c.Timeout)
+	defer cancel()
+	pages := &http.Client{Transport: &http.Transport{TLSClientConfig: security}}
+	for told := ""; ; {
+		state, err := c.state(ctx, pages)
+		switch {
+		case ctx.Err() != nil && told != "":
+			return errors.New("the replica is not safe to stop: " + told)
+		case err != nil:
+			return err
+		case state.Obstacle != "":
+			if state.Obstacle != told {
+				fmt.Printf("Waiting: %s.\n", state.Obstacle)
+			}
+			told = state.Obstacle
+		case state.Begun:
+			fmt.Println("The replica is safe to stop.")
+			return nil
+		default:
+			if err := c.invoke(ctx, []string{c.Endpoint}, api.BeginDrain, durationpb.New(c.Over), new(emptypb.Empty)); err != nil {
+				return err
+			}
+		}
+		wait.Sleep(ctx, drainPoll)
+	}
+}
+
+func (c *drainCommand) state(ctx context.Context, pages *http.Client) (state api.DrainState, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(c.urls([]string{c.Endpoint})[0], "/")+api.DrainPath, nil)
+	if err != nil {
+		return state, err
+	}
+	response, err := pages.Do(request)
+	if err != nil {
+		return state, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return state, fmt.Errorf("%s answered with status %d: give the client URL of a replica that has this release", request.URL, response.StatusCode)
+	}
+	err = json.NewDecoder(response.Body).Decode(&state)
+	return state, err
+}

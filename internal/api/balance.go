@@ -1,0 +1,40 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// moveRest is how long a stream that has come back is left where it is.
+	moveRest = time.Hour
+	// movesOver spreads one round's moves, so that their clients do not come back at once.
+	movesOver = 900 * time.Millisecond
+)
+
+var errOverShare = status.Error(codes.Unavailable, "swapline: this replica has more than its share of watches; resume it")
+
+// balanceWatches moves watch streams off this replica while it has more than its share, until ctx ends.
+func (s *server) balanceWatches(ctx context.Context, registry prometheus.Registerer) {
+	moves := metric.In(registry).Counter("swapline_watch_streams_balanced_total", "Watch streams that were asked to move, since this replica had more than its share.")
+	s.replica.Census().Balance(ctx, func(count int) {
+		left := count
+		for call, watches := range s.streams.resumableWatches() {
+			if !call.MayMove(moveRest) {
+				continue
+			}
+			watches.MoveIfCurrent(errOverShare)
+			moves.Inc()
+			if left--; left == 0 || !wait.Sleep(ctx, movesOver/time.Duration(count)) {
+				return
+			}
+		}
+	})
+}

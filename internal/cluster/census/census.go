@@ -1,0 +1,138 @@
+// Package census tells any replica which others there are, where, and how many watch streams each has.
+//
+// Each replica describes itself on a card. Read replicas' cards go up their feeds when they change, so every
+// member has those below it. A member takes a census by asking the others, and a read replica asks its upstream.
+// Nothing is sent while nobody asks. A census is seconds old, and no answer on keys depends on one.
+package census
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// freshFor is how long one census answers for, however many ask.
+	freshFor = time.Second
+	// takeLimit outlasts a member's wait for a silent one.
+	takeLimit = 2 * time.Second
+)
+
+// ErrUnknown means that no census has succeeded since this replica started.
+var ErrUnknown = errors.New("swapline: this replica has yet to learn of the others")
+
+// A Card is what a replica says of itself.
+type Card struct {
+	ID                   uint64
+	Name                 string
+	Zone                 string `json:",omitempty"`
+	PeerURLs, ClientURLs []string
+	ReadReplica          bool `json:",omitempty"`
+	// Fit is set if clients should come to it.
+	Fit bool `json:",omitempty"`
+	// Watches counts the streams whose clients would resume them elsewhere.
+	Watches int `json:",omitempty"`
+}
+
+// Outdates reports whether the card is worth sending in place of the same replica's earlier one.
+func (c Card) Outdates(earlier Card) bool {
+	const slack = 100 // so that a busy replica's card does not travel with every stream that opens
+	return c.ID != earlier.ID || c.Fit != earlier.Fit || slack*max(c.Watches-earlier.Watches, earlier.Watches-c.Watches) > earlier.Watches
+}
+
+// sharesClients reports whether both are members, or read replicas of one zone.
+func (c Card) sharesClients(other Card) bool {
+	return c.ReadReplica == other.ReadReplica && (!c.ReadReplica || c.Zone == other.Zone)
+}
+
+// Options connects a Census to its replica.
+type Options struct {
+	Own func() Card
+	// Below returns the cards of the read replicas under this one.
+	Below func() []Card
+	// Ask returns the other members' answers from [Census.ServeBranch], or the upstream's from [Census.Serve].
+	Ask func(context.Context) ([][]byte, error)
+}
+
+// A Census keeps the latest account of all replicas.
+type Census struct {
+	Options
+	taking wait.Mutex
+	latest atomic.Pointer[account]
+}
+
+type account struct {
+	cards []Card // nil until one has succeeded
+	tried time.Time
+}
+
+// New returns a Census that has asked nobody yet.
+func New(o Options) *Census {
+	c := &Census{Options: o}
+	c.latest.Store(new(account))
+	return c
+}
+
+// Branch returns the cards of this replica and of those below it.
+func (c *Census) Branch() []Card { return append([]Card{c.Own()}, c.Below()...) }
+
+// All returns every replica's card, with this one's first. If the others cannot be asked, it gives the last that it had.
+func (c *Census) All(ctx context.Context) ([]Card, error) {
+	c.taking.Lock()
+	defer c.taking.Unlock()
+	last := c.latest.Load()
+	if time.Since(last.tried) > freshFor {
+		cards, err := c.take(ctx)
+		if err != nil {
+			cards = last.cards
+		}
+		last = &account{cards, time.Now()}
+		c.latest.Store(last)
+	}
+	if last.cards == nil {
+		return nil, ErrUnknown
+	}
+	return distinct(slices.Concat(c.Branch(), last.cards)), nil
+}
+
+func (c *Census) take(ctx context.Context) ([]Card, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeLimit) // others share the result
+	defer cancel()
+	answers, err := c.Ask(ctx)
+	all := []Card{}
+	for _, answer := range answers {
+		var cards []Card
+		err = errors.Join(err, json.Unmarshal(answer, &cards))
+		all = append(all, cards...)
+	}
+	return all, err
+}
+
+// distinct keeps the first card of each replica. One that has just moved is under two upstreams.
+func distinct(cards []Card) []Card {
+	seen := make(map[uint64]bool, len(cards))
+	return slices.DeleteFunc(cards, func(card Card) bool {
+		again := seen[card.ID]
+		seen[card.ID] = true
+		return again
+	})
+}
+
+// Serve answers a downstream.
+func (c *Census) Serve(ctx context.Context, _ []byte) ([]byte, error) {
+	cards, err := c.All(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(cards)
+}
+
+// ServeBranch answers another member.
+func (c *Census) ServeBranch(context.Context, []byte) ([]byte, error) {
+	return json.Marshal(c.Branch())
+}

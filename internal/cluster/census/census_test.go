@@ -1,0 +1,135 @@
+package census
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func readReplica(id uint64, zone string, fit bool) Card {
+	return Card{ID: id, Zone: zone, ReadReplica: true, Fit: fit}
+}
+
+// among returns the census of the first replica, whose upstream knows of all.
+func among(cards ...Card) *Census {
+	return New(Options{
+		Own: func() Card { return cards[0] }, Below: func() []Card { return nil },
+		Ask: func(context.Context) ([][]byte, error) {
+			all, err := json.Marshal(cards)
+			return [][]byte{all}, err
+		},
+	})
+}
+
+func endpointIDs(t *testing.T, c *Census, host string) (ids []uint64) {
+	t.Helper()
+	cards, err := c.Endpoints(t.Context(), host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, card := range cards {
+		ids = append(ids, card.ID)
+	}
+	return ids
+}
+
+func TestEndpointsAreTheNearestFitReadReplicas(t *testing.T) {
+	voter := Card{ID: 9, Zone: "a", Fit: true}
+	for name, c := range map[string]struct {
+		cards []Card
+		want  []uint64
+	}{
+		"its zone":           {[]Card{readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", false), readReplica(4, "b", true), voter}, []uint64{1, 2}},
+		"not itself":         {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(4, "b", true), voter}, []uint64{2}},
+		"another zone":       {[]Card{readReplica(1, "a", false), readReplica(4, "b", true), voter}, []uint64{4}},
+		"itself, not voters": {[]Card{readReplica(1, "a", false), voter}, []uint64{1}},
+	} {
+		if got := endpointIDs(t, among(c.cards...), "host"); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestHostsShareALargeZoneEvenly(t *testing.T) {
+	var cards []Card
+	for id := range uint64(100) {
+		cards = append(cards, readReplica(id+1, "a", true))
+	}
+	c, picks := among(cards...), map[uint64]int{}
+	for host := range 2000 {
+		ids := endpointIDs(t, c, fmt.Sprint(host))
+		if len(ids) != mostEndpoints || !slices.Equal(ids, endpointIDs(t, c, fmt.Sprint(host))) {
+			t.Fatalf("host %d gets %v, or others the next time", host, ids)
+		}
+		for _, id := range ids {
+			picks[id]++
+		}
+	}
+	for _, card := range cards {
+		if n := picks[card.ID]; n < 240 || n > 400 {
+			t.Errorf("replica %d has %d hosts, against a mean of 320", card.ID, n)
+		}
+	}
+}
+
+func TestAFailedCensusLeavesTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := among(readReplica(1, "", true), readReplica(2, "", true))
+		works, fails := c.Ask, func(context.Context) ([][]byte, error) { return nil, errors.New("cut off") }
+		c.Ask = fails
+		if _, err := c.Endpoints(t.Context(), ""); !errors.Is(err, ErrUnknown) {
+			t.Fatalf("before any census: %v", err)
+		}
+		for _, c.Ask = range []func(context.Context) ([][]byte, error){works, fails} {
+			time.Sleep(2 * freshFor)
+			if got := endpointIDs(t, c, ""); !slices.Equal(got, []uint64{1, 2}) {
+				t.Fatalf("got %v", got)
+			}
+		}
+	})
+}
+
+// A moved stream lands on any replica, the one that it left included.
+func TestWatchesEvenOutAndThenRest(t *testing.T) {
+	for _, counts := range [][]int{{932, 568, 0}, {240, 240, 240, 240, 40}, {22500, 22500, 22500, 22500, 0}} {
+		random := rand.New(rand.NewPCG(1, 2))
+		cards, balancers := make([]Card, len(counts)), make([]balancer, len(counts))
+		total, lastMove := 0, 0
+		for i, count := range counts {
+			cards[i], total = Card{ID: uint64(i), Fit: true, Watches: count}, total+count
+		}
+		for round := range 200 {
+			census := slices.Clone(cards)
+			for i := range cards {
+				for range balancers[i].excess(cards[i], census) {
+					cards[i].Watches--
+					cards[random.IntN(len(cards))].Watches++
+					if lastMove = round; round < patience {
+						t.Fatalf("%v: a move in round %d", counts, round)
+					}
+				}
+			}
+		}
+		mean := total / len(cards)
+		if lastMove > 90 || slices.ContainsFunc(cards, func(c Card) bool { return c.Watches < mean*8/10 || c.Watches > mean*12/10 }) {
+			t.Errorf("%v became %+v, with the last move in round %d", counts, cards, lastMove)
+		}
+	}
+}
+
+func TestOnlyReplicasThatShareClientsAreEvenedOut(t *testing.T) {
+	own := Card{ID: 1, Fit: true, Zone: "a", ReadReplica: true, Watches: 1000}
+	all := []Card{own, {ID: 2, Fit: true, Zone: "a"}, readReplica(3, "b", true), readReplica(4, "a", false)}
+	var b balancer
+	for range 3 * patience {
+		if count := b.excess(own, all); count != 0 {
+			t.Fatalf("it moves %d streams", count)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package follow
+
+import (
+	"slices"
+
+	"github.com/swapline/swapline/internal/cluster/census"
+)
+
+// Cards returns those of all the read replicas below this replica, as of their last acks.
+func (s *Server) Cards() (cards []census.Card) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.below {
+		cards = append(cards, d.cards...)
+	}
+	return cards
+}
+
+// Downstreams counts the read replicas that this replica feeds.
+func (s *Server) Downstreams() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.below)
+}
+
+// changedCards returns the cards of this replica's branch, unless the upstream has them.
+func (s *session) changedCards() []census.Card {
+	if s.Branch == nil {
+		return nil
+	}
+	cards := s.Branch()
+	if slices.EqualFunc(cards, s.sentCards, func(now, sent census.Card) bool { return !now.Outdates(sent) }) {
+		return nil
+	}
+	s.sentCards = cards
+	return cards
+}

@@ -1,0 +1,76 @@
+package follow
+
+// The log should enter each zone once, or not at all if the zone has a follower. A read
+// replica that is fed from outside its zone is an inlet, and keeps looking for an upstream
+// inside. Inlets are ordered, and one moves only under an earlier one, so that two
+// never move under each other, and the first is left.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// zonePatience is how long a replica waits for a busy donor in its own zone, before it takes a file from outside.
+const zonePatience = time.Minute
+
+// An Inlet is the replica through which the log enters a zone: a voter, or a read replica that is fed from outside.
+type Inlet struct {
+	Depth int
+	ID    uint64
+}
+
+func (i Inlet) before(other Inlet) bool {
+	return cmp.Or(cmp.Compare(i.Depth, other.Depth), cmp.Compare(i.ID, other.ID)) < 0
+}
+
+// suits reports whether an upstream is in the zone that a request insists on, if it does.
+func (r request) suits(upstream beat) bool {
+	return r.Within == "" || r.Within == upstream.Zone && (r.Before == Inlet{} || upstream.Inlet.before(r.Before))
+}
+
+// leadsTo reports whether a search within a zone should go down to a downstream.
+func (d *downstream) leadsTo(zone string) bool {
+	return zone == "" || d.zone == zone || slices.ContainsFunc(d.cards, func(c census.Card) bool { return c.Zone == zone })
+}
+
+func (f *Follower) zone() string { return f.Health.Place.Zone }
+
+// foreign reports whether this replica has a zone, and the upstream is not in it.
+func (f *Follower) foreign(upstream beat) bool { return f.zone() != "" && upstream.Zone != f.zone() }
+
+// inletUnder returns the inlet that this replica has under an upstream.
+func (f *Follower) inletUnder(upstream beat, self uint64) Inlet {
+	if f.foreign(upstream) {
+		return Inlet{len(upstream.Path) + 1, self}
+	}
+	return upstream.Inlet
+}
+
+// homeward returns a search of this replica's own zone.
+func (f *Follower) homeward() *search {
+	s := f.newSearch()
+	s.request.Within, s.request.Before = f.zone(), f.Position().Inlet
+	return s
+}
+
+// donorAtHome returns an upstream in this replica's zone that will send it a file, if there is one or soon will be.
+func (f *Follower) donorAtHome(ctx context.Context, since time.Time) *feed {
+	for f.zone() != "" {
+		home := f.homeward()
+		home.request.TakesFile, home.stagger = true, 0
+		found := f.look(ctx, home)
+		if home.forked && found != nil { // the search that follows judges that
+			_ = found.conn.Close()
+			return nil
+		}
+		if found != nil || !home.busy || time.Since(since) > zonePatience || !wait.Sleep(ctx, max(about(maxSearchPause), home.appointment)) {
+			return found
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+)
+
+// A Place is where an operator has put a replica.
+type Place struct {
+	// Zone is empty if none was named.
+	Zone string `json:",omitempty"`
+	// Priority ranks a voter for the lead. The highest goes first.
+	Priority uint16 `json:",omitempty"`
+}
+
+// SetLeaving says whether this replica is about to stop. The others then choose it for nothing.
+func (j *Judge) SetLeaving(leaving bool) { j.leaving.Store(leaving) }
+
+// Leaving returns what was last set.
+func (j *Judge) Leaving() bool { return j.leaving.Load() }
+
+// Outranks reports whether another member should lead in this one's place, and could win an election.
+func (j *Judge) Outranks(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := j.find(id)
+	return p.fit() && p.CanElect && (p.Priority > j.Place.Priority || j.Leaving())
+}
+
+// Helpers returns the fit followers, to which this member can turn for a read, for events or for a file.
+// Those in its zone come first, and each turn puts another of them at the front.
+// A read replica has none: it turns to its upstream.
+func (j *Judge) Helpers(turn uint64) []peer.Address {
+	leader := j.Leader()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var near, far []peer.Address
+	var donor []peer.Address // whose replies would queue behind the file
+	for _, p := range j.peers {
+		switch {
+		case p.address.Member == leader || p.address.URL == "" || !p.fit():
+		case p.address.Member == j.donor:
+			donor = append(donor, p.address)
+		case p.Zone == j.Place.Zone:
+			near = append(near, p.address)
+		default:
+			far = append(far, p.address)
+		}
+	}
+	if len(near)+len(far) == 0 {
+		return donor
+	}
+	n, f := turn%uint64(cmp.Or(len(near), 1)), turn%uint64(cmp.Or(len(far), 1))
+	return slices.Concat(near[n:], near[:n], far[f:], far[:f])
+}

@@ -1,0 +1,41 @@
+package raftnode
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// A leader gives way once it has been outranked for so many heartbeats on end. A voter that
+	// has just handed over says in far less that it is stopping, and one that has just returned has settled.
+	outrankedBeats = 20
+	// A hand-over that fails holds up writes for an election timeout, so the next waits for this many.
+	handOverRest = 20
+)
+
+// preference passes the lead to a voter with a higher priority, or to any while this one is leaving.
+type preference struct {
+	node *Node
+	// outranked is since when, or zero. The next hand-over is not before rested.
+	outranked, rested time.Time
+}
+
+// review is called inside drive, about once a heartbeat.
+func (p *preference) review(status raft.BasicStatus) {
+	n, now := p.node, time.Now()
+	next := raft.None
+	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
+		next, _ = n.successor()
+	}
+	switch {
+	case !n.Health.Outranks(next) || !n.Health.CanElect():
+		p.outranked = time.Time{}
+	case p.outranked.IsZero():
+		p.outranked = now
+	case now.Sub(p.outranked) >= outrankedBeats*n.HeartbeatInterval && now.After(p.rested):
+		n.Logger.Info("handing the lead to a preferred voter", "to", hexID(next))
+		p.rested = now.Add(handOverRest * n.ElectionTimeout)
+		n.raft.TransferLeader(next)
+	}
+}

@@ -1,0 +1,71 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// dismissalStep is the time between two groups of clients that are sent away.
+const dismissalStep = 20 * time.Millisecond
+
+var errDismissed = errors.New("this replica is drained, and takes only HTTP/1")
+
+// Dismiss takes no more HTTP/2 connections, and asks those that it has to go elsewhere, evenly over a time.
+// Their calls go on. Each stream of messages is then passed to leave, which may end it.
+func (s *Server) Dismiss(ctx context.Context, over time.Duration, leave func(*Stream)) {
+	s.dismissed.Store(true)
+	conns, began := s.poller.snapshot(), time.Now()
+	for i, c := range conns {
+		if early := over*time.Duration(i)/time.Duration(len(conns)) - time.Since(began); early >= dismissalStep && !wait.Sleep(ctx, early) {
+			return
+		}
+		c.dismiss(leave)
+	}
+	for _, c := range s.poller.snapshot() { // for connections and streams that were on their way
+		c.dismiss(leave)
+	}
+}
+
+// dismiss takes mu itself.
+func (c *conn) dismiss(leave func(*Stream)) {
+	var lasting []*Stream
+	c.mu.Lock()
+	c.warnOfShutdown()
+	for _, s := range c.streams {
+		if s.streaming() {
+			lasting = append(lasting, s)
+		}
+	}
+	c.unlock()
+	for _, s := range lasting {
+		leave(s)
+	}
+}
+
+// Calls counts the calls and streams in progress on HTTP/2 connections.
+func (s *Server) Calls() (count int) {
+	s.eachConn(func(c *conn) { count += len(c.streams) })
+	return count
+}
+
+// MayMove reports whether to send this stream elsewhere to spread the load, and takes that as done.
+// No server can tell where a client will resume, or whether it has anywhere else. So once a connection
+// has lost a stream, those that it opens later are left alone for the given time.
+func (s *Stream) MayMove(rest time.Duration) bool {
+	c := s.conn
+	c.mu.Lock()
+	defer c.unlock()
+	if now := time.Now().Unix(); now >= c.moves.restsUntil {
+		c.moves = moves{lastMovable: c.lastID, restsUntil: now + int64(rest.Seconds())}
+	}
+	return s.id <= c.moves.lastMovable
+}
+
+// moves is a connection's record for [Stream.MayMove].
+type moves struct {
+	lastMovable uint32
+	restsUntil  int64 // in Unix seconds
+}
