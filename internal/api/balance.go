@@ -26,11 +26,11 @@ func (s *server) balanceWatches(ctx context.Context, registry prometheus.Registe
 	moves := metric.In(registry).Counter("swapline_watch_streams_balanced_total", "Watch streams that were asked to move, since this replica had more than its share.")
 	s.replica.Census().Balance(ctx, func(count int) {
 		left := count
-		for call, watches := range s.streams.resumableWatches() {
-			if !call.MayMove(moveRest) {
+		for call, stream := range s.streams.snapshot() {
+			if !stream.resumable || !call.MayMove(moveRest) {
 				continue
 			}
-			watches.MoveIfCurrent(errOverShare)
+			stream.watches.MoveIfCurrent(errOverShare)
 			moves.Inc()
 			if left--; left == 0 || !wait.Sleep(ctx, movesOver/time.Duration(count)) {
 				return

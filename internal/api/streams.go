@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,12 +20,21 @@ type streams struct {
 	replica *replica.Replica
 
 	mu     sync.Mutex
-	open   map[*rpc.Stream]*watch.Stream // nil unless it is a watch, which its hub ends
-	closed error                         // why no more may open
+	open   map[*rpc.Stream]lasting
+	closed error // why no more may open
+}
+
+// lasting is what is known of one stream.
+type lasting struct {
+	// spared is set if it ends by itself at a stop.
+	spared bool
+	// watches is set for a watch, and resumable if its client would resume that elsewhere.
+	watches   *watch.Stream
+	resumable bool
 }
 
 func newStreams(r *replica.Replica) *streams {
-	return &streams{replica: r, open: map[*rpc.Stream]*watch.Stream{}}
+	return &streams{replica: r, open: map[*rpc.Stream]lasting{}}
 }
 
 // serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
@@ -55,7 +63,7 @@ func (s *streams) add(call *rpc.Stream) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed == nil {
-		s.open[call] = nil
+		s.open[call] = lasting{}
 	}
 	return s.closed
 }
@@ -63,44 +71,40 @@ func (s *streams) add(call *rpc.Stream) error {
 func (s *streams) remove(call *rpc.Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open[call] != nil && resumesWatches(call) {
+	if s.open[call].resumable {
 		s.replica.ResumableWatches.Add(-1)
 	}
 	delete(s.open, call)
 }
 
-func (s *streams) all() []*rpc.Stream {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.open))
+// spare leaves a stream that ends by itself to do so at a stop.
+func (s *streams) spare(call *rpc.Stream) { s.describe(call, lasting{spared: true}) }
+
+// noteWatches marks a stream as a watch, which its hub ends at a stop.
+func (s *streams) noteWatches(call *rpc.Stream, watches *watch.Stream) {
+	s.describe(call, lasting{spared: true, watches: watches, resumable: clients.Of(call).ReopensWatches})
 }
 
-// noteWatches marks a stream as a watch.
-func (s *streams) noteWatches(call *rpc.Stream, watches *watch.Stream) {
+func (s *streams) describe(call *rpc.Stream, as lasting) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, open := s.open[call]; open {
-		if s.open[call] = watches; resumesWatches(call) {
+		if s.open[call] = as; as.resumable {
 			s.replica.ResumableWatches.Add(1)
 		}
 	}
 }
 
-func resumesWatches(call *rpc.Stream) bool { return clients.Of(call).ReopensWatches }
-
-// resumableWatches returns the watch streams whose clients would resume them elsewhere.
-func (s *streams) resumableWatches() map[*rpc.Stream]*watch.Stream {
+func (s *streams) snapshot() map[*rpc.Stream]lasting {
 	s.mu.Lock()
-	open := maps.Clone(s.open)
-	s.mu.Unlock()
-	maps.DeleteFunc(open, func(call *rpc.Stream, watches *watch.Stream) bool { return watches == nil || !resumesWatches(call) })
-	return open
+	defer s.mu.Unlock()
+	return maps.Clone(s.open)
 }
 
 // sendAway ends a stream of watches or keep-alives as a stop would. Others end by themselves.
 func (s *streams) sendAway(call *rpc.Stream) {
 	s.mu.Lock()
-	watches := s.open[call]
+	watches := s.open[call].watches
 	s.mu.Unlock()
 	if watches != nil {
 		watches.Move(rpctypes.ErrGRPCStopped)
@@ -109,14 +113,13 @@ func (s *streams) sendAway(call *rpc.Stream) {
 	}
 }
 
-// close ends every stream but the watches, and refuses new ones, with err.
+// close ends every stream that is not spared, and refuses new ones, with err.
 func (s *streams) close(err error) {
 	s.mu.Lock()
 	s.closed = err
-	open := maps.Clone(s.open)
 	s.mu.Unlock()
-	for call, watches := range open {
-		if watches == nil {
+	for call, stream := range s.snapshot() {
+		if !stream.spared {
 			call.End(err)
 		}
 	}
@@ -127,7 +130,7 @@ func (s *streams) endWhenLeaderless(ctx context.Context) {
 	for {
 		verdict := s.replica.Verdict()
 		if verdict.ForStream(health.NeedsOwnLeader) == health.Redirect { // which comes first
-			for _, call := range s.all() {
+			for call := range s.snapshot() {
 				if requiresLeader(call) && verdict.ForStream(leaderClass(call)) == health.Redirect {
 					call.End(rpctypes.ErrGRPCNoLeader)
 				}

@@ -77,7 +77,7 @@ func (s *session) review(ctx context.Context) *feed {
 					continue
 				}
 			} else if !upstream.Spared { // no place is high enough to leave the zone for
-				look.request.Within = s.zone()
+				look.request.Within = s.Zone
 			}
 			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
 		default:

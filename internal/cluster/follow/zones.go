@@ -38,10 +38,8 @@ func (d *downstream) leadsTo(zone string) bool {
 	return zone == "" || d.zone == zone || slices.ContainsFunc(d.cards, func(c census.Card) bool { return c.Zone == zone })
 }
 
-func (f *Follower) zone() string { return f.Health.Place.Zone }
-
 // foreign reports whether this replica has a zone, and the upstream is not in it.
-func (f *Follower) foreign(upstream beat) bool { return f.zone() != "" && upstream.Zone != f.zone() }
+func (f *Follower) foreign(upstream beat) bool { return f.Zone != "" && upstream.Zone != f.Zone }
 
 // inletUnder returns the inlet that this replica has under an upstream.
 func (f *Follower) inletUnder(upstream beat, self uint64) Inlet {
@@ -54,13 +52,13 @@ func (f *Follower) inletUnder(upstream beat, self uint64) Inlet {
 // homeward returns a search of this replica's own zone.
 func (f *Follower) homeward() *search {
 	s := f.newSearch()
-	s.request.Within, s.request.Before = f.zone(), f.Position().Inlet
+	s.request.Within, s.request.Before = f.Zone, f.Position().Inlet
 	return s
 }
 
 // donorAtHome returns an upstream in this replica's zone that will send it a file, if there is one or soon will be.
 func (f *Follower) donorAtHome(ctx context.Context, since time.Time) *feed {
-	for f.zone() != "" {
+	for f.Zone != "" {
 		home := f.homeward()
 		home.request.TakesFile, home.stagger = true, 0
 		found := f.look(ctx, home)

@@ -21,12 +21,14 @@ func (j *Judge) SetLeaving(leaving bool) { j.leaving.Store(leaving) }
 // Leaving returns what was last set.
 func (j *Judge) Leaving() bool { return j.leaving.Load() }
 
-// Outranks reports whether another member should lead in this one's place, and could win an election.
-func (j *Judge) Outranks(id uint64) bool {
+// Claim returns another member's priority, and whether it is fit and could win an election. If not, the priority is zero.
+func (j *Judge) Claim(id uint64) (priority uint16, eligible bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	p := j.find(id)
-	return p.fit() && p.CanElect && (p.Priority > j.Place.Priority || j.Leaving())
+	if p := j.find(id); p.fit() && p.CanElect {
+		return p.Priority, true
+	}
+	return 0, false
 }
 
 // Helpers returns the fit followers, to which this member can turn for a read, for events or for a file.

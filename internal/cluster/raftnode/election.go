@@ -102,11 +102,8 @@ func (n *Node) successor() (best uint64, fit bool) {
 		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) {
 			return
 		}
-		isFit, rank := n.Health.IsFit(id), n.peers.placeOf(id).Priority
-		if !isFit {
-			rank = 0
-		}
-		if isFit && !fit || isFit == fit && cmp.Or(cmp.Compare(rank, priority), cmp.Compare(p.Match, match)) > 0 {
+		rank, _ := n.Health.Claim(id)
+		if isFit := n.Health.IsFit(id); isFit && !fit || isFit == fit && cmp.Or(cmp.Compare(rank, priority), cmp.Compare(p.Match, match)) > 0 {
 			best, fit, priority, match = id, isFit, rank, p.Match
 		}
 	})

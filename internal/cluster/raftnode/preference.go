@@ -28,8 +28,8 @@ func (p *preference) review(status raft.BasicStatus) {
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
 		next, _ = n.successor()
 	}
-	switch {
-	case !n.Health.Outranks(next) || !n.Health.CanElect():
+	switch priority, eligible := n.Health.Claim(next); {
+	case !eligible || priority <= n.Health.Place.Priority && !n.Health.Leaving() || !n.Health.CanElect():
 		p.outranked = time.Time{}
 	case p.outranked.IsZero():
 		p.outranked = now
