@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/tidwall/btree"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/metric"
@@ -78,16 +77,10 @@ type Timers struct {
 	applier applierWatch
 	cutoff  *cutoff // nil unless leases are due; it belongs to Run
 
-	mu         sync.Mutex
-	clock      clock
-	byID       map[int64]timer
-	byDeadline *btree.BTreeG[timer]
-	rebuild    *rebuild // nil unless one is under way
-}
-
-type timer struct {
-	state.LeaseStamp
-	deadline time.Duration // on the lease clock
+	mu      sync.Mutex
+	clock   clock
+	running table
+	rebuild *rebuild // nil unless one is under way
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -107,12 +100,8 @@ type rebuild struct {
 func NewTimers(opts TimerOptions) *Timers {
 	declare := metric.In(opts.Metrics)
 	t := &Timers{
-		opts: opts,
-		wake: wait.NewSignal(),
-		byID: map[int64]timer{},
-		byDeadline: btree.NewBTreeGOptions(func(a, b timer) bool {
-			return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.ID, b.ID)) < 0
-		}, btree.Options{NoLocks: true}),
+		opts:    opts,
+		wake:    wait.NewSignal(),
 		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
 	}
 	t.clock = clock{hasLeader: opts.HasLeader, slowdown: t.slowdown, blindness: opts.Blindness, lastRead: time.Now()}
@@ -135,7 +124,7 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.byID) == 0 {
+	if len(t.running.timers) == 0 {
 		t.wake.Raise()
 	}
 	now := t.clock.now()
@@ -152,8 +141,7 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 func (t *Timers) Rebuild() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.byID = map[int64]timer{}
-	t.byDeadline.Clear()
+	t.running = table{}
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
 	t.wake.Raise()
 }
@@ -163,7 +151,7 @@ func (t *Timers) Rebuild() {
 func (t *Timers) Remaining(id int64) (time.Duration, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	running, ok := t.byID[id]
+	running, ok := t.running.get(id)
 	return max(running.deadline-slack-t.clock.now(), 0), ok
 }
 
@@ -192,16 +180,11 @@ func (t *Timers) Run(ctx context.Context) {
 
 // restart needs t.mu.
 func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
-	if old, ok := t.byID[change.ID]; ok {
-		t.byDeadline.Delete(old)
-	}
 	if change.TTL == 0 {
-		delete(t.byID, change.ID)
-		return
+		t.running.remove(change.ID)
+	} else {
+		t.running.set(timer{change.LeaseStamp, deadline(change.TTL, now)})
 	}
-	fresh := timer{LeaseStamp: change.LeaseStamp, deadline: deadline(change.TTL, now)}
-	t.byID[change.ID] = fresh
-	t.byDeadline.Set(fresh)
 }
 
 func deadline(ttl int64, now time.Duration) time.Duration {
@@ -236,7 +219,7 @@ func (t *Timers) finishRebuild() error {
 // expireDue ends the leases that are due, and reports whether to look again at once.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	now, applied, committed := t.look()
-	if len(t.due(now, 1)) == 0 || !t.opts.IsLeader() {
+	if !t.opts.IsLeader() || t.cutoff == nil && len(t.due(now, 1)) == 0 {
 		t.cutoff = nil
 		return false
 	}
@@ -264,6 +247,8 @@ func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
 	all := t.due(at, math.MaxInt)
 	if len(all) > expiryBatch {
 		slices.SortFunc(all, func(a, b timer) int { return state.CompareLeaseIDs(a.ID, b.ID) })
+	} else {
+		slices.SortFunc(all, func(a, b timer) int { return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.ID, b.ID)) })
 	}
 	var batches errgroup.Group
 	batches.SetLimit(expiriesInFlight)
@@ -318,19 +303,11 @@ func (t *Timers) now() time.Duration {
 	return t.clock.now()
 }
 
-// due returns up to so many of the timers that had run out at a time, oldest first.
-func (t *Timers) due(at time.Duration, most int) (due []timer) {
+// due returns up to so many of the timers that had run out at a time.
+func (t *Timers) due(at time.Duration, most int) []timer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	last := t.lastDeadline(at)
-	t.byDeadline.Scan(func(running timer) bool {
-		if running.deadline > last {
-			return false
-		}
-		due = append(due, running)
-		return len(due) < most
-	})
-	return due
+	return t.running.upTo(t.lastDeadline(at), most)
 }
 
 // stillDue drops the timers to which an outage or a late member has given more time since they were found due.
@@ -352,5 +329,5 @@ func (t *Timers) lastDeadline(at time.Duration) time.Duration {
 func (t *Timers) count() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.byID)
+	return len(t.running.timers)
 }
