@@ -1,9 +1,10 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A KeepAlive is one client's request to renew one lease.
@@ -25,18 +26,24 @@ func LeaseIDs(all []KeepAlive) []int64 {
 // acknowledged. A linearizable [Query] finds out whether it was refused, and why.
 const Unsettled = -1
 
+// usualKeepAliveBytes is what one takes in a command, with an ID that the cluster picked.
+const usualKeepAliveBytes = 10
+
 // KeepAlives encodes keep-alives with their credentials, so that the log decides
 // each, as it does a write. The result has a TTL for each, or [Unsettled].
 //
 // Each is an ID and the number of its credential. A credential follows the first use of its number.
 func KeepAlives(all []KeepAlive) Command {
-	cmd := envelope{kind: kindKeepAlives, credential: Server}.seal(10 * len(all))
+	cmd := envelope{kind: kindKeepAlives, credential: Server}.seal(usualKeepAliveBytes * len(all))
 	numbers := map[Credential]int{}
-	for _, k := range all {
-		number, known := numbers[k.Credential]
+	var number int
+	for i, k := range all {
+		known := i > 0 && k.Credential == all[i-1].Credential
 		if !known {
-			number = len(numbers)
-			numbers[k.Credential] = number
+			if number, known = numbers[k.Credential]; !known {
+				number = len(numbers)
+				numbers[k.Credential] = number
+			}
 		}
 		if cmd = schema.AppendInt(schema.AppendInt(cmd, k.ID), int64(number)); !known {
 			cmd = schema.AppendBytes(schema.AppendBytes(cmd, k.Credential.Token), k.Credential.CommonName)
@@ -51,51 +58,79 @@ func (c Command) KeepAlives() ([]KeepAlive, error) {
 	if err != nil || e.kind != kindKeepAlives {
 		return nil, schema.ErrMalformed
 	}
-	return decodeKeepAlives(e.body)
+	k, err := decodeKeepAlives(e.body)
+	all := make([]KeepAlive, len(k.asks))
+	for i, ask := range k.asks {
+		all[i] = KeepAlive{ask.id, k.credentials[ask.credential]}
+	}
+	return all, err
 }
 
-func decodeKeepAlives(body []byte) (all []KeepAlive, err error) {
-	var credentials []Credential
+// keepAlives is the body of a command: its credentials, and what each keep-alive asks.
+type keepAlives struct {
+	credentials []Credential
+	asks        []leaseAsk
+}
+
+type leaseAsk struct {
+	id         int64
+	credential int32
+	place      int32 // in the command
+}
+
+func decodeKeepAlives(body []byte) (keepAlives, error) {
+	k := keepAlives{asks: make([]leaseAsk, 0, len(body)/usualKeepAliveBytes+1)}
 	for d := (schema.Decoder{Rest: body}); len(d.Rest) > 0; {
 		id, number := d.Int(), d.Uint()
-		if number == uint64(len(credentials)) {
-			credentials = append(credentials, Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())})
+		if number == uint64(len(k.credentials)) {
+			k.credentials = append(k.credentials, Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())})
 		}
-		if d.Bad || number >= uint64(len(credentials)) {
-			return nil, schema.ErrMalformed
+		if d.Bad || number >= uint64(len(k.credentials)) {
+			return keepAlives{}, schema.ErrMalformed
 		}
-		all = append(all, KeepAlive{id, credentials[number]})
+		k.asks = append(k.asks, leaseAsk{id, int32(number), int32(len(k.asks))})
 	}
-	return all, nil
+	return k, nil
 }
 
-// judge returns the TTL that answers k in r, and who sent it.
-func (k KeepAlive) judge(r backend.Reader) (ttl int64, caller *auth.Principal, err error) {
-	if caller, err = auth.Identify(r, k.Credential); err == nil {
-		err = accessLease(r, caller, caller.Writable, k.ID)
-	}
-	if isRefusal(err) {
-		return Unsettled, nil, nil
-	} else if err != nil {
-		return 0, nil, err
-	}
-	l, err := findLease(r, k.ID)
-	return l.TTL, caller, err
-}
-
+// keepAlive renews in the file's order, where each lookup finds the last one's path in the
+// processor's cache. The order changes nothing else, since no renewal bears on another's answer.
 func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
-	all, err := decodeKeepAlives(body)
+	k, err := decodeKeepAlives(body)
 	if err != nil {
 		return nil, err
 	}
-	ttls = make([]int64, len(all))
-	for i, k := range all {
-		if ttls[i], _, err = k.judge(u.r); err != nil {
+	callers := make([]*auth.Principal, len(k.credentials)) // nil if refused
+	for i, credential := range k.credentials {
+		if caller, err := auth.Identify(u.r, credential); err == nil {
+			callers[i] = caller
+		} else if !isRefusal(err) {
 			return nil, err
 		}
-		if ttls[i] > 0 {
-			u.stamp(k.ID, ttls[i])
+	}
+	slices.SortFunc(k.asks, func(a, b leaseAsk) int { return CompareLeaseIDs(a.id, b.id) })
+	u.effects.Leases = slices.Grow(u.effects.Leases, len(k.asks))
+	ttls = make([]int64, len(k.asks))
+	for i, ask := range k.asks {
+		if last := k.asks[max(i-1, 0)]; i > 0 && last.id == ask.id && last.credential == ask.credential {
+			ttls[ask.place] = ttls[last.place]
+		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], ask.id); err != nil {
+			return nil, err
 		}
 	}
 	return ttls, nil
+}
+
+// renewFor returns the TTL that answers a keep-alive.
+func (u *update) renewFor(caller *auth.Principal, id int64) (ttl int64, _ error) {
+	if caller == nil {
+		return Unsettled, nil
+	}
+	if err := accessLease(u.r, caller, caller.Writable, id); err != nil {
+		if isRefusal(err) {
+			return Unsettled, nil
+		}
+		return 0, err
+	}
+	return u.renewLease(id)
 }

@@ -149,15 +149,20 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 	}
 	ttls = make([]int64, len(ids))
 	for i, id := range ids {
-		l, err := findLease(u.r, id)
-		if err != nil {
+		if ttls[i], err = u.renewLease(id); err != nil {
 			return nil, err
-		}
-		if ttls[i] = l.TTL; l.TTL != 0 {
-			u.stamp(id, l.TTL)
 		}
 	}
 	return ttls, nil
+}
+
+// renewLease returns a TTL of 0 for an unknown lease.
+func (u *update) renewLease(id int64) (ttl int64, _ error) {
+	l, err := findLease(u.r, id)
+	if l.TTL != 0 {
+		u.stamp(id, l.TTL)
+	}
+	return l.TTL, err
 }
 
 func (u *update) revoke(req *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {

@@ -79,8 +79,8 @@ func (e envelope) evidentWork() int64 {
 		s, _ := decodeStep(e.body)
 		return s.work
 	case kindKeepAlives:
-		all, _ := decodeKeepAlives(e.body)
-		writes = len(all)
+		k, _ := decodeKeepAlives(e.body)
+		writes = len(k.asks)
 	case kindExtendSessions:
 		writes, visits = auth.ReportWork(e.body)
 	case kindTxn: // each field is a comparison or an operation
