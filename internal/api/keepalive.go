@@ -6,11 +6,11 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/compat"
@@ -24,8 +24,12 @@ import (
 )
 
 const (
-	// maxUnanswered keep-alives stop a stream from being read.
-	maxUnanswered = 4096
+	// maxUnanswered keep-alives stop a stream from being read. That many in each commit is the most that it can
+	// renew. While the replica is short of room for keep-alives, fairUnanswered do.
+	maxUnanswered  = 1 << 16
+	fairUnanswered = 4096
+	// Up to maxBurst keep-alives that have arrived together are handled as one.
+	maxBurst = 512
 	// Past freeUnanswered, each takes keepAliveBytes of its connection's memory.
 	freeUnanswered = 128
 	keepAliveBytes = 128
@@ -65,11 +69,12 @@ type keepAliveStream struct {
 	gone map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
 }
 
-// A keepAlive is one request. The rest is set once done is.
+// A keepAlive is one request.
 type keepAlive struct {
-	id            int64
-	came          time.Time
-	done          sync.WaitGroup
+	id   int64
+	came time.Time
+	// done is closed once the log has answered its burst, and the rest is set. It is nil if the log was not asked.
+	done          chan struct{}
 	ttl, revision int64
 	err           error
 	// retried is set once the log has left it unsettled a second time, while the stream's client could renew.
@@ -77,14 +82,24 @@ type keepAlive struct {
 	charged bool // set from the start
 }
 
+func (one *keepAlive) await() {
+	if one.done != nil {
+		<-one.done
+	}
+}
+
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
 	k.asked.Init(func(asked []*keepAlive) {
 		k.endOn(k.answer(asked))
+		var charge int64
 		for _, one := range asked {
 			if one.charged {
-				k.call.Account().Add(-keepAliveBytes)
+				charge += keepAliveBytes
 			}
+		}
+		if charge > 0 {
+			k.call.Account().Add(-charge)
 		}
 	})
 	return s.streams.park(k.call, k.receive, k.asked.Wait)
@@ -100,38 +115,54 @@ func (k *keepAliveStream) endOn(err error) {
 	}
 }
 
+// receive takes the next keep-alive, and those that have arrived with it.
 func (k *keepAliveStream) receive() error {
-	request, err := k.stream.Recv()
-	if errors.Is(err, io.EOF) {
+	var request pb.LeaseKeepAliveRequest
+	if err := k.call.RecvMsg(&request); errors.Is(err, io.EOF) {
 		k.asked.Wait()
 		k.call.End(nil)
 		return nil
+	} else if err != nil {
+		return err
 	}
-	if err == nil {
-		charged := k.awaitRoom()
-		one := &keepAlive{id: request.ID, came: time.Now(), charged: charged}
-		k.begin(one)
-		k.asked.Push(one)
+	room, charged := k.awaitRoom()
+	ids := []int64{request.ID}
+	for len(ids) < room && k.call.HasMessage() && k.call.RecvMsg(&request) == nil { // an error has ended the stream
+		ids = append(ids, request.ID)
 	}
-	return err
+	if charged {
+		k.call.Account().Add(int64(len(ids)-room) * keepAliveBytes)
+	}
+	all, burst, came := make([]keepAlive, len(ids)), make([]*keepAlive, len(ids)), time.Now()
+	for i, id := range ids {
+		all[i] = keepAlive{id: id, came: came, ttl: state.Unsettled, charged: charged}
+		burst[i] = &all[i]
+	}
+	k.begin(burst)
+	k.asked.Push(burst...)
+	return nil
 }
 
-// awaitRoom waits until the stream may hold one more keep-alive, and reports whether it has paid for that.
-func (k *keepAliveStream) awaitRoom() (charged bool) {
-	k.asked.WaitBelow(maxUnanswered)
-	if k.asked.Len() >= freeUnanswered && k.call.Account().Try(keepAliveBytes) {
-		return true
+// awaitRoom waits until the stream may hold more keep-alives. It returns how many, and whether it has paid for them.
+func (k *keepAliveStream) awaitRoom() (room int, charged bool) {
+	held := k.asked.Len()
+	for ; held >= maxUnanswered || held >= fairUnanswered && !k.replica.Renewer().Roomy(); held = k.asked.Len() {
+		k.asked.WaitBelow(held)
+	}
+	for room = maxBurst; held >= freeUnanswered && room > 0; room /= 2 {
+		if k.call.Account().Try(int64(room) * keepAliveBytes) {
+			return room, true
+		}
 	}
 	k.asked.WaitBelow(freeUnanswered)
-	return false
+	return freeUnanswered - k.asked.Len(), false
 }
 
-// begin sends a keep-alive to the log, or else leaves it unsettled.
-func (k *keepAliveStream) begin(one *keepAlive) {
+// begin sends a burst of keep-alives to the log, or else leaves them unsettled.
+func (k *keepAliveStream) begin(burst []*keepAlive) {
 	if k.standing.Load() == unseen {
-		k.standing.Store(k.firstImpression(one.id))
+		k.standing.Store(k.firstImpression(burst[0].id))
 	}
-	one.ttl, one.err = state.Unsettled, nil
 	var credential state.Credential
 	switch k.standing.Load() {
 	case vouched:
@@ -139,15 +170,26 @@ func (k *keepAliveStream) begin(one *keepAlive) {
 	case doubted:
 		return
 	}
-	one.done.Add(1)
-	k.replica.Renewer().Renew(k.caller(), []state.KeepAlive{{ID: one.id, Credential: credential}}, func(ttls []int64, revision int64, err error) {
-		if err == nil {
-			one.ttl, one.revision = ttls[0], revision
-		} else {
-			one.err = err
+	done := make(chan struct{})
+	for _, one := range burst {
+		one.done = done
+	}
+	k.replica.Renewer().Renew(k.caller(), presenting(credential, burst), func(ttls []int64, revision int64, err error) {
+		for i, one := range burst {
+			if one.err = err; err == nil {
+				one.ttl, one.revision = ttls[i], revision
+			}
 		}
-		one.done.Done()
+		close(done)
 	})
+}
+
+func presenting(credential state.Credential, asked []*keepAlive) []state.KeepAlive {
+	all := make([]state.KeepAlive, len(asked))
+	for i, one := range asked {
+		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
+	}
+	return all
 }
 
 func (k *keepAliveStream) caller() lease.Caller {
@@ -182,9 +224,9 @@ func (k *keepAliveStream) firstImpression(id int64) standing {
 // answer answers up to the first keep-alive that the client may not make.
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
 	newest, passing := asked[len(asked)-1].came, false
-	for ; len(asked) > 0; asked = asked[1:] {
+	for len(asked) > 0 {
 		next := asked[0]
-		next.done.Wait()
+		next.await()
 		if next.ttl > 0 && k.saidGoneSince(next) { // its answer may be the older of the two
 			next.ttl, next.retried = state.Unsettled, false
 		}
@@ -195,12 +237,17 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 		if next.err != nil {
 			return next.err
 		}
+		ready := 1
+		for next.ttl > 0 && ready < len(asked) && k.renewedWith(next, asked[ready]) {
+			ready++
+		}
 		if next.ttl == state.Unsettled {
 			k.asked.Push(&keepAlive{id: next.id, came: next.came, ttl: next.ttl, retried: true, charged: next.charged})
 			next.charged = false
-		} else if err := k.send(next.id, next.ttl, next.revision); err != nil {
+		} else if err := k.send(asked[:ready]); err != nil {
 			return err
 		}
+		asked = asked[ready:]
 	}
 	if !passing {
 		k.forgetGoneBefore(newest)
@@ -214,6 +261,11 @@ func (k *keepAliveStream) mayPass() bool {
 	return k.replica.Version() < compat.Fourth && clients.Of(k.call).MatchesKeepAlivesByID
 }
 
+// renewedWith reports whether a later keep-alive was renewed in the same burst as first, and can be answered with it.
+func (k *keepAliveStream) renewedWith(first, later *keepAlive) bool {
+	return later.done == first.done && later.ttl > 0 && later.revision == first.revision && !k.saidGoneSince(later)
+}
+
 // saidGoneSince reports whether the stream has sent a TTL of 0 for a keep-alive's lease since that keep-alive came.
 func (k *keepAliveStream) saidGoneSince(one *keepAlive) bool {
 	return one.came.Before(k.gone[one.id])
@@ -223,24 +275,32 @@ func (k *keepAliveStream) forgetGoneBefore(oldest time.Time) {
 	maps.DeleteFunc(k.gone, func(_ int64, at time.Time) bool { return at.Before(oldest) })
 }
 
-// send gives an answer that the log gave at a revision.
-func (k *keepAliveStream) send(id, ttl, revision int64) error {
+// send gives answers that the log gave at one revision: the end of a lease, or any number of renewals.
+func (k *keepAliveStream) send(answers []*keepAlive) error {
 	// The log's revision may put this replica behind what it has shown. Only the end of a lease is
 	// worth that, or a start, after which it does not know what it has shown.
-	known := k.reads.CaughtUp()
-	if present := k.reads.Revision(); ttl > 0 && known || present > revision {
+	first, known := answers[0], k.reads.CaughtUp()
+	revision := first.revision
+	if present := k.reads.Revision(); first.ttl > 0 && known || present > revision {
 		revision = present
 	}
-	if ttl == 0 {
+	if first.ttl == 0 {
 		if k.gone == nil {
 			k.gone = map[int64]time.Time{}
 		}
-		k.gone[id] = time.Now()
+		k.gone[first.id] = time.Now()
 	}
-	if ttl > 0 && ttl <= cmp.Or(k.shortest.Load(), shortTTL) {
-		k.shortest.Store(ttl)
-	}
-	return k.stream.Send(&pb.LeaseKeepAliveResponse{Header: k.header(revision), ID: id, TTL: ttl})
+	reply := &pb.LeaseKeepAliveResponse{Header: k.header(revision)}
+	return k.call.SendAll(func(yield func(proto.Message) bool) {
+		for _, one := range answers {
+			if one.ttl > 0 && one.ttl <= cmp.Or(k.shortest.Load(), shortTTL) {
+				k.shortest.Store(one.ttl)
+			}
+			if reply.ID, reply.TTL = one.id, one.ttl; !yield(reply) {
+				return
+			}
+		}
+	})
 }
 
 // settle renews the first keep-alive again, or says why not. It renews the unsettled ones after it too.
@@ -262,17 +322,13 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 
 func unsettledOf(asked []*keepAlive) []*keepAlive {
 	return slices.DeleteFunc(slices.Clone(asked), func(one *keepAlive) bool {
-		one.done.Wait()
+		one.await()
 		return one.ttl != state.Unsettled || one.err != nil
 	})
 }
 
 func (k *keepAliveStream) renew(credential state.Credential, asked []*keepAlive) error {
-	all := make([]state.KeepAlive, len(asked))
-	for i, one := range asked {
-		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
-	}
-	ttls, revision, err := k.replica.Renewer().Await(k.caller(), all)
+	ttls, revision, err := k.replica.Renewer().Await(k.caller(), presenting(credential, asked))
 	if err != nil {
 		return lease.ErrCannotRenew
 	}

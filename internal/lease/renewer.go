@@ -70,6 +70,7 @@ type Renewer struct {
 	running context.Context
 	stop    context.CancelFunc
 	room    *semaphore.Weighted // for the weight of the keep-alives that are under way
+	taken   atomic.Int64        // of the room
 	failing atomic.Bool
 	// deserted counts the batches that go on without some of their callers.
 	deserted atomic.Int32
@@ -90,9 +91,10 @@ type Caller struct {
 
 type renewal struct {
 	Caller
-	came time.Time
-	all  []state.KeepAlive
-	done func(ttls []int64, revision int64, err error)
+	came   time.Time
+	all    []state.KeepAlive
+	weight int64
+	done   func(ttls []int64, revision int64, err error)
 }
 
 func weight(all []state.KeepAlive) (sum int64) {
@@ -120,21 +122,25 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 // lease's TTL in seconds (0 if the lease is gone, or state.Unsettled) or with
 // ErrCannotRenew. done must not block.
 func (r *Renewer) Renew(c Caller, all []state.KeepAlive, done func(ttls []int64, revision int64, err error)) {
-	one := renewal{c, time.Now(), all, done}
+	one := renewal{c, time.Now(), all, weight(all), done}
 	if r.running.Err() != nil || !r.takeRoom(one) {
 		r.fail(one)
 		return
 	}
+	r.taken.Add(one.weight)
 	r.batches.Add(c.Pace, one)
 }
 
+// Roomy reports whether most of the room for keep-alives is free.
+func (r *Renewer) Roomy() bool { return r.taken.Load() < maxUnanswered/2 }
+
 func (r *Renewer) takeRoom(one renewal) bool {
-	if r.room.TryAcquire(weight(one.all)) {
+	if r.room.TryAcquire(one.weight) {
 		return true
 	}
 	ctx, cancel := context.WithDeadline(r.running, one.came.Add(one.Patience))
 	defer cancel()
-	return r.room.Acquire(ctx, weight(one.all)) == nil
+	return r.room.Acquire(ctx, one.weight) == nil
 }
 
 // Await is Renew for a caller that can wait. The wait is bounded.
@@ -164,9 +170,10 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 		room int64
 	)
 	for _, one := range renewals {
-		all, room = append(all, one.all...), room+weight(one.all)
+		all, room = append(all, one.all...), room+one.weight
 	}
 	defer r.room.Release(room)
+	defer r.taken.Add(-room)
 	ctx, cancel := context.WithTimeout(batch.WithPace(r.running, info.Pace), patientTimeout)
 	defer cancel()
 	began, watched := time.Now(), make(chan struct{})

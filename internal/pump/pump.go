@@ -22,15 +22,15 @@ func (q *Queue[T]) Init(drain func([]T)) {
 	q.finished.L = &q.mu
 }
 
-// Push adds an item and never blocks. Callers bound the queue with WaitBelow.
-func (q *Queue[T]) Push(item T) {
+// Push adds items and never blocks. Callers bound the queue with WaitBelow.
+func (q *Queue[T]) Push(items ...T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = append(q.waiting, item)
-	q.held++
-	if q.held == 1 {
+	if q.held == 0 && len(items) > 0 {
 		go q.run()
 	}
+	q.waiting = append(q.waiting, items...)
+	q.held += len(items)
 }
 
 // WaitBelow returns once fewer than n items are waiting or being drained.

@@ -58,14 +58,18 @@ func (s *Stream) encode(value any) (*buffer, error) {
 }
 
 // marshal needs the size that proto.Size has just returned.
-func marshal(message proto.Message, size int) (b *buffer, err error) {
-	b = newBuffer()
-	b.bytes, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(b.bytes, 0, 0, 0, 0, 0), message)
-	if err != nil {
-		return nil, status.Errorf(codes.Internal, "rpc: cannot encode the reply: %v", err)
+func marshal(message proto.Message, size int) (*buffer, error) {
+	b := newBuffer()
+	return b, b.add(message, size)
+}
+
+// add appends a message with its prefix. It needs the size as marshal does.
+func (b *buffer) add(message proto.Message, size int) (err error) {
+	b.bytes = binary.BigEndian.AppendUint32(append(b.bytes, 0), uint32(size))
+	if b.bytes, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(b.bytes, message); err != nil {
+		return status.Errorf(codes.Internal, "rpc: cannot encode the reply: %v", err)
 	}
-	binary.BigEndian.PutUint32(b.bytes[1:], uint32(size))
-	return b, nil
+	return nil
 }
 
 // decode fills value from one whole message with its prefix.

@@ -44,7 +44,7 @@ func (s *Stream) BeginMessage(size int, head []byte) error {
 		return s.endError()
 	}
 	s.partsDue = size - len(head)
-	s.countSent(size)
+	s.countSent(1, size)
 	s.write(b)
 	return nil
 }

@@ -140,7 +140,7 @@ func (s *Stream) reply(reply any, err error, hold bool) {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	if err == nil && b != nil {
-		err = s.send(b)
+		err = s.send(b, 1)
 	}
 	s.end(err)
 	s.release()
@@ -163,18 +163,18 @@ func (s *Stream) SendMsg(message any) error {
 		s.End(err)
 		return err
 	}
-	return s.awaitAndSend(b)
+	return s.awaitAndSend(b, 1)
 }
 
-func (s *Stream) awaitAndSend(b *buffer) error {
+func (s *Stream) awaitAndSend(b *buffer, messages int) error {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	s.awaitSent()
-	return s.send(b)
+	return s.send(b, messages)
 }
 
 // send needs conn.mu, and takes over b.
-func (s *Stream) send(b *buffer) error {
+func (s *Stream) send(b *buffer, messages int) error {
 	c := s.conn
 	if size := len(b.bytes); !s.ended && (size > s.window || !c.hasRoom()) {
 		if err := s.payToQueue(size); err != nil {
@@ -185,7 +185,7 @@ func (s *Stream) send(b *buffer) error {
 		b.release()
 		return s.endError()
 	}
-	s.countSent(len(b.bytes) - prefixSize)
+	s.countSent(messages, len(b.bytes)-messages*prefixSize)
 	s.write(b)
 	s.settleClaim()
 	return nil
@@ -214,9 +214,9 @@ func (s *Stream) payToQueue(size int) (err error) {
 	return err
 }
 
-func (s *Stream) countSent(size int) {
+func (s *Stream) countSent(messages, size int) {
 	if s.method != nil {
-		s.method.stats.sent.Add(1)
+		s.method.stats.sent.Add(float64(messages))
 		s.conn.server.sent.Add(uint64(size))
 	}
 }

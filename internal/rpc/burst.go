@@ -1,0 +1,43 @@
+package rpc
+
+import (
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/memory"
+)
+
+// burstSize is how much of a burst is sent at a time. A client that stops reading leaves little more than that queued.
+const burstSize = memory.Allowance / 4
+
+// HasMessage reports whether a whole message has arrived that RecvMsg has yet to return.
+func (s *Stream) HasMessage() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return !s.ended && hasMessage(s.input)
+}
+
+// SendAll is SendMsg for many small messages, which share frames and writes.
+// Each is encoded before the next is asked for, so they may be one value that changes.
+func (s *Stream) SendAll(messages iter.Seq[proto.Message]) error {
+	b, count := newBuffer(), 0
+	for message := range messages {
+		if len(b.bytes) >= burstSize {
+			if err := s.awaitAndSend(b, count); err != nil {
+				return err
+			}
+			b, count = newBuffer(), 0
+		}
+		if err := b.add(message, proto.Size(message)); err != nil {
+			s.End(err)
+			return err
+		}
+		count++
+	}
+	if count == 0 {
+		b.release()
+		return nil
+	}
+	return s.awaitAndSend(b, count)
+}
