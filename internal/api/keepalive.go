@@ -197,7 +197,7 @@ func (k *keepAliveStream) caller() lease.Caller {
 	if !client.ReopensKeepAlives {
 		c.Patience = leastPatience
 	} else if ttl := time.Duration(k.shortest.Load()) * time.Second; ttl > 0 {
-		c.Spare = ttl*2/3 - client.KeepAliveTick
+		c.Spare, c.Unanswered = ttl*2/3-client.KeepAliveTick, k.asked.Len
 		if !followsLogin(k.call) { // or its next stream would have to queue for one
 			c.Pause = client.KeepAliveTick
 		}

@@ -35,6 +35,8 @@ const (
 	afterElection = 150 * time.Millisecond
 	// margin is how long before its holder would give up a keep-alive is meant to be answered, here or elsewhere.
 	margin = 600 * time.Millisecond
+	// starvedRenewal is what one keep-alive takes a leader that has a tenth of a core.
+	starvedRenewal = 40 * time.Microsecond
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients
@@ -87,7 +89,21 @@ type Caller struct {
 	// its lease up. Pause is how much of that it spends after a refusal, before it tries elsewhere.
 	// It is zero if a refusal may cost more than time that is known.
 	Spare, Pause time.Duration
+	// Unanswered, if set, counts the keep-alives that the client is waiting for.
+	Unanswered func() int
 }
+
+// backlog returns how much of a wait the caller's own keep-alives can explain. Another way
+// leads to the same leader, which would then have them all to apply once more.
+func (c Caller) backlog() time.Duration {
+	if c.Unanswered == nil {
+		return 0
+	}
+	return WorkOf(c.Unanswered())
+}
+
+// WorkOf returns how long so many keep-alives may take though nothing is broken.
+func WorkOf(keepAlives int) time.Duration { return time.Duration(keepAlives) * starvedRenewal }
 
 type renewal struct {
 	Caller
@@ -205,7 +221,7 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 // A path that has just grown longer makes the voters late too, but then shows in the time that any commit takes.
 func (r *Renewer) due(renewals []renewal) (due time.Time) {
 	for _, one := range renewals {
-		if one.Spare == 0 {
+		if one.Spare == 0 || one.backlog() > leastTry {
 			continue
 		}
 		if needed := one.came.Add(one.Spare - margin); due.IsZero() || needed.Before(due) {
@@ -230,7 +246,7 @@ func (r *Renewer) limit(c Caller, verdict *health.Verdict, least time.Duration) 
 	}
 	// A verdict would come too late. A wrong guess costs the client only its pause, if a commit still fits in after that.
 	last := r.opts.LastCommit()
-	if limit = max(limit, least, r.opts.CommitTime(), 2*last); limit+c.Pause+last >= c.Spare {
+	if limit = max(limit, least, r.opts.CommitTime(), 2*last) + c.backlog(); limit+c.Pause+last >= c.Spare {
 		return 0, nil
 	}
 	return limit, errNoTime

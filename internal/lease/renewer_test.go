@@ -138,6 +138,9 @@ func TestPartitionedReplicaGivesUpAsSoonAsEachCallerAllows(t *testing.T) {
 func TestHolderOfAShortLeaseIsSentAwayWhileItCanStillRenewElsewhere(t *testing.T) {
 	const ms = time.Millisecond
 	short := Caller{Spare: 1500 * ms, Pause: 500 * ms}
+	holding := func(keepAlives int) Caller {
+		return Caller{Spare: short.Spare, Pause: short.Pause, Unanswered: func() int { return keepAlives }}
+	}
 	for name, c := range map[string]struct {
 		Caller
 		slowElsewhere    bool
@@ -145,6 +148,8 @@ func TestHolderOfAShortLeaseIsSentAwayWhileItCanStillRenewElsewhere(t *testing.T
 	}{
 		"quick commits":            {Caller: short, want: 400 * ms},
 		"slow commits":             {Caller: short, lastCommit: 300 * ms, want: 600 * ms},
+		"many keep-alives":         {Caller: holding(2500), want: 500 * ms},
+		"too many to send again":   {Caller: holding(20_000), want: commitTimeout},
 		"no time for two commits":  {Caller: short, lastCommit: 400 * ms, want: commitTimeout},
 		"no time for the pause":    {Caller: Caller{Spare: 800 * ms, Pause: 500 * ms}, want: commitTimeout},
 		"a move of unknown length": {Caller: Caller{Spare: 1500 * ms}, want: commitTimeout},

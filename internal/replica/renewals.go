@@ -72,7 +72,7 @@ func (r renewals) carry(ctx context.Context, all []state.KeepAlive, due time.Tim
 	}
 	command := state.KeepAlives(all)
 	return route.Ask(ctx, r.courier, route.Query[state.Result]{
-		Lane: r.lanes.renewals, Due: due,
+		Lane: r.lanes.renewals, Due: due, Work: lease.WorkOf(len(all)),
 		Here: func(ctx context.Context) (state.Result, error) {
 			result := r.heir.renew(ctx, all)
 			return result, result.Err

@@ -28,6 +28,8 @@ type Query[T any] struct {
 	Lane *Lane
 	// Due, if set, is when the answer is needed. A relay is asked in time for that, though nothing seems wrong.
 	Due time.Time
+	// Work is how much longer than its lane's patience it may take, for its size.
+	Work time.Duration
 }
 
 // An answer is the outcome of one attempt at a query.
@@ -65,7 +67,7 @@ func (q Query[T]) race(ctx context.Context, c Courier) answer[T] {
 		headStart time.Duration
 	)
 	if !c.Routes.broken() {
-		headStart = q.Lane.patience()
+		headStart = q.Lane.patience() + q.Work
 	}
 	defer time.AfterFunc(min(headStart, q.spare()), func() {
 		if a, ok := q.roundabout(ctx, c.Routes, began); ok {
