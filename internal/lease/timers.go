@@ -5,8 +5,8 @@
 //
 //  1. A timer starts when this replica applies a grant or a renewal, or later,
 //     and runs no faster than real time. It can fire late, never early.
-//  2. An expiry names the renewal that its timer started from. The state machine
-//     drops it if there has been a later one, so a stale timer is harmless.
+//  2. An expiry names a stamp that its lease had while the timer was due. The state machine
+//     drops it if there has been a renewal since, so a stale timer is harmless.
 //  3. Every lease in the file has a timer, or a rebuild is under way that will
 //     give it one.
 package lease
@@ -63,10 +63,10 @@ type TimerOptions struct {
 	Slowdown func() int
 	// LateSomewhere reports whether any member's renewals are late. It must not wait either.
 	LateSomewhere func() bool
-	// Expire proposes the end of these leases and waits until that is applied. Several calls may run at once.
-	Expire  func(context.Context, []state.LeaseStamp) error
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// Stamp and Expire propose [state.StampLeases] and the end of these leases, and wait until that is applied. Several calls may run at once.
+	Stamp, Expire func(context.Context, []state.LeaseStamp) error
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
@@ -182,9 +182,15 @@ func (t *Timers) Run(ctx context.Context) {
 func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
 	if change.TTL == 0 {
 		t.running.remove(change.ID)
-	} else {
-		t.running.set(timer{change.LeaseStamp, deadline(change.TTL, now)})
+		return
 	}
+	fresh := timer{change.LeaseStamp, deadline(change.TTL, now)}
+	if change.OnlyStamped {
+		if running, ok := t.running.get(change.ID); ok {
+			fresh.deadline = running.deadline
+		}
+	}
+	t.running.set(fresh)
 }
 
 func deadline(ttl int64, now time.Duration) time.Duration {
@@ -256,21 +262,26 @@ func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
 		if ctx.Err() != nil || !t.opts.IsLeader() {
 			break
 		}
-		if due := t.stillDue(at, some); len(due) > 0 {
-			batches.Go(func() error { return t.expire(ctx, due) })
-		}
+		batches.Go(func() error { return t.expire(ctx, at, some) })
 	}
 	return batches.Wait()
 }
 
-func (t *Timers) expire(ctx context.Context, due []timer) error {
-	stamps := make([]state.LeaseStamp, len(due))
-	for i, running := range due {
-		stamps[i] = running.LeaseStamp
+// expire stamps the leases that need it, and then ends those that are still due.
+func (t *Timers) expire(ctx context.Context, at time.Duration, some []timer) error {
+	stamped, unstamped := t.stillDue(at, some)
+	if len(unstamped) > 0 {
+		if err := t.opts.Stamp(ctx, unstamped); err != nil {
+			return err
+		}
+		stamped, _ = t.stillDue(at, some)
 	}
-	err := t.opts.Expire(ctx, stamps)
+	if len(stamped) == 0 {
+		return nil
+	}
+	err := t.opts.Expire(ctx, stamped)
 	if err == nil {
-		t.expired.Add(float64(len(due)))
+		t.expired.Add(float64(len(stamped)))
 	}
 	return err
 }
@@ -310,12 +321,22 @@ func (t *Timers) due(at time.Duration, most int) []timer {
 	return t.running.upTo(t.lastDeadline(at), most)
 }
 
-// stillDue drops the timers to which an outage or a late member has given more time since they were found due.
-func (t *Timers) stillDue(at time.Duration, due []timer) []timer {
+// stillDue returns the present stamps of leases that were found due. It leaves out those
+// to which a renewal, an outage or a late member has given more time since.
+func (t *Timers) stillDue(at time.Duration, found []timer) (stamped, unstamped []state.LeaseStamp) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := t.lastDeadline(at)
-	return slices.DeleteFunc(due, func(running timer) bool { return running.deadline > last })
+	for _, one := range found {
+		switch running, ok := t.running.get(one.ID); {
+		case !ok || running.deadline > last:
+		case running.Renewed == state.Unstamped:
+			unstamped = append(unstamped, running.LeaseStamp)
+		default:
+			stamped = append(stamped, running.LeaseStamp)
+		}
+	}
+	return stamped, unstamped
 }
 
 // lastDeadline returns the latest deadline that counts as passed, both at a time and now. It needs t.mu.

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -26,14 +27,14 @@ const lateness = slack + checkInterval + time.Millisecond
 // A fixture is Timers on a real store. Time is synctest's, so the limits are exact.
 type fixture struct {
 	*statetest.Store
-	t                    *testing.T
-	timers               *Timers
-	leaderless, follower atomic.Bool
-	applying             wait.Mutex
-	lateSomewhere        atomic.Bool
-	slowdown             atomic.Int64
-	applied, unapplied   atomic.Uint64
-	onPin, onExpire      func([]state.LeaseStamp) // set before the call that they interrupt
+	t                        *testing.T
+	timers                   *Timers
+	leaderless, follower     atomic.Bool
+	applying                 wait.Mutex
+	lateSomewhere            atomic.Bool
+	slowdown                 atomic.Int64
+	applied, unapplied       atomic.Uint64
+	onPin, onStamp, onExpire func([]state.LeaseStamp) // set before the call that they interrupt
 }
 
 func withTimers(t *testing.T, test func(*fixture)) {
@@ -56,6 +57,12 @@ func withTimers(t *testing.T, test func(*fixture)) {
 				defer f.applying.Unlock()
 				interrupt(&f.onExpire, stamps)
 				return f.Apply(state.Expire(stamps)).Err
+			},
+			Stamp: func(_ context.Context, leases []state.LeaseStamp) error {
+				f.applying.Lock()
+				defer f.applying.Unlock()
+				interrupt(&f.onStamp, leases)
+				return f.Apply(state.StampLeases(leases)).Err
 			},
 			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		})
@@ -110,6 +117,42 @@ func TestLeaseEndsItsTTLAfterTheLastRenewal(t *testing.T) {
 		}
 		f.renew(1)
 		f.expectEndAfter(10 * time.Second)
+	})
+}
+
+func TestKeepAliveSparesALeaseAtEachStageOfItsEnd(t *testing.T) {
+	for _, stage := range []string{"before the stamp", "before the expiry"} {
+		withTimers(t, func(f *fixture) {
+			keepAlive := func() { f.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1}})) }
+			f.Apply(state.RaiseVersion(compat.Fourth))
+			f.grant(1, 10)
+			keepAlive()
+			renewed, hook := make(chan struct{}), &f.onStamp
+			if stage == "before the expiry" {
+				hook = &f.onExpire
+			}
+			*hook = func([]state.LeaseStamp) {
+				keepAlive()
+				close(renewed)
+			}
+			select {
+			case <-renewed:
+			case <-time.After(time.Minute):
+				f.t.Fatalf("the lease was never %s", stage)
+			}
+			f.expectEndAfter(10 * time.Second)
+		})
+	}
+}
+
+func TestStampOfADeposedLeaderChangesNoLeasesTime(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.Apply(state.RaiseVersion(compat.Fourth))
+		f.grant(1, 10)
+		f.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1}}))
+		time.Sleep(4 * time.Second)
+		f.Apply(state.StampLeases([]state.LeaseStamp{{ID: 1}}))
+		f.expectEndAfter(6 * time.Second)
 	})
 }
 

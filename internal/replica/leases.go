@@ -16,6 +16,10 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+func (r *Replica) stampLeases(ctx context.Context, leases []state.LeaseStamp) error {
+	return r.writes.Propose(ctx, state.StampLeases(leases))
+}
+
 // expire ends leases. It is never forwarded: only the leader's timers count.
 func (r *Replica) expire(ctx context.Context, stamps []state.LeaseStamp) error {
 	view := r.PinLocal()

@@ -119,6 +119,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		result.TTLs, err = u.renew(e.body)
 	case kindKeepAlives:
 		result.TTLs, err = u.keepAlive(e.body)
+	case kindStampLeases:
+		err = u.stampLeases(e.body)
 	case kindExpire:
 		err = u.perform(nil, e, result)
 	case kindStep:

@@ -239,9 +239,10 @@ func Audit() Command { return envelope{kind: kindAudit, credential: Server}.seal
 // IsAudit reports whether the command was made by [Audit].
 func (c Command) IsAudit() bool { return len(c) >= commandPrefix && kind(c[1]) == kindAudit }
 
-// KeepsLeases reports whether the command was made by [KeepAlives], [Renew] or [Expire].
+// KeepsLeases reports whether the command was made by [KeepAlives], [Renew], [StampLeases] or [Expire].
 func (c Command) KeepsLeases() bool {
-	return len(c) >= commandPrefix && (kind(c[1]) == kindKeepAlives || kind(c[1]) == kindRenew || kind(c[1]) == kindExpire)
+	k := c.kind()
+	return k == kindKeepAlives || k == kindRenew || k == kindStampLeases || k == kindExpire
 }
 
 // MemberChange is the inverse of [ChangeMembers].

@@ -14,8 +14,10 @@ import (
 
 // Expire encodes the end of leases. Each is spared if it was renewed after its
 // stamp, so a paused or deposed leader cannot end a live lease.
-func Expire(stamps []LeaseStamp) Command {
-	cmd := envelope{kind: kindExpire, credential: Server}.seal(14 * len(stamps))
+func Expire(stamps []LeaseStamp) Command { return encodeStamps(kindExpire, stamps) }
+
+func encodeStamps(k kind, stamps []LeaseStamp) Command {
+	cmd := envelope{kind: k, credential: Server}.seal(14 * len(stamps))
 	for _, s := range stamps {
 		cmd = schema.AppendInt(schema.AppendInt(cmd, s.ID), int64(s.Renewed))
 	}
@@ -88,7 +90,7 @@ func (u *update) expire(body []byte) error {
 // beginExpiry ends the lease of stamp i, unless it has been renewed.
 func (u *update) beginExpiry(leases *leaseRun, i int) error {
 	s := leases.stamps[i]
-	if l, err := leases.lease(i); l.TTL == 0 || l.Renewed != s.Renewed {
+	if l, err := leases.lease(i); l.TTL == 0 || l.Renewed != s.Renewed || l.Renewed == Unstamped {
 		return err
 	}
 	u.dropLease(s.ID)

@@ -92,7 +92,7 @@ func (im *Importer) Change(ctx context.Context, kv *mvccpb.KeyValue, sub uint32)
 
 // Lease adds a lease, which starts again at its full TTL.
 func (im *Importer) Lease(ctx context.Context, id, ttl int64) error {
-	storeLease(im.batch, LeaseChange{LeaseStamp{id, im.mark.Index}, min(max(ttl, minTTL), maxTTL)})
+	storeLease(im.batch, LeaseChange{LeaseStamp: LeaseStamp{id, im.mark.Index}, TTL: min(max(ttl, minTTL), maxTTL)})
 	return im.wrote(ctx, 0)
 }
 

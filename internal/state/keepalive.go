@@ -100,6 +100,10 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 	if err != nil {
 		return nil, err
 	}
+	stamp, err := u.renewalStamp()
+	if err != nil {
+		return nil, err
+	}
 	callers := make([]*auth.Principal, len(k.credentials)) // nil if refused
 	for i, credential := range k.credentials {
 		if caller, err := auth.Identify(u.r, credential); err == nil {
@@ -114,7 +118,7 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 	for i, ask := range k.asks {
 		if last := k.asks[max(i-1, 0)]; i > 0 && last.id == ask.id && last.credential == ask.credential {
 			ttls[ask.place] = ttls[last.place]
-		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], ask.id); err != nil {
+		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], LeaseStamp{ask.id, stamp}); err != nil {
 			return nil, err
 		}
 	}
@@ -122,15 +126,15 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 }
 
 // renewFor returns the TTL that answers a keep-alive.
-func (u *update) renewFor(caller *auth.Principal, id int64) (ttl int64, _ error) {
+func (u *update) renewFor(caller *auth.Principal, s LeaseStamp) (ttl int64, _ error) {
 	if caller == nil {
 		return Unsettled, nil
 	}
-	if err := accessLease(u.r, caller, caller.Writable, id); err != nil {
+	if err := accessLease(u.r, caller, caller.Writable, s.ID); err != nil {
 		if isRefusal(err) {
 			return Unsettled, nil
 		}
 		return 0, err
 	}
-	return u.renewLease(id)
+	return u.renewLease(s)
 }

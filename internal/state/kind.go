@@ -46,6 +46,7 @@ const (
 	kindEnrol       kind = 65
 	kindHoldVersion kind = 57
 	kindStep        kind = 66
+	kindStampLeases kind = 67
 	kindOpenEpoch   kind = 61
 	kindClose       kind = 72
 )
@@ -106,6 +107,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindEnrol:          {},
 	kindHoldVersion:    {},
 	kindStep:           {},
+	kindStampLeases:    {},
 	kindOpenEpoch:      {},
 	kindClose:          {},
 }

@@ -23,13 +23,15 @@ const leaseIDBytes = 8
 // A LeaseStamp names one renewal of one lease.
 type LeaseStamp struct {
 	ID      int64
-	Renewed uint64 // the log index of the grant or the last renewal
+	Renewed uint64 // the log index of the grant, the last renewal or a [Stamp]; or Unstamped
 }
 
 // A LeaseChange is a lease as a grant, a renewal or its end left it.
 type LeaseChange struct {
 	LeaseStamp
 	TTL int64 // seconds; 0 if the lease has ended
+	// OnlyStamped is set if the change is a [Stamp], which gives the lease no more time.
+	OnlyStamped bool
 }
 
 // leaseKey is a key of leaseKeysBucket or, with a nil key, of leaseBucket.
@@ -43,7 +45,7 @@ func decodeLease(key, value []byte) (LeaseChange, error) {
 	if d.Bad || len(key) != leaseIDBytes {
 		return LeaseChange{}, schema.Damaged("malformed lease")
 	}
-	return LeaseChange{LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, ttl}, nil
+	return LeaseChange{LeaseStamp: LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, TTL: ttl}, nil
 }
 
 func storeLease(b *backend.Batch, l LeaseChange) {
@@ -95,7 +97,7 @@ func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error
 		return nil, ErrBehindJob
 	}
 	ttl := max(req.TTL, minTTL)
-	u.stamp(id, ttl)
+	u.setLease(LeaseChange{LeaseStamp: LeaseStamp{id, u.index}, TTL: ttl})
 	return &pb.LeaseGrantResponse{Header: u.header(), ID: id, TTL: ttl}, nil
 }
 
@@ -123,9 +125,7 @@ func (u *update) freeLeaseID(wanted int64) (int64, error) {
 	}
 }
 
-// stamp records that a lease was granted or renewed by this command.
-func (u *update) stamp(id, ttl int64) {
-	l := LeaseChange{LeaseStamp{id, u.index}, ttl}
+func (u *update) setLease(l LeaseChange) {
 	storeLease(u.batch, l)
 	u.effects.Leases = append(u.effects.Leases, l)
 }
@@ -149,7 +149,7 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 	}
 	ttls = make([]int64, len(ids))
 	for i, id := range ids {
-		if ttls[i], err = u.renewLease(id); err != nil {
+		if ttls[i], err = u.renewLease(LeaseStamp{id, u.index}); err != nil {
 			return nil, err
 		}
 	}
@@ -157,10 +157,14 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 }
 
 // renewLease returns a TTL of 0 for an unknown lease.
-func (u *update) renewLease(id int64) (ttl int64, _ error) {
-	l, err := findLease(u.r, id)
-	if l.TTL != 0 {
-		u.stamp(id, l.TTL)
+func (u *update) renewLease(s LeaseStamp) (ttl int64, _ error) {
+	l, err := findLease(u.r, s.ID)
+	switch {
+	case l.TTL == 0:
+	case l.Renewed == s.Renewed:
+		u.effects.Leases = append(u.effects.Leases, l)
+	default:
+		u.setLease(LeaseChange{LeaseStamp: s, TTL: l.TTL})
 	}
 	return l.TTL, err
 }

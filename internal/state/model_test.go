@@ -135,7 +135,7 @@ func (m *model) do(req proto.Message) (proto.Message, error) {
 		m.floor = req.Revision
 		return &pb.CompactionResponse{Header: m.header()}, nil
 	case *pb.LeaseGrantRequest:
-		m.leases[req.ID] = LeaseChange{LeaseStamp{req.ID, m.index}, max(req.TTL, 2)}
+		m.leases[req.ID] = LeaseChange{LeaseStamp: LeaseStamp{req.ID, m.index}, TTL: max(req.TTL, 2)}
 		return &pb.LeaseGrantResponse{Header: m.header(), ID: req.ID, TTL: m.leases[req.ID].TTL}, nil
 	case *pb.LeaseRevokeRequest:
 		m.endLease(req.ID)

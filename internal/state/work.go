@@ -81,6 +81,9 @@ func (e envelope) evidentWork() int64 {
 	case kindKeepAlives:
 		k, _ := decodeKeepAlives(e.body)
 		writes = len(k.asks)
+	case kindStampLeases:
+		named, _ := decodeStamps(e.body)
+		writes = len(named)
 	case kindExtendSessions:
 		writes, visits = auth.ReportWork(e.body)
 	case kindTxn: // each field is a comparison or an operation
