@@ -23,14 +23,14 @@ const leaseIDBytes = 8
 // A LeaseStamp names one renewal of one lease.
 type LeaseStamp struct {
 	ID      int64
-	Renewed uint64 // the log index of the grant, the last renewal or a [Stamp]; or Unstamped
+	Renewed uint64 // the log index of the grant, the last renewal or a [StampLeases]; or Unstamped
 }
 
 // A LeaseChange is a lease as a grant, a renewal or its end left it.
 type LeaseChange struct {
 	LeaseStamp
 	TTL int64 // seconds; 0 if the lease has ended
-	// OnlyStamped is set if the change is a [Stamp], which gives the lease no more time.
+	// OnlyStamped is set if the change is a [StampLeases], which gives the lease no more time.
 	OnlyStamped bool
 }
 
@@ -158,7 +158,11 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 
 // renewLease returns a TTL of 0 for an unknown lease.
 func (u *update) renewLease(s LeaseStamp) (ttl int64, _ error) {
-	l, err := findLease(u.r, s.ID)
+	value, err := u.batch.Recall(schema.LeaseBucket, uint64(s.ID), make([]byte, 0, 16))
+	if value == nil {
+		return 0, err
+	}
+	l, err := decodeLease(leaseKey(s.ID, nil), value)
 	switch {
 	case l.TTL == 0:
 	case l.Renewed == s.Renewed:

@@ -58,6 +58,7 @@ func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: 
 
 func (b *Batch) write(bucket Bucket, c change) {
 	b.upper.set(bucket, c)
+	b.parent.generation.memo.forget(bucket, c.key)
 	b.written += len(c.key) + len(c.value) + entryOverhead
 	b.handle.writes = append(b.handle.writes, write{bucket, c})
 }
