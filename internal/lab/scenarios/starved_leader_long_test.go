@@ -4,7 +4,6 @@ package scenarios
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestManyShortLeasesOutlastAJobOnAStarvedLeader(t *testing.T) {
@@ -35,11 +33,9 @@ func TestManyShortLeasesOutlastAJobOnAStarvedLeader(t *testing.T) {
 	cancel()
 	t.Logf("the deletion, which need not have ended, returned %v", <-deleted)
 
-	var fault error
 	if lost := givenUp.Load() - before; lost > 0 {
-		fault = fmt.Errorf("the client gave up %d of %d leases", lost, held-before)
+		t.Errorf("the client gave up %d of %d leases", lost, held-before)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
 
 // starve lets a node run for a twelfth of the time, in turns too short for an election. Unlike busy loops, it spares other tests.
