@@ -125,8 +125,6 @@ func TestKeepAliveSparesALeaseAtEachStageOfItsEnd(t *testing.T) {
 		withTimers(t, func(f *fixture) {
 			keepAlive := func() { f.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1}})) }
 			f.Apply(state.RaiseVersion(compat.Fourth))
-			f.grant(1, 10)
-			keepAlive()
 			renewed, hook := make(chan struct{}), &f.onStamp
 			if stage == "before the expiry" {
 				hook = &f.onExpire
@@ -135,6 +133,8 @@ func TestKeepAliveSparesALeaseAtEachStageOfItsEnd(t *testing.T) {
 				keepAlive()
 				close(renewed)
 			}
+			f.grant(1, 10)
+			keepAlive()
 			select {
 			case <-renewed:
 			case <-time.After(time.Minute):

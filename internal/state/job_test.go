@@ -128,6 +128,11 @@ func TestKeepAliveComesBeforeARevocationAndAfterAnExpiry(t *testing.T) {
 	same(t, "keys of the lease that was spared", n.count(), 100)
 
 	n.applyCommand(n.expiryOf(1).AsJob(), false)
+	n.endJob()
+	same(t, "keys of the lease that has no stamp", n.count(), 100)
+
+	n.applyCommand(StampLeases([]LeaseStamp{{ID: 1}}), false)
+	n.applyCommand(n.expiryOf(1).AsJob(), false)
 	n.takeSteps(10, 1)
 	same(t, "TTL and keys in an expiry", []int64{n.keepAlive(1), n.count()}, []int64{0, 0})
 	again := &pb.LeaseGrantRequest{ID: 1, TTL: 5}
