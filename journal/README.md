@@ -92,6 +92,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [lease-clock](lease-clock.md) | A clock that always gains, a grace in place of a slowdown, and mass expiries |
 | [one-route-one-verdict](one-route-one-verdict.md) | Relays for every call, one table of what a replica does with a call, and five ways to lose a short lease |
 | [short-lease-budget](short-lease-budget.md) | Asking a relay and moving a holder by the time that its lease has left |
+| [cheap-keep-alives](cheap-keep-alives.md) | Renewals that write nothing, and why a starved leader lost short leases |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |
