@@ -5,6 +5,7 @@ import (
 
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A KeepAlive is one client's request to renew one lease.
@@ -104,11 +105,9 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 	if err != nil {
 		return nil, err
 	}
-	callers := make([]*auth.Principal, len(k.credentials)) // nil if refused
+	callers := make([]*auth.Principal, len(k.credentials))
 	for i, credential := range k.credentials {
-		if caller, err := auth.Identify(u.r, credential); err == nil {
-			callers[i] = caller
-		} else if !isRefusal(err) {
+		if callers[i], err = holderOf(u.r, credential); err != nil {
 			return nil, err
 		}
 	}
@@ -127,14 +126,40 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 
 // renewFor returns the TTL that answers a keep-alive.
 func (u *update) renewFor(caller *auth.Principal, s LeaseStamp) (ttl int64, _ error) {
-	if caller == nil {
-		return Unsettled, nil
-	}
-	if err := accessLease(u.r, caller, caller.Writable, s.ID); err != nil {
-		if isRefusal(err) {
-			return Unsettled, nil
-		}
-		return 0, err
+	if may, err := mayRenew(u.r, caller, s.ID); !may {
+		return Unsettled, err
 	}
 	return u.renewLease(s)
+}
+
+// judge returns the TTL that answers k in r, and who sent it.
+func (k KeepAlive) judge(r backend.Reader) (ttl int64, caller *auth.Principal, err error) {
+	if caller, err = holderOf(r, k.Credential); err != nil {
+		return 0, nil, err
+	}
+	if may, err := mayRenew(r, caller, k.ID); !may {
+		return Unsettled, nil, err
+	}
+	l, err := findLease(r, k.ID)
+	return l.TTL, caller, err
+}
+
+// holderOf returns nil for a credential that is refused.
+func holderOf(r backend.Reader, c Credential) (*auth.Principal, error) {
+	caller, err := auth.Identify(r, c)
+	if isRefusal(err) {
+		return nil, nil
+	}
+	return caller, err
+}
+
+func mayRenew(r backend.Reader, caller *auth.Principal, id int64) (bool, error) {
+	if caller == nil {
+		return false, nil
+	}
+	err := accessLease(r, caller, caller.Writable, id)
+	if isRefusal(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
