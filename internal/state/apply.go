@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/status"
@@ -40,6 +41,7 @@ type update struct {
 	query
 	batch   *backend.Batch
 	effects *Effects
+	decoder *requestDecoder
 	caller  *auth.Principal
 	index   uint64
 	base    int64  // the revision before the one being written
@@ -64,8 +66,26 @@ func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) upda
 // A refusal is in the result. An error means that this replica cannot go on: its
 // file is damaged, or the command comes from a later version.
 func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
-	u := newUpdate(b, index, wantReply, fx)
-	return u.run(term, cmd)
+	return applyWithin(0, b, index, term, cmd, wantReply, fx)
+}
+
+// A workspace is the memory that one command after another is applied in.
+type workspace struct {
+	update
+	decoder requestDecoder
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func applyWithin(limit int64, b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
+	w := workspaces.Get().(*workspace)
+	w.update = newUpdate(b, index, wantReply, fx)
+	w.limit, w.update.decoder = limit, &w.decoder
+	result, err := w.run(term, cmd)
+	if w.update = (update{}); result.unread == nil { // which keeps the request
+		workspaces.Put(w)
+	}
+	return result, err
 }
 
 func (u *update) run(term uint64, cmd Command) (Result, error) {
@@ -150,7 +170,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 }
 
 func (u *update) request(e envelope, result *Result) error {
-	req, err := e.borrowedRequest()
+	req, err := u.decoder.decode(&e)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ import (
 // them can be answered first. Each number in it is the last log index at which
 // something may happen. The zero value is empty.
 type Backlog struct {
+	decoder requestDecoder
+
 	anything uint64           // a change of everyone's rights, or a command that is not understood here
 	anyGrant uint64           // a grant whose ID is yet to be picked
 	changed  map[int64]uint64 // by lease: its grant, revocation or expiry
@@ -52,7 +54,7 @@ func (b *Backlog) Add(index uint64, cmd Command) {
 			b.changed[pair[0]] = index
 		}
 	default:
-		req, _ := e.borrowedRequest()
+		req, _ := b.decoder.decode(&e)
 		b.addRequest(index, req)
 	}
 }

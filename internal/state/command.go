@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/auth"
@@ -112,32 +111,6 @@ func (e envelope) request() (proto.Message, error) {
 		return nil, schema.ErrMalformed
 	}
 	return req, nil
-}
-
-// putValueField is the number of PutRequest.Value in etcd's protocol.
-const putValueField = 2
-
-// borrowedRequest is request for a caller that keeps no part of the result. A
-// Put's value, which is most of the log, stays where it is in the command.
-func (e envelope) borrowedRequest() (proto.Message, error) {
-	if e.kind != kindPut {
-		return e.request()
-	}
-	put := new(pb.PutRequest)
-	for rest := e.body; len(rest) > 0; {
-		number, form, size := protowire.ConsumeField(rest)
-		switch {
-		case size < 0:
-			return nil, schema.ErrMalformed
-		case number == putValueField && form == protowire.BytesType:
-			_, _, tag := protowire.ConsumeTag(rest)
-			put.Value, _ = protowire.ConsumeBytes(rest[tag:])
-		case proto.UnmarshalOptions{Merge: true}.Unmarshal(rest[:size], put) != nil:
-			return nil, schema.ErrMalformed
-		}
-		rest = rest[size:]
-	}
-	return put, nil
 }
 
 // Request encodes a client's request for [Apply] or, once decoded, [Query].

@@ -71,9 +71,7 @@ func (e *effort) exertForDeletion(key []byte) error {
 
 // ApplyShort is [Apply], but gives up with ErrLong.
 func ApplyShort(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
-	u := newUpdate(b, index, wantReply, fx)
-	u.limit = LongWork
-	return u.run(term, cmd)
+	return applyWithin(LongWork, b, index, term, cmd, wantReply, fx)
 }
 
 // everyRangeCountsSince is the cluster version from which pages and counts are work too.

@@ -142,26 +142,43 @@ func (q *query) holds(c *pb.Compare) (bool, error) {
 		if verdict == failed {
 			return failed, nil
 		}
-		err := q.eachCurrent(startOf(c.Key, c.RangeEnd, from), c.RangeEnd, func(v *version) (bool, error) {
-			if c.Target == pb.Compare_VALUE {
-				if err := q.load(v); err != nil {
-					return false, err
-				}
-				if err := q.exert(readWork + len(v.value)/comparedBytesPerVisit); err != nil {
-					return false, err
-				}
-			}
-			if verdict = heldSoFar; !satisfies(c, v) {
-				verdict = failed
-			}
-			return verdict != failed, nil
-		})
-		return verdict, err
+		if len(c.RangeEnd) > 0 {
+			return q.judgeRange(c, from, verdict)
+		}
+		v, err := q.get(c.Key, q.revision)
+		if err != nil || !v.live() {
+			return verdict, err
+		}
+		return q.judge(c, &v, verdict)
 	})
 	if verdict == noKeyYet {
 		return c.Target != pb.Compare_VALUE && satisfies(c, &version{}), err
 	}
 	return verdict == heldSoFar, err
+}
+
+func (q *query) judgeRange(c *pb.Compare, from []byte, verdict int64) (int64, error) {
+	err := q.eachCurrent(startOf(c.Key, c.RangeEnd, from), c.RangeEnd, func(v *version) (_ bool, err error) {
+		verdict, err = q.judge(c, v, verdict)
+		return err == nil && verdict != failed, err
+	})
+	return verdict, err
+}
+
+// judge returns a comparison's tally after one more live key.
+func (q *query) judge(c *pb.Compare, v *version, verdict int64) (int64, error) {
+	if c.Target == pb.Compare_VALUE {
+		if err := q.load(v); err != nil {
+			return verdict, err
+		}
+		if err := q.exert(readWork + len(v.value)/comparedBytesPerVisit); err != nil {
+			return verdict, err
+		}
+	}
+	if !satisfies(c, v) {
+		return failed, nil
+	}
+	return heldSoFar, nil
 }
 
 // eachCurrent visits the live keys of a range in etcd's notation.

@@ -44,8 +44,8 @@ func valueAt(index uint64) []byte {
 // sweepHistory removes a few revisions below the floor.
 func sweepHistory(s *Sweep) (more bool, err error) {
 	var from []byte // the last that this sweep has removed, or each step would pass over all of them
-	if removals := s.upper.lists[historyBucket]; removals != nil {
-		from = removals.finger[0].key
+	if removals := s.upper.trees[historyBucket]; removals != nil {
+		from = removals.greatest.key
 	}
 	removed := 0
 	err = s.Scan(historyBucket, from, revisionKey(uint64(s.Mark().Floor)), func(key, _ []byte) bool {

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -26,13 +27,40 @@ type change struct {
 // An overlay holds changes that are not in the file. It is written by one
 // goroutine, and never again once it has been shared.
 //
-// A fork is the next edition of the same lists. It adds versions to them, which
+// A fork is the next edition of the same trees. It adds versions to their nodes, which
 // earlier editions pass over, so a batch copies nothing.
 type overlay struct {
-	lists   [buckets]*skipList
+	trees   [buckets]*keyTree
+	counts  [buckets]int32
 	edition uint32
 	bytes   int
 	series  *series // nil while there are no changes
+}
+
+// A node is one key of an overlay, with its versions.
+type node struct {
+	key    []byte
+	newest atomic.Pointer[version]
+	first  version
+}
+
+// A version is what one edition of an overlay made of a key. It never changes.
+type version struct {
+	value   []byte
+	older   *version
+	edition uint32
+	weight  uint32
+	gained  int8
+}
+
+// at returns the key's change as of an edition, if it had one.
+func (n *node) at(edition uint32) (change, bool) {
+	for v := n.newest.Load(); v != nil; v = v.older {
+		if v.edition <= edition {
+			return change{key: n.key, value: v.value, weight: v.weight, gained: v.gained}, true
+		}
+	}
+	return change{}, false
 }
 
 // A series is what the editions of an overlay have in common.
@@ -41,15 +69,44 @@ type series struct {
 	// latest is the edition of the last fork, and touched the nodes that have a version of it.
 	latest  uint32
 	touched []*node
+
+	nodes    slab[node]
+	versions slab[version]
 }
 
-// A filter has a bit set for each key in an overlay, so that most reads of other
-// keys skip the lists. The bits of later editions only cost an earlier one a lookup.
-type filter [4096]atomic.Uint64
+// A slab allocates values that die together, many at a time.
+type slab[T any] struct {
+	free []T
+	size int
+}
+
+// spare returns the value that take will return next.
+func (s *slab[T]) spare() *T {
+	if len(s.free) == 0 {
+		s.size = min(2*s.size+3, 255) // the allocator adds a word
+		s.free = make([]T, s.size)
+	}
+	return &s.free[0]
+}
+
+func (s *slab[T]) take() *T {
+	v := s.spare()
+	s.free = s.free[1:]
+	return v
+}
+
+// A filter has bits set for each key in an overlay, so that most reads of other keys skip the trees.
+// The bits of later editions only cost an earlier one a lookup. It leaves out records:
+// one that is in the file is before all those of the overlay, and the way there is always the same.
+type filter [8192]atomic.Uint64
 
 func (f *filter) bits(hash uint64) (word *atomic.Uint64, mask uint64) {
-	return &f[hash>>40%uint64(len(f))], 1<<(hash>>58) | 1<<(hash>>52%64)
+	return &f[hash>>24%uint64(len(f))], 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64)
 }
+
+var keySeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
 // noChanges is the empty overlay.
 var noChanges = &overlay{}
@@ -69,7 +126,7 @@ func (o *overlay) fork() *overlay {
 		}
 		s.latest, s.touched = o.edition+1, s.touched[:0]
 	}
-	return &overlay{lists: o.lists, edition: o.edition + 1, bytes: o.bytes, series: o.series}
+	return &overlay{trees: o.trees, counts: o.counts, edition: o.edition + 1, bytes: o.bytes, series: o.series}
 }
 
 func (o *overlay) set(b Bucket, c change) {
@@ -79,23 +136,23 @@ func (o *overlay) set(b Bucket, c change) {
 	if o.series == nil {
 		o.series = &series{latest: o.edition}
 	}
-	if o.lists[b] == nil {
-		o.lists[b] = newSkipList()
+	if o.trees[b] == nil {
+		o.trees[b] = newKeyTree()
 	}
-	var v *version
-	hash := hashKey(c.key)
-	n := o.find(b, c.key, hash)
-	if n == nil {
-		word, mask := o.series.filter.bits(hash)
+	s := o.series
+	fresh := s.nodes.spare()
+	fresh.key = c.key
+	n, v := o.trees[b].findOrAdd(fresh), &fresh.first
+	if n != fresh {
+		v = s.versions.take()
+	} else if s.nodes.take(); b != Records {
+		word, mask := s.filter.bits(hashKey(c.key))
 		word.Or(mask)
-		n = o.lists[b].add(c.key, hash)
-		v = &n.first
-	} else {
-		v = new(version)
 	}
 	old := n.newest.Load()
 	*v = version{value: c.value, older: old, edition: o.edition, weight: c.weight, gained: c.gained}
 	if old == nil {
+		o.counts[b]++
 		o.bytes += len(c.key) + len(c.value) + entryOverhead
 	} else {
 		o.bytes += len(c.value) + versionOverhead
@@ -104,22 +161,18 @@ func (o *overlay) set(b Bucket, c change) {
 	if old != nil && old.edition == o.edition {
 		v.older = old.older // no other edition has seen old
 	} else {
-		o.series.touched = append(o.series.touched, n)
+		s.touched = append(s.touched, n)
 	}
 	n.newest.Store(v)
 }
 
-// find returns the node of a key that some edition has changed, or nil. The bucket must have a list.
-func (o *overlay) find(b Bucket, key []byte, hash uint64) *node {
-	if word, mask := o.series.filter.bits(hash); word.Load()&mask != mask {
-		return nil
+// get returns a key's change, if it has one. hash is the key's.
+func (o *overlay) get(b Bucket, key []byte, hash uint64) (change, bool) {
+	if o.trees[b] == nil {
+		return change{}, false
 	}
-	return o.lists[b].table.Load().find(key, hash)
-}
-
-func (o *overlay) get(b Bucket, key []byte) (change, bool) {
-	if o.lists[b] != nil {
-		if n := o.find(b, key, hashKey(key)); n != nil {
+	if word, mask := o.series.filter.bits(hash); b == Records || word.Load()&mask == mask {
+		if n := o.trees[b].find(key); n != nil {
 			return n.at(o.edition)
 		}
 	}
@@ -129,29 +182,28 @@ func (o *overlay) get(b Bucket, key []byte) (change, bool) {
 // A cursor is one of a bucket's changes in an edition. Past the last, its key is nil.
 type cursor struct {
 	change
-	node    *node
+	rest    place
 	edition uint32
 }
 
 // seek returns the first change at or after key.
-func (o *overlay) seek(b Bucket, key []byte) cursor {
-	c := cursor{edition: o.edition}
-	if o.lists[b] != nil {
-		c.moveTo(o.lists[b].seek(key, new([maxHeight]*node)))
+func (o *overlay) seek(b Bucket, key []byte) (c cursor) {
+	if c.edition = o.edition; o.trees[b] != nil {
+		o.trees[b].seek(&c.rest, key)
+		c.advance()
 	}
 	return c
 }
 
-func (c *cursor) advance() { c.moveTo(c.node.next.Load()) }
-
-// moveTo passes over the nodes that only other editions have changed.
-func (c *cursor) moveTo(n *node) {
-	for c.node, c.change = n, (change{}); c.node != nil; c.node = c.node.next.Load() {
+// advance passes over the nodes that only other editions have changed.
+func (c *cursor) advance() {
+	for n := c.rest.next(); n != nil; n = c.rest.next() {
 		var changed bool
-		if c.change, changed = c.node.at(c.edition); changed {
+		if c.change, changed = n.at(c.edition); changed {
 			return
 		}
 	}
+	c.change = change{}
 }
 
 // put is the change that sets key to value, which may be empty.
@@ -164,16 +216,19 @@ func put(key, value []byte) change {
 
 // gained returns how many more entries in [from, to) have a weight with the overlay than without.
 func (o *overlay) gained(b Bucket, from, to []byte) (sum int64) {
-	list := o.lists[b]
-	if list == nil || to != nil && bytes.Compare(from, to) >= 0 {
+	tree := o.trees[b]
+	if tree == nil || to != nil && bytes.Compare(from, to) >= 0 {
 		return 0
 	}
 	// The walk reads no keys. Its end is found first, so that no node that is added meanwhile can put that before its start.
+	var p place
 	var end *node
 	if to != nil {
-		end = list.seek(to, new([maxHeight]*node))
+		tree.seek(&p, to)
+		end = p.next()
 	}
-	for n := list.seek(from, new([maxHeight]*node)); n != end; n = n.next.Load() {
+	tree.seek(&p, from)
+	for n := p.next(); n != end; n = p.next() {
 		c, _ := n.at(o.edition)
 		sum += int64(c.gained)
 	}
@@ -183,16 +238,12 @@ func (o *overlay) gained(b Bucket, from, to []byte) (sum int64) {
 // all yields a bucket's changes in key order.
 func (o *overlay) all(b Bucket) iter.Seq[change] {
 	return func(yield func(change) bool) {
-		for c := o.seek(b, nil); c.key != nil && yield(c.change); {
+		c := o.seek(b, nil)
+		for c.key != nil && yield(c.change) {
 			c.advance()
 		}
 	}
 }
 
-// len returns at least the number of a bucket's changes.
-func (o *overlay) len(b Bucket) int {
-	if o.lists[b] == nil {
-		return 0
-	}
-	return int(o.lists[b].count.Load())
-}
+// len returns the number of a bucket's changes.
+func (o *overlay) len(b Bucket) int { return int(o.counts[b]) }

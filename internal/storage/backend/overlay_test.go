@@ -29,7 +29,7 @@ func TestAnEditionOfAnOverlayNeverChanges(t *testing.T) {
 		}
 		for i := probe; i < probe+30; i++ {
 			key := keyOf(i)
-			if got, _ := o.get(bucket, key); fmt.Sprint(got) != fmt.Sprint(model[string(key)]) {
+			if got, _ := o.get(bucket, key, hashKey(key)); fmt.Sprint(got) != fmt.Sprint(model[string(key)]) {
 				t.Errorf("edition %d has %v for %s, want %v", o.edition, got, key, model[string(key)])
 			}
 			var next change

@@ -88,10 +88,7 @@ func (l *layers) find(stored *btree.Snapshot, b Bucket, key []byte, w *Window) (
 	if l.expired() {
 		return nil, ErrPinExpired
 	}
-	if c, ok := l.upper.get(b, key); ok {
-		return c.value, nil
-	}
-	if c, ok := l.lower.get(b, key); ok {
+	if c, ok := l.changed(b, key, hashKey(key)); ok {
 		return c.value, nil
 	}
 	if b == Records {
@@ -100,6 +97,14 @@ func (l *layers) find(stored *btree.Snapshot, b Bucket, key []byte, w *Window) (
 		value, _, err = stored.Get(int(b), key)
 	}
 	return value, err
+}
+
+// changed returns what the overlays have for a key.
+func (l *layers) changed(b Bucket, key []byte, hash uint64) (change, bool) {
+	if c, ok := l.upper.get(b, key, hash); ok {
+		return c, true
+	}
+	return l.lower.get(b, key, hash)
 }
 
 // Count implements Counter.
