@@ -15,14 +15,14 @@ import (
 
 // The numbers are stored in the file.
 const (
-	MetaBucket      backend.Bucket = 0               // the single entries below
-	IndexBucket     backend.Bucket = 1               // key -> its newest version, without the value; see version.weight
-	RecordBucket                   = backend.Records // locator -> one version of a key
-	LeaseBucket     backend.Bucket = 3               // lease ID -> TTL and last renewal
-	LeaseKeysBucket backend.Bucket = 4               // lease ID, key -> nothing
-	UserBucket      backend.Bucket = 5               // name -> user
-	RoleBucket      backend.Bucket = 6               // name -> role
-	SessionBucket   backend.Bucket = 7               // log index of a login -> its session
+	MetaBucket                     = backend.Settings // the single entries below
+	IndexBucket     backend.Bucket = 1                // key -> its newest version, without the value; see version.weight
+	RecordBucket                   = backend.Records  // locator -> one version of a key
+	LeaseBucket     backend.Bucket = 3                // lease ID -> TTL and last renewal
+	LeaseKeysBucket backend.Bucket = 4                // lease ID, key -> nothing
+	UserBucket      backend.Bucket = 5                // name -> user
+	RoleBucket      backend.Bucket = 6                // name -> role
+	SessionBucket   backend.Bucket = 7                // log index of a login -> its session
 )
 
 // PlainBuckets are all but the two that hold keys and their history.

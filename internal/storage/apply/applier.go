@@ -82,6 +82,7 @@ type Applier struct {
 	mu    sync.Mutex
 	queue []*task // bounded by its producers, who wait for done
 
+	ahead    readAhead
 	handover state.Handover
 	recorder ledger.Recorder
 	turn     cores.Turn // restarts when the queue empties
@@ -93,6 +94,7 @@ type Applier struct {
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle, noteVersion func(backend.Reader) error) *Applier {
 	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
+	a.ahead.backend = b
 	a.skipTo(a.mark())
 	return a
 }
@@ -109,6 +111,7 @@ func (a *Applier) skipTo(mark backend.Mark) {
 // Enqueue schedules entries, which must follow the ones before. It never
 // blocks. done is called on the applier, also if a swap made them needless.
 func (a *Applier) Enqueue(entries []Entry, done func(members []state.Member)) {
+	a.ahead.add(entries)
 	a.mu.Lock()
 	a.queue = append(a.queue, &task{entries: entries, done: done})
 	a.mu.Unlock()
@@ -158,6 +161,7 @@ func (a *Applier) Found(cluster uint64, members []state.Member, revision int64, 
 
 // Run applies until ctx ends or the file proves damaged.
 func (a *Applier) Run(ctx context.Context, observer Observer) error {
+	defer a.ahead.stop()
 	ready := a.wake
 	var room <-chan struct{}
 	for {
@@ -207,7 +211,7 @@ func (a *Applier) applyNext(ctx context.Context, observer Observer) error {
 			return err
 		}
 	}
-	if len(t.entries) > 0 {
+	if a.ahead.pass(a.Applied()); len(t.entries) > 0 {
 		a.wake.Raise()
 		return nil
 	}
@@ -237,9 +241,13 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 		return a.applyLong(ctx, t, observer)
 	}
 	b, out := a.backend.Begin(), a.newOutcome()
+	var previewed uint64
 	for i, e := range t.entries {
 		if e.Index == t.long || i > 0 && e.Command.Compacts() { // replies are read from a view before the compaction
 			break
+		}
+		if e.Index > previewed {
+			previewed = a.ahead.prepare(b, e.Index)
 		}
 		a.turn.Step()
 		trouble.Hang(trouble.HungApplier)

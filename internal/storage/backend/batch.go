@@ -8,6 +8,7 @@ type Batch struct {
 	parent  *View
 	written int
 	spill   spill
+	preview *Preview
 }
 
 // write is one Put or Delete of a batch.
@@ -31,9 +32,30 @@ func (h *Handle) dropBatch() {
 		h.batch.parent.Release()
 		h.batch.spill.drop()
 		h.batch = nil
+		h.settings.forget()
 		clear(h.writes)
 		h.writes = h.writes[:0]
 	}
+}
+
+// Use has the batch take what it can from a preview, until it is given another or nil.
+func (b *Batch) Use(p *Preview) { b.preview = p }
+
+// Get implements Reader.
+func (b *Batch) Get(bucket Bucket, key []byte) ([]byte, error) {
+	if bucket == Settings && b.handle.batch == b {
+		return b.handle.settings.get(&b.layers, key)
+	}
+	if p := b.preview; p != nil && p.base == b.base {
+		hash := hashKey(key)
+		if c, ok := b.changed(bucket, key, hash); ok {
+			return c.value, nil
+		}
+		if l := p.find(bucket, key, hash); l != nil && l.Err == nil {
+			return l.Value, nil
+		}
+	}
+	return b.layers.Get(bucket, key)
 }
 
 // Put sets a key. The batch keeps both slices, which must never change again.
@@ -59,6 +81,9 @@ func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: 
 func (b *Batch) write(bucket Bucket, c change) {
 	b.upper.set(bucket, c)
 	b.parent.generation.memo.forget(bucket, c.key)
+	if bucket == Settings {
+		b.handle.settings.forget()
+	}
 	b.written += len(c.key) + len(c.value) + entryOverhead
 	b.handle.writes = append(b.handle.writes, write{bucket, c})
 }

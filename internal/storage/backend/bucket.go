@@ -11,6 +11,9 @@ import (
 // A Bucket is a separate key space, from 0 to 7.
 type Bucket uint8
 
+// Settings is the bucket for the few entries that every command reads.
+const Settings Bucket = 0
+
 // Records is the bucket for the bulk of the data. Its keys have RecordKeySize
 // bytes. Each is put only once, and must be above all before it.
 const Records Bucket = 2

@@ -97,9 +97,10 @@ type Handle struct {
 
 	view atomic.Pointer[View] // stored under mu
 
-	// The applier's open batch and its writes.
-	batch  *Batch
-	writes []write
+	// The applier's open batch, its writes, and what it has read of Settings.
+	batch    *Batch
+	writes   []write
+	settings settingsMemo
 
 	mu          sync.Mutex
 	room        chan struct{}

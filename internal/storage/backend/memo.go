@@ -33,7 +33,7 @@ func (b *Batch) Recall(bucket Bucket, number uint64, room []byte) ([]byte, error
 		return nil, err
 	}
 	// The upper overlay and a spill may have writes that are never published.
-	if _, recent := b.upper.get(bucket, key); !recent && !b.Spilled() && len(value) <= len(shortValue{}.bytes) {
+	if _, recent := b.upper.get(bucket, key, hashKey(key)); !recent && !b.Spilled() && len(value) <= len(shortValue{}.bytes) {
 		if m[bucket] == nil {
 			m[bucket] = map[uint64]shortValue{}
 		}

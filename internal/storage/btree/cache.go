@@ -3,6 +3,8 @@ package btree
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // A Cache keeps pages and tables that have been checked. Files share one, so a
@@ -79,6 +81,30 @@ func (c *Cache) get(key cacheKey) []byte {
 		b.used.Store(true)
 	}
 	return b.data
+}
+
+// prefetchSteps is how many reads of memory, each after the last, lead to a page's offsets.
+const prefetchSteps = 3
+
+// prefetch asks for the memory of one of those steps.
+func (c *Cache) prefetch(key cacheKey, step int) {
+	const pageStart = 192
+	hash := key.hash()
+	set := c.set(hash)
+	if step == 0 {
+		memory.Prefetch(&set[0])
+		return
+	}
+	for i := range set {
+		if set[i].hash.Load() != hash {
+			continue
+		}
+		if b := set[i].block.Load(); step == 1 {
+			memory.PrefetchWhole(b)
+		} else if b != nil {
+			memory.PrefetchBytes(b.data[:min(len(b.data), pageStart)])
+		}
+	}
 }
 
 // put keeps data, which must never change again.

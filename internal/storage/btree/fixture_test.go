@@ -291,6 +291,18 @@ func (m model) compareTree(s *Snapshot, tree int, random *rand.Rand) error {
 			return wrong("%.20q is %x of weight %d, not %v", key, value, weight, want)
 		}
 	}
+	lookups := make([]Lookup, len(probes))
+	for i, probe := range random.Perm(len(probes)) {
+		lookups[i].Key = []byte(probes[probe])
+	}
+	s.GetAll(tree, lookups)
+	for _, l := range lookups {
+		if want := cells[string(l.Key)].value; l.Err != nil {
+			return l.Err
+		} else if !bytes.Equal(l.Value, want) || (l.Value == nil) != (want == nil) {
+			return wrong("among others, %.20q is %x, not %x", l.Key, l.Value, want)
+		}
+	}
 	err := m.compareRange(s, tree, keys, nil, nil)
 	for i := 0; i < 4 && err == nil; i++ {
 		err = m.compareRange(s, tree, keys, []byte(probes[random.IntN(len(probes))]), []byte(probes[random.IntN(len(probes))]))

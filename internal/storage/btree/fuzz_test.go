@@ -17,6 +17,7 @@ func readAll(t *testing.T, device *memoryDevice) {
 	errs := []error{err}
 	if err == nil {
 		_, _, getErr := s.Get(0, []byte(key(0, 3)))
+		s.GetAll(0, []Lookup{{Key: []byte(key(0, 3))}, {Key: []byte(key(0, 20))}})
 		_, totalsErr := s.Totals(0, []byte(key(0, 1)), []byte(key(0, 20)))
 		_, recordErr := s.Record(ID{Major: 2}, nil)
 		_, imageErr := imageOf(s, 0)

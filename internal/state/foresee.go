@@ -1,0 +1,52 @@
+package state
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// Foresee names the single keys that applying a usual write may look up. It is only a hint, and needs no state.
+func (c Command) Foresee(p *backend.Preview) {
+	e, err := c.open()
+	if err != nil {
+		return
+	}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	req, ok := w.decoder.usual(e.kind, e.body)
+	if !ok {
+		return
+	}
+	switch req := req.(type) {
+	case *pb.PutRequest:
+		foreseePut(p, req)
+	case *pb.DeleteRangeRequest:
+		foreseeRange(p, req.Key, req.RangeEnd)
+	case *pb.TxnRequest:
+		for _, c := range req.Compare {
+			foreseeRange(p, c.Key, c.RangeEnd)
+		}
+		everyOp(req, func(op *pb.RequestOp) bool {
+			if put := op.GetRequestPut(); put != nil {
+				foreseePut(p, put)
+			} else if del := op.GetRequestDeleteRange(); del != nil {
+				foreseeRange(p, del.Key, del.RangeEnd)
+			}
+			return true
+		})
+	}
+}
+
+func foreseePut(p *backend.Preview, req *pb.PutRequest) {
+	if p.Want(schema.IndexBucket, req.Key); req.Lease != 0 {
+		p.Want(schema.LeaseBucket, leaseKey(req.Lease, nil))
+	}
+}
+
+func foreseeRange(p *backend.Preview, key, end []byte) {
+	if len(end) == 0 {
+		p.Want(schema.IndexBucket, key)
+	}
+}

@@ -1,0 +1,87 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+func randomWrite(r *rand.Rand) proto.Message {
+	key := func() []byte { return fleetKey(r.IntN(3000)) }
+	put := &pb.PutRequest{Key: key(), Value: fmt.Append(nil, r.Int()), Lease: max(r.Int64N(40)-30, 0)}
+	switch r.IntN(20) {
+	case 0:
+		return &pb.LeaseGrantRequest{ID: 1 + r.Int64N(9), TTL: 60}
+	case 1:
+		return &pb.LeaseRevokeRequest{ID: 1 + r.Int64N(90)}
+	case 2, 3, 4:
+		return &pb.DeleteRangeRequest{Key: key()}
+	case 5:
+		action := pb.AlarmRequest_DEACTIVATE
+		if r.IntN(20) == 0 {
+			action = pb.AlarmRequest_ACTIVATE
+		}
+		return &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+	case 6, 7, 8, 9, 10, 11:
+		return compareAndSwap(put, 0)
+	}
+	return put
+}
+
+func (m *machine) hash() uint64 {
+	view := m.backend.Pin()
+	defer view.Release()
+	sum, err := state.Hash(context.Background(), view)
+	check(m.t, err)
+	return sum
+}
+
+// One machine applies a backlog while its file is flushed again and again, so that previews are made
+// by readers and by the applier, and go out of date. The other applies one entry at a time, with none.
+func TestReadingAheadChangesNoResult(t *testing.T) {
+	ahead, plain, random := newMachine(t), newMachine(t), rand.New(rand.NewPCG(1, 2))
+	entries := make([]Entry, 30_000)
+	got := make([]string, 0, len(entries))
+	describe := func(r state.Result) string {
+		r.Discard()
+		return fmt.Sprint(r.Index, r.Revision, r.Plain, r.Err)
+	}
+	for i := range entries {
+		entries[i] = ahead.entry(randomWrite(random))
+		entries[i].Done = func(r state.Result) { got = append(got, describe(r)) }
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var flusher sync.WaitGroup
+	flusher.Go(func() {
+		for ahead.Await(ctx, ahead.Applied()+300) == nil && ahead.backend.Flush(ctx) == nil {
+			continue
+		}
+	})
+	ahead.run(entries, 100, 50)
+	stop()
+	flusher.Wait()
+
+	for i, e := range entries {
+		b := plain.backend.Begin()
+		result, err := state.ApplyShort(b, e.Index, e.Term, e.Command, true, new(state.Effects))
+		check(t, err)
+		check(t, extendDigest(b, entries[i:i+1]))
+		b.Publish()
+		if want := describe(result); got[i] != want {
+			t.Fatalf("got %s, want %s", got[i], want)
+		}
+	}
+	if ahead.hash() != plain.hash() {
+		t.Error("the states differ")
+	}
+	if left := len(ahead.ahead.stretches); left > 0 {
+		t.Errorf("%d stretches are still held", left)
+	}
+}
