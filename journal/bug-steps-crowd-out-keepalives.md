@@ -47,7 +47,7 @@ So the limit is the capacity for keep-alives, and no change to how steps yield c
 But beside busy loops it does clearly better: with no deletion it lost leases in one run of four, against eight of eight. The last three of those eight alternated with its four.
 After its deletions, at most 168 of the leases that were given up had expired when the run ended. In `2a77805` nearly all had.
 
-**Closed** by [cheaper keep-alives](cheap-keep-alives.md).
+**Closed** by [cheaper keep-alives](cheap-keep-alives.md), which also made the yielding needless. It is gone, with its test.
 
 `TestManyShortLeasesOutlastAJobOnAStarvedLeader` pauses the leader, since busy loops would starve other tests.
 A leader that ran for a sixth of the time lost nothing in one run, so it gets a twelfth.

@@ -40,6 +40,9 @@ So these runs did not show the third release bearing more. A client that shares 
 - **The memo** (`backend/memo.go`). The lookup in the tree was still 1.4 µs, or 85% of the applier's time. A scan would serve only dense batches, and a cache for each commit of the file would never be hit.
   It holds about 40 bytes for each renewed lease, by reckoning.
 
+**Steps no longer yield** to keep-alives; `b7e889c` is the last to do so. With a paused leader deleting 700,000 keys, the longest gaps were 1.92 and 1.77 s with that remedy, and 1.75 and 1.95 s without.
+None of those runs lost a lease. Without it, the test of a starved leader passed three times of three on two cores.
+
 Merging a client's repeats was not needed. They cannot share an earlier commit, since a lease must last from when the answered keep-alive was sent.
 
 ## A large fleet

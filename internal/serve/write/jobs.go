@@ -87,16 +87,6 @@ func (p *Path) runJob(ctx context.Context, id uint64) {
 			pause = min(time.Since(began)/2, stepTime)
 		}
 		wait.Sleep(ctx, pause)
-		p.yieldToRenewals(ctx)
-	}
-}
-
-// yieldToRenewals leaves the applier to renewals while they queue for it, but not for so long that the job would never end.
-func (p *Path) yieldToRenewals(ctx context.Context) {
-	for began := time.Now(); p.window.renewalsQueue() && time.Since(began) < longestYield; {
-		if !wait.Sleep(ctx, stepTime) {
-			return
-		}
 	}
 }
 

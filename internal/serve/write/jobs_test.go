@@ -202,23 +202,3 @@ func TestAGrantThatWaitsForTheQuotaDoesNotWaitOutAJob(t *testing.T) {
 		storetest.Equal(t, "its wait", time.Since(began).Truncate(time.Second), time.Second)
 	})
 }
-
-func TestStepsYieldToQueuingKeepAlivesButGoOn(t *testing.T) {
-	for keepAlives, pause := range map[int]time.Duration{100: stepPause, 4 * keepAlivesInEntry: stepPause + longestYield} {
-		synctest.Test(t, func(t *testing.T) {
-			h := &hop{propose: func(state.Command) state.Result {
-				time.Sleep(1200 * time.Millisecond)
-				return state.Result{}
-			}}
-			p := unshown(h.path(t))
-			var client sync.WaitGroup
-			defer client.Wait()
-			client.Go(func() { storetest.Must(t, p.Renew(t.Context(), make([]state.KeepAlive, keepAlives)).Err) })
-			synctest.Wait()
-			go p.RunJobs(t.Context())
-			p.NoteJob(1)
-			time.Sleep(10*pause - time.Millisecond)
-			storetest.Equal(t, fmt.Sprintf("rounds beside %d keep-alives", keepAlives), h.rounds.Load(), 10)
-		})
-	}
-}

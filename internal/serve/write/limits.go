@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -30,8 +29,6 @@ const (
 	stepTime = 10 * time.Millisecond
 	// stepPause follows a round of steps that failed.
 	stepPause = 20 * time.Millisecond
-	// longestYield is how long a round of steps waits for renewals.
-	longestYield = 250 * time.Millisecond
 )
 
 const (
@@ -41,15 +38,13 @@ const (
 	windowOverhead = 4 << 10
 	// MaxBatchCost lets any two pieces into the window together.
 	MaxBatchCost = windowBytes / 2
-	// stepCost is what a step takes of the window.
-	stepCost = state.StepWork * MaxBatchCost / state.LongWork
 	// renewalReserve is the part of the overlay that writes leave to renewals. It holds
 	// a large fleet's for as long as a leader whose flusher hangs takes to hand over.
 	renewalReserve = 6 << 20
 	// mostBehindJob of a replica's clients' writes may wait for a job. Each holds one of the 32,768 calls
 	// that a replica has, and of a connection's 16,384. Reads and logins need some of both.
 	mostBehindJob = 15_000
-	// keepAlivesInEntry keep the applier for about 10 ms.
+	// keepAlivesInEntry keep the applier for up to about 10 ms.
 	keepAlivesInEntry = 1024
 	// mostStepsInRound share a commit where that is slow. A read or a keep-alive waits for one round at most.
 	mostStepsInRound = 4

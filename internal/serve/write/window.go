@@ -108,13 +108,6 @@ func (w *window) leave(p piece) {
 	})
 }
 
-// renewalsQueue reports whether the renewals in the log are more work than a step.
-func (w *window) renewalsQueue() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.held.renewals > stepCost
-}
-
 // review lets in those that waited for something outside the window.
 func (w *window) review() { w.change(func() {}) }
 
