@@ -226,7 +226,7 @@ func BenchmarkMayRead(b *testing.B) {
 			}
 		}
 	})
-	b.Run("first", func(b *testing.B) {
+	b.Run("after an edit", func(b *testing.B) {
 		var changed *backend.View
 		for i, checks := 0, 0; b.Loop(); i, checks = (i+7919)%hotKeys, checks+1 {
 			if checks%hotKeys == 0 {

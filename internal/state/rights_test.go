@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // heapPerToken returns what each new token leaves on the heap when 100 users share a role with 1,000 permissions.
@@ -45,5 +46,42 @@ func TestTokensShareTheirRolesPermissions(t *testing.T) {
 	size := heapPerToken(t)
 	if t.Log(size, "bytes a token"); size > 2000 {
 		t.Error("that is more than a token and a user need")
+	}
+}
+
+// Each check follows an edit, and would find the last one's rights if they outlived it.
+func TestCachedRightsFollowEveryEdit(t *testing.T) {
+	n := newUpgradedNode(t)
+	n.enableAuth()
+	n.addUser("other")
+	n.addUser("ann", readWrite("a", ""))
+	token := Credential{Token: n.openSession(n.forge("ann", forSession))}
+	for _, step := range []struct {
+		edit     proto.Message
+		readable string
+	}{
+		{&pb.AuthRoleAddRequest{Name: "new"}, "a"},
+		{&pb.AuthRoleGrantPermissionRequest{Name: "ann", Perm: readWrite("b", "")}, "ab"},
+		{&pb.AuthRoleGrantPermissionRequest{Name: "other", Perm: readWrite("c", "")}, "ab"},
+		{&pb.AuthUserGrantRoleRequest{User: "ann", Role: "other"}, "abc"},
+		{&pb.AuthRoleRevokePermissionRequest{Role: "ann", Key: []byte("a")}, "bc"},
+		{&pb.AuthRoleDeleteRequest{Role: "other"}, "b"},
+		{&pb.AuthRoleAddRequest{Name: "other"}, "b"},
+		{&pb.AuthUserRevokeRoleRequest{Name: "ann", Role: "ann"}, ""},
+		{&pb.AuthUserGrantRoleRequest{User: "ann", Role: "root"}, "abc"},
+		{&pb.AuthUserDeleteRequest{Name: "ann"}, ""},
+	} {
+		n.do(step.edit)
+		for _, c := range []Credential{token, {CommonName: "ann"}} {
+			readable := ""
+			for _, key := range "abc" {
+				if n.queryError(c, keys(string(key), "")) == nil {
+					readable += string(key)
+				}
+			}
+			if readable != step.readable {
+				t.Errorf("after %T %v, %q are readable, want %q", step.edit, step.edit, readable, step.readable)
+			}
+		}
 	}
 }

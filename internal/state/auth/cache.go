@@ -3,49 +3,88 @@ package auth
 import (
 	"hash/maphash"
 	"sync"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
-// A cache holds 131,072 entries: three for each machine of a large fleet.
 const (
-	cacheShards    = 64
-	entriesInShard = 2048
+	cacheShards = 64
+	// entryOverhead is about what an entry takes in a map.
+	entryOverhead = 128
 )
 
 var cacheSeed = maphash.MakeSeed()
 
-// An epochCache remembers what was worked out from users and roles. An entry is
-// a pure function of its key and of the auth state that its epoch digests, so it
-// is right for any view of any file with that epoch, and is never used for
-// another. That is why a cache can belong to the process, and needs no invalidation.
-type epochCache[K comparable, V any] [cacheShards]cacheShard[K, V]
+// A derived value was worked out from the secret and from some users and roles, and from nothing else of the auth state.
+type derived interface {
+	sources() sources
+	// size is about the bytes that it does not share.
+	size() int
+}
 
-type cacheShard[K comparable, V any] struct {
+// sources are a user, unless that is empty, and roles.
+type sources struct {
+	user  string
+	roles []string
+}
+
+// An epochCache remembers derived values. An entry is right for any view of any file with the epoch that
+// it was made in, and for a later one if none of its sources has changed in between. It is never used for
+// another. That is why a cache can belong to the process, and nobody has to empty it.
+type epochCache[V derived] struct {
+	mostBytes int64
+	shards    [cacheShards]cacheShard[V]
+}
+
+type cacheShard[V derived] struct {
 	mu      sync.RWMutex
-	epoch   epoch
-	entries map[K]V
+	bytes   int
+	entries map[string]cacheEntry[V]
 }
 
-func (c *epochCache[K, V]) shard(key K) *cacheShard[K, V] {
-	return &c[maphash.Comparable(cacheSeed, key)%cacheShards]
+type cacheEntry[V derived] struct {
+	epoch epoch
+	value V
 }
 
-func (c *epochCache[K, V]) get(e epoch, key K) (value V, found bool) {
+func (c *epochCache[V]) shard(key string) *cacheShard[V] {
+	return &c.shards[maphash.String(cacheSeed, key)%cacheShards]
+}
+
+func (c *epochCache[V]) get(e epoch, key string) (none V, found bool) {
 	s := c.shard(key)
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.epoch == e {
-		value, found = s.entries[key]
+	entry, found := s.entries[key]
+	s.mu.RUnlock()
+	if found && (entry.epoch == e || edits.spare(entry.value.sources(), entry.epoch, e)) {
+		return entry.value, true
 	}
-	return value, found
+	return none, false
 }
 
-// put keeps key, which must not be part of a larger buffer.
-func (c *epochCache[K, V]) put(e epoch, key K, value V) {
-	s := c.shard(key)
+// put keeps key, which must not be part of a larger buffer. Entries make room at random, which
+// still keeps most of them where more callers than fit take turns.
+func (c *epochCache[V]) put(e epoch, key string, value V) {
+	s, most := c.shard(key), int(memory.Budget(c.mostBytes)/cacheShards)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.epoch != e || s.entries == nil || len(s.entries) == entriesInShard {
-		s.epoch, s.entries = e, map[K]V{}
+	if s.entries == nil {
+		s.entries = map[string]cacheEntry[V]{}
 	}
-	s.entries[key] = value
+	s.remove(key)
+	s.bytes += entryOverhead + len(key) + value.size()
+	for other := range s.entries {
+		if s.bytes <= most {
+			break
+		}
+		s.remove(other)
+	}
+	s.entries[key] = cacheEntry[V]{e, value}
+}
+
+func (s *cacheShard[V]) remove(key string) {
+	if entry, found := s.entries[key]; found {
+		s.bytes -= entryOverhead + len(key) + entry.value.size()
+		delete(s.entries, key)
+	}
 }

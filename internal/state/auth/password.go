@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
@@ -56,6 +57,9 @@ type passwordCache struct {
 	right map[Guess]bool
 }
 
+// mostGuesses take about 30 MB.
+const mostGuesses = 1 << 19
+
 // A Guess is a keyed digest of a hash and a password.
 type Guess [sha256.Size]byte
 
@@ -78,8 +82,14 @@ func (c *passwordCache) compare(hash []byte, password string) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.right == nil || len(c.right) == cacheShards*entriesInShard {
+	if c.right == nil {
 		c.right = map[Guess]bool{}
+	}
+	for other := range c.right {
+		if int64(len(c.right)) < memory.Budget(mostGuesses) {
+			break
+		}
+		delete(c.right, other)
 	}
 	c.right[c.guess(hash, password)] = true
 	return true

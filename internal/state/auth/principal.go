@@ -25,16 +25,32 @@ type Principal struct {
 }
 
 // A grant is the keys that one role may use. All the role's holders share it.
-type grant struct{ read, write schema.SpanSet }
+type grant struct {
+	role        []string // its name alone
+	read, write schema.SpanSet
+	bytes       int
+}
+
+func (g *grant) sources() sources { return sources{roles: g.role} }
+
+// size understates a large role. If that did not stay in the cache, each of its holders would keep a copy.
+func (g *grant) size() int { return min(g.bytes, 8<<10) }
+
+func (p *Principal) sources() sources { return sources{p.name, p.roles} }
+func (p *Principal) size() int        { return principalBytes + len(p.name) + len(p.roles)*heldRoleBytes }
+
+// About how much memory these take.
+const principalBytes, heldRoleBytes, grantBytes, permissionBytes = 160, 96, 128, 96
 
 var (
 	unrestricted = &Principal{root: true}
 	anonymous    = &Principal{}
 
-	holders    epochCache[string, holder]     // by token
-	claimants  epochCache[string, *Principal] // by claim
-	principals epochCache[string, *Principal] // by user name
-	grants     epochCache[string, grant]      // by role name
+	// A request looks in one of the first two, which have room for a quarter of a million callers each.
+	holders    = epochCache[holder]{mostBytes: 128 << 20}     // by token
+	principals = epochCache[*Principal]{mostBytes: 112 << 20} // by user name
+	claimants  = epochCache[*Principal]{mostBytes: 32 << 20}  // by claim
+	grants     = epochCache[*grant]{mostBytes: 32 << 20}      // by role name
 )
 
 // Identify returns the caller's rights in r. It fails for an invalid token.
@@ -93,16 +109,18 @@ func (a settings) principal(name string) (*Principal, error) {
 	return p, nil
 }
 
-func (a settings) grant(name string) (grant, error) {
+func (a settings) grant(name string) (*grant, error) {
 	g, found := grants.get(a.epoch, name)
 	if found {
 		return g, nil
 	}
 	role, err := findRole(a.r, name)
 	if err != nil {
-		return g, err
+		return nil, err
 	}
+	g = &grant{role: []string{name}, bytes: grantBytes}
 	for _, perm := range role.GetKeyPermission() {
+		g.bytes += permissionBytes + len(perm.Key) + len(perm.RangeEnd)
 		s := schema.SpanOf(perm.Key, perm.RangeEnd)
 		if allows(perm.PermType, authpb.Permission_READ) {
 			g.read.Add(s)

@@ -40,7 +40,7 @@ func storeRole(b *backend.Batch, role *authpb.Role) {
 
 func (a *edit) putRole(role *authpb.Role) {
 	storeRole(a.batch, role)
-	a.changed = true
+	a.changed, a.widened = true, append(a.widened, Subject{Name: string(role.Name), Role: true})
 }
 
 // narrowed notes that the holders of a role may be able to read less. A new permission costs them no check.

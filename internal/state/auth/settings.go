@@ -5,6 +5,7 @@ package auth
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -69,6 +70,7 @@ type edit struct {
 	batch   *backend.Batch
 	changed bool
 	recheck []Subject
+	widened []Subject // the roles that were stored, which may now allow more
 }
 
 // A Command is what the log holds of a request of the Auth API.
@@ -94,6 +96,7 @@ func Apply(b *backend.Batch, req proto.Message, c Command) (changed bool, rechec
 	}
 	a.epoch = sha256.Sum256(schema.AppendBytes(schema.AppendBytes(append(a.epoch[:], c.Kind), c.Secret), c.Body))
 	a.store(b)
+	edits.add(before.epoch, a.epoch, slices.Concat(a.recheck, a.widened))
 	return true, a.recheck, nil
 }
 
