@@ -86,7 +86,7 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: pages, Check: s.check, MaxRequest: maxMessageBytes,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
-		Burst: s.reads.Gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
+		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err
@@ -163,6 +163,7 @@ func newServer(opts Options) *server {
 func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
 	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
+	s.takeSimpleWrites(registrar)
 	registrar.KeyReads(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
 	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
 	registrar.Screen(pb.KV_Txn_FullMethodName, state.ScreenTxn)
@@ -177,6 +178,9 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	s.registerLocks(registrar)
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s})
 }
+
+// gather has the requests of one burst share their batches.
+func (s *server) gather(burst func()) { s.replica.Writes().Gather(func() { s.reads.Gather(burst) }) }
 
 // A response is a reply of the state machine, whose header has only its revision.
 type response interface {

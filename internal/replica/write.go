@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -23,7 +22,7 @@ func (r *Replica) wireWrites() {
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
 		File: writtenFile{r.store}, Ledger: r.store.Applier.Ledger(), Witnesses: witnesses{r},
 		CommitTime: renewals{r}.commitTime, SmallJobs: r.config.SmallJobs,
-		Show: r.reads.ShowIndex, Forwarded: r.metrics.forwardedWrites,
+		Show: r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.metrics.forwardedWrites, Throttled: r.metrics.throttledWrites,
 	})
 	metric.In(r.config.Metrics).GaugeFunc("swapline_job_running", "1 while a large write is being applied in steps, and other writes of keys wait.",
 		func() float64 { return metric.Flag(r.writes.Job() != 0) })
@@ -66,6 +65,9 @@ func (r *Replica) spacing(l lingers) batch.Spacing {
 	return s
 }
 
+// Writes takes commands to the log.
+func (r *Replica) Writes() *write.Path { return r.writes }
+
 // Write commits any request that state.Apply knows, and returns its reply.
 func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
 	if _, enables := req.(*pb.AuthEnableRequest); enables {
@@ -78,13 +80,6 @@ func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Messa
 		return nil, err
 	}
 	command.Bound(r.store.Version().OrOldest())
-	if command.Grows() {
-		if !r.throttle.BeginWrite(time.Now()) {
-			r.metrics.throttledWrites.Inc()
-			return nil, rpctypes.ErrGRPCRequestTooManyRequests
-		}
-		defer r.throttle.EndWrite()
-	}
 	result := r.writes.Commit(ctx, command)
 	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {
 		if r.store.Backend.AwaitSwept(ctx, compact.Revision) != nil {

@@ -17,10 +17,12 @@ import (
 
 // method is one registered RPC. It has either unary or stream.
 type method struct {
-	name      string // "/package.Service/Method"
-	service   any
-	unary     grpc.MethodHandler
-	inline    InlineHandler
+	name    string // "/package.Service/Method"
+	service any
+	unary   grpc.MethodHandler
+	inline  InlineHandler
+	// copies is set if inline only copies a request, and its calls keep their class.
+	copies    bool
 	stream    *grpc.StreamDesc
 	running   *gauge
 	queue     *admit.Queue // one each, so that no method's crowd holds up another's calls
@@ -88,8 +90,29 @@ func (s *Server) Inline(fullMethod string, handler InlineHandler) {
 	s.unaryMethod(fullMethod).inline = handler
 }
 
+// InlineCalls is Inline for a handler that does not decode, and so is offered larger requests
+// too. It is offered none that has waited so long that the method's class refuses it.
+func (s *Server) InlineCalls(fullMethod string, handler InlineHandler) {
+	m := s.unaryMethod(fullMethod)
+	m.inline, m.copies = handler, true
+}
+
+// maxCopiedRequest takes the poller about 10 µs.
+const maxCopiedRequest = 64 << 10
+
+// offers reports whether a request with its prefix goes to the method's InlineHandler first.
+func (m *method) offers(request []byte, wait admit.Wait) bool {
+	switch {
+	case m.inline == nil || request[0] != 0:
+		return false
+	case m.copies:
+		return len(request) <= maxCopiedRequest && !m.class.Refuses(wait)
+	}
+	return len(request) <= maxInlineRequest
+}
+
 // KeyReads says which small calls to a registered unary method are of the class
-// [admit.KeyRead], as are all that are taken inline. is must be as quick as an InlineHandler.
+// [admit.KeyRead], as are all that [Server.Inline] takes. is must be as quick as an InlineHandler.
 func (s *Server) KeyReads(fullMethod string, is func(request []byte) bool) {
 	s.unaryMethod(fullMethod).isKeyRead = is
 }
@@ -134,7 +157,7 @@ func (s *Stream) startUnary(request []byte) {
 	}
 	s.countReceived(request)
 	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
-	if m.inline != nil && small {
+	if m.offers(request, c.parser.wait) {
 		c.parser.offered++
 		s.inline, s.unhurried = true, c.parser.offered <= mostUnhurried
 		c.mu.Unlock()

@@ -103,6 +103,13 @@ func (s *Stream) Account() *memory.Account { return s.conn.account }
 // delay to one would hold up the rest.
 func (s *Stream) Eager() bool { return s.eager.Load() }
 
+// Abandoned reports whether the client has left, or its deadline has passed.
+func (s *Stream) Abandoned() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.ended || !s.deadline.IsZero() && time.Now().After(s.deadline)
+}
+
 // TLS returns the connection's TLS state, and whether it has any.
 func (s *Stream) TLS() (tls.ConnectionState, bool) {
 	if s.conn.tls == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -31,8 +32,8 @@ func (p *Path) run(writes []write, info batch.Info) {
 // fitting returns how many of the writes go in one call.
 func fitting(writes []write) int {
 	size := 0
-	for i, w := range writes {
-		if size += w.size; size > maxCallBytes && i > 0 {
+	for i := range writes {
+		if size += writes[i].size; size > maxCallBytes && i > 0 {
 			return i
 		}
 	}
@@ -48,6 +49,8 @@ type delivery struct {
 	writes []write
 	// apart delivers the lanes that have left the batch.
 	apart sync.WaitGroup
+	// answered are the callers whose answers are not yet delivered.
+	answered []Caller
 	// offered is the scope that the leader has named, in refusing this replica's.
 	offered state.Scope
 }
@@ -85,21 +88,48 @@ func (d *delivery) run(ctx context.Context) {
 	d.fail(d.writes, err)
 }
 
-func (p *Path) fail(writes []write, err error) {
-	for _, w := range writes {
-		p.finish(w, failed(err))
+// finish gives a write its outcome. A caller hears it only at the next deliver.
+func (d *delivery) finish(w *write, o outcome) {
+	w.account.AddFor(w.borrower, -w.weight())
+	switch {
+	case w.caller == nil:
+		w.request.answer(w.slot, o)
+	case o.incomplete():
+		d.answerLater(w.caller, w.command, o)
+	default:
+		d.answer(w.caller, w.command, &o.Result)
+		if d.answered == nil {
+			d.answered = make([]Caller, 0, len(d.writes))
+		}
+		d.answered = append(d.answered, w.caller)
 	}
 }
 
-// dropAbandoned drops the writes whose callers have given up.
+func (d *delivery) deliver() {
+	for _, caller := range d.answered {
+		caller.Deliver()
+	}
+	d.answered = d.answered[:0]
+}
+
+func (d *delivery) fail(writes []write, err error) {
+	for i := range writes {
+		d.finish(&writes[i], failed(err))
+	}
+	d.deliver()
+}
+
+// dropAbandoned drops the writes whose clients have given up.
 func (d *delivery) dropAbandoned() {
+	askCallers := time.Since(d.Opened) > freshTime // that takes a lock for each
 	d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-		gone := w.request.ctx.Err() != nil
+		gone := w.request != nil && w.request.ctx.Err() != nil || askCallers && w.caller != nil && w.caller.Gone()
 		if gone {
-			d.finish(w, failed(route.ErrUnknown))
+			d.finish(&w, failed(route.ErrUnknown))
 		}
 		return gone
 	})
+	d.deliver()
 }
 
 // settle gives each write its result, but keeps those that were refused for another attempt.
@@ -107,16 +137,16 @@ func (d *delivery) dropAbandoned() {
 func (d *delivery) settle(results []state.Result, hop *peer.Address, attempt *ledger.Attempt) (err error) {
 	// A client that goes on to read or watch here must find its write.
 	var newest uint64
-	for i, w := range d.writes {
-		if !w.request.relayed && !w.request.own {
+	for i := range d.writes {
+		if d.writes[i].source == client {
 			newest = max(newest, results[i].Index)
 		}
 	}
 	d.opts.Show(newest)
 
 	again := d.writes[:0]
-	for i, w := range d.writes {
-		result := &results[i]
+	for i := range d.writes {
+		w, result := &d.writes[i], &results[i]
 		switch open, misfit := result.OpenScope(); {
 		case result.Err == nil:
 			d.finish(w, outcome{Result: *result})
@@ -124,10 +154,10 @@ func (d *delivery) settle(results []state.Result, hop *peer.Address, attempt *le
 			d.offered = open
 			fallthrough
 		case route.Refused(result.Err):
-			again, err = append(again, w), rpctypes.ErrGRPCNotLeader
+			again, err = append(again, *w), rpctypes.ErrGRPCNotLeader
 		case errors.Is(result.Err, state.ErrBehindJob):
 			w.lane = ordinary // even a grant, if its ID is the one that is expiring
-			again = append(again, w)
+			again = append(again, *w)
 		case errors.Is(result.Err, errReplyHeld):
 			d.finish(w, outcome{*result, w.remoteReply(hop, attempt)})
 		default:
@@ -135,5 +165,6 @@ func (d *delivery) settle(results []state.Result, hop *peer.Address, attempt *le
 		}
 	}
 	d.writes = again
+	d.deliver()
 	return err
 }

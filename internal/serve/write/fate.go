@@ -89,7 +89,7 @@ func (p *Path) endScope(ctx context.Context, scope state.Scope) bool {
 	ctx, stop := during(ctx, valid)
 	defer stop()
 	r := newRequest(ctx, 1)
-	r.own = true
+	r.source = own
 	d := delivery{Path: p, Info: batch.Info{Opened: time.Now()}, writes: p.take(r, []state.Command{state.Close(scope)})}
 	d.run(ctx)
 	open, refused := r.outcomes[0].OpenScope()

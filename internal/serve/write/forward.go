@@ -98,7 +98,7 @@ func (d *delivery) forwardStamped(ctx, valid context.Context, to peer.Address, s
 	attempt := d.opts.Ledger.Open(scope, len(d.writes), d.unstamped())
 	defer attempt.Release()
 	for place := range d.writes {
-		d.writes[place].place = place
+		d.writes[place].place = int32(place)
 	}
 	call, end := d.untilFound(ctx, valid, attempt, attempt.Decided)
 	results, err := d.call(call, to, &state.Stamp{Batch: attempt.Batch, Scope: scope, Witnessed: !d.opts.Witnesses.Following()})
@@ -144,12 +144,12 @@ func (d *delivery) decide(ctx context.Context, attempt *ledger.Attempt, doubted 
 	applied := delivery{Path: d.Path}
 	var results []state.Result
 	for _, w := range doubted {
-		index := attempt.Index(w.place)
+		index := attempt.Index(int(w.place))
 		if index == 0 {
 			d.writes, again = append(d.writes, w), true
 			continue
 		}
-		result, known := attempt.Take(w.place)
+		result, known := attempt.Take(int(w.place))
 		if !known {
 			result = state.Result{Index: index, Err: errReplyHeld}
 		}

@@ -43,7 +43,7 @@ const (
 
 func (p *Path) proposeOwn(ctx context.Context, rank rank, commands []state.Command) (err error) {
 	r, opened := newRequest(ctx, len(commands)), time.Now()
-	r.own = true
+	r.source = own
 	d := delivery{Path: p, Info: batch.Info{Opened: opened}, rank: rank, writes: p.take(r, commands)}
 	d.run(ctx)
 	for _, o := range r.outcomes {
@@ -90,7 +90,7 @@ func (d *delivery) propose(ctx context.Context) error {
 			continue
 		}
 		if next.beginsJob && d.opts.File.TooLong(d.writes[0].command) { // an expiry too: one late lease is better than others lost
-			d.finish(d.writes[0], failed(ErrNeedsJobs))
+			d.fail(d.writes[:1], ErrNeedsJobs)
 			d.writes = d.writes[1:]
 			continue
 		}
@@ -104,8 +104,11 @@ func (d *delivery) propose(ctx context.Context) error {
 		}
 		rest := d.writes[next.count:]
 		d.writes = d.writes[:next.count]
-		err := d.proposeAll(ctx, leading, next.beginsJob)
-		d.window.leave(next)
+		results, err := d.proposeAll(ctx, leading, next.beginsJob)
+		if d.window.leave(next); len(results) > 0 {
+			d.readSmallReplies(ctx, results)
+			err = d.settle(results, nil, nil)
+		}
 		if d.writes = append(d.writes, rest...); err != nil {
 			return err
 		}
@@ -121,12 +124,12 @@ func (d *delivery) enter(ctx, leading context.Context, next piece) error {
 	return d.awaitOutsideLog(ctx, leading, func(ctx context.Context) bool { return d.window.enter(ctx, next, since) })
 }
 
-func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) error {
+func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) ([]state.Result, error) {
 	if err := d.awaitQuota(ctx, leading); err != nil {
-		return err
+		return nil, err
 	}
 	if d.dropAbandoned(); len(d.writes) == 0 {
-		return nil
+		return nil, nil
 	}
 	commands := make([]state.Command, len(d.writes))
 	for i := range d.writes {
@@ -135,11 +138,7 @@ func (d *delivery) proposeAll(ctx, leading context.Context, asJob bool) error {
 	if asJob {
 		commands[0] = commands[0].AsJob()
 	}
-	results, err := d.opts.Upstream.Propose(ctx, commands)
-	if err != nil {
-		return err
-	}
-	return d.settle(results, nil, nil)
+	return d.opts.Upstream.Propose(ctx, commands)
 }
 
 // awaitQuota holds back a batch that would add to a full file, until compaction has made room or the alarm is raised.

@@ -16,6 +16,10 @@ const (
 	jobsLimit = 10 * time.Minute
 	// replyPatience is how long the results of a forwarded batch wait for one whose reply is being read.
 	replyPatience = 20 * time.Millisecond
+	// readingTime is how long a batch reads small replies itself.
+	readingTime = 5 * time.Millisecond
+	// freshTime is the age up to which nobody is thought to have given up on a batch.
+	freshTime = 20 * time.Millisecond
 	// fatePoll is how often a batch that has no reply looks at the ledger. Once its scope
 	// is over it asks a peer every askPause, and gives each askLimit and a round trip.
 	fatePoll = 10 * time.Millisecond

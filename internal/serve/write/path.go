@@ -85,8 +85,9 @@ type Options struct {
 	// SmallJobs is for tests. One command in so many becomes a job, whatever its size, and steps start at one key.
 	SmallJobs int
 	// Show is told an index before any client of this replica hears of it.
-	Show      func(index uint64)
-	Forwarded prometheus.Counter
+	Show                 func(index uint64)
+	Throttle             Throttle
+	Forwarded, Throttled prometheus.Counter
 }
 
 // A Path is one replica's way to the log.
@@ -101,7 +102,7 @@ type Path struct {
 	window window
 	job    jobWatch
 	held   heldReplies
-	// unanswered counts the calls of Commit, of the lane that waits for a job.
+	// unanswered counts the calls of Commit and Start, of the lane that waits for a job.
 	unanswered atomic.Int64
 	// owed counts the replies that are being held or sent.
 	owed atomic.Int64
@@ -109,26 +110,37 @@ type Path struct {
 
 // write is one command on its way to the log.
 type write struct {
-	command  state.Command
-	size     int // as weighed
-	lane     lane
-	drawn    bool // for a job: see Options.SmallJobs
-	place    int  // in the call that last carried it
-	heavy    bool // see [state.Stamp]
-	account  *memory.Account
-	borrower *memory.Account
-	request  *request
-	// outcome is the write's place among the request's.
-	outcome *outcome
+	command state.Command
+	size    int // as weighed
+	lane    lane
+	source  source
+	drawn   bool  // for a job: see Options.SmallJobs
+	heavy   bool  // see [state.Stamp]
+	place   int32 // in the call that last carried it
+	// Either a caller waits for it, or a request, among whose outcomes it has a slot.
+	slot    int32
+	request *request
+	caller  Caller
+
+	account, borrower *memory.Account
 }
+
+// A source says whose a write is. Only the first has a client that will read here.
+type source uint8
+
+const (
+	client  source = iota
+	relayed        // another replica's
+	own            // the leader's, or a marker
+)
 
 func (w write) grows() bool { return w.command.Grows() }
 
 func (w write) renews() bool { return w.lane == renewals }
 
 // weight counts a client's command twice, since the message that carries it on is a copy.
-func (w write) weight() int64 {
-	if w.request.relayed {
+func (w *write) weight() int64 {
+	if w.source == relayed {
 		return int64(w.size) + relayedOverhead
 	}
 	return int64(w.size+len(w.command)) + overhead
@@ -136,12 +148,11 @@ func (w write) weight() int64 {
 
 // A request is the writes that one caller waits for.
 type request struct {
-	ctx context.Context
-	// relayed is set for another replica's writes, and own for the leader's. Neither has a client that will read here.
-	relayed, own bool
-	outcomes     []outcome
-	missing      atomic.Int32
-	done         chan struct{}
+	ctx      context.Context
+	source   source
+	outcomes []outcome
+	missing  atomic.Int32
+	done     chan struct{}
 }
 
 func newRequest(ctx context.Context, writes int) *request {
@@ -150,6 +161,13 @@ func newRequest(ctx context.Context, writes int) *request {
 		close(r.done)
 	}
 	return r
+}
+
+func (r *request) answer(slot int32, o outcome) {
+	r.outcomes[slot] = o
+	if r.missing.Add(-1) == 0 {
+		close(r.done)
+	}
 }
 
 // await reports whether the outcomes came before the caller gave up. If not, they are discarded.
@@ -180,25 +198,6 @@ func New(opts Options) *Path {
 	return p
 }
 
-// Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
-func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
-	if laneOf(command) == ordinary {
-		defer p.unanswered.Add(-1)
-		if p.unanswered.Add(1) > mostBehindJob && p.job.running() {
-			return state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests}
-		}
-	}
-	r := newRequest(ctx, 1)
-	if p.submit(r, []state.Command{command}); !r.await() {
-		return state.Result{Err: route.ErrUnknown}
-	}
-	result := p.complete(ctx, r.outcomes[0])
-	if result.Index > r.outcomes[0].Index { // that of a job's last step
-		p.opts.Show(result.Index)
-	}
-	return result
-}
-
 // Serve commits the commands that another replica has forwarded, and returns their results.
 func (p *Path) Serve(ctx context.Context, body []byte) ([]byte, error) {
 	commands, err := peer.SplitList[state.Command](body)
@@ -206,7 +205,7 @@ func (p *Path) Serve(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	r := newRequest(ctx, len(commands))
-	r.relayed = true
+	r.source = relayed
 	p.submit(r, commands)
 	<-r.done
 	return p.encodeOutcomes(ctx, commands, r.outcomes), nil
@@ -221,27 +220,13 @@ func (p *Path) submit(r *request, commands []state.Command) {
 	}
 }
 
-// take makes writes of commands. It refuses those that not every replica could apply, and those that
-// find the queue's share of memory spent. Keep-alives and the leader's own never do: their own batching bounds them.
+// take makes writes of commands, and answers those that are refused.
 func (p *Path) take(r *request, commands []state.Command) []write {
-	taken, client := make([]write, 0, len(commands)), memory.ClaimOf(r.ctx).Account()
+	taken, connection := make([]write, 0, len(commands)), memory.ClaimOf(r.ctx).Account()
 	for i, command := range commands {
-		size, err := p.opts.File.Weigh(command)
-		w := write{command: command, size: size, lane: laneOf(command), request: r, outcome: &r.outcomes[i]}
-		w.drawn = p.opts.SmallJobs > 0 && rand.IntN(p.opts.SmallJobs) == 0
-		w.borrower, w.heavy = client, client.BorrowsMuch()
-		if stamp, _ := command.Stamp(); stamp.Heavy {
-			w.borrower = p.heavy
-		}
-		switch w.account = p.account(w); {
-		case err != nil:
-		case command.KeepsLeases() || r.own:
-			w.account.AddFor(w.borrower, w.weight())
-		case !w.account.TryFor(w.borrower, w.weight()):
-			err = rpctypes.ErrGRPCRequestTooManyRequests
-		}
-		if err != nil {
-			w.answer(failed(err))
+		w := write{command: command, source: r.source, request: r, slot: int32(i)}
+		if err := p.weigh(&w, connection); err != nil {
+			r.answer(w.slot, failed(err))
 		} else {
 			taken = append(taken, w)
 		}
@@ -249,21 +234,24 @@ func (p *Path) take(r *request, commands []state.Command) []write {
 	return taken
 }
 
-func (p *Path) account(w write) *memory.Account {
-	if w.size <= smallBytes {
-		return p.accounts[w.lane].small
+// weigh fills in a write, and charges it. It refuses one that not every replica could apply, and one that finds
+// its share of memory spent. Keep-alives and the leader's own never do: their own batching bounds them.
+func (p *Path) weigh(w *write, connection *memory.Account) (err error) {
+	if w.size, err = p.opts.File.Weigh(w.command); err != nil {
+		return err
 	}
-	return p.accounts[w.lane].large
-}
-
-func (p *Path) finish(w write, o outcome) {
-	w.account.AddFor(w.borrower, -w.weight())
-	w.answer(o)
-}
-
-func (w write) answer(o outcome) {
-	*w.outcome = o
-	if w.request.missing.Add(-1) == 0 {
-		close(w.request.done)
+	w.lane, w.drawn = laneOf(w.command), p.opts.SmallJobs > 0 && rand.IntN(p.opts.SmallJobs) == 0
+	if w.account = p.accounts[w.lane].small; w.size > smallBytes {
+		w.account = p.accounts[w.lane].large
 	}
+	w.borrower, w.heavy = connection, connection.BorrowsMuch()
+	if stamp, _ := w.command.Stamp(); stamp.Heavy {
+		w.borrower = p.heavy
+	}
+	if w.command.KeepsLeases() || w.source == own {
+		w.account.AddFor(w.borrower, w.weight())
+	} else if !w.account.TryFor(w.borrower, w.weight()) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return nil
 }

@@ -5,7 +5,7 @@ import (
 )
 
 // A lane is the commands that wait for the same things. None shares a wait or a reply with another lane's.
-type lane int
+type lane uint8
 
 const (
 	// renewals are keep-alives, logins, reports of tokens and markers. They wait only for each other.

@@ -47,12 +47,12 @@ type remoteReply struct {
 	place   int
 }
 
-func (w write) remoteReply(holder *peer.Address, attempt *ledger.Attempt) *remoteReply {
+func (w *write) remoteReply(holder *peer.Address, attempt *ledger.Attempt) *remoteReply {
 	if attempt == nil || w.command.Stamped() {
 		return &remoteReply{holder: holder}
 	}
 	attempt.Retain()
-	return &remoteReply{holder, attempt, w.place}
+	return &remoteReply{holder, attempt, int(w.place)}
 }
 
 func (o outcome) discard() {
@@ -64,6 +64,22 @@ func (o outcome) discard() {
 func failed(err error) outcome { return outcome{Result: state.Result{Err: err}} }
 
 func (o outcome) incomplete() bool { return o.remote != nil || o.Unfinished() }
+
+// readSmallReplies reads the replies that are a few single keys, such as that of a comparison that failed. The rest get a goroutine each.
+func (d *delivery) readSmallReplies(ctx context.Context, results []state.Result) {
+	var began time.Time
+	for i := range results {
+		if !results[i].Unfinished() || d.writes[i].command.Wide() {
+			continue
+		}
+		if began.IsZero() {
+			began = time.Now()
+		} else if time.Since(began) > readingTime {
+			return
+		}
+		results[i] = results[i].FinishWithin(ctx, memory.Allowance/2) // which no claim is charged for
+	}
+}
 
 // complete waits for the write's job, if it began one, and gets its reply. That is charged to the claim of ctx.
 func (p *Path) complete(ctx context.Context, o outcome) state.Result {

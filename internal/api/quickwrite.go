@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/api/clients"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
+)
+
+// takeSimpleWrites has simple writes join their batch without a goroutine, and without being decoded.
+// Any other, an invalid one too, goes to the method's usual handler.
+func (s *server) takeSimpleWrites(registrar *rpc.Server) {
+	for method, simple := range map[string]func(state.Credential, []byte) state.Command{
+		pb.KV_Put_FullMethodName:         state.SimplePut,
+		pb.KV_DeleteRange_FullMethodName: state.SimpleDeletion,
+		pb.KV_Txn_FullMethodName:         state.SimpleTxn,
+	} {
+		registrar.InlineCalls(method, func(call *rpc.Stream, encoded []byte) bool {
+			c := s.credentialOf(call)
+			c.Token, _ = auth.Hide(c.Token, s.replica.Version().OrOldest()) // which spares the leader a copy
+			command := simple(c, encoded)
+			if command == nil || clients.Of(call).ResendsWrites {
+				return false
+			}
+			s.replica.Writes().Start(paceOf(call), call.Account(), command, &writeCall{s, call})
+			return true
+		})
+	}
+}
+
+// writeCall is a call as a [write.Caller].
+type writeCall struct {
+	server *server
+	call   *rpc.Stream
+}
+
+func (w *writeCall) Gone() bool { return w.call.Abandoned() }
+
+func (w *writeCall) Context() context.Context {
+	return memory.WithClaim(w.call.Context(), w.call.Claim())
+}
+
+func (w *writeCall) Answer(reply proto.Message, err error) {
+	w.call.Hold(signed[response](w.server, reply, err))
+}
+
+func (w *writeCall) Deliver() { w.call.Deliver() }

@@ -1,0 +1,106 @@
+package write
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// A Caller waits for one write with no goroutine. None of its methods may block.
+type Caller interface {
+	// Gone reports whether it has given up.
+	Gone() bool
+	// Context is asked for if the reply needs a wait. That is charged to its claim.
+	Context() context.Context
+	// Answer is called once, and then Deliver. Answers that are delivered together can share a write to their socket.
+	Answer(proto.Message, error)
+	Deliver()
+}
+
+// A Throttle bounds the writes that add data, while they would keep reads waiting.
+type Throttle interface {
+	BeginWrite(now time.Time) bool
+	EndWrite()
+}
+
+// Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
+func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
+	if !p.admit(command) {
+		return state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests}
+	}
+	defer p.dismiss(command)
+	r := newRequest(ctx, 1)
+	if p.submit(r, []state.Command{command}); !r.await() {
+		return state.Result{Err: route.ErrUnknown}
+	}
+	return p.conclude(ctx, r.outcomes[0])
+}
+
+// Start is Commit for a client's command that is not wide. It never blocks. account is that of the client's connection.
+func (p *Path) Start(pace batch.Pace, account *memory.Account, command state.Command, caller Caller) {
+	w, err := write{command: command, caller: caller}, rpctypes.ErrGRPCRequestTooManyRequests
+	if p.admit(command) {
+		if err = p.weigh(&w, account); err == nil {
+			p.batches.Add(pace, w)
+			return
+		}
+		p.dismiss(command)
+	}
+	caller.Answer(nil, err)
+	caller.Deliver()
+}
+
+// Gather calls burst, during which the writes that are started begin no batch unless they are prompt.
+func (p *Path) Gather(burst func()) { p.batches.Gather(burst) }
+
+// admit counts a command of this replica's until dismiss, or reports that there are too many.
+func (p *Path) admit(command state.Command) bool {
+	if command.Grows() && !p.opts.Throttle.BeginWrite(time.Now()) {
+		p.opts.Throttled.Inc()
+		return false
+	}
+	if laneOf(command) == ordinary && p.unanswered.Add(1) > mostBehindJob && p.job.running() {
+		p.dismiss(command)
+		return false
+	}
+	return true
+}
+
+func (p *Path) dismiss(command state.Command) {
+	if command.Grows() {
+		p.opts.Throttle.EndWrite()
+	}
+	if laneOf(command) == ordinary {
+		p.unanswered.Add(-1)
+	}
+}
+
+// conclude completes an outcome for a client of this replica.
+func (p *Path) conclude(ctx context.Context, o outcome) state.Result {
+	result := p.complete(ctx, o)
+	if result.Index > o.Index { // that of a job's last step
+		p.opts.Show(result.Index)
+	}
+	return result
+}
+
+func (p *Path) answer(caller Caller, command state.Command, result *state.Result) {
+	p.dismiss(command)
+	caller.Answer(result.Message(), result.Err)
+}
+
+// answerLater gives a goroutine to an outcome that is incomplete.
+func (p *Path) answerLater(caller Caller, command state.Command, o outcome) {
+	go func() {
+		result := p.conclude(caller.Context(), o)
+		p.answer(caller, command, &result)
+		caller.Deliver()
+	}()
+}
