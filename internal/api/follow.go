@@ -84,6 +84,7 @@ func (s innerSink) SendPart(events [][]byte) error {
 	return nil
 }
 
+func (s innerSink) Offer([]watch.Response) int                  { return 0 }
 func (s innerSink) Begin(*pb.WatchResponse, int) error          { return nil }
 func (s innerSink) End(error)                                   { s.stop() }
 func (s innerSink) Resumes() bool                               { return false }

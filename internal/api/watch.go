@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/api/clients"
@@ -29,6 +30,8 @@ const (
 	copiedEvents = 16 << 10
 	// eventsPart is the most that it hands to its connection at a time.
 	eventsPart = 64 << 10
+	// watchHeadBytes holds a response's header and its watch ID, which is field watchIDField.
+	watchHeadBytes, watchIDField = 64, 2
 )
 
 var errHugeRevision = status.Error(codes.ResourceExhausted, "swapline: one revision has over 2 GiB of events; watch with fragments allowed")
@@ -84,6 +87,33 @@ func (s *server) awaitReady(ctx context.Context, call *rpc.Stream) error {
 type watchSink struct {
 	call   *rpc.Stream
 	server *server
+}
+
+// Offer encodes a header once for all the responses in a row that share it.
+func (s watchSink) Offer(responses []watch.Response) (sent int) {
+	offer := s.call.Offer()
+	var signed *pb.WatchResponse
+	var header []byte
+	var err error
+	for _, r := range responses {
+		head := header
+		switch {
+		case r.Control != nil:
+			s.server.sign(r.Control.Header)
+			head, err = proto.Marshal(r.Control)
+		case signed == nil || signed.Header.Revision != r.Revision:
+			signed = &pb.WatchResponse{Header: s.server.header(r.Revision)}
+			header, err = proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, watchHeadBytes), signed)
+			head = header
+		}
+		if r.WatchID != 0 {
+			head = protowire.AppendVarint(protowire.AppendTag(head, watchIDField, protowire.VarintType), uint64(r.WatchID))
+		}
+		if err != nil || !offer.Add(head, r.Events) {
+			break
+		}
+	}
+	return offer.Send()
 }
 
 func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {

@@ -73,7 +73,7 @@ func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
 	for o.more {
 		o = l.serve(h.wantParked(o.next+1), serveHead)
 	}
-	h.await(func() { l.head = h.head })
+	h.await(func() { l.head = h.head() })
 	return l, l.err
 }
 
@@ -160,7 +160,7 @@ func (r *readAhead) awaitRoom(from, end int64) bool {
 // isReading reports whether a watcher is ready for a revision in [from, end) that is on the shelf.
 func (h *Hub) isReading(from, end int64) bool {
 	next, _ := h.lowestReadable(from, backend.Mark{})
-	return next < end || h.hasCurrent() && from <= h.head+1 && h.head+1 < end && h.shelf.at(h.head+1) != nil
+	return next < end || h.hasCurrent() && from <= h.current.next && h.current.next < end && h.shelf.at(h.current.next) != nil
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.
@@ -180,19 +180,15 @@ func (h *Hub) wantNext() (from int64, ok bool) {
 	if !h.hasCurrent() {
 		return from, true
 	}
-	for w := range h.all {
-		if !w.behind {
-			from = min(from, w.next)
-		}
-		if from <= h.head {
-			from = h.head + 1
+	for _, w := range h.current.members {
+		if from = min(from, w.cursor()); from == h.current.next {
 			break
 		}
 	}
-	return from, h.shelf.at(h.head+1) == nil
+	return from, h.shelf.at(h.current.next) == nil
 }
 
-func (h *Hub) hasCurrent() bool { return int(h.behind.Load()) < h.watchers.size }
+func (h *Hub) hasCurrent() bool { return len(h.current.members) > 0 }
 
 // wantParked chooses the earliest cursor from least on that neither the file nor the shelf can serve.
 func (h *Hub) wantParked(least int64) func() (int64, bool) {
@@ -226,7 +222,7 @@ func (h *Hub) shelve(x *excerpt, first bool) {
 
 // advanceFromShelf moves the head over one excerpt, unless no watcher would take it. It reports whether it did.
 func (h *Hub) advanceFromShelf() bool {
-	x := h.shelf.at(h.head + 1)
+	x := h.shelf.at(h.current.next)
 	if x == nil || !h.hasCurrent() {
 		return false
 	}
@@ -236,18 +232,17 @@ func (h *Hub) advanceFromShelf() bool {
 
 // deliverExcerpt moves the head to the end of an excerpt that starts no later than just after it.
 func (h *Hub) deliverExcerpt(x *excerpt) {
-	if x.use(); x.through <= h.head {
+	if x.use(); x.through <= h.head() {
 		return
 	}
-	d := delivery{hub: h, to: &h.watchers, inPlace: h.mayKeep(x)}
-	x.offerTo(&d, h.head+1, func() bool { return false })
-	h.head = x.through
-	d.finish()
+	d := delivery{hub: h, cohort: h.current, inPlace: h.mayKeep(x)}
+	x.offerTo(&d, h.current.next, func(int64) bool { return false })
+	d.finish(x.through + 1)
 }
 
 // mayKeep reports whether streams may send an excerpt's events from where they lie. A large one found room when it came.
 func (h *Hub) mayKeep(x *excerpt) bool { return x.isLarge() || h.shelf.hasRoom() }
 
 func (h *Hub) tidyShelf() {
-	h.shelf.tidy(func(x *excerpt) bool { return h.behind.Load() == 0 && (x.through <= h.head || h.watchers.size == 0) })
+	h.shelf.tidy(func(x *excerpt) bool { return h.countBehind() == 0 && (x.through <= h.head() || h.watchers == 0) })
 }

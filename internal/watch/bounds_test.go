@@ -37,7 +37,7 @@ func TestAStreamThatReadsNoRepliesIsChargedAndStopsBeingRead(t *testing.T) {
 	<-done
 	c.out.end(ErrResume)
 	f.settle()
-	if c.out.queue.Wait(); f.hub.opts.Memory.Used() != 0 {
+	if c.out.wait(); f.hub.opts.Memory.Used() != 0 {
 		t.Errorf("%d bytes are still charged", f.hub.opts.Memory.Used())
 	}
 }

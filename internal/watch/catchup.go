@@ -9,30 +9,29 @@ import (
 )
 
 const (
-	// A pass over history ends at passBytes encoded, at passTakes events given out, or after
+	// A pass over history ends at passBytes encoded, at passResponses queued, or after
 	// looking at so many events for each watcher that is behind, within these bounds. That
 	// is a few milliseconds' work, and current watchers get their events before the next.
 	passBytes                   = 4 << 20
-	passTakes                   = 1 << 18
+	passResponses               = 1 << 16
 	passEventsEach              = 4
 	leastPassEvents, passEvents = 2048, 8192
 	// gatherPasses is the longest that watchers wait for others to draw level.
 	gatherPasses = 256
 )
 
-// fallBehind has w read history, starting at revision next.
-func (h *Hub) fallBehind(w *watcher, next int64) {
-	h.setBehind(w, true)
-	w.next = next
-	h.late.at(next).add(w)
+// place puts a watcher in the cohort of its cursor.
+func (h *Hub) place(w *watcher) {
+	if w.next > h.head() {
+		h.current.add(w)
+	} else {
+		h.late.at(w.next).add(w)
+	}
 }
 
-// stall is fallBehind for a watcher that must first wait: for room in its outbox, or for its rights to be checked.
+// stall takes a watcher out of its cohort, to wait at a revision: for room in its outbox, or for its rights to be checked.
 func (h *Hub) stall(w *watcher, next int64) {
-	if w.cohort != nil {
-		w.cohort.remove(w) // that of the pass
-	}
-	h.setBehind(w, true)
+	h.late.remove(w)
 	if w.next = next; w.stream.stalled == nil {
 		w.stream.stalled = map[*watcher]struct{}{}
 	}
@@ -45,23 +44,9 @@ func (h *Hub) resume(s *Stream) {
 		return
 	}
 	for w := range s.stalled {
-		if w.next > h.head {
-			h.setBehind(w, false)
-		} else {
-			h.fallBehind(w, w.next)
-		}
+		h.place(w)
 	}
 	s.stalled = nil
-}
-
-func (h *Hub) setBehind(w *watcher, behind bool) {
-	switch {
-	case behind && !w.behind:
-		h.behind.Add(1)
-	case w.behind && !behind:
-		h.behind.Add(-1)
-	}
-	w.behind = behind
 }
 
 // catchUp makes one pass over an excerpt or a window of the file's history, and reports
@@ -96,7 +81,7 @@ func (h *Hub) catchUp() (more bool) {
 	// Watchers further on have their turn before these have another, and so do
 	// those further back, which may then join them. But newcomers must not keep them waiting for ever.
 	h.passes++
-	if h.sweep = end + 1; end > h.head {
+	if h.sweep = end + 1; end > h.head() {
 		h.sweep = 0
 	} else if h.passes%gatherPasses == 0 {
 		h.sweep = end
@@ -121,11 +106,11 @@ func (h *Hub) lowestReadable(least int64, file backend.Mark) (lowest int64, ok b
 }
 
 func (h *Hub) passOverFile(view *backend.View, from int64) (end int64) {
-	end = min(from+passEvents, h.head+1, view.Mark().Revision+1)
-	budget := min(max(passEventsEach*int(h.behind.Load()), leastPassEvents), passEvents)
+	end = min(from+passEvents, h.current.next, view.Mark().Revision+1)
+	budget := min(max(passEventsEach*h.countBehind(), leastPassEvents), passEvents)
 	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
-		end, err = readRevisions(view, from, end, budget, d.full, d.offer)
+		end, err = readRevisions(view, from, end, budget, d.reach, d.offer)
 		d.fail(err)
 		return end
 	})
@@ -137,7 +122,7 @@ func (h *Hub) passOverExcerpt(x *excerpt, from int64) (end int64) {
 	h.deliverExcerpt(x) // no cursor passes the head
 	h.pass(nil, from, x.through+1, func(d *delivery) int64 {
 		d.inPlace = h.mayKeep(x)
-		end = x.offerTo(d, from, d.full)
+		end = x.offerTo(d, from, d.reach)
 		return end
 	})
 	return end
@@ -153,26 +138,22 @@ func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery
 	}
 	d := delivery{hub: h, encoder: encoder{reader: reader}, cohort: &cohort{}, ahead: h.late[first:past]}
 	end = replay(&d)
-	d.gather(end - 1)
+	d.gather(end, end)
 	h.late = slices.Delete(h.late, first, past-len(d.ahead))
-	d.finish()
-	if d.cohort.next = end; end <= h.head && len(d.cohort.members) > 0 {
+	if d.finish(end); end > h.head() {
+		h.current = h.current.merge(d.cohort)
+	} else if len(d.cohort.members) > 0 {
 		h.late.put(d.cohort)
-		return
-	}
-	for _, w := range d.cohort.members {
-		w.next, w.cohort = end, nil
-		h.setBehind(w, false)
 	}
 }
 
 // readRevisions lends the events of [from, end) to visit. It stops between two revisions
 // once it has read budget events or enough says so, and returns the first revision that it left out.
-func readRevisions(r backend.Reader, from, end int64, budget int, enough func() bool, visit func(state.Event)) (int64, error) {
+func readRevisions(r backend.Reader, from, end int64, budget int, enough func(revision int64) bool, visit func(state.Event)) (int64, error) {
 	var last int64
 	err := state.History(r, from, end, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
-		if last != 0 && revision > last && (budget <= 0 || enough()) {
+		if last != 0 && revision > last && (budget <= 0 || enough(revision)) {
 			end = revision
 			return false
 		}
@@ -199,7 +180,7 @@ func (h *Hub) cancelCompacted(from, gone int64) {
 	}
 	h.late = slices.Delete(h.late, first, past)
 	for _, w := range ending {
-		response := newResponse(w.id, h.head)
+		response := newResponse(w.id, h.head())
 		response.CompactRevision = floor
 		w.cancel(response)
 		h.metrics.compacted.Inc()

@@ -10,9 +10,9 @@ import (
 const (
 	// chunkBytes is the most that a chunk holds, unless one event is larger.
 	chunkBytes = 64 << 10
-	// messageBytes and runBytes are about what a queued response costs besides its events.
-	messageBytes = 128
-	runBytes     = 24
+	// These are about what a queued response costs besides its events: for each watcher, and for all that share it.
+	messageBytes          = 64
+	parcelBytes, runBytes = 128, 96
 	// controlBytes is the same for a response with no events.
 	controlBytes = 512
 )
@@ -77,27 +77,26 @@ type tape struct {
 	size     int    // of the latest event; zero if it has not been measured
 }
 
-// reserve returns a chunk with room for an event. A revision's chunks start at
-// the size of its first event and double, so a lone event wastes nothing.
-func (t *tape) reserve(l *ledger, revision int64, bytes int) *chunk {
+// reserve makes room for an event, and reports whether that took a new chunk. A revision's
+// chunks start at the size of its first event and double, so a lone event wastes nothing.
+func (t *tape) reserve(revision int64, bytes int) (fresh bool) {
 	size := bytes
 	if t.chunk != nil && t.revision == revision {
 		if len(t.chunk.bytes)+bytes <= t.chunk.size {
-			return t.chunk
+			return false
 		}
 		size = max(bytes, min(2*t.chunk.size, chunkBytes))
 	}
 	t.chunk, t.revision = &chunk{bytes: make([]byte, 0, size), size: size}, revision
-	return t.chunk.chargeTo(l)
+	return true
 }
 
-// appendRun adds an event to a list of runs. It lengthens the last one if the event follows it in the same chunk, up to chunkBytes.
-func appendRun(runs [][]byte, event []byte) [][]byte {
-	if n := len(runs) - 1; n >= 0 {
-		if run := runs[n]; len(run) < cap(run) && len(run)+len(event) <= chunkBytes && &run[:len(run)+1][len(run)] == &event[0] {
-			runs[n] = run[:len(run)+len(event)]
-			return runs
-		}
+// lengthen adds events to a run if they follow it in the same chunk, up to chunkBytes, and reports whether it did.
+func lengthen(run *[]byte, events []byte) bool {
+	r := *run
+	if len(r) == cap(r) || len(r)+len(events) > chunkBytes || &r[:len(r)+1][len(r)] != &events[0] {
+		return false
 	}
-	return append(runs, event)
+	*run = r[:len(r)+len(events)]
+	return true
 }

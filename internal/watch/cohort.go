@@ -5,19 +5,19 @@ import (
 	"slices"
 )
 
-// A cohort is the watchers that are behind at one revision. They have one
-// cursor, so a pass moves any number of them for the cost of its events.
+// A cohort is the watchers that are at one revision: the current ones, or some that are
+// behind. They have one cursor, so a delivery moves any number of them for the cost of its events.
 type cohort struct {
-	next    int64 // a member's own next may be lower, and then does not count
+	next    int64 // a member's own next counts only if it is higher
 	members []*watcher
-	index   *index // of the members; nil while the hub's will do
+	index   *index // of the members; nil until a delivery needs it
 }
 
 func (c *cohort) add(w *watcher) {
-	w.cohort, w.seat = c, len(c.members)
+	w.cohort, w.seat = c, int32(len(c.members))
 	c.members = append(c.members, w)
 	if c.index != nil {
-		w.cohortSlot = c.index.add(w)
+		c.index.add(w)
 	}
 }
 
@@ -32,32 +32,27 @@ func (c *cohort) remove(w *watcher) {
 	w.next, w.cohort = max(w.next, c.next), nil
 }
 
-// merge returns the larger of the two, with all their members and the later cursor.
+// merge returns the larger of the two, or else c, with all their members and the later cursor.
 func (c *cohort) merge(other *cohort) *cohort {
 	if len(other.members) > len(c.members) {
 		c, other = other, c
 	}
 	for _, w := range other.members {
+		w.next, w.group = max(w.next, other.next), nil
 		c.add(w)
 	}
 	c.next = max(c.next, other.next)
 	return c
 }
 
-// indexAmong returns an index that holds the members. A cohort with a good part
-// of all watchers, as after a swap, uses theirs. A small one has its own, or each
-// event would visit crowds that are not due it. The two shares differ so that no cohort flips at every pass.
-func (c *cohort) indexAmong(all *index) *index {
-	switch {
-	case len(c.members) >= all.size/2:
-		c.index = nil
-	case len(c.members) < all.size/4 && c.index == nil:
-		c.index = &index{ofCohort: true}
+func (c *cohort) indexed() *index {
+	if c.index == nil {
+		c.index = &index{}
 		for _, w := range c.members {
-			w.cohortSlot = c.index.add(w)
+			c.index.add(w)
 		}
 	}
-	return cmp.Or(c.index, all)
+	return c.index
 }
 
 // cohorts are in order of cursor. None is empty, and no two have the same.
@@ -107,7 +102,7 @@ func (cs *cohorts) remove(w *watcher) {
 		return
 	}
 	if c.remove(w); len(c.members) == 0 {
-		if place, exact := cs.search(c.next); exact && (*cs)[place] == c { // else a pass has it
+		if place, exact := cs.search(c.next); exact && (*cs)[place] == c { // else it is current, or a pass has it
 			*cs = slices.Delete(*cs, place, place+1)
 		}
 	}

@@ -9,58 +9,41 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// inPlaceBytes is how much a watcher must take of an excerpt before it may keep all of that in memory.
-const inPlaceBytes = 16 << 10
+const (
+	// inPlaceBytes is how much a group must take of an excerpt before it may keep all of that in memory.
+	inPlaceBytes = 16 << 10
+	// A delivery hands out what it has once a feed has feedBytes, or all have passBytes.
+	// Little is then wasted on a watcher whose stream turns out to be full.
+	feedBytes = 256 << 10
+)
 
-// A delivery offers a run of events, in order, to an index of watchers, and ends
-// with one response for each watcher that took any. The applier's batches, the
-// file's history and a peer's excerpts all arrive this way.
+// A delivery offers a run of events, in order, to a cohort. It gathers a feed for each group that
+// takes any, and then hands those out. The applier's batches, the file's history and a peer's excerpts all arrive this way.
 type delivery struct {
 	encoder
-	hub *Hub
-	to  *index
-	// A pass serves one cohort, which others join as the events reach their cursors.
-	// Any other delivery has none, and serves the watchers that are not behind.
+	hub    *Hub
 	cohort *cohort
-	ahead  cohorts
+	// ahead are the cohorts that join a pass as the events reach their cursors.
+	ahead cohorts
 	// inPlace lets streams keep the excerpt that the events come from.
 	inPlace bool
 
-	tapes   [2]tape      // without and with previous values
-	matched [][]*watcher // by the latest event
-	refused []*watcher   // had no room for it
-	takers  []*watcher
-	bytes   int // encoded so far
-	given   int // events, counted for each watcher
-}
+	revision int64    // of the latest event
+	matched  []*group // that take it
+	tapes    [2]tape  // without and with previous values
 
-// A parcel is what the current delivery has for one stream.
-type parcel struct {
-	takers   int
-	revision int64     // the last that the stream had room for
-	holding  [2]*chunk // the last of each tape in load
-	sharing  [2]*chunk // each form of the excerpt, if it is in load
-	load
-}
+	// Since events were last handed out:
+	feeds  []*feed
+	chunks []*chunk // of the tapes, which the delivery holds
+	held   int      // their bytes
+	due    bool     // no further revision should join
 
-// hasPaidFor reports whether w's further events in this delivery cost its stream next to nothing.
-func (p *parcel) hasPaidFor(w *watcher) bool {
-	return p.sharing[formOf(w.prevKV)] != nil && w.gathered >= inPlaceBytes && p.own < ownBytes
-}
-
-// hold adds a chunk to the load, unless it is the one that last names. It returns the bytes that were added.
-func (p *parcel) hold(last **chunk, c *chunk) int {
-	if *last == c {
-		return 0
-	}
-	c.holders.Add(1)
-	*last, p.chunks = c, append(p.chunks, c)
-	return c.size
+	bytes, responses int // in all
 }
 
 // full reports whether a pass should stop. The cohorts ahead get one that starts where they are.
 func (d *delivery) full() bool {
-	return d.bytes >= passBytes || d.given >= passTakes || len(d.cohort.members) == 0
+	return d.bytes >= passBytes || d.responses >= passResponses || len(d.cohort.members) == 0
 }
 
 // offerAll offers the events from a revision on.
@@ -72,54 +55,49 @@ func (d *delivery) offerAll(events []state.Event, from int64) {
 	}
 }
 
-// gather has the cohorts up to a revision join the pass.
-func (d *delivery) gather(revision int64) {
-	for ; len(d.ahead) > 0 && d.ahead[0].next <= revision; d.ahead = d.ahead[1:] {
-		d.cohort, d.to = d.ahead[0].merge(d.cohort), nil
+// reach prepares for a revision, once all earlier ones have been offered, and reports whether a pass should stop there.
+func (d *delivery) reach(revision int64) (enough bool) {
+	if d.due {
+		d.handOut(revision)
+	}
+	return d.full()
+}
+
+// gather has the cohorts whose cursors lie before end join the pass.
+func (d *delivery) gather(end, reached int64) {
+	for ; len(d.ahead) > 0 && d.ahead[0].next < end; d.ahead = d.ahead[1:] {
+		if len(d.ahead[0].members) > len(d.cohort.members) { // then its groups take the place of these
+			d.handOut(reached)
+		}
+		d.cohort = d.cohort.merge(d.ahead[0])
 	}
 }
 
 // offer keeps no part of the event.
 func (d *delivery) offer(event state.Event) {
-	if d.gather(event.Kv.ModRevision); d.to == nil {
-		d.to = d.cohort.indexAmong(&d.hub.watchers)
+	if revision := event.Kv.ModRevision; revision != d.revision {
+		d.revision = revision
+		d.reach(revision)
+		d.gather(revision+1, revision)
 	}
-	d.matched = d.to.match(event.Kv.Key, d.matched[:0])
-	d.tapes[0].last, d.tapes[0].size, d.tapes[1].last, d.tapes[1].size = nil, 0, nil, 0
-	for _, group := range d.matched {
-		for _, w := range group {
-			if d.takes(w, event) {
-				d.give(w, event)
-			}
+	d.matched = d.cohort.indexed().match(event.Kv.Key, d.matched[:0])
+	takers := d.matched[:0]
+	for _, g := range d.matched {
+		if g.filters(event) {
+			continue
+		}
+		if g.feed == nil {
+			d.feeds = append(d.feeds, newFeed(g))
+		}
+		if g.feed.from <= d.revision {
+			takers = append(takers, g)
 		}
 	}
-	for _, w := range d.refused { // only now, as it changes the groups
-		d.hub.stall(w, event.Kv.ModRevision)
+	d.matched = takers
+	d.tapes[0].last, d.tapes[0].size, d.tapes[1].last, d.tapes[1].size = nil, 0, nil, 0
+	for _, g := range takers {
+		d.give(g.feed, event)
 	}
-	d.refused = d.refused[:0]
-}
-
-// takes reports whether w is due this event and has room for it. A stream that has
-// begun a revision takes the rest of it, for all its watchers. One without room stops before it.
-func (d *delivery) takes(w *watcher, event state.Event) bool {
-	revision, s := event.Kv.ModRevision, w.stream
-	switch {
-	case !d.serves(w, event):
-		return false
-	case w.taking() && w.next == revision+1:
-		return true
-	case revision < w.next:
-		return false
-	case s.parcel.revision == revision || s.parcel.hasPaidFor(w) || s.out.hasRoom():
-		return true
-	}
-	d.refused = append(d.refused, w)
-	return false
-}
-
-// serves reports whether w is among this delivery's watchers, and wants such an event.
-func (d *delivery) serves(w *watcher, event state.Event) bool {
-	return w.cohort == d.cohort && (!w.behind || d.cohort != nil) && !w.filters(event)
 }
 
 func (s *selection) filters(event state.Event) bool {
@@ -129,120 +107,105 @@ func (s *selection) filters(event state.Event) bool {
 	return s.noPut
 }
 
-// taking reports whether the current delivery has anything for w.
-func (w *watcher) taking() bool { return len(w.runs) > 0 || w.tail != nil }
-
-func (d *delivery) give(w *watcher, event state.Event) {
-	revision, form, p := event.Kv.ModRevision, formOf(w.prevKV), &w.stream.parcel
-	var own, shared int
-	if !w.taking() {
-		d.takers = append(d.takers, w)
-		p.takers++
-		own = messageBytes
-	}
-	if w.next <= revision {
-		w.taken = 0
-	}
-	switch t := &d.tapes[form]; {
-	case d.sendsInPlace(w):
-		c, encoded := d.lent.encoded(d.place, w.prevKV)
-		own, shared = own+w.take(encoded), p.hold(&p.sharing[form], c)
-	case d.encode(t, w, event):
-		own, shared = own+w.take(t.last), p.hold(&p.holding[form], t.chunk)
-	case w.tail == nil:
-		// It fills the outbox, so no later revision joins this response.
-		w.tail, own, shared = d.hub.tails.begin(d.reader.(*backend.View), w, event), own+tailBytes, streamBytes
+func (d *delivery) give(f *feed, event state.Event) {
+	switch t := &d.tapes[formOf(f.group.prevKV)]; {
+	case d.sendsInPlace(f):
+		c, encoded := d.lent.encoded(d.place, f.group.prevKV)
+		f.add(d.revision, c, encoded)
+		return
+	case d.encode(t, f, event):
+		f.add(d.revision, t.chunk, t.last)
+	case f.tail == nil:
+		f.tail, f.runs = newTail(d.reader.(*backend.View), f.group.selection, event), append(f.runs, run{revision: d.revision})
 		fallthrough
 	default:
-		w.tail.add(event, t.size)
+		f.tail.add(event, t.size)
+		f.runs[len(f.runs)-1].count++
 	}
-	w.next, p.revision = revision+1, revision
-	d.given++
-	if own+shared > 0 {
-		w.stream.out.charge(&p.load, own, shared)
-	}
+	d.due = d.due || f.tail != nil || f.bytes >= feedBytes || d.held >= passBytes
 }
 
-// take adds an event to w's runs, and returns what that costs.
-func (w *watcher) take(encoded []byte) (own int) {
-	runs := len(w.runs)
-	w.runs, w.taken, w.gathered = appendRun(w.runs, encoded), w.taken+len(encoded), w.gathered+len(encoded)
-	return (len(w.runs) - runs) * runBytes
-}
-
-// sendsInPlace reports whether w takes enough of a peer's excerpt to be sent its events from there, and not copies.
-func (d *delivery) sendsInPlace(w *watcher) bool {
-	if d.lent == nil || !d.inPlace {
+// sendsInPlace reports whether a feed takes enough of a peer's excerpt to be sent its events from there, and not copies.
+func (d *delivery) sendsInPlace(f *feed) bool {
+	if !d.inPlace {
 		return false
 	}
-	_, encoded := d.lent.encoded(d.place, w.prevKV)
-	return w.gathered+len(encoded) >= inPlaceBytes
+	_, encoded := d.lent.encoded(d.place, f.group.prevKV)
+	return f.bytes+len(encoded) >= inPlaceBytes
 }
 
 // encode puts the event on the tape, once however many take it. If it belongs
-// in w's tail, encode only measures it and reports false.
-func (d *delivery) encode(t *tape, w *watcher, event state.Event) bool {
+// in the feed's tail, encode only measures it and reports false.
+func (d *delivery) encode(t *tape, f *feed, event state.Event) bool {
 	if t.last != nil {
-		return w.tail == nil
+		return f.tail == nil
 	}
 	fresh := t.size == 0
 	if fresh {
-		t.size = d.measure(event, w.prevKV)
+		t.size = d.measure(event, f.group.prevKV)
 	}
-	if w.tail != nil || !d.mayHold(w, w.taken+t.size, event) {
+	if f.tail != nil || !d.mayHold(f, f.takenOf(d.revision)+t.size) {
 		return false
 	}
 	if !fresh { // the encoder may have measured the other form since
-		t.size = d.measure(event, w.prevKV)
+		t.size = d.measure(event, f.group.prevKV)
 	}
-	c := t.reserve(&d.hub.ledger, event.Kv.ModRevision, t.size)
-	start := len(c.bytes)
-	c.bytes = d.appendMeasured(c.bytes)
-	t.last = c.bytes[start:]
-	d.bytes += len(t.last)
+	if t.reserve(d.revision, t.size) {
+		t.chunk.chargeTo(&d.hub.ledger).holders.Add(1)
+		d.chunks = append(d.chunks, t.chunk)
+	}
+	start := len(t.chunk.bytes)
+	t.chunk.bytes = d.appendMeasured(t.chunk.bytes)
+	t.last = t.chunk.bytes[start:]
+	d.bytes, d.held = d.bytes+t.size, d.held+t.size
 	return true
 }
 
-// mayHold reports whether a watcher may hold so many bytes of a revision in memory. With no
+// mayHold reports whether a feed may hold so many bytes of a revision in memory. With no
 // room, a crowd may still share what its members could each queue alone. Events that
 // no view can give again must be held: a peer's, and those that are compacted already.
-func (d *delivery) mayHold(w *watcher, bytes int, event state.Event) bool {
-	if l := &d.hub.ledger; bytes <= chunkBytes || l.hasRoom() || l.isUnder(crowdBytes) && d.shares(w, event) {
+func (d *delivery) mayHold(f *feed, bytes int) bool {
+	if l := &d.hub.ledger; bytes <= chunkBytes || l.hasRoom() || l.isUnder(crowdBytes) && d.shares(f.group) {
 		return true
 	}
 	crowd := 0
-	for _, group := range d.matched {
-		crowd += len(group)
+	for _, g := range d.matched {
+		crowd += len(g.members)
 	}
 	view, ok := d.reader.(*backend.View)
-	return bytes <= crowd*ownBytes || !ok || event.Kv.ModRevision < view.Mark().Floor
+	return bytes <= crowd*ownBytes || !ok || d.revision < view.Mark().Floor
 }
 
-// shares reports whether another watcher would use w's copy of the event.
-func (d *delivery) shares(w *watcher, event state.Event) bool {
-	return slices.ContainsFunc(d.matched, func(group []*watcher) bool {
-		return slices.ContainsFunc(group, func(other *watcher) bool {
-			return other != w && d.serves(other, event) && other.next <= event.Kv.ModRevision+1 && other.tail == nil && other.prevKV == w.prevKV
-		})
+// shares reports whether several watchers would use a group's copy of the event.
+func (d *delivery) shares(g *group) bool {
+	return len(g.members) > 1 || slices.ContainsFunc(d.matched, func(other *group) bool {
+		return other != g && other.feed.tail == nil && other.prevKV == g.prevKV
 	})
 }
 
-// finish queues the responses. After a failure they may be incomplete, so every stream ends first.
-func (d *delivery) finish() {
-	if d.err != nil {
+// handOut queues the feeds, which have every event before end, and moves the cohort there.
+func (d *delivery) handOut(end int64) {
+	out := handout{hub: d.hub, through: end - 1}
+	for _, f := range d.feeds {
+		if d.err == nil && len(f.runs) > 0 {
+			out.share(f)
+		}
+		f.release()
+	}
+	for _, c := range d.chunks {
+		c.release()
+	}
+	d.cohort.next, d.responses = max(d.cohort.next, end), d.responses+out.responses
+	d.feeds, d.chunks, d.tapes, d.held, d.due = d.feeds[:0], d.chunks[:0], [2]tape{}, 0, false
+	out.send()
+}
+
+// finish hands out the rest. After a failure there may be gaps, so every stream ends instead.
+func (d *delivery) finish(end int64) {
+	if d.handOut(end); d.err != nil {
 		d.hub.opts.Logger.Error("cannot read watch events; ending all watch streams", "error", d.err)
 		for s := range d.hub.streams {
 			d.hub.evict(s, errUnreadable)
 		}
 	}
-	for _, w := range d.takers {
-		m := message{watchID: w.id, revision: w.delivered(), runs: w.runs, tail: w.tail, mayFragment: w.mayFragment}
-		p := &w.stream.parcel
-		if p.takers--; p.takers == 0 {
-			m.load, *p = p.load, parcel{}
-		}
-		w.stream.out.queue.Push(m)
-		w.runs, w.tail, w.gathered, w.heard = nil, nil, 0, true
-	}
-	d.hub.metrics.events.Add(float64(d.given))
 }

@@ -13,7 +13,7 @@ import (
 const disownGrace = time.Second
 
 func (w *watcher) disown() {
-	response := newResponse(w.id, w.stream.hub.head)
+	response := newResponse(w.id, w.stream.hub.head())
 	response.CompactRevision = 1 // a client that starts again from this misses nothing
 	w.cancel(response)
 }
@@ -27,7 +27,7 @@ func (h *Hub) disownAll() {
 		s.endAfter(disownGrace, rpctypes.ErrGRPCCompacted)
 	}
 	for s := range h.streams {
-		s.out.queue.Wait()
+		s.out.wait()
 	}
 }
 

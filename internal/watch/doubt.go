@@ -69,16 +69,8 @@ func (h *Hub) doubt(s *Stream) {
 	}
 	h.doubted[s] = struct{}{}
 	for _, w := range s.watchers {
-		h.hold(w)
+		h.stall(w, w.cursor())
 	}
-}
-
-func (h *Hub) hold(w *watcher) {
-	if !w.behind {
-		w.next = max(w.next, h.head+1)
-	}
-	h.late.remove(w)
-	h.stall(w, w.next)
 }
 
 func (s *Stream) doubted() bool {

@@ -185,13 +185,13 @@ func (x *excerpt) endBefore(revision int64) {
 
 // offerTo offers the events from a revision on. It stops between two revisions once
 // enough says so, and returns the first revision that it left out.
-func (x *excerpt) offerTo(d *delivery, from int64, enough func() bool) (end int64) {
+func (x *excerpt) offerTo(d *delivery, from int64, enough func(revision int64) bool) (end int64) {
 	// These are all the parts of an event that a delivery looks at.
 	event := state.Event{Event: &mvccpb.Event{Kv: &mvccpb.KeyValue{}}}
 	frame := x.frame().bytes
 	for d.lent, d.place = x, x.placeOf(from); d.place < len(x.events); d.place++ {
 		e := &x.events[d.place]
-		if last := event.Kv.ModRevision; last != 0 && e.revision > last && enough() {
+		if last := event.Kv.ModRevision; last != 0 && e.revision > last && enough(e.revision) {
 			return e.revision
 		}
 		if event.Type, event.Kv.Key, event.Kv.ModRevision = mvccpb.Event_PUT, frame[e.key:e.keyEnd], e.revision; e.deleted {

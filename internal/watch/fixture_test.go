@@ -159,6 +159,7 @@ type caller struct {
 	simple     bool // neither resumes nor hears refusals, as python-etcd3
 }
 
+func (caller) Offer([]Response) int                        { return 0 }
 func (c caller) Resumes() bool                             { return !c.simple }
 func (c caller) HearsRefusals() bool                       { return !c.simple }
 func (caller) AccountIn(pool *memory.Pool) *memory.Account { return pool.NewAccount() }

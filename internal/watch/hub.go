@@ -22,6 +22,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,9 @@ import (
 
 // DefaultProgressInterval is etcd's.
 const DefaultProgressInterval = 10 * time.Minute
+
+// taskTurn is how long clients' requests may keep events waiting.
+const taskTurn = 5 * time.Millisecond
 
 // Clients take this as they do ErrResume.
 var errUnreadable = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
@@ -79,14 +83,15 @@ type Hub struct {
 	behind      atomic.Int64 // watchers
 	ledger      ledger
 	tails       tails
+	senders     senders
 	watcherPool *memory.Pool
 
 	changes changeLog
 
 	// Owned by Run.
-	head     int64 // every watcher that is not behind has had everything up to here
+	current  *cohort // the watchers that are not behind
 	streams  map[*Stream]struct{}
-	watchers index
+	watchers int
 	late     cohorts // the watchers that are behind, and not known to lack room
 	shelf    shelf
 	promised []int64 // where each request to a peer that is under way began
@@ -106,6 +111,7 @@ func NewHub(opts Options) *Hub {
 		opts:        opts,
 		inbox:       newInbox(),
 		firstStream: wait.NewSignal(),
+		current:     &cohort{next: 1},
 		streams:     map[*Stream]struct{}{},
 		doubted:     map[*Stream]struct{}{},
 		dependents:  dependents{},
@@ -113,6 +119,7 @@ func NewHub(opts Options) *Hub {
 	}
 	h.ledger.account = opts.Memory.NewAccount()
 	h.shelf.init(opts.Memory, func() bool { return h.wantPrevKV > 0 })
+	h.senders.init()
 	h.tails.init(opts.Pin, opts.Memory)
 	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
 	return h
@@ -151,8 +158,9 @@ func (h *Hub) Run(ctx context.Context) {
 		case <-progress.C:
 			h.reportProgress()
 		case <-h.inbox.wake:
-			h.do(h.inbox.take())
+			h.do(h.inbox.take(), taskTurn)
 			borrowed, replaying := h.advanceFromShelf(), h.catchUp()
+			h.behind.Store(int64(h.countBehind()))
 			if h.tidyShelf(); borrowed || replaying || h.unsettled {
 				h.inbox.wake.Raise()
 				turn.Stride()
@@ -161,56 +169,67 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 }
 
-func (h *Hub) do(w work) {
+// do leaves for later the tasks that it has not begun within a time.
+func (h *Hub) do(w work, limit time.Duration) {
 	if w.jumped {
 		h.jump()
 	}
+	h.advance(w.batches)
 	for _, b := range w.batches {
-		h.advance(b)
 		b.view.Release()
 	}
 	if w.jumped || len(w.batches) > 0 || h.unsettled {
 		h.settleDoubts()
 	}
-	for _, task := range w.tasks {
-		task()
+	began := time.Now()
+	for i, task := range w.tasks {
+		if task(); i+1 < len(w.tasks) && time.Since(began) > limit {
+			h.inbox.putBack(w.tasks[i+1:])
+			return
+		}
 	}
 }
 
+// head is the revision up to which the current watchers have had everything.
+func (h *Hub) head() int64 { return h.current.next - 1 }
+
+func (h *Hub) countBehind() int { return h.watchers - len(h.current.members) }
+
 func (h *Hub) stop(cause error) {
 	h.inbox.close()
-	h.do(h.inbox.take())
+	h.do(h.inbox.take(), math.MaxInt64)
 	if errors.Is(cause, epoch.ErrForked) {
 		h.disownAll()
 	}
 	for s := range h.streams {
 		h.evict(s, rpctypes.ErrGRPCStopped)
-		s.out.queue.Wait()
+		s.out.wait()
 	}
 	h.tails.pins.Close()
 	h.shelf.clear()
 }
 
-// advance takes one of the applier's batches.
-func (h *Hub) advance(b batch) {
-	if b.authChanged {
-		h.recheckAfter(b)
+// advance takes the applier's batches. They make one delivery, so a hub that is late sends fewer responses.
+func (h *Hub) advance(batches []batch) {
+	d, next := delivery{hub: h, cohort: h.current}, h.current.next
+	for _, b := range batches {
+		if b.authChanged {
+			d.handOut(next)
+			h.recheckAfter(b)
+		}
+		switch revision := b.view.Mark().Revision; {
+		case revision < next:
+		case len(b.events) > 0 && b.events[0].Kv.ModRevision <= next:
+			d.reader = b.view
+			d.offerAll(b.events, next)
+			next = revision + 1
+		default:
+			d.finish(next)
+			h.jump()
+			d, next = delivery{hub: h, cohort: h.current}, h.current.next
+		}
 	}
-	switch revision := b.view.Mark().Revision; {
-	case revision <= h.head:
-	case len(b.events) > 0 && b.events[0].Kv.ModRevision <= h.head+1:
-		h.deliver(b.view, b.events, revision)
-	default:
-		h.jump()
-	}
-}
-
-// deliver moves the head over events that start no later than just after it.
-func (h *Hub) deliver(reader backend.Reader, events []state.Event, through int64) {
-	d := delivery{hub: h, encoder: encoder{reader: reader}, to: &h.watchers}
-	d.offerAll(events, h.head+1)
-	h.head = max(h.head, through)
-	d.finish()
+	d.finish(next)
 }
 
 // jump moves the head to the newest view.
@@ -223,21 +242,26 @@ func (h *Hub) jump() {
 
 // skipTo moves the head without events, and leaves the watchers to catch up.
 func (h *Hub) skipTo(revision int64) {
-	if revision <= h.head {
+	if revision <= h.head() {
 		return
 	}
-	for w := range h.all {
-		if next := max(w.next, h.head+1); !w.behind && next <= revision {
-			h.fallBehind(w, next)
+	left := h.current
+	h.current = &cohort{next: revision + 1}
+	for _, w := range slices.Backward(left.members) {
+		if w.next > left.next {
+			left.remove(w)
+			h.place(w)
 		}
 	}
-	h.head = revision
+	if len(left.members) > 0 {
+		h.late.put(left)
+	}
 }
 
 func (h *Hub) reportProgress() {
 	for w := range h.all {
-		if w.wantsProgress && !w.heard && w.current() && w.stream.out.queue.Len() < maxUnsent {
-			w.stream.reply(newResponse(w.id, h.head))
+		if w.wantsProgress && !w.heard && w.current() && w.stream.out.length() < maxUnsent {
+			w.stream.reply(newResponse(w.id, h.head()))
 		}
 		w.heard = false
 	}
@@ -287,26 +311,25 @@ func (h *Hub) dismiss(s *Stream) {
 func (h *Hub) add(w *watcher) {
 	w.stream.watchers[w.id] = w
 	w.stream.account.Add(w.bytes())
-	w.slot = h.watchers.add(w)
+	h.watchers++
 	h.metrics.watchers.Inc()
 	if w.prevKV {
 		h.wantPrevKV++
 	}
 	if w.stream.creates++; w.stream.doubted() {
 		h.stall(w, w.next)
-	} else if w.next <= h.head {
-		h.fallBehind(w, w.next)
+	} else {
+		h.place(w)
 	}
 }
 
 func (h *Hub) remove(w *watcher) {
 	h.late.remove(w)
-	h.setBehind(w, false)
 	delete(w.stream.stalled, w)
 	if delete(w.stream.watchers, w.id); len(w.stream.watchers) == 0 {
 		delete(h.doubted, w.stream)
 	}
-	h.watchers.remove(w)
+	h.watchers--
 	w.stream.account.Add(-w.bytes())
 	h.metrics.watchers.Dec()
 	if w.prevKV {

@@ -153,7 +153,7 @@ func TestPassEndsWhenItsWatchersAreFullThoughOthersLieAhead(t *testing.T) {
 		full, ahead := f.connect(nobody), f.connect(nobody)
 		full.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
 		ahead.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
-		if f.hub.catchUp(); !ahead.watchers[0].behind {
+		if f.hub.catchUp(); !ahead.watchers[0].behind() {
 			t.Error("the pass read on through revisions that no watcher could take")
 		}
 	})
@@ -171,7 +171,7 @@ func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
 	c := f.connect(nobody)
 	c.watch(key("quiet"))
 	f.hub.await(func() {
-		for passes := 0; passes == 0 || c.watchers[1].behind; passes++ {
+		for passes := 0; passes == 0 || c.watchers[1].behind(); passes++ {
 			if passes > gatherPasses {
 				t.Error("the first replay got no further")
 				return

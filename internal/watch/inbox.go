@@ -37,17 +37,16 @@ type work struct {
 // An inbox carries work from other goroutines to the hub's.
 type inbox struct {
 	wake wait.Signal
+	// requests has an element for each client's request that the hub has yet to take up.
+	requests chan struct{}
 
 	mu     sync.Mutex
-	taken  sync.Cond
 	work   work
 	closed bool
 }
 
 func newInbox() *inbox {
-	in := &inbox{wake: wait.NewSignal()}
-	in.taken.L = &in.mu
-	return in
+	return &inbox{wake: wait.NewSignal(), requests: make(chan struct{}, maxTasks)}
 }
 
 // put changes the waiting work, unless the hub has stopped.
@@ -67,12 +66,15 @@ func (in *inbox) post(task func()) bool {
 }
 
 func (in *inbox) postWhenRoom(task func()) {
-	in.mu.Lock()
-	for len(in.work.tasks) >= maxTasks {
-		in.taken.Wait()
+	in.requests <- struct{}{}
+	if !in.post(func() { <-in.requests; task() }) {
+		<-in.requests
 	}
-	in.mu.Unlock()
-	in.post(task)
+}
+
+// putBack returns tasks to the front.
+func (in *inbox) putBack(tasks []func()) {
+	in.put(func(w *work) { w.tasks = append(tasks, w.tasks...) })
 }
 
 func (in *inbox) take() work {
@@ -80,7 +82,6 @@ func (in *inbox) take() work {
 	defer in.mu.Unlock()
 	taken := in.work
 	in.work = work{}
-	in.taken.Broadcast()
 	return taken
 }
 

@@ -1,158 +1,171 @@
 package watch
 
 import (
-	"bytes"
 	"cmp"
-	"math/rand/v2"
+	"slices"
 
 	"github.com/swapline/swapline/internal/state"
 )
 
-// A span is the keys in [start, end). A nil end has no bound.
-type span struct{ start, end []byte }
+// longestPrefix is the longest that is found by its hash, which bounds the work for one key.
+const longestPrefix = 256
+
+// A span is the keys in [start, end). An empty end has no bound.
+type span struct{ start, end string }
 
 func spanOf(key, rangeEnd []byte) span {
 	start, end := state.Bounds(key, rangeEnd)
-	return span{start, end}
+	return span{string(start), string(end)}
 }
 
 func (s span) empty() bool { return !before(s.start, s.end) }
 
-func (s span) has(key []byte) bool { return bytes.Compare(key, s.start) >= 0 && before(key, s.end) }
+func (s span) has(key []byte) bool { return string(key) >= s.start && before(key, s.end) }
 
 func (s span) compare(other span) int {
-	return cmp.Or(bytes.Compare(s.start, other.start), bytes.Compare(s.end, other.end))
+	return cmp.Or(cmp.Compare(s.start, other.start), cmp.Compare(s.end, other.end))
 }
 
-func before(key, end []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
+func before[Key string | []byte](key Key, end string) bool { return end == "" || string(key) < end }
 
-// An index finds the watchers of a key in time that depends on how many there
-// are, and only logarithmically on the rest. It is an interval tree kept in
-// balance as a treap, with one node for all the watchers of the same span.
+func (s span) isOneKey() bool {
+	n := len(s.start)
+	return len(s.end) == n+1 && s.end[n] == 0 && s.end[:n] == s.start
+}
+
+func (s span) isShortPrefix() bool {
+	last := len(s.start) - 1
+	return last >= 0 && last < longestPrefix && len(s.end) == len(s.start) && s.end[:last] == s.start[:last] && int(s.end[last]) == int(s.start[last])+1
+}
+
+// A group is the watchers of one index that take the same events in the same form.
+type group struct {
+	selection
+	members []*watcher
+	sibling *group // the next with the same span
+	feed    *feed  // what the current delivery has for it
+}
+
+// An index finds the groups that watch a key. Nearly all watch one key or a prefix, and take a
+// lookup in a hash table: one for keys, and one for each length of prefix. Other ranges are in a tree.
 type index struct {
-	root     *node
-	size     int
-	ofCohort bool // so a watcher's cohortSlot is its place here
+	keys     map[string]*group
+	prefixes []prefixTable // shortest first; none is empty
+	ranges   *node
 }
 
-func (x *index) slot(w *watcher) *int {
-	if x.ofCohort {
-		return &w.cohortSlot
+type prefixTable struct {
+	length int
+	groups map[string]*group
+}
+
+func (x *index) add(w *watcher) {
+	first := x.find(w.span)
+	g := first
+	for g != nil && g.selection != w.selection {
+		g = g.sibling
 	}
-	return &w.slot
-}
-
-type node struct {
-	span
-	watchers    []*watcher
-	reach       []byte // the largest end in this subtree
-	priority    uint32
-	left, right *node
-}
-
-// add returns the watcher's slot, which remove needs.
-func (x *index) add(w *watcher) (slot int) {
-	n := x.find(w.span)
-	if n == nil {
-		n = &node{span: w.span, reach: w.end, priority: rand.Uint32()}
-		below, above := split(x.root, w.span)
-		x.root = join(join(below, n), above)
+	if g == nil {
+		g = &group{selection: w.selection, sibling: first}
+		x.set(w.span, g)
 	}
-	n.watchers = append(n.watchers, w)
-	x.size++
-	return len(n.watchers) - 1
+	if g.feed != nil {
+		g.feed.from = min(g.feed.from, w.next)
+	}
+	w.selection, w.group, w.slot = g.selection, g, int32(len(g.members)) // so they share the keys' memory
+	g.members = append(g.members, w)
 }
 
-// remove drops the watcher from its slot, and moves another into that slot.
+// remove moves another watcher into w's slot.
 func (x *index) remove(w *watcher) {
-	n := x.find(w.span)
-	slot, last := *x.slot(w), len(n.watchers)-1
-	n.watchers[slot] = n.watchers[last]
-	*x.slot(n.watchers[slot]) = slot
-	x.size--
-	n.watchers[last] = nil
-	if n.watchers = n.watchers[:last]; last == 0 {
-		x.root = without(x.root, n)
+	g, last := w.group, len(w.group.members)-1
+	g.members[w.slot] = g.members[last]
+	g.members[w.slot].slot = w.slot
+	g.members[last], g.members, w.group = nil, g.members[:last], nil
+	if last > 0 {
+		return
 	}
+	other := x.find(g.span)
+	if other == g {
+		x.set(g.span, g.sibling)
+		return
+	}
+	for other.sibling != g {
+		other = other.sibling
+	}
+	other.sibling = g.sibling
 }
 
-// match appends to groups the watchers of each span that holds key.
-func (x *index) match(key []byte, groups [][]*watcher) [][]*watcher {
-	return x.root.match(key, groups)
-}
-
-func (n *node) match(key []byte, groups [][]*watcher) [][]*watcher {
-	for ; n != nil && before(key, n.reach); n = n.right {
-		groups = n.left.match(key, groups)
-		if bytes.Compare(key, n.start) < 0 {
+// match appends the groups whose spans hold key.
+func (x *index) match(key []byte, groups []*group) []*group {
+	groups = x.keys[string(key)].appendTo(groups)
+	for _, table := range x.prefixes {
+		if table.length > len(key) {
 			break
 		}
-		if before(key, n.end) {
-			groups = append(groups, n.watchers)
-		}
+		groups = table.groups[string(key[:table.length])].appendTo(groups)
+	}
+	return x.ranges.match(key, groups)
+}
+
+func (g *group) appendTo(groups []*group) []*group {
+	for ; g != nil; g = g.sibling {
+		groups = append(groups, g)
 	}
 	return groups
 }
 
-func (x *index) find(s span) *node {
-	for n := x.root; n != nil; {
-		switch order := s.compare(n.span); {
-		case order < 0:
-			n = n.left
-		case order > 0:
-			n = n.right
-		default:
-			return n
+// find returns the first group of a span, or nil.
+func (x *index) find(s span) *group {
+	switch {
+	case s.isOneKey():
+		return x.keys[s.start]
+	case s.isShortPrefix():
+		if place, ok := x.tableOf(s); ok {
+			return x.prefixes[place].groups[s.start]
+		}
+	default:
+		if n := x.ranges.find(s); n != nil {
+			return n.groups
 		}
 	}
 	return nil
 }
 
-func split(n *node, at span) (below, above *node) {
+// set says which group is the first of a span. With none, the span leaves the index.
+func (x *index) set(s span, first *group) {
 	switch {
-	case n == nil:
-		return nil, nil
-	case n.compare(at) < 0:
-		n.right, above = split(n.right, at)
-		return n.mend(), above
-	default:
-		below, n.left = split(n.left, at)
-		return below, n.mend()
-	}
-}
-
-func join(below, above *node) *node {
-	switch {
-	case below == nil || above == nil:
-		return cmp.Or(below, above)
-	case below.priority > above.priority:
-		below.right = join(below.right, above)
-		return below.mend()
-	default:
-		above.left = join(below, above.left)
-		return above.mend()
-	}
-}
-
-func without(n, gone *node) *node {
-	switch {
-	case n == gone:
-		return join(n.left, n.right)
-	case gone.compare(n.span) < 0:
-		n.left = without(n.left, gone)
-	default:
-		n.right = without(n.right, gone)
-	}
-	return n.mend()
-}
-
-// mend recomputes reach after a child has changed.
-func (n *node) mend() *node {
-	n.reach = n.end
-	for _, child := range [...]*node{n.left, n.right} {
-		if child != nil && n.reach != nil && before(n.reach, child.reach) {
-			n.reach = child.reach
+	case s.isOneKey():
+		x.keys = withGroup(x.keys, s.start, first)
+	case s.isShortPrefix():
+		place, ok := x.tableOf(s)
+		if !ok {
+			x.prefixes = slices.Insert(x.prefixes, place, prefixTable{length: len(s.start)})
 		}
+		table := &x.prefixes[place]
+		if table.groups = withGroup(table.groups, s.start, first); table.groups == nil {
+			x.prefixes = slices.Delete(x.prefixes, place, place+1)
+		}
+	default:
+		x.ranges = x.ranges.with(s, first)
 	}
-	return n
+}
+
+func (x *index) tableOf(prefix span) (place int, ok bool) {
+	return slices.BinarySearchFunc(x.prefixes, len(prefix.start), func(t prefixTable, length int) int { return cmp.Compare(t.length, length) })
+}
+
+// withGroup sets or deletes an entry. An empty table is nil, so that its memory is freed.
+func withGroup(table map[string]*group, key string, g *group) map[string]*group {
+	if g == nil {
+		if delete(table, key); len(table) == 0 {
+			return nil
+		}
+		return table
+	}
+	if table == nil {
+		table = map[string]*group{}
+	}
+	table[key] = g
+	return table
 }

@@ -6,17 +6,23 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 func TestIndexMatchesWhatAFullSearchDoes(t *testing.T) {
-	keys := rapid.SliceOfN(rapid.ByteRange(0, 3), 0, 3)
+	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xff}), 0, 3)
 	rapid.Check(t, func(t *rapid.T) {
 		var x index
 		var all []*watcher
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
-				w := &watcher{selection: selection{span: spanOf(keys.Draw(t, "key"), keys.Draw(t, "end"))}}
-				w.slot = x.add(w)
+				start, end := keys.Draw(t, "key"), keys.Draw(t, "end")
+				if rapid.Bool().Draw(t, "prefix") {
+					end = schema.PrefixEnd(start)
+				}
+				w := &watcher{selection: selection{span: spanOf(start, end), prevKV: rapid.Bool().Draw(t, "previous"), noPut: rapid.Bool().Draw(t, "filter")}}
+				x.add(w)
 				all = append(all, w)
 			},
 			"remove": func(t *rapid.T) {
@@ -30,9 +36,12 @@ func TestIndexMatchesWhatAFullSearchDoes(t *testing.T) {
 			"": func(t *rapid.T) {
 				key := keys.Draw(t, "probe")
 				want := slices.DeleteFunc(slices.Clone(all), func(w *watcher) bool {
-					return bytes.Compare(key, w.start) < 0 || w.end != nil && bytes.Compare(key, w.end) >= 0
+					return bytes.Compare(key, []byte(w.start)) < 0 || w.end != "" && bytes.Compare(key, []byte(w.end)) >= 0
 				})
-				got := slices.Concat(x.match(key, nil)...)
+				var got []*watcher
+				for _, g := range x.match(key, nil) {
+					got = append(got, g.members...)
+				}
 				if len(got) != len(want) || slices.ContainsFunc(want, func(w *watcher) bool { return !slices.Contains(got, w) }) {
 					t.Fatalf("key %q matched %d watchers, want these %d: %v", key, len(got), len(want), want)
 				}

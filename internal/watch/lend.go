@@ -46,7 +46,7 @@ func appendExcerpt(b []byte, r backend.Reader, want Want) (_ []byte, next int64,
 	default:
 		e := encoder{reader: r}
 		end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), passEvents,
-			func() bool { return len(b) >= excerptBytes || e.err != nil },
+			func(int64) bool { return len(b) >= excerptBytes || e.err != nil },
 			func(event state.Event) {
 				if len(b) > largestExcerpt {
 					e.fail(errHugeRevision)

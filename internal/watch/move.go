@@ -67,7 +67,7 @@ func (s *Stream) sendAway(reason error) {
 // progress comes before a stream is ended, for all watchers that can take it.
 func (s *Stream) tellWhereToResume() {
 	for _, w := range s.watchers {
-		reached := min(w.delivered(), s.hub.head)
+		reached := min(w.cursor()-1, s.hub.head())
 		if w.next > w.firstProgress { // a watch from now is owed nothing up to its start, which the head may lack
 			reached = max(reached, w.firstProgress)
 		}
@@ -81,7 +81,7 @@ func (s *Stream) tellWhereToResume() {
 func (s *Stream) finish(reason error) {
 	s.leaving = true
 	s.hub.dismiss(s)
-	s.out.queue.Push(message{end: reason})
+	s.out.push(message{rare: &rarity{end: reason}})
 }
 
 // endAfter ignores further requests, and ends the stream after a time if nothing else has.

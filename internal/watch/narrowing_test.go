@@ -37,7 +37,7 @@ func TestNarrowingAWidelyHeldRoleHoldsUpNoOtherWatch(t *testing.T) {
 	f.hub.await(func() {
 		f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("b")}, txn(put("k", "v"), put("a", "open"), put("b", "secret")))
 		f.hub.inbox.post(func() {
-			if f.hub.head != f.Revision() {
+			if f.hub.head() != f.Revision() {
 				t.Error("the write is not delivered yet")
 			}
 			ended <- machines + 1 - len(f.hub.streams)

@@ -2,13 +2,9 @@ package watch
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/memory"
-	"github.com/swapline/swapline/internal/pump"
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -27,77 +23,50 @@ const (
 	maxUnsent   = 4096
 )
 
-// fragmentBytes is where a response is cut for a watcher that allows fragments:
-// the 2 MiB that etcd uses, less room for the header.
-const fragmentBytes = 2<<20 - 256
-
-// A Sink is the transport of one stream.
-type Sink interface {
-	// Send may block, and is never called concurrently. The response's header has only its
-	// revision set. Its encoding is to be followed by events, which other streams share.
-	Send(response *pb.WatchResponse, events [][]byte) error
-	// Begin is Send for size bytes of events, which must all follow through SendPart.
-	Begin(response *pb.WatchResponse, size int) error
-	// SendPart may keep the events only after an error.
-	SendPart(events [][]byte) error
-	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
-	End(error)
-	// Resumes reports whether the client would reopen its watches after ErrResume.
-	Resumes() bool
-	// HearsRefusals reports whether the client would notice a refused create, and go on with its other watches.
-	HearsRefusals() bool
-	// Credential returns the stream's credential as it stands now, which counts as a use of its token.
-	Credential() state.Credential
-	// AccountIn returns the account that all streams of the client's connection share.
-	AccountIn(*memory.Pool) *memory.Account
-}
-
-// A message is a response that is waiting to be sent.
-type message struct {
-	answered bool              // the replies to one request have gone before it; or else:
-	end      error             // or else:
-	control  *pb.WatchResponse // or else:
-
-	watchID, revision int64
-	runs              [][]byte // of whole events, in chunks
-	tail              *tail    // follows them, if it is not nil
-	mayFragment       bool
-	load              // of the whole delivery, on its last message to this stream
-}
-
-// A load is what a stream holds for some messages.
-type load struct {
-	chunks      []*chunk
-	own, shared int // bytes: of the messages themselves, and of the chunks
-}
+// offeredAtOnce is more small responses than one write takes.
+const offeredAtOnce = 256
 
 // An outbox is the only part of a stream that the hub shares with another goroutine.
 type outbox struct {
 	sink    Sink
-	queue   pump.Queue[message]
 	bytes   atomic.Int64 // of events queued here
 	ledger  *ledger
 	tails   *tails
+	senders *senders
 	stalled atomic.Bool // a watcher is waiting for room
 	onRoom  func()      // called once after each stall; must not block
 	closed  atomic.Bool
 	// asked counts the requests whose replies have not been sent, and answered is raised as it falls.
 	asked    atomic.Int32
 	answered wait.Signal
+
+	mu      sync.Mutex
+	waiting *messages
+	lane    *lane // the best that those have asked for
+	sending int   // messages that a goroutine has taken
+	emptied sync.Cond
 }
 
-// hasRoom reports whether another revision may be queued. If not, onRoom will be called.
-func (o *outbox) hasRoom() bool {
-	if o.underLimit() {
-		return true
+// room returns how many more bytes may be queued. It leaves enough for the chunk that goes over.
+func (o *outbox) room() int {
+	queued := int(o.bytes.Load())
+	if o.ledger.hasRoom() {
+		return streamBytes - chunkBytes - queued
 	}
-	o.stalled.Store(true)
-	return o.underLimit() // the sender may have made room before it could see the flag
+	return ownBytes - queued
 }
 
-func (o *outbox) underLimit() bool {
-	queued := o.bytes.Load()
-	return queued < ownBytes || queued < streamBytes && o.ledger.hasRoom()
+// awaitRoom has onRoom called once there is some.
+func (o *outbox) awaitRoom() {
+	o.stalled.Store(true)
+	o.reportRoom() // the sender may have made it before it could see the flag
+}
+
+// reportRoom waits for half the room, which keeps each read of the file worth its while.
+func (o *outbox) reportRoom() {
+	if o.stalled.Load() && o.bytes.Load() < streamBytes/2 && o.room() > 0 && o.stalled.Swap(false) {
+		o.onRoom()
+	}
 }
 
 // admitRequest waits until the stream may be owed one more reply, so that a client which
@@ -114,118 +83,154 @@ func (o *outbox) admitRequest(ctx context.Context) bool {
 	return true
 }
 
-// charge counts bytes from when an event is chosen for a watcher until it has been sent.
-func (o *outbox) charge(l *load, own, shared int) {
-	l.own, l.shared = l.own+own, l.shared+shared
-	o.bytes.Add(int64(own + shared))
-	o.ledger.add(own)
+func (o *outbox) push(m message) {
+	ms := newMessages()
+	*ms = append(*ms, m)
+	o.pushAll(ms, true)
 }
 
-func (o *outbox) release(l load) {
-	o.bytes.Add(-int64(l.own + l.shared))
-	o.ledger.add(-l.own)
-	for _, c := range l.chunks {
-		if o.closed.Load() {
-			c.kept.Store(true)
-		}
-		c.release()
+// pushAll takes over ms, and never blocks.
+func (o *outbox) pushAll(ms *messages, prompt bool) {
+	if len(*ms) == 0 {
+		ms.release()
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting == nil {
+		o.waiting = ms
+	} else {
+		*o.waiting = append(*o.waiting, *ms...)
+		ms.release()
+	}
+	l := &o.senders.crowd
+	if prompt || o.lane == &o.senders.prompt {
+		l = &o.senders.prompt
+	}
+	if l != o.lane && o.sending == 0 {
+		l.add(o)
+	}
+	o.lane = l
+}
+
+// length returns how many messages have yet to be sent.
+func (o *outbox) length() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting == nil {
+		return o.sending
+	}
+	return o.sending + len(*o.waiting)
+}
+
+// wait returns once every message has been sent or dropped.
+func (o *outbox) wait() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.waiting != nil || o.sending > 0 {
+		o.emptied.Wait()
 	}
 }
 
-func (o *outbox) drain(messages []message) {
-	for i, m := range messages {
-		if m.answered {
+// serve sends the waiting messages, unless another lane has got to them. What would block is left to a goroutine of its own.
+func (o *outbox) serve(from *lane, scratch *[]Response) {
+	o.mu.Lock()
+	ms := o.waiting
+	if o.lane != from || o.sending > 0 {
+		o.mu.Unlock()
+		return
+	}
+	o.waiting, o.lane, o.sending = nil, nil, len(*ms)
+	o.mu.Unlock()
+	if rest := o.offer(*ms, scratch); len(rest) > 0 {
+		go o.drain(ms, rest)
+	} else {
+		o.served(ms)
+	}
+}
+
+func (o *outbox) drain(ms *messages, rest messages) {
+	for scratch := []Response(nil); len(rest) > 0; rest = o.offer(rest[1:], &scratch) {
+		if err := o.send(rest[0]); err != nil {
+			o.end(err)
+		}
+		o.release(rest[:1])
+	}
+	o.served(ms)
+}
+
+// served puts the outbox back in a lane if more has come.
+func (o *outbox) served(ms *messages) {
+	ms.release()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sending = 0; o.waiting != nil {
+		o.lane.add(o)
+	} else {
+		o.emptied.Broadcast()
+	}
+}
+
+// offer sends or drops what it can without blocking, and returns the rest.
+func (o *outbox) offer(ms messages, scratch *[]Response) (rest messages) {
+	for done := 1; done > 0 && len(ms) > 0; ms = ms[done:] {
+		if done = len(ms); !o.closed.Load() {
+			done = o.offerSome(ms[:min(done, offeredAtOnce)], scratch)
+		}
+		o.release(ms[:done])
+	}
+	return ms
+}
+
+func (o *outbox) offerSome(ms messages, scratch *[]Response) (done int) {
+	responses := (*scratch)[:0]
+	for _, m := range ms {
+		if m.rare == nil {
+			responses = append(responses, Response{WatchID: m.watchID, Revision: m.revision, Events: m.parcel.runs})
+		} else if m.rare.control != nil {
+			responses = append(responses, Response{Control: m.rare.control})
+		} else if m.rare != answered {
+			break
+		}
+	}
+	sent := 0
+	if *scratch = responses; len(responses) > 0 {
+		sent = o.sink.Offer(responses)
+	}
+	for ; done < len(ms) && (sent > 0 || ms[done].rare == answered); done++ {
+		if ms[done].rare != answered {
+			sent--
+		}
+	}
+	return done
+}
+
+// release follows the sending or dropping of messages.
+func (o *outbox) release(ms messages) {
+	bytes, charged, failed := 0, 0, o.closed.Load()
+	for i, m := range ms {
+		if ms[i] = (message{}); m.parcel != nil {
+			m.parcel.release(failed)
+			bytes, charged = bytes+m.bytes, charged+messageBytes
+		}
+		switch {
+		case m.rare == nil:
+		case m.rare == answered:
 			o.asked.Add(-1)
 			o.answered.Raise()
-		} else if !o.closed.Load() {
-			if err := o.send(m); err != nil {
-				o.end(err)
-			}
-		}
-		if messages[i] = (message{}); m.tail != nil {
-			o.tails.pins.Drop(m.tail.id)
-		}
-		if m.control != nil {
-			o.ledger.add(-controlBytes)
-		} else if m.own > 0 {
-			o.release(m.load)
-		}
-		// Waiting for half the room keeps each read of the file worth its while.
-		if o.stalled.Load() && o.bytes.Load() < streamBytes/2 && o.underLimit() && o.stalled.Swap(false) {
-			o.onRoom()
+		case m.rare.control != nil:
+			charged += controlBytes
+		case m.rare.tail != nil:
+			o.tails.pins.Drop(m.rare.tail.id)
 		}
 	}
+	o.ledger.add(-charged)
+	o.bytes.Add(-int64(bytes))
+	o.reportRoom()
 }
 
 func (o *outbox) end(err error) {
 	if !o.closed.Swap(true) {
 		o.sink.End(err)
 	}
-}
-
-func (o *outbox) send(m message) error {
-	if m.end != nil {
-		return m.end
-	}
-	if m.control != nil {
-		return o.sink.Send(m.control, nil)
-	}
-	if m.tail != nil {
-		if size := SizeOf(m.runs) + m.tail.bytes; !m.mayFragment || size <= fragmentBytes {
-			return o.sendWhole(m, size)
-		}
-	}
-	for events := m.runs; len(events) > 0; {
-		n := len(events)
-		if m.mayFragment {
-			n = fitting(events, fragmentBytes)
-		}
-		if err := o.sendFragment(m, events[:n], n < len(events) || m.tail != nil); err != nil {
-			return err
-		}
-		events = events[n:]
-	}
-	if m.tail == nil {
-		return nil
-	}
-	return o.tails.read(m.tail, &o.closed, func(piece []byte, more bool) error { return o.sendFragment(m, [][]byte{piece}, more) })
-}
-
-// sendWhole makes one response of a message's runs and its tail.
-func (o *outbox) sendWhole(m message, size int) error {
-	if err := o.sink.Begin(newResponse(m.watchID, m.revision), size); err != nil {
-		return err
-	}
-	if err := o.sink.SendPart(m.runs); err != nil {
-		return err
-	}
-	return o.tails.read(m.tail, &o.closed, func(piece []byte, _ bool) error { return o.sink.SendPart([][]byte{piece}) })
-}
-
-func (o *outbox) sendFragment(m message, events [][]byte, more bool) error {
-	response := newResponse(m.watchID, m.revision)
-	response.Fragment = more
-	return o.sink.Send(response, events)
-}
-
-// SizeOf returns the bytes in some runs of events.
-func SizeOf(runs [][]byte) (size int) {
-	for _, run := range runs {
-		size += len(run)
-	}
-	return size
-}
-
-// fitting returns how many of the runs fit in limit bytes, and at least one.
-func fitting(events [][]byte, limit int) int {
-	for i, event := range events {
-		if limit -= len(event); limit < 0 {
-			return max(i, 1)
-		}
-	}
-	return len(events)
-}
-
-func newResponse(watchID, revision int64) *pb.WatchResponse {
-	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: revision}, WatchId: watchID}
 }

@@ -110,7 +110,7 @@ func timeBorrowing(b *testing.B, file *backend.View, line recordedLine, everythi
 	}
 	for current := false; !current; time.Sleep(time.Millisecond) {
 		h.await(func() {
-			current = h.head == file.Mark().Revision+returnWrites && h.behind.Load() == 0 && h.ledger.bytes.Load() == 0
+			current = h.head() == file.Mark().Revision+returnWrites && h.countBehind() == 0 && h.ledger.bytes.Load() == 0
 		})
 	}
 	b.StopTimer()
@@ -148,4 +148,14 @@ func (s weighingSink) Send(_ *pb.WatchResponse, events [][]byte) error {
 	s.bytes.Add(int64(SizeOf(events)))
 	return nil
 }
+
+func (s weighingSink) Offer(responses []Response) int {
+	size := 0
+	for _, r := range responses {
+		size += SizeOf(r.Events)
+	}
+	s.bytes.Add(int64(size))
+	return len(responses)
+}
+
 func (weighingSink) End(error) {}

@@ -89,11 +89,11 @@ func (s *Stream) authorize(judged verdict, w *watcher) (sure bool, _ error) {
 func (w *watcher) keyRange() keyRange {
 	switch {
 	case w.oneKey:
-		return keyRange{Key: w.start}
-	case w.end == nil:
-		return keyRange{w.start, []byte{0}}
+		return keyRange{Key: []byte(w.start)}
+	case w.end == "":
+		return keyRange{[]byte(w.start), []byte{0}}
 	}
-	return keyRange{w.start, w.end}
+	return keyRange{[]byte(w.start), []byte(w.end)}
 }
 
 func (w *watcher) permitted(rights auth.Rights) error {

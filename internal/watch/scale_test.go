@@ -34,9 +34,9 @@ func TestLargeDeletionIsHeldOnceAndGivenBack(t *testing.T) {
 	}
 	for _, c := range clients[1:] {
 		c.out.end(ErrResume)
-		c.out.queue.Wait()
+		c.out.wait()
 	}
-	clients[0].out.queue.Wait()
+	clients[0].out.wait()
 	if left := f.hub.opts.Memory.Used(); left != 0 {
 		t.Errorf("%d bytes are still charged", left)
 	}

@@ -43,7 +43,7 @@ type Stream struct {
 	// Owned by the hub's goroutine.
 	watchers  map[int64]*watcher
 	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of rights
-	parcel    parcel
+	portion   portion
 	rights    auth.Rights // as last checked; zero until a create has shown a valid credential
 	grantedBy uint64      // a log index whose state allowed the newest watcher
 	creates   int
@@ -59,38 +59,29 @@ type selection struct {
 
 // A watcher is one cursor over the revisions. The hub's goroutine owns it.
 type watcher struct {
-	selection
+	// A delivery needs only these, which share a cache line.
 	stream *Stream
 	id     int64
-	slot   int // in the hub's index
+	// Nothing before next is still to be delivered, nor anything before its cohort's cursor.
+	next                               int64
+	heard                              bool // has had events since the last periodic progress
+	oneKey, mayFragment, wantsProgress bool
 
-	cohort           *cohort // nil unless it is behind and has room
-	seat, cohortSlot int     // among its members, and in its index
-
-	// Nothing before next is still to be delivered. While the watcher is not
-	// behind, nor is anything up to the hub's head.
-	next   int64
-	behind bool
+	selection
+	cohort     *cohort // nil while it is stalled
+	group      *group  // nil unless its cohort has an index
+	seat, slot int32   // among the members of each
 	// firstProgress is the lowest revision that progress may report: a client
 	// resumes from there, and must not be moved back before its start.
 	firstProgress int64
-	heard         bool // has had events since the last periodic progress
-
-	oneKey, mayFragment, wantsProgress bool
-
-	runs [][]byte // of encoded events: the response being gathered by the current delivery
-	tail *tail    // follows the runs, if it is not nil
-	// The runs have gathered so many bytes, of which taken are of their last revision.
-	gathered, taken int
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
 func (h *Hub) Open(sink Sink) *Stream {
 	s := &Stream{hub: h, account: sink.AccountIn(h.watcherPool), watchers: map[int64]*watcher{}}
 	s.out.sink, s.out.ledger, s.out.answered = sink, &h.ledger, wait.NewSignal()
-	s.out.tails = &h.tails
+	s.out.tails, s.out.senders, s.out.emptied.L = &h.tails, &h.senders, &s.out.mu
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
-	s.out.queue.Init(s.out.drain)
 	if !h.inbox.post(func() { h.admit(s) }) {
 		s.out.end(rpctypes.ErrGRPCStopped)
 	}
@@ -108,14 +99,14 @@ func (s *Stream) Handle(ctx context.Context, request *pb.WatchRequest) {
 		judged = s.judge(ctx, create)
 	}
 	s.hub.inbox.postWhenRoom(func() {
-		defer s.out.queue.Push(message{answered: true})
+		defer s.out.push(message{rare: answered})
 		switch {
 		case s.leaving || s.out.closed.Load():
 		case request.GetCreateRequest() != nil:
 			s.create(judged, request.GetCreateRequest())
 		case request.GetCancelRequest() != nil:
 			if w := s.watchers[request.GetCancelRequest().WatchId]; w != nil {
-				w.cancel(newResponse(w.id, s.hub.head))
+				w.cancel(newResponse(w.id, s.hub.head()))
 			}
 		case request.GetProgressRequest() != nil:
 			s.reportProgress()
@@ -131,11 +122,11 @@ func (s *Stream) Close() {
 
 func (s *Stream) reply(response *pb.WatchResponse) {
 	s.out.ledger.add(controlBytes)
-	s.out.queue.Push(message{control: response})
+	s.out.push(message{rare: &rarity{control: response}})
 }
 
 func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
-	now := max(s.hub.opts.Revision(), s.hub.head)
+	now := max(s.hub.opts.Revision(), s.hub.head())
 	response := newResponse(noWatchID, now)
 	response.Created = true
 	w := s.newWatcher(request, now)
@@ -220,23 +211,25 @@ func (s *Stream) reportProgress() {
 		}
 	}
 	if len(s.watchers) > 0 {
-		s.reply(newResponse(noWatchID, s.hub.head))
+		s.reply(newResponse(noWatchID, s.hub.head()))
 	}
 }
 
 func (w *watcher) bytes() int64 { return int64(watcherBytes + len(w.start) + len(w.end)) }
 
-// delivered returns the revision through which all of the watcher's events are in its outbox.
-func (w *watcher) delivered() int64 {
-	if w.behind {
-		return w.next - 1
+// cursor returns the first revision that is not in the watcher's outbox.
+func (w *watcher) cursor() int64 {
+	if w.cohort == nil {
+		return w.next
 	}
-	return w.stream.hub.head
+	return max(w.next, w.cohort.next)
 }
+
+func (w *watcher) behind() bool { return w.cohort != w.stream.hub.current }
 
 // current reports whether progress at the hub's head would be true of this watcher.
 func (w *watcher) current() bool {
-	return !w.behind && w.firstProgress <= w.stream.hub.head
+	return !w.behind() && w.firstProgress <= w.stream.hub.head()
 }
 
 func (w *watcher) cancel(response *pb.WatchResponse) {

@@ -18,8 +18,6 @@ const (
 	// crowdBytes takes the place of sharedBytes within a revision that several watchers get together.
 	// One copy costs less memory and time than a tail for each. It leaves most of the pool to others.
 	crowdBytes = 128 << 20
-	// tailBytes is about what a tail and its pin take.
-	tailBytes = 256
 	// tailReaders is how many streams read the file at a time.
 	tailReaders = 4
 	// roomPatience is how long a piece waits for the pool, before it tries to go without.
@@ -29,7 +27,8 @@ const (
 // A tail is the rest of a watcher's events in a revision for which there was no room. A delivery
 // only measures it. Its stream then reads it from a pinned view, a piece at a time, as the client takes them.
 type tail struct {
-	id uint64 // of its pin
+	view *backend.View // while it is being measured; and then:
+	id   uint64        // of its pin
 	selection
 	revision int64
 	// floor is the highest compaction floor under which the events read as they were measured.
@@ -37,6 +36,15 @@ type tail struct {
 	first, last uint32 // the places of its events
 	// bytes is the size of them all, and largest that of one.
 	bytes, largest int
+}
+
+// newTail returns an empty tail that starts at an event of the view.
+func newTail(view *backend.View, of selection, event state.Event) *tail {
+	t := &tail{view: view, selection: of, revision: event.Kv.ModRevision, first: event.Place}
+	if t.floor = t.revision; t.prevKV { // those are a revision older, or are gone already
+		t.floor = max(t.revision-1, view.Mark().Floor)
+	}
+	return t
 }
 
 func (t *tail) add(event state.Event, bytes int) {
@@ -85,15 +93,13 @@ func (ts *tails) init(pin func() *backend.View, pool *memory.Pool) {
 	ts.pin, ts.pool, ts.readers = pin, pool, make(chan struct{}, tailReaders)
 }
 
-// begin returns an empty tail that starts at an event of the view. Its pin must be dropped.
-func (ts *tails) begin(view *backend.View, w *watcher, event state.Event) *tail {
+// begin returns a watcher's own copy of a tail that has been measured. Its pin must be dropped.
+func (ts *tails) begin(measured *tail) *tail {
 	ts.lastID++
-	t := &tail{id: ts.lastID, selection: w.selection, revision: event.Kv.ModRevision, first: event.Place}
-	if t.floor = t.revision; t.prevKV { // those are a revision older, or are gone already
-		t.floor = max(t.revision-1, view.Mark().Floor)
-	}
-	ts.pins.Keep(t.id, view, t.floor, 0)
-	return t
+	t := *measured
+	t.id, t.view = ts.lastID, nil
+	ts.pins.Keep(t.id, measured.view, t.floor, 0)
+	return &t
 }
 
 // read lends a tail's pieces to send, unless closed is set meanwhile. None is empty, and

@@ -1,0 +1,67 @@
+package rpc
+
+import (
+	"encoding/binary"
+
+	"github.com/swapline/swapline/internal/memory"
+)
+
+// An Offer gathers as many encoded messages as a stream can take without waiting, for one write.
+// Nothing else may be sent on the stream until Send has been called.
+type Offer struct {
+	stream   *Stream
+	buffer   *buffer
+	room     int
+	messages int
+}
+
+// Offer begins one.
+func (s *Stream) Offer() Offer {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	o := Offer{stream: s}
+	if !s.ended && len(s.unsent) == 0 && len(c.waiting) == 0 && c.hasRoom() {
+		if o.room = min(s.window, c.window, writeSize); !c.affords(o.room) { // the kernel may not take it
+			o.room = min(o.room, memory.Allowance)
+		}
+	}
+	return o
+}
+
+// Add copies a message that is in parts, or reports false if there is no room for it.
+func (o *Offer) Add(head []byte, rest [][]byte) bool {
+	size := len(head)
+	for _, part := range rest {
+		size += len(part)
+	}
+	if prefixSize+size > o.room {
+		return false
+	}
+	if o.buffer == nil {
+		o.buffer = newBuffer()
+	}
+	b := append(binary.BigEndian.AppendUint32(append(o.buffer.bytes, 0), uint32(size)), head...)
+	for _, part := range rest {
+		b = append(b, part...)
+	}
+	o.buffer.bytes, o.room, o.messages = b, o.room-prefixSize-size, o.messages+1
+	return true
+}
+
+// Send writes the messages, and returns how many there were. If the stream has ended, that is none.
+func (o *Offer) Send() (messages int) {
+	if o.messages == 0 {
+		return 0
+	}
+	s, c := o.stream, o.stream.conn
+	c.mu.Lock()
+	defer c.unlock()
+	if s.send(o.buffer, o.messages) != nil {
+		return 0
+	}
+	if !c.inTurn {
+		c.flush()
+	}
+	return o.messages
+}

@@ -1,0 +1,167 @@
+package watch
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// A crowdSink takes all that it is offered, once its gate is open, and counts the responses and the offers.
+type crowdSink struct {
+	partless
+	gate              *sync.RWMutex
+	responses, offers *atomic.Int64
+}
+
+func newCrowdSink() crowdSink {
+	return crowdSink{gate: new(sync.RWMutex), responses: new(atomic.Int64), offers: new(atomic.Int64)}
+}
+
+func (s crowdSink) Offer(responses []Response) int {
+	s.gate.RLock()
+	defer s.gate.RUnlock()
+	s.offers.Add(1)
+	s.responses.Add(int64(len(responses)))
+	return len(responses)
+}
+func (s crowdSink) Send(*pb.WatchResponse, [][]byte) error { s.responses.Add(1); return nil }
+func (crowdSink) End(error)                                {}
+
+// join opens streams at once, each with so many watchers, and returns when all have been answered.
+func (s crowdSink) join(f *fixture, streams, each int, create func(number int) *pb.WatchCreateRequest) []*Stream {
+	opened := make([]*Stream, streams)
+	var joining sync.WaitGroup
+	for i := range opened {
+		opened[i] = f.hub.Open(s)
+		joining.Go(func() {
+			for j := range each {
+				opened[i].Handle(f.t.Context(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create(i*each + j)}})
+			}
+		})
+	}
+	joining.Wait()
+	f.awaitSent(opened)
+	s.responses.Store(0)
+	s.offers.Store(0)
+	return opened
+}
+
+// awaitSent returns once no watcher is behind, and the streams have sent all that they have.
+func (f *fixture) awaitSent(streams []*Stream) {
+	for behind := 1; behind > 0; time.Sleep(time.Millisecond) {
+		f.hub.await(func() { behind = f.hub.countBehind() })
+	}
+	for _, s := range streams {
+		s.out.wait()
+	}
+}
+
+func hotKey(int) *pb.WatchCreateRequest { return key("hot") }
+
+func TestWritesThatWaitForTheHubShareAResponseAndAWrite(t *testing.T) {
+	const streams, each, writes = 20, 100, 50
+	f, sink := newFixture(t, 0), newCrowdSink()
+	crowd := sink.join(f, streams, each, hotKey)
+	f.hub.await(func() {
+		for range writes {
+			f.Do(put("hot", "v"))
+		}
+	})
+	f.awaitSent(crowd)
+	if responses, offers := sink.responses.Load(), sink.offers.Load(); responses != streams*each || offers != streams {
+		t.Errorf("%d watchers on %d streams were sent %d responses in %d offers", streams*each, streams, responses, offers)
+	}
+}
+
+func TestCrowdThatIsBeingSentAnEventHoldsUpNoOtherWatcher(t *testing.T) {
+	f, sink := newFixture(t, 0), newCrowdSink()
+	crowd := sink.join(f, crowdWatchers, 1, hotKey)
+	bystander := f.connect(nobody)
+	bystander.watch(key("a"))
+	sink.gate.Lock()
+	f.Do(put("hot", "1"))
+	f.settle()
+	f.Do(put("a", "2"))
+	bystander.expect("3 PUT a=2")
+	sink.gate.Unlock()
+	if f.awaitSent(crowd); sink.responses.Load() != crowdWatchers {
+		t.Errorf("the crowd was sent %d responses", sink.responses.Load())
+	}
+}
+
+func TestEventsGoBetweenRequestsThatTakeLong(t *testing.T) {
+	f := newFixture(t, 0)
+	f.connect(nobody).watch(key("a"))
+	var head int64
+	f.hub.await(func() {
+		f.hub.inbox.post(func() { f.Do(put("a", "1")); time.Sleep(2 * taskTurn) })
+		f.hub.inbox.post(func() { head = f.hub.head() })
+	})
+	if f.settle(); head != 2 {
+		t.Errorf("the second request was taken at revision %d, ahead of the event", head)
+	}
+}
+
+// BenchmarkBystander reports a lone watcher's longest wait for an event while a million others hear a hot key, or reconnect.
+func BenchmarkBystander(b *testing.B) {
+	const streams, each = 2000, 500
+	value := strings.Repeat("v", 500)
+	watchBeside := func(b *testing.B, f *fixture, work func()) {
+		bystander := f.connect(nobody)
+		bystander.watch(key("lone"))
+		var longest time.Duration
+		for b.Loop() {
+			var done atomic.Bool
+			go func() { work(); done.Store(true) }()
+			for ; !done.Load(); time.Sleep(5 * time.Millisecond) {
+				began := time.Now()
+				f.Do(put("lone", value))
+				bystander.next()
+				longest = max(longest, time.Since(began))
+			}
+		}
+		b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
+	}
+	b.Run("hot key", func(b *testing.B) {
+		f := newFixture(b, 0)
+		crowd := newCrowdSink().join(f, streams, each, hotKey)
+		watchBeside(b, f, func() {
+			for range 50 {
+				f.Do(put("hot", value))
+				time.Sleep(2 * time.Millisecond)
+			}
+			f.awaitSent(crowd)
+		})
+	})
+	b.Run("reconnecting", func(b *testing.B) {
+		f, sink := newFixture(b, 0), newCrowdSink()
+		var lost int64
+		prefix := func(number int) *pb.WatchCreateRequest {
+			return &pb.WatchCreateRequest{Key: fmt.Appendf(nil, "m/%07d/", number), RangeEnd: fmt.Appendf(nil, "m/%07d0", number), StartRevision: lost}
+		}
+		crowd := sink.join(f, streams, each, prefix)
+		watchBeside(b, f, func() {
+			var done atomic.Bool
+			var writing sync.WaitGroup
+			writing.Go(func() { // 6,000 writes a second
+				for i, began := 0, time.Now(); !done.Load(); time.Sleep(time.Millisecond) {
+					for ; i < int(time.Since(began).Seconds()*6000); i++ {
+						f.Do(put(fmt.Sprintf("m/%07d/k", i*7919%(streams*each)), value))
+					}
+				}
+			})
+			lost = f.Revision()
+			for _, s := range crowd {
+				s.Close()
+			}
+			crowd = sink.join(f, streams, each, prefix)
+			done.Store(true)
+			writing.Wait()
+		})
+	})
+}

@@ -1,0 +1,145 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A feed is the events that a delivery has gathered for one group. So an
+// event costs the same however many watch it, and a watcher however many events it takes.
+type feed struct {
+	group *group
+	from  int64 // no member is due an earlier revision
+	runs  []run
+	tail  *tail // the rest of the last revision, if there was no room for it
+	bytes int
+	// taken is the bytes of the last run's revision.
+	taken int
+}
+
+// A run is consecutive encoded events of one revision. One with no chunk stands for the feed's tail.
+type run struct {
+	revision int64
+	chunk    *chunk
+	events   []byte
+	count    int
+}
+
+var spareFeeds = sync.Pool{New: func() any { return new(feed) }}
+
+func newFeed(g *group) *feed {
+	f := spareFeeds.Get().(*feed)
+	f.group, f.from, g.feed = g, g.members[0].next, f
+	for _, w := range g.members { // which also fetches them all from memory at once
+		f.from = min(f.from, w.next)
+	}
+	return f
+}
+
+func (f *feed) release() {
+	clear(f.runs)
+	f.group.feed, *f = nil, feed{runs: f.runs[:0]}
+	spareFeeds.Put(f)
+}
+
+// takenOf returns the bytes that the feed has of the latest revision.
+func (f *feed) takenOf(revision int64) int {
+	if n := len(f.runs); n == 0 || f.runs[n-1].revision != revision {
+		return 0
+	}
+	return f.taken
+}
+
+func (f *feed) add(revision int64, c *chunk, event []byte) {
+	taken := f.takenOf(revision)
+	f.taken, f.bytes = taken+len(event), f.bytes+len(event)
+	if taken == 0 || !lengthen(&f.runs[len(f.runs)-1].events, event) {
+		f.runs = append(f.runs, run{revision: revision, chunk: c, events: event})
+	}
+	f.runs[len(f.runs)-1].count++
+}
+
+// placeOf returns the place of the first run at or after a revision.
+func (f *feed) placeOf(revision int64) int {
+	if revision <= f.runs[0].revision {
+		return 0
+	}
+	place, _ := slices.BinarySearchFunc(f.runs, revision, func(r run, revision int64) int { return cmp.Compare(r.revision, revision) })
+	return place
+}
+
+// fitting returns where a watcher stops that starts at first. It takes whole revisions
+// until it has no room, and whatever its room one that its stream has begun.
+func (f *feed) fitting(first, room int, begun int64) (past int) {
+	var last run
+	for past = first; past < len(f.runs); past++ {
+		r := f.runs[past]
+		if room <= 0 && r.revision != last.revision && (r.revision != begun || past > first) {
+			break
+		}
+		if r.chunk != nil && r.chunk != last.chunk {
+			room -= r.chunk.size
+		}
+		room, last = room-runBytes, r
+	}
+	return past
+}
+
+// pack makes a parcel of the runs in [first, past).
+func (f *feed) pack(first, past int, l *ledger) *parcel {
+	p := &parcel{first: first, past: past, ledger: l}
+	p.runs, p.chunks = p.oneRun[:0], p.oneChunk[:0]
+	var last *chunk
+	for i, r := range f.runs[first:past] {
+		if p.events += r.count; r.chunk == nil {
+			p.size += streamBytes // so that nothing is queued behind a tail
+			break
+		}
+		if r.chunk == last && lengthen(&p.runs[len(p.runs)-1], r.events) {
+			continue
+		}
+		if p.runs = append(p.runs, r.events); r.chunk != last {
+			r.chunk.holders.Add(1)
+			p.chunks, p.size, last = append(p.chunks, r.chunk), p.size+r.chunk.size, r.chunk
+		}
+		if i == 1 && len(p.chunks) == 2 { // so probably each has a chunk of its own
+			p.runs, p.chunks = slices.Grow(p.runs, past-first-2), slices.Grow(p.chunks, past-first-2)
+		}
+	}
+	p.size += p.own()
+	l.add(p.own())
+	return p
+}
+
+// A parcel is the events of one response, for every watcher that is sent the same.
+type parcel struct {
+	runs    [][]byte // of whole events
+	holders atomic.Int32
+	size    int // what it counts for in a stream
+	chunks  []*chunk
+	ledger  *ledger
+
+	events      int
+	first, past int // its place in the feed
+	oneRun      [1][]byte
+	oneChunk    [1]*chunk
+}
+
+// own is about what the parcel takes besides its chunks.
+func (p *parcel) own() int { return parcelBytes + len(p.runs)*runBytes }
+
+// release lets go of a parcel. After a failure the stream may have kept some of its bytes.
+func (p *parcel) release(failed bool) {
+	for i := 0; failed && i < len(p.chunks); i++ {
+		p.chunks[i].kept.Store(true)
+	}
+	if p.holders.Add(-1) > 0 {
+		return
+	}
+	p.ledger.add(-p.own())
+	for _, c := range p.chunks {
+		c.release()
+	}
+}

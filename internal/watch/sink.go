@@ -1,0 +1,39 @@
+package watch
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// A Sink is the transport of one stream.
+type Sink interface {
+	// Offer sends as many of the responses as it can at once, from the first on, and returns how many.
+	// It never blocks, keeps nothing, and sends none that might need fragments. The next is then given to Send or Begin.
+	Offer(responses []Response) (sent int)
+	// Send may block, and is never called concurrently. The response's header has only its
+	// revision set. Its encoding is to be followed by events, which other streams share.
+	Send(response *pb.WatchResponse, events [][]byte) error
+	// Begin is Send for size bytes of events, which must all follow through SendPart.
+	Begin(response *pb.WatchResponse, size int) error
+	// SendPart may keep the events only after an error.
+	SendPart(events [][]byte) error
+	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
+	End(error)
+	// Resumes reports whether the client would reopen its watches after ErrResume.
+	Resumes() bool
+	// HearsRefusals reports whether the client would notice a refused create, and go on with its other watches.
+	HearsRefusals() bool
+	// Credential returns the stream's credential as it stands now, which counts as a use of its token.
+	Credential() state.Credential
+	// AccountIn returns the account that all streams of the client's connection share.
+	AccountIn(*memory.Pool) *memory.Account
+}
+
+// A Response is Control if that is not nil. Otherwise it is encoded events for one watcher, with a header at Revision.
+type Response struct {
+	Control           *pb.WatchResponse
+	WatchID, Revision int64
+	Events            [][]byte
+}
