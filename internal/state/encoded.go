@@ -36,8 +36,11 @@ func keyValueSize(v *version, valueBytes int) int {
 }
 
 // appendKeyValue adds a live version to the keys of an encoded RangeResponse.
-func appendKeyValue(b []byte, v *version) []byte {
-	b = protowire.AppendVarint(protowire.AppendTag(b, kvsField, protowire.BytesType), uint64(keyValueSize(v, len(v.value))))
+func appendKeyValue(b []byte, v *version) []byte { return appendVersion(b, kvsField, v) }
+
+// appendVersion adds a field that is a KeyValue.
+func appendVersion(b []byte, field protowire.Number, v *version) []byte {
+	b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(keyValueSize(v, len(v.value))))
 	b = protowire.AppendBytes(protowire.AppendTag(b, keyField, protowire.BytesType), v.key)
 	b = appendField(appendField(appendField(b, createdField, v.created), modifiedField, v.at.revision), versionField, v.number)
 	if len(v.value) > 0 {

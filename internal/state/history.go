@@ -3,6 +3,7 @@ package state
 import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -63,19 +64,73 @@ func history(r backend.Reader, from locator, end int64, visit func(Event) bool) 
 // the event created it or that revision is compacted. r must have reached the
 // event's revision, but may be any later view of any file.
 func Previous(r backend.Reader, e Event) (*mvccpb.KeyValue, error) {
-	k, before := keyspaceOf(r), e.Kv.ModRevision-1
-	if e.IsCreate() || before < k.floor {
-		return nil, nil
-	}
 	var v version
-	var err error
-	if e.previous.revision != 0 && e.previous.revision <= before {
-		err = k.read(&v, e.previous.key())
-	} else if v, err = k.get(e.Kv.Key, before); err == nil && v.live() {
-		err = k.load(&v)
-	}
-	if err != nil || !v.live() {
+	if err := keyspaceOf(r).readPrevious(&v, e, nil); err != nil || !v.live() {
 		return nil, err
 	}
 	return v.keyValue(), nil
+}
+
+// readPrevious leaves v not live if there is none. It may use scratch, which must last as long as v.
+func (k keyspace) readPrevious(v *version, e Event, scratch []byte) (err error) {
+	switch before := e.Kv.ModRevision - 1; {
+	case e.IsCreate() || before < k.floor:
+		*v = version{}
+	case e.previous.revision != 0 && e.previous.revision <= before:
+		err = k.read(v, e.previous.append(scratch))
+	default:
+		if *v, err = k.get(e.Kv.Key, before); err == nil && v.live() {
+			err = k.load(v)
+		}
+	}
+	return err
+}
+
+// The numbers of WatchResponse.Events, and of an Event's fields.
+const (
+	EventsField = 11
+
+	EventTypeField, EventKVField, EventPreviousField = 1, 2, 3
+)
+
+// An EventEncoder writes events as they appear inside a WatchResponse, with no allocation. The zero value is ready for use.
+type EventEncoder struct {
+	kind          mvccpb.Event_EventType
+	now, previous version
+	size          int
+
+	window  backend.Window // holds previous
+	scratch [locatorBytes]byte
+}
+
+// Measure takes an event, with what [Previous] gives if r is not nil, and returns how many bytes Append will add.
+func (c *EventEncoder) Measure(e Event, r backend.Reader) (size int, err error) {
+	const tag = 1
+	kv := e.Kv
+	c.now = version{key: kv.Key, at: locator{revision: kv.ModRevision}, number: kv.Version, created: kv.CreateRevision, lease: kv.Lease, value: kv.Value}
+	c.kind, c.previous.number, c.size = e.Type, 0, tag+protowire.SizeBytes(keyValueSize(&c.now, len(kv.Value)))
+	if c.kind != mvccpb.Event_PUT {
+		c.size += tag + protowire.SizeVarint(uint64(c.kind))
+	}
+	if r != nil {
+		k := keyspaceOf(r)
+		k.window = &c.window
+		if err = k.readPrevious(&c.previous, e, c.scratch[:0]); err != nil {
+			c.previous.number = 0
+		}
+	}
+	if c.previous.live() {
+		c.size += tag + protowire.SizeBytes(keyValueSize(&c.previous, len(c.previous.value)))
+	}
+	return tag + protowire.SizeBytes(c.size), err
+}
+
+// Append adds the event that was measured last, which must still be valid.
+func (c *EventEncoder) Append(b []byte) []byte {
+	b = protowire.AppendVarint(protowire.AppendTag(b, EventsField, protowire.BytesType), uint64(c.size))
+	b = appendVersion(appendField(b, EventTypeField, int64(c.kind)), EventKVField, &c.now)
+	if c.previous.live() {
+		b = appendVersion(b, EventPreviousField, &c.previous)
+	}
+	return b
 }

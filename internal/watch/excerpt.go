@@ -16,11 +16,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// The numbers of some fields: of an Event, and of a KeyValue.
-const (
-	typeField, kvField, previousField = 1, 2, 3
-	keyField, modifiedField           = 1, 3
-)
+// The numbers of two of a KeyValue's fields.
+const keyField, modifiedField = 1, 3
 
 var errBadExcerpt = errors.New("the peer's excerpt is malformed")
 
@@ -55,7 +52,7 @@ func parseExcerpt(frame []byte, want Want) (*excerpt, error) {
 	x := &excerpt{from: want.From, hasPrevious: want.PrevKV}
 	rest := fieldReader{frame: frame, end: len(frame)}
 	eventsEnd := 0
-	for rest.next() && rest.number == eventsField {
+	for rest.next() && rest.number == state.EventsField {
 		event, ok := parseEvent(rest.inner())
 		if !ok {
 			return nil, errBadExcerpt
@@ -76,9 +73,9 @@ func parseEvent(fields fieldReader) (e lentEvent, ok bool) {
 	e.body, e.previous = int32(fields.at), int32(fields.end)
 	for start := fields.at; fields.next(); start = fields.at {
 		switch fields.number {
-		case typeField:
+		case state.EventTypeField:
 			e.deleted = fields.value == uint64(mvccpb.Event_DELETE)
-		case kvField:
+		case state.EventKVField:
 			for kv := fields.inner(); e.revision == 0 && kv.next(); {
 				switch kv.number {
 				case keyField:
@@ -87,7 +84,7 @@ func parseEvent(fields fieldReader) (e lentEvent, ok bool) {
 					e.revision = int64(kv.value)
 				}
 			}
-		case previousField:
+		case state.EventPreviousField:
 			e.previous = int32(start)
 			return e, e.revision > 0 && fields.at == fields.end
 		}
@@ -154,13 +151,13 @@ func (x *excerpt) encoded(place int, withPrevious bool) (*chunk, []byte) {
 func (x *excerpt) leaveOutPrevious() {
 	frame, size := x.frame(), 0
 	for _, e := range x.events {
-		size += protowire.SizeTag(eventsField) + protowire.SizeBytes(int(e.previous-e.body))
+		size += protowire.SizeTag(state.EventsField) + protowire.SizeBytes(int(e.previous-e.body))
 	}
 	b := peer.Borrow(size)
 	for i := range x.events {
 		e := &x.events[i]
 		e.start[0] = int32(len(b))
-		b = protowire.AppendBytes(protowire.AppendTag(b, eventsField, protowire.BytesType), frame.bytes[e.body:e.previous])
+		b = protowire.AppendBytes(protowire.AppendTag(b, state.EventsField, protowire.BytesType), frame.bytes[e.body:e.previous])
 		e.end[0] = int32(len(b))
 	}
 	x.forms[0] = &chunk{bytes: b, size: size, pooled: true}
