@@ -32,8 +32,8 @@ func (l *ledger) hasRoom() bool { return l.isUnder(sharedBytes) }
 
 func (l *ledger) isUnder(limit int64) bool { return l.bytes.Load() < limit && l.account.Affords(0) }
 
-// A chunk holds consecutive encoded events, of one revision or one excerpt, for every
-// stream that sends any of them. It is charged once, until the last of those lets go.
+// A chunk holds consecutive encoded events, of one revision unless they are a dense group's or a peer's,
+// for every stream that sends any of them. It is charged once, until the last of those lets go.
 type chunk struct {
 	bytes   []byte // never moves; only the hub's goroutine reads or changes the length
 	size    int    // what it counts for in a stream
@@ -77,17 +77,22 @@ type tape struct {
 	size     int    // of the latest event; zero if it has not been measured
 }
 
-// reserve makes room for an event, and reports whether that took a new chunk. A revision's
-// chunks start at the size of its first event and double, so a lone event wastes nothing.
-func (t *tape) reserve(revision int64, bytes int) (fresh bool) {
-	size := bytes
-	if t.chunk != nil && t.revision == revision {
-		if len(t.chunk.bytes)+bytes <= t.chunk.size {
-			return false
-		}
+// reserve makes room for an event, and reports whether that took a new chunk. A revision's chunks start at the size of
+// its first event and double, so a lone event wastes nothing. A dense tape's are whole and reused, while there is room.
+func (t *tape) reserve(revision int64, bytes int, dense bool, l *ledger) (fresh bool) {
+	size, sameRevision := bytes, t.chunk != nil && t.revision == revision
+	if t.revision = revision; t.chunk != nil && (sameRevision || t.chunk.pooled) && len(t.chunk.bytes)+bytes <= t.chunk.size {
+		return false
+	}
+	if sameRevision {
 		size = max(bytes, min(2*t.chunk.size, chunkBytes))
 	}
-	t.chunk, t.revision = &chunk{bytes: make([]byte, 0, size), size: size}, revision
+	if dense && size <= chunkBytes && l.hasRoom() {
+		t.chunk = &chunk{bytes: peer.Borrow(chunkBytes), size: chunkBytes, pooled: true}
+	} else {
+		t.chunk = &chunk{bytes: make([]byte, 0, size), size: size}
+	}
+	t.chunk.chargeTo(l)
 	return true
 }
 

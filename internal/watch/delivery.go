@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// inPlaceBytes is how much a group must take of an excerpt before it may keep all of that in memory.
-	inPlaceBytes = 16 << 10
+	// A group that takes denseBytes at a time may keep more than its own events in memory: a peer's excerpt, or a chunk of many revisions.
+	denseBytes = 32 << 10
 	// A delivery hands out what it has once a feed has feedBytes, or all have passBytes.
 	// Little is then wasted on a watcher whose stream turns out to be full.
 	feedBytes = 256 << 10
@@ -30,7 +30,7 @@ type delivery struct {
 
 	revision int64    // of the latest event
 	matched  []*group // that take it
-	tapes    [2]tape  // without and with previous values
+	tapes    [4]tape  // without and with previous values; and the same for dense groups
 
 	// Since events were last handed out:
 	feeds  []*feed
@@ -94,7 +94,9 @@ func (d *delivery) offer(event state.Event) {
 		}
 	}
 	d.matched = takers
-	d.tapes[0].last, d.tapes[0].size, d.tapes[1].last, d.tapes[1].size = nil, 0, nil, 0
+	for i := range d.tapes {
+		d.tapes[i].last, d.tapes[i].size = nil, 0
+	}
 	for _, g := range takers {
 		d.give(g.feed, event)
 	}
@@ -108,7 +110,11 @@ func (s *selection) filters(event state.Event) bool {
 }
 
 func (d *delivery) give(f *feed, event state.Event) {
-	switch t := &d.tapes[formOf(f.group.prevKV)]; {
+	t := &d.tapes[formOf(f.group.prevKV)]
+	if f.isDense(0) {
+		t = &d.tapes[2+formOf(f.group.prevKV)]
+	}
+	switch {
 	case d.sendsInPlace(f):
 		c, encoded := d.lent.encoded(d.place, f.group.prevKV)
 		f.add(d.revision, c, encoded)
@@ -131,7 +137,7 @@ func (d *delivery) sendsInPlace(f *feed) bool {
 		return false
 	}
 	_, encoded := d.lent.encoded(d.place, f.group.prevKV)
-	return f.bytes+len(encoded) >= inPlaceBytes
+	return f.isDense(len(encoded))
 }
 
 // encode puts the event on the tape, once however many take it. If it belongs
@@ -147,11 +153,11 @@ func (d *delivery) encode(t *tape, f *feed, event state.Event) bool {
 	if f.tail != nil || !d.mayHold(f, f.takenOf(d.revision)+t.size) {
 		return false
 	}
-	if !fresh { // the encoder may have measured the other form since
+	if !fresh { // the encoder may have measured another form since
 		t.size = d.measure(event, f.group.prevKV)
 	}
-	if t.reserve(d.revision, t.size) {
-		t.chunk.chargeTo(&d.hub.ledger).holders.Add(1)
+	if t.reserve(d.revision, t.size, f.isDense(0), &d.hub.ledger) {
+		t.chunk.holders.Add(1)
 		d.chunks = append(d.chunks, t.chunk)
 	}
 	start := len(t.chunk.bytes)
@@ -196,7 +202,7 @@ func (d *delivery) handOut(end int64) {
 		c.release()
 	}
 	d.cohort.next, d.responses = max(d.cohort.next, end), d.responses+out.responses
-	d.feeds, d.chunks, d.tapes, d.held, d.due = d.feeds[:0], d.chunks[:0], [2]tape{}, 0, false
+	d.feeds, d.chunks, d.tapes, d.held, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, false
 	out.send()
 }
 

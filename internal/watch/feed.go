@@ -40,9 +40,13 @@ func newFeed(g *group) *feed {
 
 func (f *feed) release() {
 	clear(f.runs)
+	f.group.dense = f.bytes >= denseBytes
 	f.group.feed, *f = nil, feed{runs: f.runs[:0]}
 	spareFeeds.Put(f)
 }
+
+// isDense reports whether the feed is, once it has so many more bytes.
+func (f *feed) isDense(more int) bool { return f.group.dense || f.bytes+more >= denseBytes }
 
 // takenOf returns the bytes that the feed has of the latest revision.
 func (f *feed) takenOf(revision int64) int {
@@ -70,21 +74,29 @@ func (f *feed) placeOf(revision int64) int {
 	return place
 }
 
-// fitting returns where a watcher stops that starts at first. It takes whole revisions
-// until it has no room, and whatever its room one that its stream has begun.
+// fitting returns where a watcher stops that starts at first. It takes whole revisions until one
+// needs a chunk for which it has no room, and whatever its room one that its stream has begun.
 func (f *feed) fitting(first, room int, begun int64) (past int) {
 	var last run
 	for past = first; past < len(f.runs); past++ {
 		r := f.runs[past]
-		if room <= 0 && r.revision != last.revision && (r.revision != begun || past > first) {
-			break
+		if r.chunk != last.chunk || r.chunk == nil {
+			if room <= 0 && r.revision != last.revision && (r.revision != begun || past > first) {
+				break
+			}
+			room -= r.size()
 		}
-		if r.chunk != nil && r.chunk != last.chunk {
-			room -= r.chunk.size
-		}
-		room, last = room-runBytes, r
+		last = r
 	}
 	return past
+}
+
+// size is what a run counts for in a stream that lacks its chunk.
+func (r run) size() int {
+	if r.chunk == nil {
+		return streamBytes // so that nothing is queued behind a tail
+	}
+	return r.chunk.size + runBytes
 }
 
 // pack makes a parcel of the runs in [first, past).
@@ -94,7 +106,7 @@ func (f *feed) pack(first, past int, l *ledger) *parcel {
 	var last *chunk
 	for i, r := range f.runs[first:past] {
 		if p.events += r.count; r.chunk == nil {
-			p.size += streamBytes // so that nothing is queued behind a tail
+			p.size += r.size()
 			break
 		}
 		if r.chunk == last && lengthen(&p.runs[len(p.runs)-1], r.events) {

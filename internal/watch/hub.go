@@ -211,6 +211,9 @@ func (h *Hub) stop(cause error) {
 
 // advance takes the applier's batches. They make one delivery, so a hub that is late sends fewer responses.
 func (h *Hub) advance(batches []batch) {
+	if len(batches) == 0 {
+		return
+	}
 	d, next := delivery{hub: h, cohort: h.current}, h.current.next
 	for _, b := range batches {
 		if b.authChanged {

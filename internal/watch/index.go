@@ -43,6 +43,7 @@ type group struct {
 	selection
 	members []*watcher
 	sibling *group // the next with the same span
+	dense   bool   // its last feed had denseBytes
 	feed    *feed  // what the current delivery has for it
 }
 
