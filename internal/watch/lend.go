@@ -14,6 +14,8 @@ import (
 const (
 	// excerptBytes crosses even a slow link that is busy with the file in good time.
 	excerptBytes = 512 << 10
+	// An excerpt ends within excerptSlack of that, so that it nearly always fits a buffer of that size.
+	excerptSlack = 32 << 10
 	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
 	largestExcerpt = 32 << 20
 	// reportTries of a millisecond each cover the moment between the applier's publishing a view and reporting it.
@@ -33,10 +35,10 @@ var (
 	errNotLending   = errors.New("this replica is behind too")
 )
 
-// appendExcerpt answers a Want with whole revisions, as an encoded WatchResponse. Its header
+// appendExcerpt answers a Want with whole revisions before end, as an encoded WatchResponse. Its header
 // says through which, Fragment that there are more, and CompactRevision that From is gone.
 // It also returns where the next one starts, or zero if this is the last.
-func appendExcerpt(b []byte, r backend.Reader, want Want) (_ []byte, next int64, err error) {
+func appendExcerpt(b []byte, r backend.Reader, want Want, end int64) (_ []byte, next int64, err error) {
 	mark := r.Mark()
 	excerpt := newResponse(noWatchID, mark.Revision)
 	switch {
@@ -45,8 +47,8 @@ func appendExcerpt(b []byte, r backend.Reader, want Want) (_ []byte, next int64,
 		excerpt.CompactRevision = mark.Floor
 	default:
 		e := encoder{reader: r}
-		end, err := readRevisions(r, want.From, min(want.From+passEvents, mark.Revision+1), passEvents,
-			func(int64) bool { return len(b) >= excerptBytes || e.err != nil },
+		end, err := readRevisions(r, want.From, min(end, want.From+passEvents, mark.Revision+1), passEvents,
+			func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
 			func(event state.Event) {
 				if len(b) > largestExcerpt {
 					e.fail(errHugeRevision)
@@ -90,16 +92,13 @@ func (h *Hub) Lend(line Line, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	var excerpt []byte
-	for want, frames := asked.Want, [][]byte{head}; ; frames = nil {
-		if excerpt, want.From, err = appendExcerpt(excerpt[:0], view, want); err != nil {
-			return err
-		}
+	frames := [][]byte{head}
+	return eachExcerpt(view, asked.Want, func(excerpt []byte) error {
 		if !h.opts.Ready() { // asked last, as reading may have found damage
 			return errNotLending
 		}
-		if err := line.WriteFrames(append(frames, excerpt)...); err != nil || want.From == 0 {
-			return err
-		}
-	}
+		err := line.WriteFrames(append(frames, excerpt)...)
+		frames = nil
+		return err
+	})
 }

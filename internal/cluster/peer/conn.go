@@ -115,7 +115,8 @@ func (c *Conn) WriteFrames(frames ...[]byte) error {
 		}
 		size += len(frameHeader{}) + len(frame)
 	}
-	buffer := make([]byte, 0, size)
+	buffer := Borrow(size)
+	defer Return(buffer)
 	for _, frame := range frames {
 		buffer = appendFrame(buffer, nil, frame)
 	}
