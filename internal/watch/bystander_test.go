@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -76,6 +77,32 @@ func TestWritesThatWaitForTheHubShareAResponseAndAWrite(t *testing.T) {
 	if responses, offers := sink.responses.Load(), sink.offers.Load(); responses != streams*each || offers != streams {
 		t.Errorf("%d watchers on %d streams were sent %d responses in %d offers", streams*each, streams, responses, offers)
 	}
+}
+
+func TestHeldBatchesGoOutTogetherInTimeOrAheadOfARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		c := f.connect(nobody)
+		c.watch(key("a"))
+		for _, asks := range []bool{false, true} {
+			synctest.Wait()
+			began := time.Now()
+			f.hub.inbox.hold(longestPause)
+			for range 2 {
+				f.Do(put("a", "v"))
+				synctest.Wait()
+			}
+			want := longestPause
+			if asks {
+				c.askProgress()
+				want = 0
+			}
+			if got := c.next(); len(got.Events) != 2 || time.Since(began) != want {
+				t.Errorf("%d events came after %v, want 2 after %v", len(got.Events), time.Since(began), want)
+			}
+		}
+		c.expectProgress(5)
+	})
 }
 
 func TestCrowdThatIsBeingSentAnEventHoldsUpNoOtherWatcher(t *testing.T) {

@@ -38,7 +38,7 @@ type delivery struct {
 	held   int      // their bytes
 	due    bool     // no further revision should join
 
-	bytes, responses int // in all
+	bytes, responses, streams int // in all
 }
 
 // full reports whether a pass should stop. The cohorts ahead get one that starts where they are.
@@ -201,7 +201,7 @@ func (d *delivery) handOut(end int64) {
 	for _, c := range d.chunks {
 		c.release()
 	}
-	d.cohort.next, d.responses = max(d.cohort.next, end), d.responses+out.responses
+	d.cohort.next, d.responses, d.streams = max(d.cohort.next, end), d.responses+out.responses, d.streams+len(out.streams)
 	d.feeds, d.chunks, d.tapes, d.held, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, false
 	out.send()
 }

@@ -44,8 +44,14 @@ import (
 // DefaultProgressInterval is etcd's.
 const DefaultProgressInterval = 10 * time.Minute
 
-// taskTurn is how long clients' requests may keep events waiting.
-const taskTurn = 5 * time.Millisecond
+const (
+	// taskTurn is how long clients' requests may keep events waiting.
+	taskTurn = 5 * time.Millisecond
+	// Writing to a socket costs about as much as twenty events. So on a busy replica, the next delivery
+	// waits pausePerStream for each stream that the last one wrote to, if that is within these bounds.
+	pausePerStream           = 100 * time.Microsecond
+	leastPause, longestPause = 2 * time.Millisecond, 20 * time.Millisecond
+)
 
 // Clients take this as they do ErrResume.
 var errUnreadable = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")
@@ -233,6 +239,10 @@ func (h *Hub) advance(batches []batch) {
 		}
 	}
 	d.finish(next)
+	busy := float64(cores.Linger()) / float64(cores.MostLinger)
+	if pause := time.Duration(busy * float64(min(time.Duration(d.streams)*pausePerStream, longestPause))); pause >= leastPause {
+		h.inbox.hold(pause)
+	}
 }
 
 // jump moves the head to the newest view.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"sync"
+	"time"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -43,6 +44,8 @@ type inbox struct {
 	mu     sync.Mutex
 	work   work
 	closed bool
+	// Batches alone are not taken before heldUntil.
+	heldUntil time.Time
 }
 
 func newInbox() *inbox {
@@ -80,9 +83,20 @@ func (in *inbox) putBack(tasks []func()) {
 func (in *inbox) take() work {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if len(in.work.tasks) == 0 && !in.work.jumped && !in.closed && time.Now().Before(in.heldUntil) {
+		return work{}
+	}
 	taken := in.work
 	in.work = work{}
 	return taken
+}
+
+// hold lets batches gather for a time, unless other work comes.
+func (in *inbox) hold(d time.Duration) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.heldUntil = time.Now().Add(d)
+	time.AfterFunc(d, in.wake.Raise)
 }
 
 func (in *inbox) close() {
