@@ -5,6 +5,8 @@ package memory
 import (
 	"runtime/debug"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -21,5 +23,23 @@ var Limit = sync.OnceValue(func() int64 { return debug.SetMemoryLimit(-1) }) // 
 
 // Budget returns bytes, or a share of it if Limit is low.
 func Budget(bytes int64) int64 { return budgetWithin(Limit(), bytes) }
+
+// Spare returns how much of bytes may go to what only makes a replica quicker under a heavy load.
+// That is all of them with 8 GiB for the process, and none with 1 GiB.
+func Spare(bytes int64) int64 { return spareWithin(min(Limit(), installed()), bytes) }
+
+// installed is the machine's memory, or zero if that is not known.
+var installed = sync.OnceValue(func() int64 {
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) != nil {
+		return 0
+	}
+	return int64(info.Totalram) * int64(info.Unit)
+})
+
+func spareWithin(limit, bytes int64) int64 {
+	const roomy = 8 * ample
+	return int64(float64(bytes) * float64(min(max(limit, ample), roomy)-ample) / (roomy - ample))
+}
 
 func budgetWithin(limit, bytes int64) int64 { return bytes * min(max(limit, least), ample) / ample }

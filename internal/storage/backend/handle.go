@@ -84,8 +84,11 @@ var defaultLimits = limits{
 	openEngine:     btree.Open,
 }
 
-// cacheSize holds the extents' tables and the trees' branches of a file of 8 GB, and its busiest leaves.
-func cacheSize() int64 { return memory.Budget(64 << 20) }
+// restingCacheSize holds the extents' tables and the trees' branches of a file of 8 GB, and its busiest leaves.
+func restingCacheSize() int64 { return memory.Budget(64 << 20) }
+
+// cacheSize is what the cache grows to while the load keeps using it: all the leaves of about four million keys.
+func cacheSize() int64 { return restingCacheSize() + memory.Spare(320<<20) }
 
 // A Handle is the one way to a replica's state.
 type Handle struct {

@@ -25,6 +25,9 @@ func (g *generation) scrub() {
 		if err != nil || g.ended() {
 			return
 		}
+		if !warming.Load() { // this is the only timer that an idle file has
+			h.cache.Age(restingCacheSize())
+		}
 		if ended && warming.Swap(false) {
 			size, _ := h.Size()
 			h.opts.Logger.Info("checked the state file", "bytes", size, "duration", time.Since(began))

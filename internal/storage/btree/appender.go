@@ -1,7 +1,6 @@
 package btree
 
 import (
-	"bytes"
 	"math/rand/v2"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -53,7 +52,7 @@ func (a *appender) seal() error {
 		return err
 	}
 	e := &extent{descriptor: describe(t, offset), number: f.numberExtent(), born: f.nextCommit()}
-	f.source().cache.put(f.source().tableKey(e), bytes.Clone(t))
+	f.source().cache.put(f.source().tableKey(e), tableBlock, t)
 	a.written = append(a.written, e)
 	return nil
 }

@@ -3,16 +3,14 @@ package btree
 import (
 	"math/bits"
 	"sync/atomic"
-
-	"github.com/swapline/swapline/internal/memory"
 )
 
 // A Cache keeps pages and tables that have been checked. Files share one, so a
 // second file takes no more memory. It has no locks.
 //
-// A key belongs to one set of a few slots. When the cache is over its limit, a
-// hand goes round the slots, and drops the blocks that nobody has used since it
-// last passed.
+// A key belongs to one set of a few slots. Each use gives a block some credit. When the
+// cache is over its limit, a hand goes round the slots and takes one from each, and drops
+// the blocks that have none left.
 type Cache struct {
 	slots []cacheSlot
 	limit int64
@@ -27,7 +25,17 @@ const (
 	cacheWays = 4 // a set fills one line of the processor's cache
 	// bytesPerSlot leaves most slots empty, so that sets are seldom full.
 	bytesPerSlot = 1024
+
+	// Leaves go first. Reading one again needs a table, and the others are larger or serve more keys.
+	leafCredit, fullCredit = 2, 8
 )
+
+func (k blockKind) credit() uint32 {
+	if k == leafBlock {
+		return leafCredit
+	}
+	return fullCredit
+}
 
 type cacheKey struct{ file, block uint64 }
 
@@ -37,17 +45,12 @@ func (k cacheKey) hash() uint64 {
 }
 
 type cacheSlot struct {
-	hash  atomic.Uint64 // spares a look at blocks that do not match
-	block atomic.Pointer[cachedBlock]
+	tag    atomic.Uint32 // spares a look at blocks that do not match
+	credit atomic.Uint32
+	block  atomic.Pointer[block]
 }
 
-type cachedBlock struct {
-	key  cacheKey
-	data []byte
-	used atomic.Bool
-}
-
-// NewCache returns a cache of about limit bytes.
+// NewCache returns a cache of about limit bytes at most.
 func NewCache(limit int64) *Cache {
 	return &Cache{slots: make([]cacheSlot, cacheWays<<bits.Len64(uint64(limit/bytesPerSlot/cacheWays/2))), limit: limit}
 }
@@ -55,15 +58,35 @@ func NewCache(limit int64) *Cache {
 // Size returns the bytes in the cache.
 func (c *Cache) Size() int64 { return c.bytes.Load() }
 
-func (c *Cache) set(hash uint64) []cacheSlot {
-	return c.slots[hash*cacheWays&uint64(len(c.slots)-1):][:cacheWays]
+// Age sends the hand round once, or until only keep bytes are left. If that is done every few
+// seconds, the cache is larger than keep only while the load uses what it holds.
+func (c *Cache) Age(keep int64) { c.turnHand(1, keep) }
+
+func (c *Cache) turnHand(laps int, keep int64) {
+	for steps := laps * len(c.slots); steps > 0 && c.bytes.Load() > keep; steps-- {
+		slot := &c.slots[c.hand.Add(1)&uint64(len(c.slots)-1)]
+		b := slot.block.Load()
+		if b == nil {
+			continue
+		}
+		if credit := slot.credit.Load(); credit > 0 {
+			slot.credit.Store(credit - 1)
+		} else {
+			c.evict(slot, b)
+		}
+	}
 }
 
-func (c *Cache) find(key cacheKey) (*cacheSlot, *cachedBlock) {
+func (c *Cache) set(key cacheKey) (set []cacheSlot, tag uint32) {
 	hash := key.hash()
-	set := c.set(hash)
+	return c.slots[hash*cacheWays&uint64(len(c.slots)-1):][:cacheWays], uint32(hash >> 32)
+}
+
+// find returns a block, or nil, and does not count that as a use.
+func (c *Cache) find(key cacheKey) (*cacheSlot, *block) {
+	set, tag := c.set(key)
 	for i := range set {
-		if set[i].hash.Load() == hash {
+		if set[i].tag.Load() == tag {
 			if b := set[i].block.Load(); b != nil && b.key == key {
 				return &set[i], b
 			}
@@ -72,67 +95,43 @@ func (c *Cache) find(key cacheKey) (*cacheSlot, *cachedBlock) {
 	return nil, nil
 }
 
-func (c *Cache) get(key cacheKey) []byte {
-	_, b := c.find(key)
-	if b == nil {
-		return nil
-	}
-	if !b.used.Load() {
-		b.used.Store(true)
-	}
-	return b.data
-}
-
-// prefetchSteps is how many reads of memory, each after the last, lead to a page's offsets.
-const prefetchSteps = 3
-
-// prefetch asks for the memory of one of those steps.
-func (c *Cache) prefetch(key cacheKey, step int) {
-	const pageStart = 192
-	hash := key.hash()
-	set := c.set(hash)
-	if step == 0 {
-		memory.Prefetch(&set[0])
-		return
-	}
+// guess is find without a look at the block, which may be another.
+func (c *Cache) guess(key cacheKey) *block {
+	set, tag := c.set(key)
 	for i := range set {
-		if set[i].hash.Load() != hash {
-			continue
-		}
-		if b := set[i].block.Load(); step == 1 {
-			memory.PrefetchWhole(b)
-		} else if b != nil {
-			memory.PrefetchBytes(b.data[:min(len(b.data), pageStart)])
+		if set[i].tag.Load() == tag {
+			return set[i].block.Load()
 		}
 	}
+	return nil
 }
 
-// put keeps data, which must never change again.
-func (c *Cache) put(key cacheKey, data []byte) {
-	hash := key.hash()
-	set := c.set(hash)
-	slot := &set[hash>>62]
+func (c *Cache) get(key cacheKey) *block {
+	slot, b := c.find(key)
+	if b != nil && slot.credit.Load() != b.kind.credit() {
+		slot.credit.Store(b.kind.credit())
+	}
+	return b
+}
+
+// put keeps a copy of data, and returns it.
+func (c *Cache) put(key cacheKey, kind blockKind, data []byte) *block {
+	set, tag := c.set(key)
+	slot := &set[tag%cacheWays]
 	for i := range set {
-		if b := set[i].block.Load(); b == nil || b.key == key {
+		if set[i].block.Load() == nil || set[i].tag.Load() == tag {
 			slot = &set[i]
 			break
-		} else if !b.used.Load() {
+		} else if set[i].credit.Load() < slot.credit.Load() {
 			slot = &set[i]
 		}
 	}
-	b := &cachedBlock{key: key, data: data}
-	b.used.Store(true)
-	slot.hash.Store(hash)
+	b := newBlock(key, kind, data)
+	slot.tag.Store(tag)
+	slot.credit.Store(kind.credit())
 	c.bytes.Add(b.size() - slot.block.Swap(b).size())
-	for range 2 * len(c.slots) {
-		if c.bytes.Load() <= c.limit {
-			return
-		}
-		slot := &c.slots[c.hand.Add(1)&uint64(len(c.slots)-1)]
-		if b := slot.block.Load(); b != nil && !b.used.Swap(false) {
-			c.evict(slot, b)
-		}
-	}
+	c.turnHand(fullCredit+1, c.limit)
+	return b
 }
 
 func (c *Cache) drop(key cacheKey) {
@@ -149,15 +148,8 @@ func (c *Cache) dropFile(file uint64) {
 	}
 }
 
-func (c *Cache) evict(slot *cacheSlot, b *cachedBlock) {
+func (c *Cache) evict(slot *cacheSlot, b *block) {
 	if slot.block.CompareAndSwap(b, nil) {
 		c.bytes.Add(-b.size())
 	}
-}
-
-func (b *cachedBlock) size() int64 {
-	if b == nil {
-		return 0
-	}
-	return int64(cap(b.data))
 }

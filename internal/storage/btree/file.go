@@ -25,7 +25,7 @@ type File struct {
 	cleaner  cleaner
 
 	extents   uint64   // how many have been given a number
-	deadPages []uint64 // that the commit being prepared has replaced
+	deadPages []uint64 // that the last change has replaced
 }
 
 // A Record is a record to add, or to delete if Data is nil.
@@ -121,7 +121,7 @@ func (f *File) Commit(b *Batch) (*Snapshot, error) {
 	if err := f.writeRoot(); err != nil {
 		return nil, err
 	}
-	f.endChange()
+	f.cleaner.committed()
 	if err := f.truncate(); err != nil {
 		return nil, err
 	}
@@ -136,12 +136,13 @@ func (f *File) Draft(b *Batch) (*Snapshot, error) {
 		return nil, err
 	}
 	f.root.Commit++
-	f.endChange()
+	f.cleaner.committed()
 	return f.snapshot(), nil
 }
 
 func (f *File) change(b *Batch) error {
 	f.reclaim()
+	f.dropDeadPages()
 	if err := f.changeRecords(b.Records); err != nil {
 		return err
 	}
@@ -153,12 +154,12 @@ func (f *File) change(b *Batch) error {
 	return nil
 }
 
-func (f *File) endChange() {
+// dropDeadPages takes out of the cache what the last commit replaced. Its readers have moved on by the next.
+func (f *File) dropDeadPages() {
 	for _, serial := range f.deadPages {
 		f.source().cache.drop(f.source().pageKey(serial))
 	}
 	f.deadPages = f.deadPages[:0]
-	f.cleaner.committed()
 }
 
 func (f *File) changeRecords(records []Record) error {

@@ -3,6 +3,8 @@ package btree
 import (
 	"bytes"
 	"encoding/binary"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // changeGroup puts changes into a group's buffer, and reports that the group
@@ -19,10 +21,11 @@ func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool,
 	if err != nil {
 		return false, err
 	}
-	old, err := u.branch(c.buffer)
+	old, err := u.buffered(c.buffer)
 	if err != nil {
 		return false, err
 	}
+	memory.PrefetchBytes(old.body) // it is searched all over, and then copied
 	if err := u.killPage(groupHeight, c.buffer); err != nil {
 		return false, err
 	}
@@ -40,7 +43,7 @@ func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool,
 		return false, err
 	}
 	c.spent = spent
-	c.buffer, err = u.writePage(groupHeight, u.merged.all())
+	c.buffer, err = u.writePage(bufferBlock, u.merged.all())
 	return true, err
 }
 
@@ -68,6 +71,7 @@ func (u *updater) buffer(c *child, branch, old *page, changes span) (err error) 
 	u.merged.reset()
 	var head [binary.MaxVarintLen32]byte
 	var leaf page
+	var cached *block
 	copied, leafPlace, weighed := 0, -1, weighsAnything(branch)
 	for i := changes.first; i < changes.end; i++ {
 		key := changes.key(i)
@@ -80,15 +84,13 @@ func (u *updater) buffer(c *child, branch, old *page, changes span) (err error) 
 			replaced, copied = decodeCell(encoded).weight, place+1
 		} else if at := branch.route(key); at >= 0 && weighed {
 			if at != leafPlace {
-				if leaf, err = u.peekLeaf(decodeChild(branch.value(at)).page); err != nil {
+				if leaf, cached, err = u.peekLeaf(decodeChild(branch.value(at)).page); err != nil {
 					return err
 				}
 				leafPlace = at
 			}
-			if place, found := leaf.search(key); found {
-				hidden = decodeCell(leaf.value(place)).weight
-				replaced = hidden
-			}
+			hidden = weightOf(key, &leaf, cached)
+			replaced = hidden
 		}
 		c.totals.Add(replaced, -1)
 		c.totals.Add(decodeCell(changes.value(i)).weight, 1)
@@ -96,6 +98,15 @@ func (u *updater) buffer(c *child, branch, old *page, changes span) (err error) 
 	}
 	u.merged.addPage(old, copied, old.count)
 	return nil
+}
+
+// weightOf returns the weight of a key in what peekLeaf returned, or zero.
+func weightOf(key []byte, leaf *page, cached *block) uint32 {
+	if cached == nil {
+		return cellIf(leaf.find(key)).weight
+	}
+	cached.prefetchSearch(key)
+	return cellIf(cached.find(key)).weight
 }
 
 // weighsAnything reports whether any entry in a group's leaves has a weight.

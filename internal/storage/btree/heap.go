@@ -25,18 +25,19 @@ func (s *source) tableKey(e *extent) cacheKey    { return cacheKey{s.number, e.n
 func (s *source) pageKey(serial uint64) cacheKey { return cacheKey{s.number, serial << 1} }
 
 func (s *source) table(e *extent) (table, error) {
-	if t := s.cache.get(s.tableKey(e)); t != nil {
-		return t, nil
+	if cached := s.cache.get(s.tableKey(e)); cached != nil {
+		return cached.bytes(), nil
 	}
-	t := make(table, e.TableSize)
+	b := smallBuffers.get()
+	defer smallBuffers.put(b)
+	t := b.sized(int(e.TableSize))
 	if err := readAt(s.device, t, e.Offset); err != nil {
 		return nil, err
 	}
 	if err := e.checkTable(t); err != nil {
 		return nil, err
 	}
-	s.cache.put(s.tableKey(e), t)
-	return t, nil
+	return s.cache.put(s.tableKey(e), tableBlock, t).bytes(), nil
 }
 
 // A heap is a list of extents, in the order of their records' IDs.
@@ -70,6 +71,16 @@ func (h *heap) holder(id ID) int {
 	return low - 1
 }
 
+// guess returns about how many of an extent's records come before an ID, if they are evenly spread.
+func (h *heap) guess(place int, id ID) int {
+	first, count := h.firsts[place].Major, uint64(h.extents[place].Count)
+	before := id.Major - min(first, id.Major)
+	if place+1 < len(h.firsts) {
+		before = before * count / max(h.firsts[place+1].Major-first, 1)
+	}
+	return int(min(before, count))
+}
+
 // find returns where a live record is. The table is nil if there is no such record.
 func (h *heap) find(id ID) (place int, t table, c tableCursor, err error) {
 	if place = h.holder(id); place < 0 {
@@ -79,7 +90,7 @@ func (h *heap) find(id ID) (place int, t table, c tableCursor, err error) {
 	if t, err = h.table(e); err != nil {
 		return 0, nil, c, err
 	}
-	c, ok := t.seek(id)
+	c, ok := t.seek(id, h.guess(place, id))
 	if !ok || c.id != id || e.dead.has(c.index) {
 		return 0, nil, c, nil
 	}
@@ -99,12 +110,13 @@ func (h *heap) scan(from ID, visit func(ID, []byte) bool) error {
 	b := smallBuffers.get()
 	w := Window{buffer: *b}
 	defer func() { *b = w.buffer; smallBuffers.put(b) }()
-	for _, e := range h.extents[max(h.holder(from), 0):] {
+	for place := max(h.holder(from), 0); place < len(h.extents); place++ {
+		e := h.extents[place]
 		t, err := h.table(e)
 		if err != nil {
 			return err
 		}
-		for c, ok := t.seek(from); ok; ok = c.next() {
+		for c, ok := t.seek(from, h.guess(place, from)); ok; ok = c.next() {
 			if e.dead.has(c.index) {
 				continue
 			}

@@ -1,6 +1,7 @@
 package btree
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 )
@@ -90,6 +91,13 @@ func decodeCell(d decoder) cell {
 	return cell{value: d, weight: uint32(head >> 1)}
 }
 
+func cellIf(encoded []byte, found bool) cell {
+	if !found {
+		return cell{}
+	}
+	return decodeCell(encoded)
+}
+
 // splitBuffered returns the two parts of the value of a buffer's entry.
 func splitBuffered(d decoder) (hiddenWeight uint32, encodedCell []byte) {
 	hiddenWeight = uint32(d.uint())
@@ -121,40 +129,62 @@ func (c *contents) readPage(height int, ref pageRef, b *buffer) ([]byte, error) 
 
 func (c *contents) source() *source { return c.heaps[0].source }
 
-// branch returns a branch or a buffer. They are few, and all go into the cache.
-// The zero reference gives an empty page.
-func (c *contents) branch(ref pageRef) (p page, err error) {
+// inner returns a branch or a buffer. They are few, and all go into the cache. The zero reference gives nil.
+func (c *contents) inner(ref pageRef, kind blockKind) (*block, error) {
 	if ref.serial == 0 {
-		return page{}, nil
+		return nil, nil
 	}
 	s := c.source()
-	raw := s.cache.get(s.pageKey(ref.serial))
-	if raw == nil {
-		if raw, err = c.readPage(groupHeight, ref, new(buffer)); err != nil {
-			return page{}, err
-		}
-		s.cache.put(s.pageKey(ref.serial), raw)
+	if cached := s.cache.get(s.pageKey(ref.serial)); cached != nil {
+		return cached, nil
 	}
-	return parsePage(raw), nil
+	b := smallBuffers.get()
+	defer smallBuffers.put(b)
+	raw, err := c.readPage(groupHeight, ref, b)
+	if err != nil {
+		return nil, err
+	}
+	return s.cache.put(s.pageKey(ref.serial), kind, raw), nil
+}
+
+func (c *contents) branch(ref pageRef) (page, error) {
+	b, err := c.inner(ref, branchBlock)
+	return b.page(), err
+}
+
+func (c *contents) buffered(ref pageRef) (page, error) {
+	b, err := c.inner(ref, bufferBlock)
+	return b.page(), err
 }
 
 // cacheOneLeafIn is how often a leaf that was read goes into the cache. A busy
 // one gets there soon, and evenly spread reads make little garbage.
 const cacheOneLeafIn = 8
 
-// leaf returns a leaf. If borrowed is set, its bytes are those of the buffer.
-func (c *contents) leaf(ref pageRef, b *buffer) (p page, borrowed bool, err error) {
+// leaf returns a leaf, whose bytes may be those of the buffer.
+func (c *contents) leaf(ref pageRef, b *buffer) (page, error) {
 	s := c.source()
-	if raw := s.cache.get(s.pageKey(ref.serial)); raw != nil {
-		return parsePage(raw), false, nil
+	if cached := s.cache.get(s.pageKey(ref.serial)); cached != nil {
+		return cached.page(), nil
 	}
-	if rand.Uint32()%cacheOneLeafIn != 0 {
-		raw, err := c.readPage(0, ref, b)
-		return parsePage(raw), true, err
+	raw, err := c.readPage(0, ref, b)
+	if err == nil && rand.Uint32()%cacheOneLeafIn == 0 {
+		s.cache.put(s.pageKey(ref.serial), leafBlock, raw)
 	}
-	raw, err := c.readPage(0, ref, new(buffer))
-	if err == nil {
-		s.cache.put(s.pageKey(ref.serial), raw)
+	return parsePage(raw), err
+}
+
+// findInLeaf returns a key's cell, whose value is nil if it is absent.
+func (c *contents) findInLeaf(ref pageRef, key []byte) (cell, error) {
+	s := c.source()
+	if cached := s.cache.get(s.pageKey(ref.serial)); cached != nil {
+		cached.prefetchSearch(key)
+		return cellIf(cached.find(key)), nil
 	}
-	return parsePage(raw), false, err
+	b := smallBuffers.get()
+	defer smallBuffers.put(b)
+	leaf, err := c.leaf(ref, b)
+	found := cellIf(leaf.find(key))
+	found.value = bytes.Clone(found.value)
+	return found, err
 }

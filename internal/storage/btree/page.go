@@ -65,34 +65,34 @@ func (p *page) value(i int) []byte {
 
 // search returns the place of the first entry at or after key.
 func (p *page) search(key []byte) (i int, found bool) {
-	suffix, i, end := p.narrow(key)
-	for i < end {
-		i, end, found = p.halve(suffix, i, end)
-	}
-	return i, found
-}
-
-// narrow begins a search. It returns the key without the prefix, and the entries that are left to compare with that.
-func (p *page) narrow(key []byte) (suffix []byte, low, high int) {
 	shared := min(len(key), len(p.prefix))
 	if sign := bytes.Compare(key[:shared], p.prefix); sign < 0 {
-		return nil, 0, 0
+		return 0, false
 	} else if sign > 0 {
-		return nil, p.count, p.count
+		return p.count, false
 	}
-	return key[shared:], 0, p.count
+	key = key[shared:]
+	for end := p.count; i < end; {
+		middle := (i + end) / 2
+		suffix, _ := p.cut(middle)
+		if sign := bytes.Compare(suffix, key); sign == 0 {
+			return middle, true
+		} else if sign < 0 {
+			i = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return i, false
 }
 
-// halve is one step of a search.
-func (p *page) halve(suffix []byte, low, high int) (_, _ int, found bool) {
-	middle := (low + high) / 2
-	held, _ := p.cut(middle)
-	if sign := bytes.Compare(held, suffix); sign < 0 {
-		return middle + 1, high, false
-	} else if sign > 0 {
-		return low, middle, false
+// find returns a key's value.
+func (p *page) find(key []byte) (value []byte, found bool) {
+	i, found := p.search(key)
+	if !found {
+		return nil, false
 	}
-	return middle, middle, true
+	return p.value(i), true
 }
 
 // route returns the entry of a branch under which key belongs, or -1 if it is before them all.

@@ -70,39 +70,41 @@ func (s *Snapshot) ScanRecords(from ID, visit func(ID, []byte) bool) error {
 
 // Get returns a key's value and weight, or nil if it is absent. An empty value is not nil.
 func (s *Snapshot) Get(tree int, key []byte) (value []byte, weight uint32, err error) {
-	at := s.trees[tree].top
-	for range s.trees[tree].height {
-		buffered, err := s.branch(at.buffer)
-		if err != nil {
-			return nil, 0, err
-		}
-		if i, found := buffered.search(key); found {
-			_, encoded := splitBuffered(buffered.value(i))
-			c := decodeCell(encoded)
-			return c.value, c.weight, nil
-		}
-		branch, err := s.branch(at.page)
-		i := branch.route(key)
-		if i < 0 {
-			return nil, 0, err
-		}
-		at = decodeChild(branch.value(i))
+	var found cell
+	for at, height := s.trees[tree].top, s.trees[tree].height; at.page.serial != 0; height-- {
+		found, at, err = s.descend(at, height, key)
 	}
+	return found.value, found.weight, err
+}
+
+// descend takes a lookup one level down. It gives the child in which to go on, or else the key's cell if there is one.
+func (c *contents) descend(at child, height int, key []byte) (found cell, next child, err error) {
 	if at.page.serial == 0 {
-		return nil, 0, nil
+		return cell{}, child{}, nil
+	} else if height == 0 {
+		found, err = c.findInLeaf(at.page, key)
+		return found, child{}, err
 	}
-	b := smallBuffers.get()
-	defer smallBuffers.put(b)
-	leaf, borrowed, err := s.leaf(at.page, b)
-	i, found := leaf.search(key)
-	if !found {
-		return nil, 0, err
+	buffered, err := c.inner(at.buffer, bufferBlock)
+	if err != nil {
+		return cell{}, child{}, err
 	}
-	c := decodeCell(leaf.value(i))
-	if borrowed {
-		c.value = bytes.Clone(c.value)
+	inner, err := c.inner(at.page, branchBlock)
+	if err != nil {
+		return cell{}, child{}, err
 	}
-	return c.value, c.weight, nil
+	if height == groupHeight { // those above are so few that the processor has them
+		inner.prefetchSearch(key)
+	}
+	if value, ok := buffered.find(key); ok {
+		_, encoded := splitBuffered(value)
+		return decodeCell(encoded), child{}, nil
+	}
+	branch := inner.page()
+	if i := branch.route(key); i >= 0 {
+		next = decodeChild(branch.value(i))
+	}
+	return cell{}, next, nil
 }
 
 // Totals adds up a tree's entries in [from, to), in logarithmic time. A nil to means no end.
@@ -123,7 +125,7 @@ func (s *Snapshot) Totals(tree int, from, to []byte) (Totals, error) {
 func (s *Snapshot) totalsBefore(t tree, key []byte) (totals Totals, err error) {
 	at := t.top
 	for range t.height {
-		buffered, err := s.branch(at.buffer)
+		buffered, err := s.buffered(at.buffer)
 		if err != nil {
 			return totals, err
 		}
@@ -145,7 +147,7 @@ func (s *Snapshot) totalsBefore(t tree, key []byte) (totals Totals, err error) {
 	}
 	b := smallBuffers.get()
 	defer smallBuffers.put(b)
-	leaf, _, err := s.leaf(at.page, b)
+	leaf, err := s.leaf(at.page, b)
 	end, _ := leaf.search(key)
 	for i := range end {
 		totals.Add(decodeCell(leaf.value(i)).weight, 1)
@@ -190,7 +192,7 @@ func (s *scanner) subtree(at child, height int) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.buffered, err = s.branch(at.buffer); err != nil {
+	if s.buffered, err = s.contents.buffered(at.buffer); err != nil {
 		return err
 	}
 	first, _ := s.buffered.search(s.from)
@@ -207,7 +209,7 @@ func (s *scanner) subtree(at child, height int) (err error) {
 }
 
 func (s *scanner) visitLeaf(ref pageRef) error {
-	leaf, _, err := s.leaf(ref, new(buffer)) // whose bytes the visitor may keep
+	leaf, err := s.leaf(ref, new(buffer)) // whose bytes the visitor may keep
 	for i, _ := leaf.search(s.from); i < leaf.count && !s.done; i++ {
 		suffix, value := leaf.entry(i)
 		key, sign := s.join(leaf.prefix, suffix), 1

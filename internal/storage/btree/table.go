@@ -88,10 +88,19 @@ func (t table) restart(i int) tableCursor {
 
 func restartID(point []byte) ID { return ID{order.Uint64(point), order.Uint32(point[8:])} }
 
-// seek returns a cursor on the first record at or after id.
-func (t table) seek(id ID) (c tableCursor, ok bool) {
-	after := sort.Search(t.restarts(), func(i int) bool { return restartID(t[tableHeaderSize+i*restartSize:]).compare(id) >= 0 })
-	for c = t.restart(max(after-1, 0)); c.next(); {
+// seek returns a cursor on the first record at or after id. It is quickest if about guess records come before that.
+func (t table) seek(id ID, guess int) (c tableCursor, ok bool) {
+	reaches := func(i int) bool { return restartID(t[tableHeaderSize+i*restartSize:]).compare(id) >= 0 }
+	low := min(guess/restartEvery, t.restarts()-1)
+	high := low + 1
+	for step := 1; low > 0 && reaches(low); step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := 1; high < t.restarts() && !reaches(high); step *= 2 {
+		low, high = high, min(high+step, t.restarts())
+	}
+	low += sort.Search(high-low-1, func(i int) bool { return reaches(low + 1 + i) })
+	for c = t.restart(low); c.next(); {
 		if c.id.compare(id) >= 0 {
 			return c, true
 		}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // pageSizes are what pages are filled to, by height. Leaves are small, because a
@@ -25,6 +27,9 @@ type updater struct {
 	*File
 	appenders [recordHeap]appender
 	drain     *drain // nil unless this tree's buffers are being emptied
+	// busyLeaves is how many more of the leaves that are being rewritten were in the cache than not.
+	// If there are more, the new ones take their place there.
+	busyLeaves int
 
 	// Memory that is used again.
 	levels                  []*level
@@ -136,9 +141,13 @@ func (u *updater) rewrite(siblings *list, height int, end []byte, changes span, 
 // takeApart deletes a page, and adds its entries to out, with the changes applied.
 func (u *updater) takeApart(ref pageRef, height int, end []byte, changes span, out *list) error {
 	if height == 0 {
-		leaf, err := u.peekLeaf(ref)
+		leaf, cached, err := u.peekLeaf(ref)
 		if err != nil {
 			return err
+		}
+		if u.busyLeaves--; cached != nil {
+			u.busyLeaves += 2
+			memory.PrefetchBytes(cached.bytes())
 		}
 		mergeLeaf(&leaf, changes, out)
 		return u.killPage(height, ref)
@@ -156,13 +165,13 @@ func (u *updater) takeApart(ref pageRef, height int, end []byte, changes span, o
 	return u.killPage(height, ref)
 }
 
-// peekLeaf returns a leaf until the next call, and leaves the cache to the readers.
-func (u *updater) peekLeaf(ref pageRef) (p page, err error) {
-	raw := u.source().cache.get(u.source().pageKey(ref.serial))
-	if raw == nil {
-		raw, err = u.readPage(0, ref, &u.leafBuffer)
+// peekLeaf returns a leaf, and leaves the cache to the readers. Unless it is cached, it is valid until the next call.
+func (u *updater) peekLeaf(ref pageRef) (p page, cached *block, err error) {
+	if _, cached = u.source().cache.find(u.source().pageKey(ref.serial)); cached != nil {
+		return cached.page(), cached, nil
 	}
-	return parsePage(raw), err
+	raw, err := u.readPage(0, ref, &u.leafBuffer)
+	return parsePage(raw), nil, err
 }
 
 func mergeLeaf(leaf *page, changes span, out *list) {
@@ -183,6 +192,10 @@ func mergeLeaf(leaf *page, changes span, out *list) {
 // pack writes entries as pages of one height, adds the pages to out, and empties the list.
 func (u *updater) pack(entries *list, height int, out *list) error {
 	size, least := pageSizeAt(height), min(height, 1)+1 // a branch needs two children, or the tree never closes
+	kind := branchBlock
+	if height == 0 {
+		kind = leafBlock
+	}
 	for rest := entries.all(); !rest.empty(); {
 		piece := rest
 		fit := sort.Search(rest.end-rest.first, func(n int) bool { return span{entries, rest.first, rest.first + n + 1}.pageSize() > size })
@@ -192,12 +205,14 @@ func (u *updater) pack(entries *list, height int, out *list) error {
 		}
 		c := child{totals: totalsOf(piece, height)}
 		var err error
-		if c.page, err = u.writePage(height, piece); err != nil {
+		if c.page, err = u.writePage(kind, piece); err != nil {
 			return err
 		}
 		out.add(nil, piece.key(piece.first), nil, c.append(make([]byte, 0, maxChildSize)))
 	}
-	entries.reset()
+	if entries.reset(); height == 0 {
+		u.busyLeaves = 0
+	}
 	return nil
 }
 
@@ -212,15 +227,19 @@ func totalsOf(entries span, height int) (totals Totals) {
 	return totals
 }
 
-func (u *updater) writePage(height int, entries span) (pageRef, error) {
+func (u *updater) writePage(kind blockKind, entries span) (pageRef, error) {
 	u.lastPage++
 	id := ID{Major: u.lastPage}
 	u.encoded = entries.appendPage(u.encoded[:0])
 	ref := pageRef{u.lastPage, id.sum(u.encoded)}
-	if height > 0 {
-		u.source().cache.put(u.source().pageKey(ref.serial), bytes.Clone(u.encoded))
+	heap := branchHeap
+	if kind == leafBlock {
+		heap = leafHeap
 	}
-	return ref, u.appenders[heapAt(height)].add(record{id, u.encoded, ref.sum})
+	if kind != leafBlock || u.busyLeaves > 0 {
+		u.source().cache.put(u.source().pageKey(ref.serial), kind, u.encoded)
+	}
+	return ref, u.appenders[heap].add(record{id, u.encoded, ref.sum})
 }
 
 func (u *updater) killPage(height int, ref pageRef) error {
