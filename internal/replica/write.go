@@ -21,8 +21,9 @@ func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
 		File: writtenFile{r.store}, Ledger: r.store.Applier.Ledger(), Witnesses: witnesses{r},
-		CommitTime: renewals{r}.commitTime, SmallJobs: r.config.SmallJobs,
-		Show: r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.metrics.forwardedWrites, Throttled: r.metrics.throttledWrites,
+		CommitTime: renewals{r}.commitTime, EntryTime: func() time.Duration { return r.node.EntryTime() }, // only a leader asks
+		SmallJobs: r.config.SmallJobs,
+		Show:      r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.metrics.forwardedWrites, Throttled: r.metrics.throttledWrites,
 	})
 	metric.In(r.config.Metrics).GaugeFunc("swapline_job_running", "1 while a large write is being applied in steps, and other writes of keys wait.",
 		func() float64 { return metric.Flag(r.writes.Job() != 0) })

@@ -3,6 +3,7 @@ package raftnode
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
@@ -110,7 +111,9 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 	n.proposals.match(entries)
 	last := entries[len(entries)-1].Index
 	n.storage.handed.Store(last)
+	handed := time.Now()
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
+		n.speed.note(len(run), handed, time.Now())
 		n.storage.readAhead()
 		n.drive(func() {
 			if members != nil {

@@ -82,7 +82,7 @@ func (d *delivery) propose(ctx context.Context) error {
 		if time.Since(began) > windowPatience && time.Since(d.lastJob()) > windowPatience {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
-		next := nextPiece(d.writes, d.opts.File.Work)
+		next := nextPiece(d.writes, d.opts.File.Work, d.entryCost())
 		if d.rank == roomless {
 			next.cost = cost{}
 		}

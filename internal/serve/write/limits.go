@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -25,6 +26,10 @@ const (
 	fatePoll = 10 * time.Millisecond
 	askPause = 30 * time.Millisecond
 	askLimit = 200 * time.Millisecond
+	// A full window of small writes keeps the applier for a commit's time, so that it never idles, and for
+	// standingTime more, which a read may have to wait. Both together are at most longestWindow.
+	standingTime  = 25 * time.Millisecond
+	longestWindow = 100 * time.Millisecond
 	// flushPoll is how often writes that wait for the flusher look again.
 	flushPoll = 2 * time.Millisecond
 	// quotaPoll is how often writes that wait for the quota do.
@@ -36,10 +41,14 @@ const (
 )
 
 const (
-	// windowBytes is about a tenth of a second of applying. A command costs the
-	// applier at least as much as windowOverhead bytes more.
-	windowBytes    = 16 << 20
+	// windowBytes is at most a tenth of a second of applying. A command costs its bytes and overlayOverhead, or its work if that is more.
+	windowBytes     = 16 << 20
+	overlayOverhead = 512
+	// A small write costs what the applier's speed says, up to mostEntryCost. Until that is known it costs windowOverhead, as a small renewal always does.
 	windowOverhead = 4 << 10
+	mostEntryCost  = 16 << 10
+	// smallWork is that of a few keys.
+	smallWork = state.LongWork / 1024
 	// MaxBatchCost lets any two pieces into the window together.
 	MaxBatchCost = windowBytes / 2
 	// renewalReserve is the part of the overlay that writes leave to renewals. It holds

@@ -28,10 +28,16 @@ func laneOf(command state.Command) lane {
 	return passing
 }
 
-// A cost is work for the applier, in the bytes that it could write in that time. Each part has a window of its own.
-type cost struct{ renewals, writes int64 }
+// A cost is work for the applier, in the bytes that it could write in that time. Each of two parts has a window of its own.
+type cost struct {
+	renewals, writes int64
+	// overlay is the memory that the writes will take until they are flushed.
+	overlay int64
+}
 
-func (c cost) plus(d cost) cost { return cost{c.renewals + d.renewals, c.writes + d.writes} }
+func (c cost) plus(d cost) cost {
+	return cost{c.renewals + d.renewals, c.writes + d.writes, c.overlay + d.overlay}
+}
 
 func (c cost) competesWith(d cost) bool {
 	return c.renewals > 0 && d.renewals > 0 || c.writes > 0 && d.writes > 0
@@ -55,21 +61,38 @@ func (p piece) lane() lane {
 	return passing
 }
 
+// entryCost returns what a small write costs just now.
+func (p *Path) entryCost() int64 {
+	entry := p.opts.EntryTime()
+	if entry == 0 {
+		return windowOverhead
+	}
+	window := min(p.opts.CommitTime()+standingTime, longestWindow)
+	return min(int64(min(entry, window))*windowBytes/int64(window), mostEntryCost)
+}
+
+func costOf(w *write, work, entryCost int64) cost {
+	bytes := int64(w.size) + overlayOverhead
+	if work > smallWork {
+		bytes = max(bytes, work*MaxBatchCost/state.LongWork)
+	}
+	if w.lane == renewals {
+		return cost{renewals: min(max(bytes, int64(w.size)+windowOverhead), MaxBatchCost)}
+	}
+	return cost{writes: min(max(bytes, entryCost), MaxBatchCost), overlay: min(bytes, MaxBatchCost)}
+}
+
 // nextPiece returns the first of the writes that cost at most MaxBatchCost together, or one that is to begin a job.
-func nextPiece(writes []write, workOf func(state.Command) int64) (p piece) {
-	for _, w := range writes {
+func nextPiece(writes []write, workOf func(state.Command) int64, entryCost int64) (p piece) {
+	for i := range writes {
+		w := &writes[i]
 		work := workOf(w.command)
 		isJob := (work > state.LongWork || w.drawn) && w.command.MayBeJob()
-		bytes := min(max(int64(w.size)+windowOverhead, work*MaxBatchCost/state.LongWork), MaxBatchCost)
-		if p.count > 0 && (isJob || p.renewals+p.writes+bytes > MaxBatchCost) {
+		with := p.plus(costOf(w, work, entryCost))
+		if p.count > 0 && (isJob || with.renewals+with.writes > MaxBatchCost) {
 			break
 		}
-		if w.lane == renewals {
-			p.renewals += bytes
-		} else {
-			p.writes += bytes
-		}
-		p.count, p.waitsForJob, p.beginsJob = p.count+1, p.waitsForJob || w.lane == ordinary, isJob
+		p.cost, p.count, p.waitsForJob, p.beginsJob = with, p.count+1, p.waitsForJob || w.lane == ordinary, isJob
 		if isJob {
 			break
 		}

@@ -104,6 +104,7 @@ func (w *window) leave(p piece) {
 	w.change(func() {
 		w.held.renewals -= p.renewals
 		w.held.writes -= p.writes
+		w.held.overlay -= p.overlay
 		w.beginning = w.beginning && !p.beginsJob
 	})
 }
@@ -147,7 +148,7 @@ func (w *window) shutTo(p piece) bool { return p.waitsForJob && (w.beginning || 
 // hasRoom keeps writes from filling the overlay, since the applier would then stop for keep-alives too.
 func (w *window) hasRoom(c cost) bool {
 	after := w.held.plus(c)
-	return after.renewals <= windowBytes && after.writes <= windowBytes && (c.writes == 0 || w.fits(after.writes+renewalReserve))
+	return after.renewals <= windowBytes && after.writes <= windowBytes && (c.writes == 0 || w.fits(after.overlay+renewalReserve))
 }
 
 func (w *window) take(p piece) {

@@ -81,7 +81,7 @@ func TestABatchEntersTheWindowInPiecesOfBoundedWork(t *testing.T) {
 	}
 	var counts, jobs []int
 	for len(writes) > 0 {
-		next := nextPiece(writes, new(file).Work)
+		next := nextPiece(writes, new(file).Work, windowOverhead)
 		if next.beginsJob {
 			jobs = append(jobs, len(counts))
 		}
@@ -155,4 +155,20 @@ func TestABatchOfTooMuchWorkGetsADefiniteAnswerForEachWrite(t *testing.T) {
 		}
 		storetest.Equal(t, "writes confirmed", confirmed.Load(), applied.Load())
 	})
+}
+
+func TestTheWindowHoldsTheSameTimeOfSmallWritesAtAnySpeed(t *testing.T) {
+	p := (&hop{}).path(t)
+	for _, commit := range []time.Duration{0, 40 * time.Millisecond} {
+		for _, entry := range []time.Duration{4 * time.Microsecond, 20 * time.Microsecond} {
+			p.opts.EntryTime, p.opts.CommitTime = func() time.Duration { return entry }, func() time.Duration { return commit }
+			var held time.Duration
+			put := []write{{command: storetest.Put(1), size: 300, lane: ordinary}}
+			w := window{inJob: p.job.running, fits: func(int64) bool { return true }}
+			for w.tryEnter(nextPiece(put, new(file).Work, p.entryCost())) {
+				held += entry
+			}
+			storetest.Equal(t, fmt.Sprintf("the work in a full window, at %v an entry", entry), held.Round(time.Millisecond), commit+standingTime)
+		}
+	}
 }

@@ -1,0 +1,29 @@
+package raftnode
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// speedMemory is about how much of the applier's recent work its speed is measured over.
+const speedMemory = 100 * time.Millisecond
+
+// applierSpeed measures how long an entry keeps the applier, whatever holds that up.
+type applierSpeed struct {
+	entryTime atomic.Int64
+
+	// These belong to the applier's goroutine. The sums fade as it works.
+	idleSince     time.Time
+	busy, entries float64
+}
+
+// note takes a run of entries that was handed over at one time, and has just been applied.
+func (s *applierSpeed) note(entries int, handed, now time.Time) {
+	took := float64(min(now.Sub(handed), now.Sub(s.idleSince)))
+	fade := float64(speedMemory) / (float64(speedMemory) + took)
+	s.idleSince, s.busy, s.entries = now, s.busy*fade+took, s.entries*fade+float64(entries)
+	s.entryTime.Store(int64(s.busy / s.entries))
+}
+
+// EntryTime returns how long this member's applier has lately taken for an entry, or zero if that is unknown.
+func (n *Node) EntryTime() time.Duration { return time.Duration(n.speed.entryTime.Load()) }
