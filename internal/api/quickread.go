@@ -22,14 +22,14 @@ type keyRead struct {
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 	k := &keyRead{server: s, call: call}
 	request := &k.request
-	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil || isHealthCheck(request) {
+	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil || isHealthCheck(request) ||
+		len(request.RangeEnd) > 0 && !state.InKeyOrder(request) {
 		return false
 	}
 	k.credential = s.credentialOf(call) // now, while the headers are in the processor's cache
 	if len(request.RangeEnd) > 0 {
-		return state.InKeyOrder(request) && s.reads.ReadList(paceOf(call), consistencyOf(request.Serializable), k)
-	}
-	if !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k) {
+		s.reads.ReadList(paceOf(call), consistencyOf(request.Serializable), k)
+	} else if !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k) {
 		s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
 	}
 	return true
@@ -45,7 +45,11 @@ func (k *keyRead) Divert(d *read.Diversion) { k.diverted = d }
 
 func (k *keyRead) Proceed(consistency read.Consistency) {
 	k.request.Serializable = consistency == read.Serializable
-	k.call.Continue(func() (proto.Message, error) { return nil, k.server.list(k.call.Context(), &k.request, nil) })
+	k.call.Continue(func() {
+		if !k.request.Serializable || !k.server.reads.AnswerSmall(k) {
+			k.scan()
+		}
+	})
 }
 
 func (k *keyRead) Deliver() {
@@ -53,10 +57,12 @@ func (k *keyRead) Deliver() {
 		k.call.Deliver()
 		return
 	}
-	go func() {
-		k.call.Hold(nil, k.server.list(k.call.Context(), &k.request, k.diverted))
-		k.call.Deliver()
-	}()
+	go k.scan()
+}
+
+func (k *keyRead) scan() {
+	k.call.Hold(nil, k.server.list(k.call.Context(), &k.request, k.diverted))
+	k.call.Deliver()
 }
 
 // readsOneKey reports whether a request that quickRead does not take is held to the same time limit.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/serve/admit"
 )
@@ -57,21 +56,20 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // later from any goroutine. If it returns false, the generated handler takes the call.
 type InlineHandler func(call *Stream, request []byte) bool
 
-// Continue has a goroutine finish a call that an InlineHandler took, in place of Hold and
-// Deliver. The call waits its turn as one that was not taken does, and may be refused.
-func (s *Stream) Continue(finish func() (proto.Message, error)) {
+// Continue has a goroutine call finish, which may block, for a call that an InlineHandler took. The call
+// waits its turn as one that was not taken does. Either it is refused, or finish must call Hold and Deliver.
+func (s *Stream) Continue(finish func()) {
 	s.schedule(&continuation{(*handlerTask)(s), finish}, s.method.class, 0)
 }
 
 type continuation struct {
 	*handlerTask
-	finish func() (proto.Message, error)
+	finish func()
 }
 
 func (c *continuation) Run() {
 	c.method.queue.Began()
-	reply, err := c.finish()
-	(*Stream)(c.handlerTask).reply(reply, err, false)
+	c.finish()
 }
 
 // maxInlineRequest keeps the decoding of large requests off the poller.

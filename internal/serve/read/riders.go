@@ -41,12 +41,32 @@ type List interface {
 	Proceed(Consistency)
 }
 
-// ReadList takes a list through its round. It reports false if the list needs none. It never blocks.
-func (r *Reader) ReadList(pace batch.Pace, consistency Consistency, list List) bool {
+// ReadList takes a list through its round, if it needs one. It never blocks.
+func (r *Reader) ReadList(pace batch.Pace, consistency Consistency, list List) {
 	if consistency == Serializable && r.holdsPresent() {
+		list.Proceed(Serializable)
+	} else {
+		r.rounds.Add(pace, waiter{rider: listRider{list}})
+	}
+}
+
+// AnswerSmall answers a serializable list on the caller's goroutine, in one message and with no claim on memory.
+// It reports false if the list needs a Scan: it is not small, or the file may not decide it.
+func (r *Reader) AnswerSmall(list KeyRead) bool {
+	view, holds := r.pinPresent()
+	defer view.Release()
+	if !holds {
 		return false
 	}
-	r.rounds.Add(pace, waiter{rider: listRider{list}})
+	scratch := keyReplies.Get().(*state.KeyReply)
+	defer keyReplies.Put(scratch)
+	c, request := list.Request()
+	reply, err := scratch.List(view, c, request)
+	if err != nil {
+		return false
+	}
+	list.Answer(reply, nil)
+	list.Deliver()
 	return true
 }
 
