@@ -48,14 +48,13 @@ const quickValue = 64 << 10
 // Otherwise it reports false, and the read needs ReadKey.
 func (r *Reader) AnswerNow(read KeyRead) bool {
 	view, holds := r.pinPresent()
-	defer view.Release()
+	s := sitAt(view)
+	defer s.end()
 	if !holds {
 		return false
 	}
-	scratch := keyReplies.Get().(*state.KeyReply)
-	defer keyReplies.Put(scratch)
 	c, request := read.Request()
-	reply, err := scratch.Query(view.InMemory(), c, request)
+	reply, err := s.reply.Query(view.InMemory(), c, request)
 	if err != nil || len(reply.Kvs) > 0 && len(reply.Kvs[0].Value) > quickValue {
 		return false
 	}
@@ -149,9 +148,14 @@ func (k *keyReads) lookUp(_ context.Context, deadline time.Time) {
 
 // answerFromMemory reports whether any read is left because its data is on the disk.
 func (k *keyReads) answerFromMemory() (onDisk bool) {
-	k.answerEach(func(view *backend.View, scratch *state.KeyReply, read KeyRead) bool {
+	s := sitAt(k.reader.file.pin())
+	s.lookAhead(len(k.reads), func(i int) []byte {
+		_, request := k.reads[i].Request()
+		return request.Key
+	})
+	k.answerEach(s, func(read KeyRead) bool {
 		c, request := read.Request()
-		reply, err := scratch.Query(view.InMemory(), c, request)
+		reply, err := s.reply.Query(&s.glance, c, request)
 		if err != nil || len(reply.Kvs) > 0 && len(reply.Kvs[0].Value) > largestKeyRead {
 			onDisk = onDisk || errors.Is(err, backend.ErrOnDisk)
 			return false
@@ -164,15 +168,16 @@ func (k *keyReads) answerFromMemory() (onDisk bool) {
 
 // answerFromFile stops at the deadline if the disk has become slow.
 func (k *keyReads) answerFromFile(deadline time.Time) {
-	k.answerEach(func(view *backend.View, scratch *state.KeyReply, read KeyRead) bool {
+	s := sitAt(k.reader.file.pin())
+	k.answerEach(s, func(read KeyRead) bool {
 		if time.Until(deadline) <= 0 && k.reader.file.cold() {
 			return false
 		}
-		if divert(view, read, deadline) {
+		if divert(s.view, read, deadline) {
 			return true
 		}
 		c, request := read.Request()
-		reply, err := scratch.Query(view, c, request)
+		reply, err := s.reply.Query(s.view, c, request)
 		if k.serializable && Provisional(err) {
 			return false
 		}
@@ -181,20 +186,16 @@ func (k *keyReads) answerFromFile(deadline time.Time) {
 	})
 }
 
-var keyReplies = sync.Pool{New: func() any { return new(state.KeyReply) }}
-
-// answerEach tries each read on one view, and delivers those for which try reports an answer.
-func (k *keyReads) answerEach(try func(*backend.View, *state.KeyReply, KeyRead) bool) {
-	view, scratch := k.reader.file.pin(), keyReplies.Get().(*state.KeyReply)
+// answerEach tries each read, ends the sitting, and delivers those for which try reports an answer.
+func (k *keyReads) answerEach(s *sitting, try func(KeyRead) bool) {
 	answered := 0
 	for i, read := range k.reads {
-		if try(view, scratch, read) {
+		if try(read) {
 			k.reads[answered], k.reads[i] = read, k.reads[answered]
 			answered++
 		}
 	}
-	view.Release()
-	keyReplies.Put(scratch)
+	s.end()
 	k.deliver(answered)
 }
 

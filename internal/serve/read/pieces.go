@@ -129,7 +129,7 @@ func (r *Reader) ServeScan(ctx context.Context, body []byte) ([]byte, error) {
 	keys := peer.Borrow(size)
 	defer peer.Return(keys)
 	piece, index, err := r.readPiece(ctx, p, keys[:0:size])
-	result, err := r.encode(ctx, state.Result{Index: index, Err: err})
+	result, err := r.encode(ctx, nil, state.Result{Index: index, Err: err})
 	if err != nil {
 		r.unpin(p)
 		return nil, err

@@ -54,14 +54,13 @@ func (r *Reader) ReadList(pace batch.Pace, consistency Consistency, list List) {
 // It reports false if the list needs a Scan: it is not small, or the file may not decide it.
 func (r *Reader) AnswerSmall(list KeyRead) bool {
 	view, holds := r.pinPresent()
-	defer view.Release()
+	s := sitAt(view)
+	defer s.end()
 	if !holds {
 		return false
 	}
-	scratch := keyReplies.Get().(*state.KeyReply)
-	defer keyReplies.Put(scratch)
 	c, request := list.Request()
-	reply, err := scratch.List(view, c, request)
+	reply, err := s.reply.List(view, c, request)
 	if err != nil {
 		return false
 	}

@@ -7,18 +7,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // keyRepliesBytes is where a helper stops adding answers to one reply. It is
 // asked again for the rest.
 const keyRepliesBytes = 1 << 20
-
-var errNotSmallRead = errors.New("not a small read")
 
 // ServeRead answers a read that a peer has forwarded, from this replica's own file or not at all.
 func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
@@ -37,7 +35,7 @@ func (r *Reader) ServeRead(ctx context.Context, body []byte) ([]byte, error) {
 	if _, lists := req.(*pb.MemberListRequest); lists && !r.file.mayListMembers(ctx, result.Index, helperLimit) {
 		return nil, ErrBehind
 	}
-	reply, err := r.encode(ctx, result)
+	reply, err := r.encode(ctx, nil, result)
 	claim.Settle(int64(cap(reply)))
 	return reply, err
 }
@@ -52,7 +50,7 @@ func (r *Reader) claimForPeer(call context.Context) (_ *memory.Claim, settle fun
 	}
 }
 
-// ServeKeyReads is ServeRead for a list of small reads. It answers at least the first.
+// ServeKeyReads is ServeRead for a list of small reads. It answers at least the first. The answer to one that is not small is empty.
 func (r *Reader) ServeKeyReads(ctx context.Context, body []byte) ([]byte, error) {
 	list, err := r.reachIndexIn(ctx, body)
 	if err != nil {
@@ -62,45 +60,54 @@ func (r *Reader) ServeKeyReads(ctx context.Context, body []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	view, scratch := r.file.pin(), keyReplies.Get().(*state.KeyReply)
-	defer view.Release()
-	defer keyReplies.Put(scratch)
-	var results [][]byte
-	for size := 0; size < keyRepliesBytes && len(results) < len(commands); {
-		encoded, err := r.serveSmall(ctx, view, scratch, commands[len(results)])
-		if err != nil {
-			return nil, err
-		}
-		results, size = append(results, encoded), size+len(encoded)
+	reads := make([]smallRead, len(commands))
+	for i, command := range commands {
+		reads[i].credential, reads[i].request, _ = command.Decode() // what cannot be decoded is no small read
 	}
-	return peer.AppendList(nil, results), nil
+	s := sitAt(r.file.pin())
+	defer s.end()
+	s.lookAhead(len(reads), func(i int) []byte {
+		one, _ := reads[i].request.(*pb.RangeRequest)
+		return one.GetKey()
+	})
+	var reply, encoded []byte
+	for i := 0; i < len(reads) && len(reply) < keyRepliesBytes; i++ {
+		result := s.answer(ctx, reads[i])
+		if encoded = encoded[:0]; !errors.Is(result.Err, state.ErrNotSmall) {
+			if encoded, err = r.encode(ctx, encoded, result); err != nil {
+				return nil, err
+			}
+		}
+		reply = peer.AppendList(reply, [][]byte{encoded})
+	}
+	return reply, nil
 }
 
-// serveSmall returns an encoded result, which is empty for a list that is not small.
-func (r *Reader) serveSmall(ctx context.Context, view *backend.View, scratch *state.KeyReply, command state.Command) ([]byte, error) {
-	c, request, _ := command.Decode()
-	result := state.Result{Index: view.Mark().Index}
-	switch request := request.(type) {
+// A smallRead is one of those in a peer's call.
+type smallRead struct {
+	credential state.Credential
+	request    proto.Message
+}
+
+// answer gives ErrNotSmall for a read that its peer must make in another way.
+func (s *sitting) answer(ctx context.Context, read smallRead) state.Result {
+	result := state.Result{Index: s.view.Mark().Index, Err: state.ErrNotSmall}
+	switch request := read.request.(type) {
 	case *pb.RangeRequest:
-		if len(request.RangeEnd) == 0 {
-			result.Reply, result.Err = scratch.Query(view, c, request)
-		} else {
-			result.Reply, result.Err = scratch.List(view, c, request)
+		if len(request.RangeEnd) > 0 {
+			result.Reply, result.Err = s.reply.List(s.view, read.credential, request)
+		} else if result.Reply, result.Err = s.reply.Query(&s.glance, read.credential, request); result.Err != nil {
+			result.Reply, result.Err = s.reply.Query(s.view, read.credential, request)
 		}
 	case *pb.TxnRequest:
-		if len(request.Compare)+len(request.Success) > 0 { // it may only be authorised
-			return nil, errNotSmallRead
+		if len(request.Compare)+len(request.Success) == 0 { // it is only authorised
+			result.Reply, result.Err = state.Query(ctx, s.view, read.credential, request)
 		}
-		result.Reply, result.Err = state.Query(ctx, view, c, request)
-	default:
-		return nil, errNotSmallRead
 	}
-	if errors.Is(result.Err, state.ErrNotSmall) {
-		return nil, nil
-	} else if result.Err != nil {
+	if result.Err != nil {
 		result.Reply = nil
 	}
-	return r.encode(ctx, result)
+	return result
 }
 
 // reachIndexIn waits for the index that a forwarded read starts with, and returns what follows it.
@@ -118,9 +125,9 @@ func (r *Reader) reachIndexIn(ctx context.Context, body []byte) ([]byte, error) 
 
 // encode passes on only what the state machine answered. After a failure of this
 // replica's own, the asker should try another, if it has not moved on already.
-func (r *Reader) encode(ctx context.Context, result state.Result) ([]byte, error) {
+func (r *Reader) encode(ctx context.Context, b []byte, result state.Result) ([]byte, error) {
 	if _, answered := status.FromError(result.Err); !answered || ctx.Err() != nil || !r.file.verdict().TrustsFile() {
 		return nil, ErrBehind
 	}
-	return result.AppendBinary(nil)
+	return result.AppendBinary(b)
 }

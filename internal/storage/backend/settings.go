@@ -8,7 +8,7 @@ type settingsMemo struct {
 	entries [8]struct{ key, value []byte }
 }
 
-func (m *settingsMemo) get(from *layers, key []byte) ([]byte, error) {
+func (m *settingsMemo) get(from Reader, key []byte) ([]byte, error) {
 	for i := range m.entries[:m.count] {
 		if e := &m.entries[i]; bytes.Equal(e.key, key) {
 			return e.value, nil
