@@ -27,16 +27,22 @@ func (w *world) writeBacklog(name string) (events []string) {
 	return events
 }
 
-// readEvery is expect for a client that takes a response in each period.
-func (c *client) readEvery(period time.Duration, want []string) {
-	for ; len(want) > 0; time.Sleep(period) {
-		for _, event := range c.next().Events {
+// readEvery is expect for a client that takes a response in each period. It returns how long it waited for them, after the first.
+func (c *client) readEvery(period time.Duration, want []string) (waited time.Duration) {
+	for all := len(want); len(want) > 0; time.Sleep(period) {
+		began := time.Now()
+		response := c.next()
+		if len(want) < all {
+			waited += time.Since(began)
+		}
+		for _, event := range response.Events {
 			if describe(event) != want[0] {
 				c.t.Errorf("got event %q, want %q", describe(event), want[0])
 			}
 			want = want[1:]
 		}
 	}
+	return waited
 }
 
 func TestBacklogIsFetchedOnceForAClientThatIsSlowerThanThePeer(t *testing.T) {
@@ -44,7 +50,9 @@ func TestBacklogIsFetchedOnceForAClientThatIsSlowerThanThePeer(t *testing.T) {
 		c := w.connect(nobody)
 		c.watch(&pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true})
 		want := w.writeBacklog("a")
-		c.readEvery(20*time.Millisecond, want)
+		if waited := c.readEvery(5*time.Millisecond, want); waited > 0 { // by synctest's clock, so only for a timer
+			w.t.Errorf("the client was kept waiting for %v", waited)
+		}
 		if fetched := testutil.ToFloat64(w.hub.metrics.borrowed); fetched != float64(len(want)) {
 			w.t.Errorf("%v events were fetched for a backlog of %d", fetched, len(want))
 		}

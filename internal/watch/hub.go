@@ -165,7 +165,8 @@ func (h *Hub) Run(ctx context.Context) {
 			h.reportProgress()
 		case <-h.inbox.wake:
 			h.do(h.inbox.take(), taskTurn)
-			borrowed, replaying := h.advanceFromShelf(), h.catchUp()
+			replaying := h.catchUp()
+			borrowed := h.advanceFromShelf() // also for the watchers that have just caught up
 			h.behind.Store(int64(h.countBehind()))
 			if h.tidyShelf(); borrowed || replaying || h.unsettled {
 				h.inbox.wake.Raise()
