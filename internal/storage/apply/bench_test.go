@@ -1,11 +1,15 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,11 +19,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 var (
 	benchKeys  = flag.Int("keys", 1_000_000, "keys in the benchmark's file")
 	valueBytes = flag.Int("value", 256, "bytes in each of its values")
+	keptDir    = flag.String("dir", "", "where BenchmarkColdFile keeps its file between runs")
 )
 
 // A fleet makes writes to keys such as Kubernetes has. Each comparison holds.
@@ -108,4 +114,47 @@ func BenchmarkApply(b *testing.B) {
 	b.Run("swap/backlog", func(b *testing.B) { f.measure(b, f.swap, 200, 16) })
 	b.Run("swap/batches", func(b *testing.B) { f.measure(b, f.swap, 50, 1) })
 	b.Run("swap/alone", func(b *testing.B) { f.measure(b, f.swap, 1, 64) })
+}
+
+// BenchmarkColdFile times small writes to a file of which no page stays in the kernel's cache for over four seconds.
+func BenchmarkColdFile(b *testing.B) {
+	dir := cmp.Or(*keptDir, b.TempDir())
+	m := newMachineIn(b, dir)
+	puts := func(count int, pick func() int) []Entry {
+		entries := make([]Entry, count)
+		for i := range entries {
+			entries[i] = m.entry(&pb.PutRequest{Key: fmt.Appendf(nil, "/machines/%09d/state", pick()), Value: make([]byte, *valueBytes)})
+		}
+		return entries
+	}
+	for next := int(m.mark().Revision); next < *benchKeys; {
+		m.run(puts(100_000, func() int { next++; return next }), 1000, 8)
+	}
+	check(b, m.backend.Flush(context.Background()))
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.db"))
+	file, err := os.Open(paths[0])
+	check(b, err)
+	defer file.Close()
+	const parts = 40
+	size, _ := m.backend.Size()
+	evict := func(part, count int64) {
+		_ = unix.Fadvise(int(file.Fd()), part*size/parts, count*size/parts, unix.FADV_DONTNEED) // only advice
+	}
+	evict(0, parts)
+	var evictor sync.WaitGroup
+	defer evictor.Wait()
+	ctx, stop := context.WithCancel(b.Context())
+	defer stop()
+	evictor.Go(func() {
+		for part := int64(0); wait.Sleep(ctx, 100*time.Millisecond); part++ {
+			evict(part%parts, 1)
+		}
+	})
+	b.Run("put", func(b *testing.B) {
+		entries, began := puts(b.N, func() int { return rand.IntN(*benchKeys) }), time.Now()
+		m.run(entries, 60, 16)
+		b.ReportMetric(float64(b.N)/time.Since(began).Seconds(), "applied/s")
+		check(b, m.backend.Flush(ctx))
+		b.ReportMetric(float64(b.N)/time.Since(began).Seconds(), "flushed/s")
+	})
 }

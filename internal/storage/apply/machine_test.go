@@ -27,15 +27,19 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func newMachine(t testing.TB) *machine {
+func newMachine(t testing.TB) *machine { return newMachineIn(t, t.TempDir()) }
+
+func newMachineIn(t testing.TB, dir string) *machine {
 	file, err := backend.Open(backend.Options{
-		Dir: t.TempDir(), Quota: 8 << 30, Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
+		Dir: dir, Quota: 8 << 30, Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	check(t, err)
 	t.Cleanup(func() { check(t, file.Close()) })
 	a := New(file, func(backend.Reader) error { return nil })
-	check(t, a.Found(7, []state.Member{{ID: 1, Name: "one", PeerURLs: []string{"http://one"}}}, 0, compat.Newest))
+	if a.Applied() == 0 {
+		check(t, a.Found(7, []state.Member{{ID: 1, Name: "one", PeerURLs: []string{"http://one"}}}, 0, compat.Newest))
+	}
 	return &machine{Applier: a, t: t, last: a.Applied()}
 }
 
