@@ -19,6 +19,15 @@ func (f *Fields) Next() bool {
 	if len(f.Rest) == 0 {
 		return false
 	}
+	if r := f.Rest; len(r) >= 2 && r[0]|r[1] < 0x80 && r[0] >= 1<<3 { // the tag and what follows are one byte each
+		if form, end := protowire.Type(r[0]&7), 2+int(r[1]); form == protowire.VarintType {
+			f.Number, f.Uint, f.Bytes, f.Rest = protowire.Number(r[0]>>3), uint64(r[1]), nil, r[2:]
+			return true
+		} else if form == protowire.BytesType && end <= len(r) {
+			f.Number, f.Uint, f.Bytes, f.Rest = protowire.Number(r[0]>>3), 0, r[2:end], r[end:]
+			return true
+		}
+	}
 	number, form, tag := protowire.ConsumeTag(f.Rest)
 	size := -1
 	switch f.Number, f.Uint, f.Bytes = number, 0, nil; {
