@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,6 +112,9 @@ func (s pipedSockets) Dial(_ context.Context, address string, _ time.Duration) (
 
 // leftBehind returns a replica that is connected to each of its helpers. They take so long over a list.
 func leftBehind(t *testing.T, trip, work time.Duration) (*Reader, *pipedCluster) {
+	// Go's race detector can crash when two threads run timers of one fake clock.
+	processors := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(processors) })
 	source := testReader(t, storetest.Found(t, store.Retention{}, state.Member{ID: 1}).Store)
 	source.memory = memory.NewPool(memory.ClientBytes)
 	c, byAddress := &pipedCluster{index: source.file.store.Applier.Applied(), trip: trip}, map[string]*pipedHelper{}
