@@ -200,9 +200,10 @@ func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 		return err
 	}
 	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
+	packer := newPacker(s.conn)
 	read := func(ctx context.Context, pass func(frame) error) error {
 		return l.image.Pieces(ctx, from, func(offset int64, piece []byte) error {
-			return pass(frame{kind: rawFrame, offset: offset, body: piece})
+			return pass(frame{kind: packer.kindFor(piece), offset: offset, body: piece})
 		})
 	}
 	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {

@@ -239,6 +239,9 @@ func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
 		if err != nil || f.kind == endFrame {
 			return err
 		}
+		if len(f.body) == 0 {
+			return fmt.Errorf("%w: an empty frame of kind %d", ErrCorrupt, f.kind)
+		}
 		if err := pass(f); err != nil {
 			return err
 		}

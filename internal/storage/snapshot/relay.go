@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +13,7 @@ import (
 type relay struct {
 	// source calls pass for each frame, whose body it may reuse afterwards.
 	source func(ctx context.Context, pass func(frame) error) error
-	// convert may keep the new body in *scratch, which lasts until sink returns.
+	// convert is given each frame that is not raw. It may keep the new body in *scratch, which lasts until sink returns.
 	convert func(f frame, scratch *[]byte) (frame, error)
 	sink    func(frame) error
 }
@@ -26,41 +25,49 @@ type parcel struct {
 	converted     chan error
 }
 
-// relayWidth is how many frames are on their way at once. A transfer takes at
-// most about half of the cores.
-func relayWidth() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 4) }
-
 // run returns once the sink has had every frame, or at the first error.
 func (r relay) run(ctx context.Context) error {
-	width := relayWidth()
-	idle, busy := make(chan *parcel, width), make(chan *parcel, width)
-	for range width {
+	// A transfer takes at most about half of the cores. The source and the sink need frames while every converter has one.
+	converters := min(max(cores.Most()/2, 1), 4)
+	depth := 2*converters + 2
+	idle, unconverted, inOrder := make(chan *parcel, depth), make(chan *parcel, depth), make(chan *parcel, depth)
+	for range depth {
 		idle <- &parcel{converted: make(chan error, 1)}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		defer close(busy)
+		defer close(inOrder)
+		defer close(unconverted)
 		return r.source(ctx, func(f frame) error {
 			select {
 			case p := <-idle:
 				p.body = append(p.body[:0], f.body...)
-				f.body = p.body
-				go func() {
-					var err error
-					p.frame, err = r.convert(f, &p.scratch)
-					p.converted <- err
-				}()
-				busy <- p
+				if p.frame = (frame{f.kind, f.offset, p.body}); f.kind == rawFrame {
+					p.converted <- nil
+				} else {
+					unconverted <- p
+				}
+				inOrder <- p
 				return nil
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		})
 	})
+	for range converters {
+		group.Go(func() error {
+			for p := range unconverted {
+				var err error
+				p.frame, err = r.convert(p.frame, &p.scratch)
+				p.converted <- err
+			}
+			return nil
+		})
+	}
 	group.Go(func() error {
 		// When the sink gives way, the rest soon run out of parcels.
 		turn := cores.Turn{Rank: cores.Upkeep}
-		for p := range busy {
+		for p := range inOrder {
 			turn.Stride()
 			if err := <-p.converted; err != nil {
 				return err

@@ -8,8 +8,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -89,27 +87,6 @@ func decode[T request | offer](f frame, want kind) (message T, err error) {
 		return message, fmt.Errorf("%w: expected a frame of kind %d, got %d bytes of kind %d", ErrCorrupt, want, len(f.body), f.kind)
 	}
 	return message, nil
-}
-
-// pack compresses a raw frame, if that makes it shorter.
-func pack(f frame, scratch *[]byte) (frame, error) {
-	if *scratch = s2.Encode((*scratch)[:cap(*scratch)], f.body); len(*scratch) < len(f.body) {
-		f.kind, f.body = packedFrame, *scratch
-	}
-	return f, nil
-}
-
-// unpack returns a piece of the file as a raw frame.
-func unpack(f frame, scratch *[]byte) (frame, error) {
-	if f.kind == rawFrame && len(f.body) > 0 {
-		return f, nil
-	}
-	if size, err := s2.DecodedLen(f.body); f.kind == packedFrame && err == nil && size > 0 && size <= backend.MaxPiece {
-		if *scratch, err = s2.Decode((*scratch)[:cap(*scratch)], f.body); err == nil {
-			return frame{kind: rawFrame, offset: f.offset, body: *scratch}, nil
-		}
-	}
-	return f, fmt.Errorf("%w: a frame of kind %d is not a piece of the file", ErrCorrupt, f.kind)
 }
 
 func (f frame) header() []byte {
