@@ -16,6 +16,10 @@ const (
 	maxPacedTime = 16 * time.Second
 	// speedUp shortens the interval after each step, to find the limit again.
 	speedUp = 0.998
+	// Pacing ends once the interval is this share of the safe one with no stall: the limit has gone.
+	lifted = 0.6
+	// A disk is at its limit once stalls have taken a quarter of the time for this long.
+	judgeAfter = 250 * time.Millisecond
 )
 
 // A pacer keeps staging just under the rate that the disk sustains.
@@ -23,25 +27,46 @@ const (
 // Small steps are enough on a disk that is merely busy. A volume with a rate
 // limit takes a whole period's allowance at once, though, and then holds every
 // write for the rest of the period, the syncs of any log on it included. So
-// after a stall the steps are spread out evenly. Times count from the start.
+// once stalls keep coming, the steps are spread out evenly. A stall by itself
+// means nothing: any disk, and any thread, is held up now and then. Times count from the start.
 type pacer struct {
-	size      int64         // of the file
-	interval  time.Duration // between two steps; zero until the first stall
-	due       time.Duration // when the last step was allowed to end
-	lastStall time.Duration
-	steps     int // since lastStall
+	size     int64         // of the file
+	interval time.Duration // between two steps; zero while there is no pacing
+	safe     time.Duration // the interval at which the disk should not stall
+	due      time.Duration // when the last step was allowed to end
+	spell    stallSpell
+}
+
+// A stallSpell is the steps since the end of a stall.
+type stallSpell struct {
+	began, stalled time.Duration
+	steps          int
 }
 
 // pause returns how long to rest after a step that waited for the disk from
 // began until now.
 func (p *pacer) pause(began, now time.Duration) time.Duration {
-	p.steps++
-	if now-began > stallAfter {
-		mean := (now - p.lastStall) / time.Duration(p.steps)
-		p.interval = min(time.Duration(float64(mean)*headroom), maxInterval, maxPacedTime/time.Duration(p.size/writeBackStep+1))
-		p.lastStall, p.steps = now, 0
+	if p.spell.steps++; now-began > stallAfter {
+		p.stall(began, now)
 	}
-	p.interval = time.Duration(float64(p.interval) * speedUp)
+	if p.interval = time.Duration(float64(p.interval) * speedUp); float64(p.interval) < lifted*float64(p.safe) {
+		p.interval = 0
+	}
 	p.due = max(p.due+p.interval, now)
 	return p.due - now
+}
+
+// stall takes note of one. A spell runs from the end of one stall to the end of another, so it spans whole periods of a rate limit.
+func (p *pacer) stall(began, now time.Duration) {
+	if p.interval > 0 {
+		p.interval = p.safe
+	}
+	took := now - p.spell.began
+	if p.spell.stalled += now - began; p.spell.stalled < took/4 || p.spell.began == 0 {
+		p.spell = stallSpell{began: now}
+	} else if took >= judgeAfter {
+		mean := took / time.Duration(p.spell.steps)
+		p.safe = min(time.Duration(float64(mean)*headroom), maxInterval, maxPacedTime/time.Duration(p.size/writeBackStep+1))
+		p.interval, p.spell = p.safe, stallSpell{began: now}
+	}
 }

@@ -69,3 +69,30 @@ func TestPacerDoesNotDrawOutALargeFile(t *testing.T) {
 		t.Fatalf("took %v", now)
 	}
 }
+
+func TestPacerIgnoresScatteredStalls(t *testing.T) {
+	steps := 0
+	took, _ := simulate(func(began time.Duration) time.Duration {
+		if steps++; steps%200 < 2 { // two in a row
+			return began + 15*time.Millisecond
+		}
+		return began
+	})
+	if took > 1200*time.Millisecond {
+		t.Fatalf("took %v, against 1.15 s unpaced", took)
+	}
+}
+
+func TestPacerLetsGoOnceALimitIsLifted(t *testing.T) {
+	const period, allowance = 100 * time.Millisecond, 10
+	used := map[time.Duration]int{}
+	took, _ := simulate(func(began time.Duration) time.Duration {
+		if used[began/period]++; began < time.Second && used[began/period] > allowance {
+			return (began/period + 1) * period
+		}
+		return began
+	})
+	if took > 5*time.Second {
+		t.Fatalf("took %v, against 1.9 s unpaced and 10 s at the limit", took)
+	}
+}
