@@ -107,8 +107,11 @@ func (v *version) level() (level int) {
 
 // appendSuccessorLinks encodes the links of the version that follows v at the
 // given revision. Jumps to the floor or below are dropped: no read takes them.
+//
+// A deletion below the floor counts as swept, whether or not this replica's sweep has
+// got to it. So a record has the same bytes on every replica.
 func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
-	if v.at.revision == 0 {
+	if v.at.revision == 0 || !v.live() && v.at.revision < floor {
 		return b
 	}
 	d := schema.Decoder{Rest: v.links}

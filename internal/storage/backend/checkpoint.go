@@ -111,10 +111,18 @@ func (c *Checkpoint) use(read func(*base) error) error {
 	return read(b)
 }
 
-// Pieces passes the image to send in order, from an offset to its end. A piece is
-// valid only during the call. Every call gives the same bytes, and each has been
-// checked. Unless Pieces returns nil, what was sent must not be passed off as complete.
-func (c *Checkpoint) Pieces(ctx context.Context, from int64, send func(offset int64, piece []byte) error) error {
+// A PieceFunc takes bytes that belong at an offset of an image. They are valid only during the call.
+type PieceFunc func(offset int64, piece []byte) error
+
+// Pieces passes the image to send in order, from an offset to its end. Every call gives the same bytes,
+// and each has been checked. Unless Pieces returns nil, what was sent must not be passed off as complete.
+func (c *Checkpoint) Pieces(ctx context.Context, from int64, send PieceFunc) error {
+	return c.Difference(ctx, from, Held{}, send, nil)
+}
+
+// Difference is Pieces, except that an extent whose records are held by the
+// receiver goes to outlined instead, as an outline for [Basis.Fill].
+func (c *Checkpoint) Difference(ctx context.Context, from int64, held Held, send, outlined PieceFunc) error {
 	var image *btree.Image
 	for turn := (cores.Turn{Rank: cores.Upkeep}); ; turn.Stride() {
 		var extent []byte
@@ -129,6 +137,15 @@ func (c *Checkpoint) Pieces(ctx context.Context, from int64, send func(offset in
 		})
 		if err = cmp.Or(err, ctx.Err(), c.handle.stopped()); err != nil || extent == nil {
 			return err
+		}
+		if from >= held.From {
+			if outline := image.Outline(nil, extent, held.Last); outline != nil {
+				if err := outlined(from, outline); err != nil {
+					return err
+				}
+				from += int64(len(extent))
+				continue
+			}
 		}
 		for piece := range slices.Chunk(extent, MaxPiece) {
 			if err := send(from, piece); err != nil {

@@ -15,8 +15,9 @@ type Image struct {
 	copy     contents // whose extents are those that have been passed
 	skipTo   int64
 
-	offset      int64 // of the next piece
-	heap, place int   // of the next extent
+	offset      int64   // of the next piece
+	heap, place int     // of the next extent
+	repacked    *extent // the last piece, if that was an extent
 	table       tableBuilder
 	buffer      buffer
 }
@@ -61,12 +62,12 @@ func (im *Image) advance() (piece []byte, err error) {
 	for im.heap < heapCount && im.place == len(heaps[im.heap].extents) {
 		im.heap, im.place = im.heap+1, 0
 	}
-	switch {
+	switch im.repacked = nil; {
 	case im.offset == 0:
 		piece = slices.Repeat(im.root.encode(), rootCopies)
 	case im.heap < heapCount:
-		im.place++
-		return im.repack(heaps[im.heap].extents[im.place-1])
+		im.repacked, im.place = heaps[im.heap].extents[im.place], im.place+1
+		return im.repack(im.repacked)
 	case im.offset == im.root.ManifestOffset:
 		piece = padded(im.copy.appendManifest(nil, im.root.Stamp))
 	default:

@@ -107,17 +107,41 @@ func cpuTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func benchFetch(b *testing.B, donor *replica, bytesPerSecond rate.Limit) {
+// A networkConn does not show that it is on loopback.
+type networkConn struct{ net.Conn }
+
+func (networkConn) LocalAddr() net.Addr  { return nil }
+func (networkConn) RemoteAddr() net.Addr { return nil }
+
+// A route is what a file crosses, and whether the receiver holds its records.
+type route struct {
+	name          string
+	speed         rate.Limit
+	network, held bool
+}
+
+func benchFetch(b *testing.B, donor *replica, way route) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(b, err)
 	defer listener.Close()
-	r := newReplica(b)
 	for b.Loop() {
+		b.StopTimer()
+		r := newReplica(b)
+		if way.held {
+			file, err := r.fetchFrom(b, donor, 0)
+			check(b, err)
+			check(b, file.Commit())
+			r.Install(file.Staged)
+		}
+		b.StartTimer()
 		near, err := net.Dial("tcp", listener.Addr().String())
 		check(b, err)
 		far, err := listener.Accept()
 		check(b, err)
-		link := &slowLink{Conn: near, limiter: rate.NewLimiter(bytesPerSecond, 4<<20)}
+		if way.network {
+			near, far = networkConn{near}, networkConn{far}
+		}
+		link := &slowLink{Conn: near, limiter: rate.NewLimiter(way.speed, 4<<20)}
 		stop, cpuBefore := syncLoop(b), cpuTime(b)
 		served := make(chan error)
 		go func() { served <- donor.donor.Serve(b.Context(), far) }()
@@ -148,11 +172,14 @@ func BenchmarkTransfer(b *testing.B) {
 	}{{"random", randomValue}, {"json", jsonValue}} {
 		b.Run(values.name, func(b *testing.B) {
 			donor := newLargeDonor(b, values.make)
-			for _, link := range []struct {
-				name  string
-				speed rate.Limit
-			}{{"loopback", rate.Inf}, {"200MiB", 200 << 20}} {
-				b.Run(link.name, func(b *testing.B) { benchFetch(b, donor, link.speed) })
+			for _, way := range []route{
+				{name: "loopback", speed: rate.Inf},
+				{name: "quick", speed: rate.Inf, network: true},
+				{name: "quick-held", speed: rate.Inf, network: true, held: true},
+				{name: "200MiB", speed: 200 << 20, network: true},
+				{name: "200MiB-held", speed: 200 << 20, network: true, held: true},
+			} {
+				b.Run(way.name, func(b *testing.B) { benchFetch(b, donor, way) })
 			}
 		})
 	}

@@ -4,12 +4,16 @@
 // The replica that needs a file pulls it, over a connection of its own:
 //
 //	Receiver                    Donor
-//	request(least index)  ->
+//	request(least index,  ->
+//	  newest record held)
 //	                      <-    offer(index, term, size), or a refusal
-//	                      <-    piece, piece, ...   in file order, each checked by the donor
+//	                      <-    piece or outline, ...   in file order, each checked by the donor
 //	                      <-    end
 //
-// Any other gives a ticket with its offer. The receiver then says wait
+// An outline stands for an extent whose records the receiver holds. The file comes out the
+// same either way, so the receiver can change its mind by resuming with another request.
+//
+// The donor gives a ticket with its offer. The receiver then says wait
 // now and then while it reads, and end once it wants no more. If the connection
 // breaks first, both keep what they have for a while, and a request with the ticket
 // and an offset gets the rest. That relies only on an image's pieces coming in

@@ -202,9 +202,9 @@ func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
 	packer := newPacker(s.conn)
 	read := func(ctx context.Context, pass func(frame) error) error {
-		return l.image.Pieces(ctx, from, func(offset int64, piece []byte) error {
-			return pass(frame{kind: packer.kindFor(piece), offset: offset, body: piece})
-		})
+		return l.image.Difference(ctx, from, s.asked.Held,
+			func(offset int64, piece []byte) error { return pass(frame{packer.kindFor(piece), offset, piece}) },
+			func(offset int64, outline []byte) error { return pass(frame{outlineFrame, offset, outline}) })
 	}
 	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {
 		return err

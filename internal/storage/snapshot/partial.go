@@ -16,6 +16,7 @@ type partial struct {
 	began, advanced time.Time
 	// promising is set if its donor was sending well when the connection broke.
 	promising bool
+	course    course
 }
 
 func (p *partial) write(f frame) error {

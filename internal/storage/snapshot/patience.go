@@ -40,6 +40,8 @@ type patience struct {
 	send time.Duration
 	// keep is the least time for which a broken transfer can be resumed.
 	keep time.Duration
+	// trial is how long a receiver times each way of getting the image; see course.
+	trial time.Duration
 }
 
 var defaultPatience = patience{
@@ -49,6 +51,7 @@ var defaultPatience = patience{
 	windowBytes: 256 << 10,
 	send:        30 * time.Second,
 	keep:        10 * time.Second,
+	trial:       2 * time.Second,
 }
 
 func (p patience) beat() time.Duration { return p.silence / 3 }

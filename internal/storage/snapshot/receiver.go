@@ -53,6 +53,7 @@ type Receiver struct {
 	patience patience
 	fetches  *prometheus.CounterVec
 	resumed  prometheus.Counter
+	filled   prometheus.Counter
 	shelf    shelf
 	// silences counts the fetches that have met silence since one last succeeded.
 	silences int
@@ -68,6 +69,7 @@ func NewReceiver(opts ReceiverOptions) *Receiver {
 	r.fetches = declare.Counters("swapline_snapshot_fetches_total", "Attempts to fetch a snapshot that have ended.", "result")
 	r.fetches.WithLabelValues("failed") // an alert counts these from the first
 	r.resumed = declare.Counter("swapline_snapshot_resumed_total", "Broken transfers that went on from where they had got to.")
+	r.filled = declare.Counter("swapline_snapshot_reused_bytes_total", "Bytes of snapshots that came from this replica's old file, and not over the link.")
 	declare.GaugeFunc("swapline_snapshot_transfer_received_bytes", "How much of the snapshot being fetched has arrived.",
 		func() float64 { return float64(r.Progress().Received) })
 	declare.GaugeFunc("swapline_snapshot_transfer_size_bytes", "Size of the snapshot being fetched, or zero.",
@@ -100,7 +102,7 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 
 	t := &transfer{
 		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience.on(conn, r.silences)},
-		buffer: make([]byte, backend.MaxPiece), file: r.shelf.take(),
+		basis: r.opts.Backend.Basis(), buffer: make([]byte, backend.MaxPiece), file: r.shelf.take(),
 	}
 	file, err := t.run(ctx, minIndex)
 	if err == nil {
@@ -108,7 +110,9 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		r.silences++
 	}
-	r.fetches.WithLabelValues(result(err)).Inc()
+	if !errors.Is(err, errNewCourse) {
+		r.fetches.WithLabelValues(result(err)).Inc()
+	}
 	switch {
 	case err == nil:
 		return file, nil
@@ -124,6 +128,7 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 type transfer struct {
 	*Receiver
 	from   *watchedConn
+	basis  *backend.Basis
 	buffer []byte
 	file   *partial // nil until there is one
 }
@@ -161,8 +166,13 @@ func (t *transfer) shelve() {
 
 func (t *transfer) ask(minIndex uint64) (offer, error) {
 	asking := request{Version: protocolVersion, MinIndex: minIndex, Resume: resumption{Able: true}}
+	var wholeUntil int64
 	if p := t.file; p != nil {
 		asking.Resume.Ticket, asking.Resume.Offset, p.promising = p.offer.Resume.Ticket, p.offset, false
+		wholeUntil, p.course.sample = p.course.wholeUntil, sample{}
+	}
+	if crossesNetwork(t.from.conn) { // or it is cheaper to be sent the bytes than to find them
+		asking.Held = t.basis.Held(wholeUntil)
 	}
 	if err := writeFrame(t.from.conn, encode(requestFrame, asking), t.from.patience.silence); err != nil {
 		return offer{}, err
@@ -209,15 +219,57 @@ func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err 
 	})
 	var unwritten error
 	write := func(f frame) error {
-		unwritten = file.write(f)
-		t.update(func(p *Progress) { p.Phase, p.Received = PhaseReceiving, file.offset })
+		unwritten = t.write(f)
 		return unwritten
 	}
-	if err := (relay{source: t.readPieces, convert: unpack, sink: write}).run(ctx); err != nil {
+	switch err := (relay{source: t.readPieces, convert: t.open, sink: write}).run(ctx); {
+	case errors.Is(err, errNewCourse):
+		file.promising = true
+		return true, err
+	case err != nil:
 		file.promising = file.offset > start && !errors.Is(err, errTooSlow)
 		return t.from.failure != nil && unwritten == nil && !errors.Is(err, ErrCorrupt), err
 	}
 	return false, file.staging.Skip(offered.Size - file.offset)
+}
+
+// open returns the bytes of the file that a frame stands for. An outline that
+// cannot be filled in becomes a refusal, so that all before it is written first.
+func (t *transfer) open(f frame, scratch *[]byte) (frame, error) {
+	if f.kind != outlineFrame {
+		return unpack(f, scratch)
+	}
+	extent, err := t.basis.Fill(*scratch, f.body)
+	if err != nil {
+		return frame{refusalFrame, f.offset, []byte(err.Error())}, nil //nolint:nilerr // write acts on it
+	}
+	*scratch = extent
+	return frame{outlineFrame, f.offset, extent}, nil
+}
+
+// write adds a raw frame to the file, or what open has returned.
+func (t *transfer) write(f frame) error {
+	file := t.file
+	if f.kind == refusalFrame {
+		if f.offset != file.offset || f.offset < file.course.wholeUntil {
+			return fmt.Errorf("%w: an outline that was not asked for", ErrCorrupt)
+		}
+		file.course.detour(f.offset)
+		t.opts.Logger.Warn("part of the snapshot cannot be made from the old file, and is fetched whole", "offset", f.offset, "reason", string(f.body))
+		return errNewCourse
+	}
+	if err := file.write(f); err != nil {
+		return err
+	}
+	t.update(func(p *Progress) { p.Phase, p.Received = PhaseReceiving, file.offset })
+	outlined := f.kind == outlineFrame
+	if outlined {
+		t.filled.Add(float64(len(f.body)))
+	}
+	if file.course.review(sample{file.advanced, file.offset, t.basis.DiskWait()}, outlined, t.patience.trial) {
+		return errNewCourse
+	}
+	return nil
 }
 
 func (t *transfer) verify(ctx context.Context, offered offer) (File, error) {
@@ -241,6 +293,9 @@ func (t *transfer) readPieces(_ context.Context, pass func(frame) error) error {
 		}
 		if len(f.body) == 0 {
 			return fmt.Errorf("%w: an empty frame of kind %d", ErrCorrupt, f.kind)
+		}
+		if f.kind == outlineFrame { // which is short, and worth a whole extent
+			t.from.newWindow()
 		}
 		if err := pass(f); err != nil {
 			return err

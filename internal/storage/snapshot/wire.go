@@ -35,12 +35,15 @@ const (
 	waitFrame                    // nothing: the donor is flushing, or the receiver is reading
 	busyFrame                    // nothing: ErrBusy
 	refusalFrame                 // the reason, as text
+	outlineFrame                 // the outline of the extent at the frame's offset, only for a receiver that holds records
 )
 
 type request struct {
 	Version  uint32
 	MinIndex uint64
 	Resume   resumption
+	// Held lets the donor send outlines. The third release neither sends nor reads it.
+	Held backend.Held
 }
 
 type offer struct {
@@ -80,7 +83,7 @@ func encode[T request | offer](k kind, message T) frame {
 
 func decode[T request | offer](f frame, want kind) (message T, err error) {
 	body := f.body
-	if missing := binary.Size(message) - len(body); missing == binary.Size(resumption{}) {
+	if missing := binary.Size(message) - len(body); missing == binary.Size(resumption{}) || want == requestFrame && missing == binary.Size(backend.Held{}) {
 		body = slices.Concat(body, make([]byte, missing))
 	}
 	if _, err := binary.Decode(body, order, &message); err != nil || f.kind != want {
