@@ -13,11 +13,22 @@ const (
 	Deferrable Rank = iota
 	// Upkeep is the few tasks that keep the file up to date, or let clients in. Each gets a fifth of a processor or so.
 	Upkeep
+	// CatchUp is upkeep that must outrun the cluster's writes. Once it has gone on for pursuitTime,
+	// it no longer gives way, if the process has leastForPursuit processors.
+	CatchUp
+)
+
+const (
+	// pursuitTime leaves the burst of requests that meets a returning replica to those requests.
+	pursuitTime = 2 * time.Second
+	// leastForPursuit processors leave one to requests, beside the applier and the flusher.
+	leastForPursuit = 3
 )
 
 var ranks = [...]struct{ leastTurn, longestRest time.Duration }{
 	Deferrable: {500 * time.Microsecond, 200 * time.Millisecond},
 	Upkeep:     {4 * time.Millisecond, 30 * time.Millisecond},
+	CatchUp:    {4 * time.Millisecond, 30 * time.Millisecond},
 }
 
 const (
@@ -44,7 +55,8 @@ var queued = make(chan struct{}, max(Most()/2, 1))
 type Turn struct {
 	Rank  Rank
 	steps uint
-	ends  time.Time // zero until the first look, which short work never gets to
+	// began and ends are zero until the first look, which short work never gets to.
+	began, ends time.Time
 }
 
 // Step counts a few microseconds of work, and lets others run if the turn is over.
@@ -57,13 +69,22 @@ func (t *Turn) Step() {
 // Stride is Step for larger pieces of work.
 func (t *Turn) Stride() {
 	var waited time.Duration
-	if !t.ends.IsZero() {
-		if time.Until(t.ends) > 0 {
-			return
-		}
+	switch now := time.Now(); {
+	case t.ends.IsZero():
+		t.began = now
+	case now.Before(t.ends):
+		return
+	case t.pursues(now):
+		t.ends = now.Add(longestTurn) // and Go ends each slice itself
+		return
+	default:
 		waited = t.Rank.giveWay()
 	}
 	t.ends = time.Now().Add(t.Rank.turnAfter(waited))
+}
+
+func (t *Turn) pursues(now time.Time) bool {
+	return t.Rank == CatchUp && now.Sub(t.began) > pursuitTime && Most() >= leastForPursuit
 }
 
 func (r Rank) turnAfter(waited time.Duration) time.Duration {

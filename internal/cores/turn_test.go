@@ -90,3 +90,27 @@ func TestUpkeepGetsItsShareOnceAShortageLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestCatchingUpStopsGivingWayOnceItHasLasted(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, c := range []struct {
+		rank       Rank
+		processors int
+		lasted     time.Duration
+		want       bool
+	}{
+		{CatchUp, 3, 2 * pursuitTime, true}, {CatchUp, 3, pursuitTime / 2, false},
+		{CatchUp, 2, 2 * pursuitTime, false}, {Upkeep, 3, 2 * pursuitTime, false},
+	} {
+		runtime.GOMAXPROCS(c.processors)
+		synctest.Test(t, func(t *testing.T) {
+			turn := Turn{Rank: c.rank}
+			for began := time.Now(); time.Since(began) < c.lasted; time.Sleep(longestTurn) {
+				turn.Stride()
+			}
+			if got := turn.pursues(time.Now()); got != c.want {
+				t.Errorf("%+v: got %v", c, got)
+			}
+		})
+	}
+}

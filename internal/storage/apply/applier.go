@@ -93,7 +93,7 @@ type Applier struct {
 
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle, noteVersion func(backend.Reader) error) *Applier {
-	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Upkeep}}
+	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.CatchUp}}
 	a.ahead.backend = b
 	a.skipTo(a.mark())
 	return a
@@ -216,7 +216,9 @@ func (a *Applier) applyNext(ctx context.Context, observer Observer) error {
 		return nil
 	}
 	a.pop()
-	t.done(t.members)
+	if t.done(t.members); a.oldest() == nil { // done brings more of a backlog
+		a.turn = cores.Turn{Rank: cores.CatchUp}
+	}
 	return nil
 }
 
@@ -354,8 +356,6 @@ func (a *Applier) pop() {
 	a.queue[0] = nil
 	if a.queue = a.queue[1:]; len(a.queue) > 0 {
 		a.wake.Raise()
-	} else {
-		a.turn = cores.Turn{Rank: cores.Upkeep}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
@@ -206,7 +207,7 @@ func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 			func(offset int64, piece []byte) error { return pass(frame{packer.kindFor(piece), offset, piece}) },
 			func(offset int64, outline []byte) error { return pass(frame{outlineFrame, offset, outline}) })
 	}
-	if err := (relay{source: read, convert: pack, sink: s.write}).run(ctx); err != nil {
+	if err := (relay{source: read, convert: pack, sink: s.write, rank: cores.Upkeep}).run(ctx); err != nil {
 		return err
 	}
 	if err := s.write(frame{kind: endFrame}); err != nil {

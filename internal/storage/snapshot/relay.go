@@ -16,6 +16,7 @@ type relay struct {
 	// convert is given each frame that is not raw. It may keep the new body in *scratch, which lasts until sink returns.
 	convert func(f frame, scratch *[]byte) (frame, error)
 	sink    func(frame) error
+	rank    cores.Rank
 }
 
 // A parcel is one frame on its way, and the buffers that later ones reuse.
@@ -66,7 +67,7 @@ func (r relay) run(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		// When the sink gives way, the rest soon run out of parcels.
-		turn := cores.Turn{Rank: cores.Upkeep}
+		turn := cores.Turn{Rank: r.rank}
 		for p := range inOrder {
 			turn.Stride()
 			if err := <-p.converted; err != nil {
