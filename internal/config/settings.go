@@ -57,6 +57,7 @@ type Storage struct {
 	AutoCompactionRetention string        `placeholder:"AMOUNT" help:"History to keep, if it fits the quota: a time such as 30m (a bare number is hours), or a count of revisions (default: all that fits). 0 keeps all, even if writes stop."`
 	SnapshotCount           uint64        `placeholder:"N" help:"Trim the log every N entries (default: keep the log by size)."`
 	SnapshotCatchupEntries  *uint64       `placeholder:"N" help:"Entries left after such a trim. A replica further behind needs a snapshot."`
+	WholeFiles              bool          `help:"Fetch all of a snapshot, and take no record from the old file. This is slower, and for measuring the worst case."`
 	CorruptCheckTime        time.Duration `default:"10m" help:"How often replicas compare hashes of their state."`
 
 	CompactRevisions int64         `kong:"-"`

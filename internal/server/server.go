@@ -157,6 +157,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Unlisted:              set.InitialCluster == "",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
+		WholeFiles:            set.WholeFiles,
 		FanOut:                int(set.FanOut),
 		Place:                 health.Place{Zone: set.Zone, Priority: set.LeaderPriority},
 		HeartbeatInterval:     time.Duration(set.HeartbeatInterval) * time.Millisecond,

@@ -12,5 +12,5 @@ const (
 	FailingReads   Name = "reads"     // of any file
 	ClockAhead     Name = "clock"     // the wall clock, by two hours
 	SameBoot       Name = "same-boot" // all runs have one number, as on a machine that is reverted with its memory
-	PackOnLoopback Name = "pack"      // entries and files are sent as they are between machines
+	PackOnLoopback Name = "pack"      // entries are compressed as they are between machines
 )

@@ -49,6 +49,7 @@ type Script struct {
 	Victim     string        `group:"Course" placeholder:"NAME|URL" help:"The replica to take away. The default is the last voter that does not lead."`
 	LinkRate   testbed.Bytes `group:"Course" placeholder:"125MB" help:"For --fault partition: the bytes each second that a peer can send the replica once it is back."`
 	Defragment bool          `group:"Course" help:"Ask the replica to defragment its file the moment that it is back."`
+	WholeFiles bool          `group:"Course" help:"The returning replica takes no record from its old file, as if its disk were empty."`
 	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
 	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that takes the replica at $VICTIM away."`
 	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that brings it back."`

@@ -121,6 +121,7 @@ func (r *run) notify(phase Phase, loaded float64) {
 func (r *run) prepare(ctx context.Context) (err error) {
 	r.enter(Starting)
 	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences(), Profiles: r.Profiles != ""}
+	settings.WholeFiles = r.WholeFiles || r.Mishap.happens() // which needs a transfer that lasts
 	freshStart := len(r.Endpoints) == 0 && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
 	if freshStart {
 		settings.Retention = loadRetention

@@ -39,8 +39,10 @@ type Options struct {
 
 	Flags     []string                 // for every node
 	NodeFlags func(index int) []string // for one node; asked again at each start
-	Env       []string                 // NAME=value, for every node
-	NodeEnv   func(index int) []string // for one node; asked again at each start
+	// WholeFiles has replicas take nothing from their old files, so that a transfer over a slow link lasts.
+	WholeFiles bool
+	Env        []string                 // NAME=value, for every node
+	NodeEnv    func(index int) []string // for one node; asked again at each start
 
 	// SmallTree holds each voter to four downstreams, so that a few read replicas make a deep tree on any machine.
 	SmallTree bool

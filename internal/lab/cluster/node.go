@@ -49,6 +49,9 @@ func (n *Node) Start() error { return n.StartWith(nil, nil) }
 func (n *Node) StartWith(flags, env []string) error {
 	options := n.cluster.options
 	argv := slices.Concat(options.Command, n.Flags(), flags)
+	if options.WholeFiles {
+		options.Env = slices.Concat([]string{"SWAPLINE_WHOLE_FILES=true"}, options.Env)
+	}
 	env = slices.Concat(os.Environ(), []string{"RUNTIME_DIRECTORY=" + RuntimeDir(n.DataDir)}, options.Env, forNode(options.NodeEnv, n), env)
 	if options.SmallTree && !n.ReadReplica {
 		env = append(env, "SWAPLINE_FAN_OUT=4") // not a flag, which other servers would refuse

@@ -73,3 +73,24 @@ func TestInstallDropsADivergentTail(t *testing.T) {
 	s.lead(deposed)
 	s.expect("tail", "", deposed, followers[0])
 }
+
+func TestAReturningReplicaIsSentOnlyWhatItLacks(t *testing.T) {
+	const values, size = 160, 100 << 10
+	s := layOut(t, cluster.Options{Size: 3, Flags: shortLog, Env: []string{"SWAPLINE_WHOLE_FILES=false"}})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	leader, followers := s.roles()
+	behind := followers[0]
+	s.fill(leader, "filler/", values, size)
+	s.converged(s.Nodes()...)
+	s.must(behind.Terminate(s.within(patience))) // which flushes its file
+	s.lag(behind)
+	s.Heal()
+	s.run(behind)
+	s.converged(s.Nodes()...)
+	s.installedOnce(behind)
+	const sentBytes = "swapline_snapshot_sent_bytes_total"
+	if sent := s.metric(leader, sentBytes) + s.metric(followers[1], sentBytes); sent > values*size/4 {
+		t.Errorf("%.0f bytes were sent to a replica that had %d", sent, values*size)
+	}
+}

@@ -32,9 +32,10 @@ type Settings struct {
 	Quota Bytes
 	// Retention, if not zero, makes the log keep between that many entries and
 	// twice as many.
-	Retention int
-	Proxy     bool // for partitions
-	Profiles  bool
+	Retention  int
+	Proxy      bool // for partitions
+	Profiles   bool
+	WholeFiles bool
 }
 
 // Testbed is the servers under test.
@@ -74,7 +75,7 @@ func (t *Testbed) start(ctx context.Context) error {
 		return err
 	}
 	layout := cluster.Options{
-		Command: command, Dir: t.Dir, Size: t.options.Replicas, NodeFlags: t.flags,
+		Command: command, Dir: t.Dir, Size: t.options.Replicas, NodeFlags: t.flags, WholeFiles: t.settings.WholeFiles,
 		Proxy: t.settings.Proxy || t.options.RoundTrip > 0, CPUs: t.options.ServerCPUs.List, TLS: t.options.TLS,
 	}
 	if t.options.Memory > 0 {

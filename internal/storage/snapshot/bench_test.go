@@ -174,8 +174,8 @@ func BenchmarkTransfer(b *testing.B) {
 			donor := newLargeDonor(b, values.make)
 			for _, way := range []route{
 				{name: "loopback", speed: rate.Inf},
+				{name: "loopback-held", speed: rate.Inf, held: true},
 				{name: "quick", speed: rate.Inf, network: true},
-				{name: "quick-held", speed: rate.Inf, network: true, held: true},
 				{name: "200MiB", speed: 200 << 20, network: true},
 				{name: "200MiB-held", speed: 200 << 20, network: true, held: true},
 			} {

@@ -11,7 +11,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/trouble"
 )
 
 const (
@@ -21,18 +20,13 @@ const (
 	localPackRate = 64 << 20
 )
 
-// crossesNetwork reports whether bytes on a connection are worth a processor's time to spare.
-func crossesNetwork(conn net.Conn) bool {
-	return !peer.OnLoopback(conn) || trouble.Has(trouble.PackOnLoopback)
-}
-
 // A packer picks the pieces to compress, within a share of the processors. So a slow
 // link gets all of them compressed, and a quick one is filled up with raw ones.
 type packer struct{ budget *rate.Limiter }
 
 func newPacker(conn net.Conn) packer {
 	perSecond := localPackRate
-	if crossesNetwork(conn) {
+	if !peer.OnLoopback(conn) {
 		perSecond = packRate * cores.Most()
 	}
 	// The burst is for what a socket takes at once.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -20,8 +21,11 @@ import (
 // ReceiverOptions configure a Receiver.
 type ReceiverOptions struct {
 	Backend *backend.Handle
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// WholeFiles takes nothing from the old file. It is off because that only costs bytes and time. Turn it on to
+	// measure the worst case, or to make a transfer last; see journal/sending-the-difference.md.
+	WholeFiles bool
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // A File is a fetched snapshot. The caller must Commit or Discard it.
@@ -171,7 +175,7 @@ func (t *transfer) ask(minIndex uint64) (offer, error) {
 		asking.Resume.Ticket, asking.Resume.Offset, p.promising = p.offer.Resume.Ticket, p.offset, false
 		wholeUntil, p.course.sample = p.course.wholeUntil, sample{}
 	}
-	if crossesNetwork(t.from.conn) { // or it is cheaper to be sent the bytes than to find them
+	if !t.opts.WholeFiles {
 		asking.Held = t.basis.Held(wholeUntil)
 	}
 	if err := writeFrame(t.from.conn, encode(requestFrame, asking), t.from.patience.silence); err != nil {
@@ -222,7 +226,7 @@ func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err 
 		unwritten = t.write(f)
 		return unwritten
 	}
-	switch err := (relay{source: t.readPieces, convert: t.open, sink: write}).run(ctx); {
+	switch err := (relay{source: t.readPieces, convert: t.open, sink: write, rank: cores.CatchUp}).run(ctx); {
 	case errors.Is(err, errNewCourse):
 		file.promising = true
 		return true, err
