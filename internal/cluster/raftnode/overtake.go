@@ -58,10 +58,8 @@ func (o overtaker) begin() {
 				n.Logger.Warn("the fetched file was not swapped in", "index", index, "error", err)
 				return
 			}
-			n.storage.handed.Store(max(n.storage.handed.Load(), index))
-			n.step(&raftpb.Message{
-				Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: &n.id, Entries: []*raftpb.Entry{{Index: &index}},
-			})
+			n.backlog.handed = max(n.backlog.handed, index)
+			n.noteApplied([]*raftpb.Entry{{Index: &index}})
 		})
 	})
 }

@@ -101,6 +101,7 @@ func (n *Node) apply(m *raftpb.Message) {
 		n.applyRun(rest[:end])
 		rest = rest[end:]
 	}
+	n.backlog.tend()
 }
 
 func (n *Node) applyRun(run []*raftpb.Entry) {
@@ -110,11 +111,10 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 	}
 	n.proposals.match(entries)
 	last := entries[len(entries)-1].Index
-	n.storage.handed.Store(last)
+	n.backlog.handed = last
 	handed := time.Now()
 	n.Store.Applier.Enqueue(entries, func(members []state.Member) {
 		n.speed.note(len(run), handed, time.Now())
-		n.storage.readAhead()
 		n.drive(func() {
 			if members != nil {
 				wasLearner := n.isLearner()
@@ -123,7 +123,7 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 					n.changes.promotedAt = last
 				}
 			}
-			n.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: &n.id, Entries: run})
+			n.noteApplied(run)
 		})
 	})
 }

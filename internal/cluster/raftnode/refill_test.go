@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"context"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -81,14 +82,39 @@ func TestTheApplierReadsItsBacklogAhead(t *testing.T) {
 	r.takeBacklog(backlogEnd)
 	r.await(func() bool { return r.raft.BasicStatus().Applied == backlogEnd })
 
-	r.storage.handed.Store(1)
-	entries, err := r.storage.forApplier(2, backlogEnd)
-	must(t, err)
-	storetest.Equal(t, "entries read inside drive", len(entries), 1)
-	r.storage.readAhead()
-	entries, err = r.storage.forApplier(2, 5)
-	must(t, err)
-	storetest.Equal(t, "entries read ahead", len(entries), 3)
+	r.drive(func() {
+		r.backlog.handed = 1
+		entries, err := r.storage.forApplier(2, backlogEnd)
+		must(t, err)
+		storetest.Equal(t, "entries read inside drive", len(entries), 1)
+		r.backlog.tend()
+	})
+	r.await(func() bool { return r.backlog.page != nil })
+	r.drive(func() {
+		entries, err := r.storage.forApplier(3, 6)
+		must(t, err)
+		storetest.Equal(t, "entries read ahead, and the first", [...]uint64{uint64(len(entries)), entries[0].GetIndex()}, [...]uint64{3, 3})
+	})
+}
+
+func TestABacklogIsReadWhileTheApplierIsBusy(t *testing.T) {
+	r := newRig(t)
+	stall := func() (resume func()) {
+		ctx, resume := context.WithCancel(t.Context())
+		r.Store.Applier.Enqueue(nil, func([]state.Member) { <-ctx.Done() })
+		return resume
+	}
+	resume := stall()
+	r.takeBacklog(backlogEnd) // whose first entries are handed over from memory
+	r.drive(func() {
+		pagePastThem := r.backlog.handed + backlogPageBytes/(refillBytes*2/3) + 2
+		storetest.Equal(t, "over a page is on disk", r.Store.Log.OnDiskOnly(pagePastThem), true)
+	})
+	resumeAgain := stall()
+	resume()
+	r.await(func() bool { return !r.Store.Log.OnDiskOnly(r.backlog.handed + 1) })
+	resumeAgain()
+	r.await(func() bool { return r.raft.BasicStatus().Applied == backlogEnd })
 }
 
 // The refill's appends and raft's first ones overlap, and end at different entries.

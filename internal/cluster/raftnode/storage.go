@@ -2,29 +2,20 @@ package raftnode
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// readAheadBytes is what the applier takes at a time from a backlog on disk:
-// about 10 ms of its work.
-const readAheadBytes = 1 << 20
-
 // storage shows the log to raft, which reads it inside drive. Entries that have
-// left memory are read outside: by a refill for a follower (see refill.go), and by
-// readAhead for the applier.
+// left memory are read outside: by a refill for a follower (see refill.go), and
+// ahead of the applier (see backlog.go).
 type storage struct {
 	node *Node
 	// initial is the membership at the index that raft starts from.
 	initial *raftpb.ConfState
 	// applying is set while raft collects entries for the applier.
 	applying bool
-	// handed is the last index that raft has given to the applier.
-	handed atomic.Uint64
-	// ahead holds committed entries that raft is about to ask for.
-	ahead atomic.Pointer[[]*raftpb.Entry]
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -48,11 +39,10 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return s.read(lo, hi, maxSize) // a node that is told to campaign looks for membership changes
 }
 
-// forApplier must return an entry, so the first of a backlog is read here.
-// Raft then waits for the applier, which reads ahead before it reports.
+// forApplier must return an entry, so it reads one here if none has been read ahead.
 func (s *storage) forApplier(lo, hi uint64) ([]*raftpb.Entry, error) {
-	if ahead := s.ahead.Swap(nil); ahead != nil && (*ahead)[0].GetIndex() == lo {
-		return (*ahead)[:min(uint64(len(*ahead)), hi-lo)], nil
+	if entries := s.node.backlog.take(lo, hi); len(entries) > 0 {
+		return entries, nil
 	}
 	return s.read(lo, lo+1, 0)
 }
@@ -65,23 +55,6 @@ func (s *storage) read(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		panic(unreadable{err})
 	}
 	return entries, err
-}
-
-// readAhead fetches the applier's next entries if they have left memory. The
-// applier calls it, outside drive. They are committed, so they cannot change.
-func (s *storage) readAhead() {
-	log, next := s.node.Store.Log, s.handed.Load()+1
-	if !log.OnDiskOnly(next) {
-		s.ahead.Store(nil)
-		return
-	}
-	if ahead := s.ahead.Load(); ahead != nil && (*ahead)[0].GetIndex() == next {
-		return
-	}
-	// After a failure, raft's own read meets it again.
-	if entries, _ := log.Entries(next, log.HardState().GetCommit()+1, readAheadBytes); len(entries) > 0 {
-		s.ahead.Store(&entries)
-	}
 }
 
 func (s *storage) Term(index uint64) (uint64, error) { return s.node.Store.Log.Term(index) }

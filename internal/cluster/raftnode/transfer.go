@@ -279,7 +279,7 @@ func (n *Node) beginSwap(m *raftpb.Message) {
 	t.staged.append = m
 	t.accepted, t.staged, t.swapping = t.staged, nil, true
 	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
-	n.storage.handed.Store(t.accepted.Mark().Index)
+	n.backlog.handed = t.accepted.Mark().Index
 	n.abandonRequests()
 	// The new commit index must not reach the disk beside the old log, whose
 	// last entries may be ones that lost.
