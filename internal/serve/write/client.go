@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
@@ -24,12 +23,6 @@ type Caller interface {
 	Deliver()
 }
 
-// A Throttle bounds the writes that add data, while they would keep reads waiting.
-type Throttle interface {
-	BeginWrite(now time.Time) bool
-	EndWrite()
-}
-
 // Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
 func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
 	if !p.admit(command) {
@@ -37,7 +30,10 @@ func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
 	}
 	defer p.dismiss(command)
 	r := newRequest(ctx, 1)
-	if p.submit(r, []state.Command{command}); !r.await() {
+	for _, w := range p.take(r, []state.Command{command}) {
+		p.enqueue(batch.PaceOf(ctx), w)
+	}
+	if !r.await() {
 		return state.Result{Err: route.ErrUnknown}
 	}
 	return p.conclude(ctx, r.outcomes[0])
@@ -48,7 +44,7 @@ func (p *Path) Start(pace batch.Pace, account *memory.Account, command state.Com
 	w, err := write{command: command, caller: caller}, rpctypes.ErrGRPCRequestTooManyRequests
 	if p.admit(command) {
 		if err = p.weigh(&w, account); err == nil {
-			p.batches.Add(pace, w)
+			p.enqueue(pace, w)
 			return
 		}
 		p.dismiss(command)
@@ -62,11 +58,7 @@ func (p *Path) Gather(burst func()) { p.batches.Gather(burst) }
 
 // admit counts a command of this replica's until dismiss, or reports that there are too many.
 func (p *Path) admit(command state.Command) bool {
-	if command.Grows() && !p.opts.Throttle.BeginWrite(time.Now()) {
-		p.opts.Throttled.Inc()
-		return false
-	}
-	if laneOf(command) == ordinary && p.unanswered.Add(1) > mostBehindJob && p.job.running() {
+	if laneOf(command) == ordinary && p.unanswered.Add(1) > mostBehindJob && (p.job.running() || p.line.standing.Load()) {
 		p.dismiss(command)
 		return false
 	}
@@ -74,9 +66,6 @@ func (p *Path) admit(command state.Command) bool {
 }
 
 func (p *Path) dismiss(command state.Command) {
-	if command.Grows() {
-		p.opts.Throttle.EndWrite()
-	}
 	if laneOf(command) == ordinary {
 		p.unanswered.Add(-1)
 	}

@@ -90,7 +90,9 @@ func (d *delivery) run(ctx context.Context) {
 
 // finish gives a write its outcome. A caller hears it only at the next deliver.
 func (d *delivery) finish(w *write, o outcome) {
-	w.account.AddFor(w.borrower, -w.weight())
+	if w.account.AddFor(w.borrower, -w.weight()); w.counted {
+		d.opts.Throttle.EndWrite()
+	}
 	switch {
 	case w.caller == nil:
 		w.request.answer(w.slot, o)

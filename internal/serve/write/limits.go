@@ -30,6 +30,9 @@ const (
 	// standingTime more, which a read may have to wait. Both together are at most longestWindow.
 	standingTime  = 25 * time.Millisecond
 	longestWindow = 100 * time.Millisecond
+	// linePoll is how often throttled writes look for room. One that has stood for lastingLine is no burst.
+	linePoll    = 2 * time.Millisecond
+	lastingLine = 3 * time.Second
 	// flushPoll is how often writes that wait for the flusher look again.
 	flushPoll = 2 * time.Millisecond
 	// quotaPoll is how often writes that wait for the quota do.
@@ -54,7 +57,7 @@ const (
 	// renewalReserve is the part of the overlay that writes leave to renewals. It holds
 	// a large fleet's for as long as a leader whose flusher hangs takes to hand over.
 	renewalReserve = 6 << 20
-	// mostBehindJob of a replica's clients' writes may wait for a job. Each holds one of the 32,768 calls
+	// mostBehindJob of a replica's clients' writes may wait for a job or the throttle. Each holds one of the 32,768 calls
 	// that a replica has, and of a connection's 16,384. Reads and logins need some of both.
 	mostBehindJob = 15_000
 	// keepAlivesInEntry keep the applier for up to about 10 ms.

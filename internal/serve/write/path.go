@@ -101,6 +101,7 @@ type Path struct {
 	accounts [lanes]struct{ small, large *memory.Account }
 	// heavy borrows from those for all the clients that other replicas find heavy. One of this replica's borrows for itself.
 	heavy  *memory.Account
+	line   line
 	window window
 	job    jobWatch
 	held   heldReplies
@@ -117,6 +118,7 @@ type write struct {
 	lane    lane
 	source  source
 	drawn   bool  // for a job: see Options.SmallJobs
+	counted bool  // by the throttle
 	heavy   bool  // see [state.Stamp]
 	place   int32 // in the call that last carried it
 	// Either a caller waits for it, or a request, among whose outcomes it has a slot.

@@ -75,6 +75,7 @@ func (h *hop) path(t *testing.T) *Path {
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
 		Show: func(index uint64) { h.shown = max(h.shown, index) },
 		File: &h.file, Ledger: new(ledger.Ledger), Witnesses: h, Throttle: new(admit.Throttle), CommitTime: func() time.Duration { return 0 }, EntryTime: func() time.Duration { return 0 },
+		Throttled: prometheus.NewCounter(prometheus.CounterOpts{Name: "throttled"}),
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})
 	t.Cleanup(p.Drain)
