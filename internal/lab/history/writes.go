@@ -38,7 +38,7 @@ func (c *checker) checkFates() {
 			continue
 		}
 		for _, r := range c.Records {
-			during := f.Call <= r.Return && r.Return <= f.Return && r.Return-r.Call < f.Fault.Patience
+			during := f.Call <= r.Call && r.Return <= f.Return && r.Return-r.Call < f.Fault.Patience
 			if during && r.Node != f.Node && r.Outcome == Unknown && r.Txn != nil && r.Txn.mayWrite() {
 				c.fail(KnownFate, r, "only node %d had failed", f.Node)
 			}
