@@ -46,7 +46,7 @@ func (b *Batch) Get(bucket Bucket, key []byte) ([]byte, error) {
 	if bucket == Settings && b.handle.batch == b {
 		return b.handle.settings.get(&b.layers, key)
 	}
-	if p := b.preview; p != nil && p.base == b.base {
+	if p := b.preview; p != nil && p.Serves(b) {
 		hash := hashKey(key)
 		if c, ok := b.changed(bucket, key, hash); ok {
 			return c.value, nil

@@ -1,7 +1,9 @@
 package backend
 
 import (
+	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
 )
 
@@ -60,6 +62,49 @@ func TestABatchReadsItsOwnSettings(t *testing.T) {
 			if got, err := b.Get(Settings, key); string(got) != want || err != nil {
 				t.Errorf("got %q and %v, want %q", got, err, want)
 			}
+		}
+	}
+}
+
+func TestAPreviewWaitsForManyReadsAtOnce(t *testing.T) {
+	const bucket, keys, apart, together = Records + 1, 16, 500, 8
+	r := newReplica(t)
+	key := func(i int) []byte { return fmt.Appendf(nil, "%06d", i) }
+	b := r.Begin()
+	for i := range keys * apart {
+		b.Put(bucket, key(i), bytes.Repeat(key(i), 10))
+	}
+	b.Publish()
+	r.flush()
+	r.restart() // which empties the cache
+	b = r.Begin()
+	_, err := b.Count(bucket, key(1), key(keys*apart-1)) // reads the pages that all lookups share
+	check(t, err)
+	b.base.resident = b.base.snapshot.Through(bytes.NewReader(nil))
+
+	var waiting atomic.Int32
+	enough := make(chan struct{})
+	r.beforeRead.Store(new(func() error {
+		if waiting.Add(1) == together {
+			close(enough)
+		}
+		select {
+		case <-enough:
+		case <-patient(t).Done():
+			t.Error("a read waited alone")
+		}
+		return nil
+	}))
+	var p Preview
+	b.Preview(&p, func() {
+		for i := range keys {
+			p.Want(bucket, key(i*apart))
+		}
+	})
+	r.beforeRead.Store(nil)
+	for i, l := range p.lookups[bucket] {
+		if l.Err != nil || !bytes.Equal(l.Value, bytes.Repeat(key(i*apart), 10)) {
+			t.Errorf("%s is %q: %v", l.Key, l.Value, l.Err)
 		}
 	}
 }
