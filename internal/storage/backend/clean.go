@@ -21,17 +21,33 @@ const (
 	longestCleaningPause = time.Second
 	// Once the excess is an eighth of the data and this much, writes wait for the cleaner.
 	alarmingExcess = 256 << 20
+	// A debt of leastOwed starts a step whatever the pace, and such a step writes up to largestStep.
+	leastOwed, largestStep = 4 << 20, 128 << 20
 )
 
-// clean takes the steps of the cleaner that are due after a flush of so many bytes.
-// That is one at most, unless it is so far behind that it must free as much as was flushed.
+// clean ends and begins the steps of the cleaner that are due after a flush of so many bytes.
+//
+// The pace above suits a light load. Under a heavy one, each flush also owes a share of its own
+// size, which grows with the excess. That is all of it at half of the alarming excess.
 func (g *generation) clean(flushed int) error {
-	due := !g.cleaning.Commit && !time.Now().Before(g.nextCleaning)
-	for owed := int64(flushed); g.cleaning.More && !g.ended(); owed, due = owed-g.cleaning.Freed, false {
-		if behind := owed > 0 && g.cleaning.Excess > g.base.usage.Live/8+alarmingExcess; !due && !behind {
-			break
+	alarm := g.base.usage.Live/8 + alarmingExcess
+	share := min(2*float64(g.cleaning.Excess)/float64(alarm), 1)
+	g.owedCleaning = min(g.owedCleaning+int64(share*float64(flushed)), g.cleaning.Excess, 2*largestStep)
+	for stepped := false; !g.ended(); {
+		behind := flushed > 0 && g.owedCleaning > 0 && g.cleaning.Excess > alarm
+		due := !stepped && !g.cleaning.Commit && (g.owedCleaning >= leastOwed || !time.Now().Before(g.nextCleaning))
+		var err error
+		switch m := g.merging; {
+		case m != nil && (behind || m.done()):
+			<-m.copied
+			g.merging = nil
+			g.cleaning, err = g.file.engine.EndClean(m.Merge)
+		case m == nil && g.cleaning.More && (behind || due):
+			stepped, err = true, g.beginStep()
+		default:
+			return nil
 		}
-		if err := g.cleanOnce(); errors.Is(err, syscall.ENOSPC) {
+		if errors.Is(err, syscall.ENOSPC) {
 			g.cleaning.More = false // until the next commit
 			g.endDefragmentation(err)
 		} else if err != nil {
@@ -43,12 +59,13 @@ func (g *generation) clean(flushed int) error {
 
 func (g *generation) cleanSoon() { g.cleaning.More, g.nextCleaning = true, time.Time{} }
 
-func (g *generation) cleanOnce() (err error) {
+func (g *generation) beginStep() (err error) {
 	began := time.Now()
 	if g.cleaning, err = g.cleanWithinRoom(); err != nil {
 		return err
 	}
 	c := g.cleaning
+	g.owedCleaning = max(g.owedCleaning-c.Freed, 0)
 	interval := time.Duration(c.Written) * time.Second / cleaningRate
 	if g.defrag != nil {
 		interval = time.Since(began) + g.pauseAfter(time.Since(began))
@@ -64,7 +81,11 @@ func (g *generation) cleanWithinRoom() (btree.Cleaning, error) {
 	engine, u, free := g.file.engine, g.base.usage, g.handle.limits.freeBytes(g.handle.opts.Dir)
 	switch {
 	case free >= reservedBytes:
-		return engine.Clean()
+		step, merge, err := engine.BeginClean(btree.Goal{Free: g.owedCleaning, Write: min(largestStep, (free-reservedBytes)/4)})
+		if merge != nil {
+			g.merging = g.file.startMerging(g.life, merge)
+		}
+		return step, err
 	case u.File-u.Live-u.Garbage-u.Pinned >= 2*reservedBytes && g.file.device.Unallocated() <= free/2:
 		return engine.CleanInPlace()
 	}

@@ -43,9 +43,9 @@ func valueAt(index uint64) []byte {
 
 // sweepHistory removes a few revisions below the floor.
 func sweepHistory(s *Sweep) (more bool, err error) {
-	var from []byte // the last that this sweep has removed, or each step would pass over all of them
-	if removals := s.upper.trees[historyBucket]; removals != nil {
-		from = removals.greatest.key
+	var from []byte // after the last that this sweep has removed, since it still reads those
+	if len(s.records) > 0 {
+		from = revisionKey(s.records[len(s.records)-1].Major + 1)
 	}
 	removed := 0
 	err = s.Scan(historyBucket, from, revisionKey(uint64(s.Mark().Floor)), func(key, _ []byte) bool {
@@ -62,7 +62,7 @@ func sweepHistory(s *Sweep) (more bool, err error) {
 func testLimits() limits {
 	l := defaultLimits
 	l.flushEvery, l.scrubEvery = time.Hour, time.Hour
-	l.sweepBytes = 1
+	l.sweepBytes, l.flushGrowth = 1, 0
 	return l
 }
 

@@ -1,8 +1,6 @@
 package backend
 
 import (
-	"bytes"
-	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/btree"
@@ -13,6 +11,7 @@ import (
 func (g *generation) flush() (int, error) {
 	g.flushDue = nil
 	g.drawNextFlush()
+	frozen := time.Now()
 	changes, mark, live := g.freeze()
 	if !live {
 		return 0, nil
@@ -21,11 +20,13 @@ func (g *generation) flush() (int, error) {
 	if err != nil || g.ended() {
 		return 0, err
 	}
-	if changes != noChanges || removals.bytes > 0 || g.cleaning.Commit {
-		began := time.Now()
-		if err := g.file.commit(&g.base, batchOf(mark, changes, removals)); err != nil {
+	if changes != noChanges || removals.size() > 0 || g.cleaning.Commit {
+		began, batch := time.Now(), batchOf(mark, changes)
+		removals.addTo(batch)
+		if err := g.file.commit(&g.base, batch); err != nil {
 			return 0, err
 		}
+		g.growth.follow(g.handle.limits, flushReport{frozen, changes.bytes, g.file.engine.PageBytes()})
 		g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
 		g.file.limitPins(g.base, g.handle.limits)
 		g.cleaning.More, g.cleaning.Commit = true, false
@@ -34,25 +35,16 @@ func (g *generation) flush() (int, error) {
 	return changes.bytes, nil
 }
 
-// batchOf returns the changes of two overlays. Those of the newer hide the older's.
-func batchOf(mark Mark, older, newer *overlay) *btree.Batch {
+// batchOf returns an overlay's changes.
+func batchOf(mark Mark, changes *overlay) *btree.Batch {
 	batch := &btree.Batch{Label: mark.label()}
 	for b := range Bucket(buckets) {
-		rest := slices.Collect(newer.all(b))
-		if size := older.len(b) + len(rest); b == Records {
-			batch.Records = make([]btree.Record, 0, size)
+		if b == Records {
+			batch.Records = make([]btree.Record, 0, changes.len(b))
 		} else {
-			batch.Trees[b] = make([]btree.Change, 0, size)
+			batch.Trees[b] = make([]btree.Change, 0, changes.len(b))
 		}
-		for c := range older.all(b) {
-			for ; len(rest) > 0 && bytes.Compare(rest[0].key, c.key) < 0; rest = rest[1:] {
-				addChange(batch, b, rest[0])
-			}
-			if len(rest) == 0 || !bytes.Equal(rest[0].key, c.key) {
-				addChange(batch, b, c)
-			}
-		}
-		for _, c := range rest {
+		for c := range changes.all(b) {
 			addChange(batch, b, c)
 		}
 	}
@@ -91,7 +83,7 @@ func (g *generation) rebase() {
 		return
 	}
 	v := h.view.Load()
-	if v.lower != noChanges && v.upper.bytes < h.limits.flushBytes/4 {
+	if v.lower != noChanges && v.upper.bytes < g.flushBytes()/4 {
 		g.replaying.Store(false)
 	}
 	h.publish(g, layers{upper: v.upper, lower: noChanges, base: g.base, mark: v.mark})

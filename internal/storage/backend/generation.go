@@ -27,6 +27,7 @@ type generation struct {
 	replaying atomic.Bool
 	// flushPercent scales the limits that start the next flush.
 	flushPercent atomic.Int64
+	growth       growth
 
 	steps wait.Steps // of the flusher
 
@@ -42,6 +43,8 @@ type generation struct {
 	sweeping     bool  // compaction has more to remove
 	cleaning     btree.Cleaning
 	nextCleaning time.Time
+	owedCleaning int64    // garbage that has to go for the cleaner to keep up with the flushes
+	merging      *merging // nil unless a step of the cleaner is under way
 	defrag       *defragmentation
 	flushDue     <-chan time.Time // nil while no flush is planned
 	lastIndex    uint64           // the published index, at the last pause
@@ -89,6 +92,9 @@ func (g *generation) run() {
 		flush = g.rest(worked)
 	}
 	g.abandonDefragmentations()
+	if g.merging != nil {
+		<-g.merging.copied
+	}
 	<-g.life.Done()
 	last := g.base
 	last.release()

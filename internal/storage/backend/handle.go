@@ -45,6 +45,8 @@ type limits struct {
 	// overlayBytes of waiting changes stop the applier. As many again may be in
 	// the flush that it waits for.
 	overlayBytes int
+	// flushGrowth is the most that a heavy load adds to flushBytes, given the memory; see growth.
+	flushGrowth int64
 	// sweepBytes bounds the removals of compaction in one flush.
 	sweepBytes int
 	// pinTime is how long a superseded commit stays readable: enough to send
@@ -72,6 +74,7 @@ var defaultLimits = limits{
 	flushEvery:     time.Second,
 	flushBytes:     20 << 20,
 	overlayBytes:   40 << 20,
+	flushGrowth:    44 << 20,
 	sweepBytes:     16 << 20,
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,

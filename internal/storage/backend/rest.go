@@ -37,7 +37,10 @@ func (g *generation) rest(worked time.Duration) (flush bool) {
 	} else if g.cleaning.Commit {
 		g.dirty.Raise() // the cleaner's last step can wait for the next flush
 	}
-	if g.cleaning.More && !g.cleaning.Commit {
+	var copied <-chan struct{}
+	if g.merging != nil {
+		copied = g.merging.copied
+	} else if g.cleaning.More && !g.cleaning.Commit {
 		cleaningDue = time.After(time.Until(g.nextCleaning))
 	}
 	for {
@@ -48,6 +51,8 @@ func (g *generation) rest(worked time.Duration) (flush bool) {
 			}
 			continue
 		case <-cleaningDue:
+			return false
+		case <-copied:
 			return false
 		case <-commitDue:
 		case <-g.flushDue:

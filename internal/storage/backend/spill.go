@@ -48,7 +48,7 @@ func (b *Batch) Spill() error {
 		}
 	}
 	f := b.base.file
-	draft, err := f.engine.Draft(batchOf(b.mark, b.upper, noChanges))
+	draft, err := f.engine.Draft(batchOf(b.mark, b.upper))
 	if err != nil {
 		return f.report(err)
 	}
@@ -104,7 +104,7 @@ func (b *Batch) Commit() error {
 	}
 	h, g := b.handle, b.parent.generation
 	defer h.dropBatch()
-	if err := g.file.commit(&g.base, batchOf(b.mark, b.upper, noChanges)); err != nil {
+	if err := g.file.commit(&g.base, batchOf(b.mark, b.upper)); err != nil {
 		return g.file.report(err)
 	}
 	g.file.limitPins(g.base, h.limits)

@@ -75,9 +75,9 @@ func (h *Handle) publish(g *generation, l layers) {
 // once, and double the process's memory for no gain.
 func (g *generation) overlayLimit() int {
 	if g.replaying.Load() {
-		return min(g.handle.limits.flushBytes, g.handle.limits.overlayBytes)
+		return min(g.flushBytes(), g.handle.limits.overlayBytes+g.growth.bytes())
 	}
-	return g.handle.limits.overlayBytes
+	return g.handle.limits.overlayBytes + 2*g.growth.bytes()
 }
 
 // publishExpired lets go of the live file, leaving a view that refuses every

@@ -1,6 +1,7 @@
 package btree
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -9,6 +10,7 @@ import (
 // An appender turns a stream of records into new extents, and writes each as it fills.
 type appender struct {
 	file    *File
+	device  Device
 	step    vfs.Step
 	written []*extent
 
@@ -17,19 +19,19 @@ type appender struct {
 	table    tableBuilder
 	buffer   *buffer
 	salt     uint32
-	capacity int
+	reserved run
 }
 
 func (a *appender) add(r record) error {
 	size := len(r.data) + checksumSize
 	grown := a.table.size() + restartSize + maxEntrySize + a.table.dataSize + size
-	if a.table.count == maxRecords || a.table.count > 0 && grown > a.capacity {
+	if a.table.count == maxRecords || a.table.count > 0 && int64(grown) > cmp.Or(a.reserved.size, usualExtent) {
 		if err := a.seal(); err != nil {
 			return err
 		}
 	}
 	if a.table.count == 0 {
-		a.buffer, a.salt, a.capacity = extentBuffers.get(), rand.Uint32(), a.file.space.nextExtentSize()
+		a.buffer, a.salt, a.reserved = extentBuffers.get(), rand.Uint32(), a.file.reserve()
 		a.buffer.bytes = a.buffer.sized(maxTableSize + largestExtent)[:maxTableSize]
 	}
 	a.buffer.bytes = order.AppendUint32(append(a.buffer.bytes, r.data...), r.sum^a.salt)
@@ -47,11 +49,11 @@ func (a *appender) seal() error {
 	t := table(whole[:a.table.size()])
 	a.table.fill(t, a.salt)
 	a.table.reset()
-	offset, err := f.write(a.step, whole)
-	if err != nil {
+	offset, err := f.writeTo(a.device, a.step, whole, a.reserved)
+	if a.reserved = (run{}); err != nil {
 		return err
 	}
-	e := &extent{descriptor: describe(t, offset), number: f.numberExtent(), born: f.nextCommit()}
+	e := &extent{descriptor: describe(t, offset), number: f.numberExtent()}
 	f.source().cache.put(f.source().tableKey(e), tableBlock, t)
 	a.written = append(a.written, e)
 	return nil
@@ -63,4 +65,10 @@ func (a *appender) finish() ([]*extent, error) {
 	written := a.written
 	a.written = nil
 	return written, err
+}
+
+// abandon drops what is left, and returns the extents that have been written.
+func (a *appender) abandon() []*extent {
+	a.file.free(a.reserved)
+	return a.written
 }

@@ -33,7 +33,7 @@ func agedFile(b *testing.B) *Snapshot {
 		for _, n := range numbers {
 			f.lastID.Major++
 			batch.Records = append(batch.Records, Record{f.lastID, make([]byte, 256+n%64)})
-			batch.Trees[0] = append(batch.Trees[0], Change{fleetKey(nil, n), make([]byte, 24), 1})
+			batch.Trees[0] = append(batch.Trees[0], Change{Key: fleetKey(nil, n), Value: make([]byte, 24), Weight: 1})
 		}
 		f.last.Release()
 		f.last, err = f.file.Commit(&batch)

@@ -1,8 +1,10 @@
 package btree
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"math"
+	"slices"
 )
 
 // The cleaner gets back the room of dead records. It merges extents that are
@@ -20,8 +22,7 @@ type cleaner struct {
 	began       uint64 // the first commit of the shrinking
 	purge       *purge
 	drain       *drain
-	// inPlace is set during a step that must not make the file longer.
-	inPlace bool
+	merging     *Merge // between BeginClean and EndClean
 }
 
 // garbageShares is how much garbage each heap may hold for each live byte. Less
@@ -66,30 +67,58 @@ type Cleaning struct {
 	Written int64
 }
 
-// maxUncommitted is how much space may wait for a commit to free it.
-const maxUncommitted = 64 << 20
+// Space may wait for a commit to free it until it is this much, and this share of the file.
+const maxUncommitted, uncommittedShare = 64 << 20, 16
 
 // Clean takes one step towards a file with little garbage and few holes, which
 // writes some megabytes at most. The next commit makes it count. If the disk is
 // full, the step loses nothing and any purge or drain is given up.
 func (f *File) Clean() (Cleaning, error) {
+	step, m, err := f.BeginClean(Goal{})
+	if m == nil {
+		return step, err
+	}
+	m.Copy(context.Background(), f.device)
+	return f.EndClean(m)
+}
+
+// A Goal makes a step of the cleaner longer: until it frees so many bytes of the excess, or writes so many.
+type Goal struct{ Free, Write int64 }
+
+// BeginClean is Clean, except that it only plans the removal of ordinary garbage. If it returns
+// a Merge, the caller must have that copied and then call EndClean, before any other step of the cleaner.
+func (f *File) BeginClean(goal Goal) (Cleaning, *Merge, error) {
 	f.reclaim()
 	before := f.written
-	step, err := f.cleaner.step()
+	step, err := f.cleaner.step(goal)
+	if m := f.cleaner.merging; m != nil {
+		return step, m, nil
+	}
+	step.Written = f.written - before
+	step, err = f.endStep(step, err)
+	return step, nil, err
+}
+
+// EndClean ends the step whose Merge has been copied.
+func (f *File) EndClean(m *Merge) (Cleaning, error) {
+	f.cleaner.merging = nil
+	return f.endStep(m.step, m.adopt())
+}
+
+func (f *File) endStep(step Cleaning, err error) (Cleaning, error) {
 	if err != nil {
 		f.StopCleaning()
 		return Cleaning{}, err
 	}
-	step.Written = f.written - before
 	waiting := f.space.retiredBy(f.nextCommit(), f.nextCommit())
-	step.Commit = step.Commit || waiting >= maxUncommitted || waiting > 0 && !step.More
+	step.Commit = step.Commit || waiting >= max(maxUncommitted, f.length/uncommittedShare) || waiting > 0 && !step.More
 	return step, nil
 }
 
 // CleanInPlace is Clean, but takes the disk for full rather than make the file longer.
 func (f *File) CleanInPlace() (Cleaning, error) {
-	f.cleaner.inPlace = true
-	defer func() { f.cleaner.inPlace = false }()
+	f.inPlace = true
+	defer func() { f.inPlace = false }()
 	return f.Clean()
 }
 
@@ -98,7 +127,7 @@ func (f *File) StopCleaning() {
 	f.cleaner.purge, f.cleaner.drain, f.cleaner.shrinking = nil, nil, false
 }
 
-func (c *cleaner) step() (Cleaning, error) {
+func (c *cleaner) step(goal Goal) (Cleaning, error) {
 	if c.stepDrain() {
 		return Cleaning{More: true, Commit: true}, nil
 	}
@@ -116,12 +145,31 @@ func (c *cleaner) step() (Cleaning, error) {
 			return step, err
 		}
 	}
+	m := c.plan(needs, goal)
+	if len(m.parts) == 0 {
+		return Cleaning{}, nil
+	}
+	c.merging, m.step.More, m.step.Freed, m.step.Excess = m, true, min(m.step.Freed, excess), excess
+	return m.step, nil
+}
+
+// plan takes the best window of the first heap that has one, and more for as long as the goal asks.
+func (c *cleaner) plan(needs [heapCount]need, goal Goal) *Merge {
+	m := newMerge(c.file)
 	for heap, n := range needs {
-		if w := choose(c.file.heaps[heap].extents, n); w.end > 0 {
-			return Cleaning{More: true, Freed: min(w.garbage, excess), Excess: excess}, c.merge(heap, w.first, w.end)
+		left := n.excess
+		for _, w := range choose(c.file.heaps[heap].extents, n) {
+			m.add(heap, w.first, w.end)
+			m.step.Freed, m.step.Written = m.step.Freed+w.garbage, m.step.Written+w.live
+			if m.step.Freed >= goal.Free || m.step.Written >= goal.Write {
+				return m
+			}
+			if left -= w.garbage; left <= 0 {
+				break
+			}
 		}
 	}
-	return Cleaning{}, nil
+	return m
 }
 
 // committed ages what the cleaner knows of deaths.
@@ -144,6 +192,7 @@ type window struct {
 	first, end    int
 	live, garbage int64
 	deaths        float64
+	score         float64 // of merging it
 }
 
 func (w *window) grow(e *extent) {
@@ -185,27 +234,45 @@ func (c *cleaner) needOf(heap int) need {
 	return need{over(unpinned, 1), pinned}
 }
 
-// choose returns the window to merge next, if any.
-func choose(extents []*extent, n need) (best window) {
+// choose returns the windows that are worth merging, the best first. None overlaps another.
+func choose(extents []*extent, n need) []window {
+	windows, taken := candidates(extents, n), make([]bool, len(extents))
+	slices.SortFunc(windows, func(a, b window) int { return cmp.Or(cmp.Compare(b.score, a.score), a.first-b.first) })
+	chosen := windows[:0]
+	for _, w := range windows {
+		if !slices.Contains(taken[w.first:w.end], true) {
+			for i := w.first; i < w.end; i++ {
+				taken[i] = true
+			}
+			chosen = append(chosen, w)
+		}
+	}
+	return chosen
+}
+
+// candidates returns the best window that starts at each extent, if any is worth merging.
+func candidates(extents []*extent, n need) (windows []window) {
 	all := measure(extents)
 	// An extent whose records are still dying fast gets cheaper to clean by waiting.
 	// So the best window is not the emptiest, but the one that would gain least from that.
 	usualDeaths := (all.deaths + 1) / float64(all.live+1)
-	bestScore := 0.0
 	for first := range extents {
-		w := window{first: first, end: first}
+		w, best := window{first: first, end: first}, window{}
 		for w.end < min(first+maxWindow, len(extents)) && extents[w.end].born > n.after {
 			w.grow(extents[w.end])
 			gain, written := w.gain(), float64(w.live+extentCost)
 			if gain <= 0 || (n.excess == 0 || w.garbage == 0) && gain < max(bargain*w.live, usualExtent/2) {
 				continue
 			}
-			if score := float64(gain) * float64(gain) / (written * (w.deaths + usualDeaths*written/4)); score > bestScore {
-				best, bestScore = w, score
+			if w.score = float64(gain) * float64(gain) / (written * (w.deaths + usualDeaths*written/4)); w.score > best.score {
+				best = w
 			}
 		}
+		if best.end > 0 {
+			windows = append(windows, best)
+		}
 	}
-	return best
+	return windows
 }
 
 // newestOldPin returns the last commit that an old snapshot holds, or zero.
@@ -216,54 +283,4 @@ func (c *cleaner) newestOldPin() (commit uint64) {
 		}
 	}
 	return commit
-}
-
-// merge rewrites the live records of a heap's extents from first to before end.
-func (c *cleaner) merge(heap, first, end int) error {
-	f := c.file
-	h := &f.heaps[heap]
-	written, err := c.copyLive(h.extents[first:end])
-	if err == nil {
-		err = c.secure()
-	}
-	if err != nil {
-		for _, e := range written {
-			f.retire(e)
-		}
-		return err
-	}
-	for _, e := range h.extents[first:end] {
-		f.retire(e)
-	}
-	before := measure(h.extents[first:end])
-	for _, e := range written {
-		e.deaths = before.deaths * float64(e.live()) / float64(before.live+before.garbage)
-	}
-	h.replace(first, end, written)
-	return nil
-}
-
-// secure syncs what a merge has written. A full disk may drop a write and tell only the next,
-// so a merge that is refused could otherwise hide the loss of an earlier one.
-func (c *cleaner) secure() error {
-	if err := c.file.device.Sync(stepCleanSync); err != nil {
-		// The cause is kept as text alone: a failed sync is final, even for lack of space.
-		return errors.New("sync the cleaner's work: " + err.Error())
-	}
-	return nil
-}
-
-func (c *cleaner) copyLive(extents []*extent) (written []*extent, err error) {
-	a, b := appender{file: c.file, step: stepClean}, extentBuffers.get()
-	defer extentBuffers.put(b)
-	for _, e := range extents {
-		whole, err := e.readWhole(c.file.device, b)
-		if err == nil {
-			err = e.eachLive(whole, func(_ slot, r record) error { return a.add(r) })
-		}
-		if err != nil {
-			return a.written, err
-		}
-	}
-	return a.finish()
 }

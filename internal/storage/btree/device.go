@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A Device is the file under the engine. All of its I/O goes through here, so
@@ -20,6 +21,18 @@ type Device interface {
 	// Punch turns a range into zeros, if the file system can do that.
 	Punch(step vfs.Step, offset, size int64) error
 	Size() (int64, error)
+}
+
+// A sharedDevice lets the goroutines of a commit write one at a time.
+type sharedDevice struct {
+	Device
+	writing wait.Mutex
+}
+
+func (d *sharedDevice) WriteAt(step vfs.Step, p []byte, offset int64) error {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	return d.Device.WriteAt(step, p, offset)
 }
 
 // The disk steps of this package. A commit takes the first five in this order.

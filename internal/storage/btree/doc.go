@@ -16,8 +16,8 @@
 //
 // Invariants:
 //
-//  1. One goroutine at a time writes to a [File]. A [Snapshot] is one commit, for
-//     any number of readers, and never changes.
+//  1. One goroutine at a time calls a [File], and decides all that its commits name. A
+//     [Merge] only fills free space. A [Snapshot] is one commit, for any number of readers, and never changes.
 //  2. An extent is never changed. A record that is deleted is marked dead in
 //     the manifest, and goes when the cleaner rewrites its extent.
 //  3. Space is reused only when no open Snapshot reaches it, and a root without

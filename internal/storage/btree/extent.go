@@ -95,7 +95,7 @@ func (e *extent) eachLive(whole []byte, visit func(slot, record) error) error {
 	t, data := table(whole[:e.TableSize]), whole[e.TableSize:]
 	var last ID
 	var size, count uint32
-	for c := t.start(); c.next() && c.id.compare(last) > 0; last = c.id {
+	for c := t.start(); c.next() && c.id.Compare(last) > 0; last = c.id {
 		if e.dead.has(c.index) {
 			continue
 		}

@@ -1,30 +1,32 @@
 package btree
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 
-	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A File is the writer of a file. After an error it must not be used again, but
 // its snapshots stay readable. A full disk in Clean is the one exception.
 type File struct {
 	contents // of the commit that is being prepared
-	device   Device
-	root     root   // of the last commit, but with the number of any draft since
-	durable  uint64 // the number of the last commit
-	length   int64
-	written  int64
-	space    space
-	pins     pins
-	cleaner  cleaner
+	allocator
+	device  Device
+	root    root   // of the last commit, but with the number of any draft since
+	durable uint64 // the number of the last commit
+	pins    pins
+	cleaner cleaner
 
-	extents   uint64   // how many have been given a number
+	// syncing keeps a merge's sync apart from those of a commit. If it fails, it may have dropped the commit's writes.
+	syncing wait.Mutex
+	syncErr error
+
+	pageBytes int64    // that the last change wrote
 	deadPages []uint64 // that the last change has replaced
 }
 
@@ -43,7 +45,7 @@ type Batch struct {
 }
 
 func newFile(device Device, cache *Cache) *File {
-	f := &File{device: device, space: space{end: rootsSize}}
+	f := &File{device: device, allocator: allocator{space: space{end: rootsSize}}}
 	s := &source{device: device, cache: cache, number: cache.files.Add(1)}
 	for i := range f.heaps {
 		f.heaps[i].source = s
@@ -107,10 +109,8 @@ func (f *File) Forget() { f.source().cache.dropFile(f.source().number) }
 
 func (f *File) nextCommit() uint64 { return f.root.Commit + 1 }
 
-func (f *File) numberExtent() uint64 {
-	f.extents++
-	return f.extents
-}
+// PageBytes returns the bytes of the trees' pages that the last commit or draft wrote.
+func (f *File) PageBytes() int64 { return f.pageBytes }
 
 // Commit durably stores a batch, together with the drafts and the cleaner's work
 // since the last commit. The caller must release the result.
@@ -143,15 +143,29 @@ func (f *File) Draft(b *Batch) (*Snapshot, error) {
 func (f *File) change(b *Batch) error {
 	f.reclaim()
 	f.dropDeadPages()
-	if err := f.changeRecords(b.Records); err != nil {
-		return err
-	}
-	if err := f.changeTrees(&b.Trees); err != nil {
+	if err := f.changeHeaps(b); err != nil {
 		return err
 	}
 	f.label = b.Label
 	f.dropDeadExtents()
 	return nil
+}
+
+// manyRecords are worth a goroutine.
+const manyRecords = 1024
+
+// changeHeaps writes the records and the trees, side by side if there are many. They have no heap in common.
+func (f *File) changeHeaps(b *Batch) error {
+	if len(b.Records) < manyRecords {
+		if err := f.changeRecords(f.device, b.Records); err != nil {
+			return err
+		}
+		return f.changeTrees(f.device, &b.Trees)
+	}
+	device, trees := &sharedDevice{Device: f.device}, make(chan error)
+	go func() { trees <- f.changeTrees(device, &b.Trees) }()
+	err := f.changeRecords(device, b.Records)
+	return cmp.Or(err, <-trees)
 }
 
 // dropDeadPages takes out of the cache what the last commit replaced. Its readers have moved on by the next.
@@ -162,14 +176,14 @@ func (f *File) dropDeadPages() {
 	f.deadPages = f.deadPages[:0]
 }
 
-func (f *File) changeRecords(records []Record) error {
-	a := appender{file: f, step: stepExtent}
+func (f *File) changeRecords(device Device, records []Record) error {
+	a := appender{file: f, device: device, step: stepExtent}
 	for _, r := range records {
 		var err error
 		switch {
 		case r.Data == nil:
 			err = f.kill(recordHeap, r.ID)
-		case r.ID.compare(f.lastRecord) <= 0 || len(r.Data) > math.MaxInt32:
+		case r.ID.Compare(f.lastRecord) <= 0 || len(r.Data) > math.MaxInt32:
 			panic(fmt.Sprintf("btree: record %v of %d bytes cannot follow record %v", r.ID, len(r.Data), f.lastRecord))
 		default:
 			f.lastRecord = r.ID
@@ -182,8 +196,9 @@ func (f *File) changeRecords(records []Record) error {
 	return f.extend(recordHeap, &a)
 }
 
-func (f *File) changeTrees(changes *[Trees][]Change) error {
-	u := newUpdater(f)
+func (f *File) changeTrees(device Device, changes *[Trees][]Change) error {
+	u := newUpdater(f, device)
+	f.pageBytes = 0
 	for i := range f.trees {
 		u.drain = f.cleaner.drainOf(i)
 		if len(changes[i]) > 0 || u.drain != nil && f.trees[i].height >= groupHeight {
@@ -207,6 +222,9 @@ func (f *File) kill(heap int, id ID) error {
 // extend adds an appender's extents to the end of a heap.
 func (f *File) extend(heap int, a *appender) error {
 	written, err := a.finish()
+	for _, e := range written {
+		e.born = f.nextCommit()
+	}
 	h := &f.heaps[heap]
 	h.replace(len(h.extents), len(h.extents), written)
 	return err
@@ -233,22 +251,6 @@ func (f *File) retire(e *extent) {
 	f.source().cache.drop(f.source().tableKey(e))
 }
 
-// write puts whole blocks into free space.
-func (f *File) write(step vfs.Step, blocks []byte) (offset int64, err error) {
-	r := f.space.allocate(len(blocks))
-	if f.cleaner.inPlace && r.end() > f.length {
-		err = syscall.ENOSPC
-	} else {
-		err = f.device.WriteAt(step, blocks, r.offset)
-	}
-	if err != nil {
-		f.space.free(r)
-		return 0, err
-	}
-	f.length, f.written = max(f.length, r.end()), f.written+r.size
-	return r.offset, nil
-}
-
 // writeRoot is the commit point: everything else is durable before a root names it.
 func (f *File) writeRoot() (err error) {
 	next := root{Commit: f.nextCommit(), Stamp: rand.Uint64()}
@@ -256,8 +258,13 @@ func (f *File) writeRoot() (err error) {
 	defer extentBuffers.put(b)
 	b.bytes = f.appendManifest(b.bytes[:0], next.Stamp)
 	next.ManifestSize = int64(len(b.bytes))
-	if next.ManifestOffset, err = f.write(stepManifest, padded(b.bytes)); err != nil {
+	if next.ManifestOffset, err = f.writeTo(f.device, stepManifest, padded(b.bytes), run{}); err != nil {
 		return err
+	}
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if f.syncErr != nil {
+		return f.syncErr
 	}
 	if err := f.device.Sync(stepCommit); err != nil {
 		return err
@@ -276,7 +283,9 @@ func (f *File) writeRoot() (err error) {
 func (f *File) reclaim() {
 	reached := append(f.pins.list(), f.durable, f.root.Commit)
 	slices.Sort(reached)
-	f.space.reclaim(reached)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.space.reclaim(reached, f.cleaner.merging.holds)
 }
 
 // truncateStep is the most that one commit cuts off, since freeing many blocks at once delays other files' syncs.
@@ -284,7 +293,9 @@ const truncateStep = 128 << 20
 
 // truncate cuts off the free end of the file, unless that is small enough to be needed again soon.
 func (f *File) truncate() error {
-	f.reclaim()
+	if f.reclaim(); f.cleaner.merging != nil { // which may be about to write there
+		return nil
+	}
 	if free := f.length - f.space.end; free == 0 || free < min(f.length/4, truncateStep/2) && !f.cleaner.shrinking {
 		return nil
 	}
@@ -295,7 +306,7 @@ func (f *File) truncate() error {
 // snapshot pins the last commit, after which nothing may have changed.
 func (f *File) snapshot() *Snapshot {
 	s := &Snapshot{contents: f.contents, file: f, root: f.root}
-	s.usage = Usage{File: f.length, Live: rootsSize + f.root.ManifestSize, Pinned: f.space.retiredBy(0, f.root.Commit-1)}
+	s.usage = Usage{File: f.fileLength(), Live: rootsSize + f.root.ManifestSize, Pinned: f.space.retiredBy(0, f.root.Commit-1)}
 	for i := range s.heaps {
 		s.heaps[i] = f.heaps[i].clone()
 		for _, e := range s.heaps[i].extents {

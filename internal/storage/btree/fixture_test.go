@@ -27,7 +27,7 @@ func (m model) clone() model {
 	return m
 }
 
-func (m model) ids() []ID { return slices.SortedFunc(maps.Keys(m.records), ID.compare) }
+func (m model) ids() []ID { return slices.SortedFunc(maps.Keys(m.records), ID.Compare) }
 
 // A fixture is a file beside its model.
 type fixture struct {
@@ -118,7 +118,7 @@ func (f *fixture) churn(changes, keys int) {
 func (f *fixture) batch() *Batch {
 	f.model.label[0]++
 	b := &Batch{Label: f.model.label}
-	for _, id := range slices.SortedFunc(maps.Keys(f.records), ID.compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(f.records), ID.Compare) {
 		b.Records = append(b.Records, Record{id, f.records[id]})
 		if f.model.records[id] = f.records[id]; f.records[id] == nil {
 			delete(f.model.records, id)
@@ -128,7 +128,11 @@ func (f *fixture) batch() *Batch {
 	for i, changes := range f.trees {
 		for _, key := range slices.Sorted(maps.Keys(changes)) {
 			c := changes[key]
-			b.Trees[i] = append(b.Trees[i], Change{[]byte(key), c.value, c.weight})
+			change := Change{Key: []byte(key), Value: c.value, Weight: c.weight}
+			if len(c.value)%2 == 0 {
+				change.Replaced, change.Known = f.model.trees[i][key].weight, true
+			}
+			b.Trees[i] = append(b.Trees[i], change)
 			if f.model.trees[i][key] = c; c.value == nil {
 				delete(f.model.trees[i], key)
 			}
@@ -261,7 +265,7 @@ func (m model) compareRecords(s *Snapshot, random *rand.Rand) error {
 		starts = append(starts, ids[random.IntN(len(ids))], ID{Major: ids[random.IntN(len(ids))].Major + 1})
 	}
 	for _, from := range starts {
-		i, _ := slices.BinarySearchFunc(ids, from, ID.compare)
+		i, _ := slices.BinarySearchFunc(ids, from, ID.Compare)
 		right := true
 		err := s.ScanRecords(from, func(id ID, data []byte) bool {
 			right = i < len(ids) && id == ids[i] && bytes.Equal(data, m.records[id])

@@ -63,7 +63,7 @@ func FuzzPages(fuzz *testing.F) {
 	fuzz.Add(leaf, encode(key(0, 3), child{page: pageRef{1, ID{Major: 1}.sum(leaf)}}.append(nil)), encode(key(0, 4), []byte{0, 1}))
 	fuzz.Fuzz(func(t *testing.T, leaf, branch, buffered []byte) {
 		f := newFixture(t, 1)
-		u := newUpdater(f.file)
+		u := newUpdater(f.file, f.device)
 		write := func(heap int, data []byte) pageRef {
 			u.lastPage++
 			id := ID{Major: u.lastPage}
@@ -95,7 +95,7 @@ func FuzzTable(fuzz *testing.F) {
 		}
 		if header := table(raw[:min(table(raw).size(), len(raw))]); header.wellFormed() && header.size()+header.dataSize() <= len(raw) {
 			f := newFixture(t, 1)
-			offset, err := f.file.write(stepExtent, raw)
+			offset, err := f.file.writeTo(f.device, stepExtent, raw, run{})
 			f.must(err)
 			f.file.heaps[recordHeap].replace(0, 0, []*extent{{descriptor: describe(header, offset)}})
 			f.commit()

@@ -67,6 +67,7 @@ func leavesTouched(branch, buffered *page, changes span) (touched int) {
 }
 
 // buffer makes the entries of a group's next buffer, in u.merged, and keeps the group's totals right.
+// The changes are a span of u.changes.
 func (u *updater) buffer(c *child, branch, old *page, changes span) (err error) {
 	u.merged.reset()
 	var head [binary.MaxVarintLen32]byte
@@ -82,6 +83,8 @@ func (u *updater) buffer(c *child, branch, old *page, changes span) (err error) 
 			var encoded []byte
 			hidden, encoded = splitBuffered(old.value(place))
 			replaced, copied = decodeCell(encoded).weight, place+1
+		} else if given := &u.given[i]; given.Known {
+			hidden, replaced = given.Replaced, given.Replaced
 		} else if at := branch.route(key); at >= 0 && weighed {
 			if at != leafPlace {
 				if leaf, cached, err = u.peekLeaf(decodeChild(branch.value(at)).page); err != nil {

@@ -62,7 +62,7 @@ func (h *heap) replace(i, j int, extents []*extent) {
 func (h *heap) holder(id ID) int {
 	low, high := 0, len(h.firsts)
 	for low < high {
-		if middle := (low + high) / 2; h.firsts[middle].compare(id) <= 0 {
+		if middle := (low + high) / 2; h.firsts[middle].Compare(id) <= 0 {
 			low = middle + 1
 		} else {
 			high = middle
@@ -95,14 +95,6 @@ func (h *heap) find(id ID) (place int, t table, c tableCursor, err error) {
 		return 0, nil, c, nil
 	}
 	return place, t, c, nil
-}
-
-// read reads a record into a buffer. Its data is nil if there is no such record.
-func (h *heap) read(id ID, b *buffer) (record, error) {
-	w := Window{buffer: *b}
-	r, err := w.read(h, id)
-	*b = w.buffer
-	return r, err
 }
 
 // scan visits the live records from an ID on, until visit returns false.

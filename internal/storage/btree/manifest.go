@@ -113,7 +113,7 @@ func (c *contents) decodeManifest(raw []byte, fileSize int64) error {
 			if raw = raw[descriptorSize:]; e.LiveCount < e.Count && len(raw) >= bitmapSize(e.Count) {
 				e.dead, raw = bytes.Clone(raw[:bitmapSize(e.Count)]), raw[bitmapSize(e.Count):]
 			}
-			if e.First.compare(last) <= 0 || !e.plausible() {
+			if e.First.Compare(last) <= 0 || !e.plausible() {
 				return malformed
 			}
 			if e.run().size > fileSize-e.Offset {

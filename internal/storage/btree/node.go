@@ -120,7 +120,13 @@ func heapAt(height int) int {
 
 // readPage reads a page from the file, and checks it against its parent.
 func (c *contents) readPage(height int, ref pageRef, b *buffer) ([]byte, error) {
-	r, err := c.heaps[heapAt(height)].read(ID{Major: ref.serial}, b)
+	w := Window{buffer: *b}
+	defer func() { *b = w.buffer }()
+	return c.readPageThrough(&w, height, ref)
+}
+
+func (c *contents) readPageThrough(w *Window, height int, ref pageRef) ([]byte, error) {
+	r, err := w.read(&c.heaps[heapAt(height)], ID{Major: ref.serial})
 	if err == nil && (r.data == nil || r.sum != ref.sum) {
 		err = damaged("page %d is missing, or is not the one that its parent names", ref.serial)
 	}

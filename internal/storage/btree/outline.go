@@ -28,7 +28,7 @@ func (s *Snapshot) LastRecord() ID { return s.lastRecord }
 // unless that is a whole extent of records, none of which comes after last.
 func (im *Image) Outline(b, piece []byte, last ID) []byte {
 	e := im.repacked
-	if e == nil || im.heap != recordHeap || int64(len(piece)) != e.liveBlocks() || len(piece) > maxOutlined || im.table.last.compare(last) > 0 {
+	if e == nil || im.heap != recordHeap || int64(len(piece)) != e.liveBlocks() || len(piece) > maxOutlined || im.table.last.Compare(last) > 0 {
 		return nil
 	}
 	return append(order.AppendUint64(b, xxhash.Sum64(piece)), piece[:e.TableSize]...)
@@ -44,7 +44,7 @@ func (s *Snapshot) Fill(room, outline []byte) ([]byte, error) {
 	wanted := t.start()
 	more := wanted.next()
 	err := s.ScanRecords(wanted.id, func(id ID, data []byte) bool {
-		if sign := id.compare(wanted.id); sign != 0 || len(data)+checksumSize != wanted.size || !more {
+		if sign := id.Compare(wanted.id); sign != 0 || len(data)+checksumSize != wanted.size || !more {
 			return sign < 0 // the donor has dropped that one
 		}
 		whole = order.AppendUint32(append(whole, data...), id.sum(data)^t.salt())

@@ -56,17 +56,19 @@ func (s *space) firstFit(size int64) int {
 	return slices.IndexFunc(s.holes, func(hole run) bool { return hole.size >= size })
 }
 
-// nextExtentSize returns how large the next extent should be. Small holes are
-// used last: by waiting they may join others, and extents would only ever get smaller.
-func (s *space) nextExtentSize() int {
+// takeSmallHole takes the hole that the next extent should fill, unless it is to be of the usual size. The
+// smallest are used last: by waiting they may join others, and extents would only ever get smaller.
+func (s *space) takeSmallHole() run {
 	i := s.firstFit(usualExtent)
 	if i < 0 {
 		i = s.firstFit(smallestExtent)
 	}
-	if i >= 0 && s.holes[i].size <= largestExtent {
-		return int(s.holes[i].size)
+	if i < 0 || s.holes[i].size > largestExtent {
+		return run{}
 	}
-	return usualExtent
+	hole := s.holes[i]
+	s.holes = slices.Delete(s.holes, i, i+1)
+	return hole
 }
 
 func (s *space) allocate(size int) run {
@@ -84,6 +86,9 @@ func (s *space) allocate(size int) run {
 }
 
 func (s *space) free(r run) {
+	if r.size == 0 {
+		return
+	}
 	i, _ := slices.BinarySearchFunc(s.holes, r, byOffset)
 	if i < len(s.holes) && s.holes[i].offset == r.end() {
 		r.size += s.holes[i].size
@@ -113,9 +118,12 @@ func (s *space) withhold(from, to int64, commit uint64) {
 }
 
 // reclaim frees the retired runs that none of the given commits reaches. Those
-// are in order, and the last of them is the one on disk.
-func (s *space) reclaim(commits []uint64) {
+// are in order, and the last of them is the one on disk. It also leaves those that are held.
+func (s *space) reclaim(commits []uint64, held func(run) bool) {
 	s.retired = slices.DeleteFunc(s.retired, func(r retiredRun) bool {
+		if held(r.run) {
+			return false
+		}
 		if i, _ := slices.BinarySearch(commits, r.born); r.died > commits[len(commits)-1] || i < len(commits) && commits[i] < r.died {
 			return false
 		}

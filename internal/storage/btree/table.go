@@ -14,7 +14,8 @@ type ID struct {
 	Minor uint32
 }
 
-func (a ID) compare(b ID) int {
+// Compare orders IDs, as [cmp.Compare] does numbers.
+func (a ID) Compare(b ID) int {
 	if a.Major != b.Major {
 		return cmp.Compare(a.Major, b.Major)
 	}
@@ -90,7 +91,7 @@ func restartID(point []byte) ID { return ID{order.Uint64(point), order.Uint32(po
 
 // seek returns a cursor on the first record at or after id. It is quickest if about guess records come before that.
 func (t table) seek(id ID, guess int) (c tableCursor, ok bool) {
-	reaches := func(i int) bool { return restartID(t[tableHeaderSize+i*restartSize:]).compare(id) >= 0 }
+	reaches := func(i int) bool { return restartID(t[tableHeaderSize+i*restartSize:]).Compare(id) >= 0 }
 	low := min(guess/restartEvery, t.restarts()-1)
 	high := low + 1
 	for step := 1; low > 0 && reaches(low); step *= 2 {
@@ -101,7 +102,7 @@ func (t table) seek(id ID, guess int) (c tableCursor, ok bool) {
 	}
 	low += sort.Search(high-low-1, func(i int) bool { return reaches(low + 1 + i) })
 	for c = t.restart(low); c.next(); {
-		if c.id.compare(id) >= 0 {
+		if c.id.Compare(id) >= 0 {
 			return c, true
 		}
 	}

@@ -20,6 +20,9 @@ func pageSizeAt(height int) int { return pageSizes[min(height, len(pageSizes)-1)
 type Change struct {
 	Key, Value []byte
 	Weight     uint32
+	// If Known is set, Replaced is the weight that the key has now, or zero if it is absent. That spares reading its leaf.
+	Replaced uint32
+	Known    bool
 }
 
 // An updater writes the new pages of one commit. It reads only pages of earlier commits.
@@ -31,10 +34,12 @@ type updater struct {
 	// If there are more, the new ones take their place there.
 	busyLeaves int
 
+	given []Change // what the list of changes was made from
+
 	// Memory that is used again.
 	levels                  []*level
 	changes, merged, pushed list
-	leafBuffer              buffer
+	leaves                  Window // those of a group mostly lie side by side
 	encoded                 []byte
 }
 
@@ -44,8 +49,9 @@ type level struct {
 	pending  list // entries of the pages that have been taken apart, and not yet written again
 }
 
-func newUpdater(f *File) *updater {
-	return &updater{File: f, appenders: [...]appender{{file: f, step: stepExtent}, {file: f, step: stepExtent}}}
+func newUpdater(f *File, device Device) *updater {
+	a := appender{file: f, device: device, step: stepExtent}
+	return &updater{File: f, appenders: [...]appender{a, a}, leaves: NewWindow(make([]byte, 16*pageSizeAt(0)))}
 }
 
 func (u *updater) level(height int) *level {
@@ -57,6 +63,7 @@ func (u *updater) level(height int) *level {
 
 // update applies changes, which are in key order, to a tree.
 func (u *updater) update(t *tree, changes []Change) error {
+	u.given = changes
 	u.changes.reset()
 	var head [binary.MaxVarintLen64]byte
 	for i, c := range changes {
@@ -170,7 +177,7 @@ func (u *updater) peekLeaf(ref pageRef) (p page, cached *block, err error) {
 	if _, cached = u.source().cache.find(u.source().pageKey(ref.serial)); cached != nil {
 		return cached.page(), cached, nil
 	}
-	raw, err := u.readPage(0, ref, &u.leafBuffer)
+	raw, err := u.readPageThrough(&u.leaves, 0, ref)
 	return parsePage(raw), nil, err
 }
 
@@ -232,6 +239,7 @@ func (u *updater) writePage(kind blockKind, entries span) (pageRef, error) {
 	id := ID{Major: u.lastPage}
 	u.encoded = entries.appendPage(u.encoded[:0])
 	ref := pageRef{u.lastPage, id.sum(u.encoded)}
+	u.pageBytes += int64(len(u.encoded))
 	heap := branchHeap
 	if kind == leafBlock {
 		heap = leafHeap

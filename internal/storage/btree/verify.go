@@ -99,7 +99,7 @@ func (s *Snapshot) Scrub(at *Scrub, limit int64) (ended bool, err error) {
 	defer extentBuffers.put(b)
 	for ; at.heap < heapCount; *at = (Scrub{heap: at.heap + 1}) {
 		h := &s.heaps[at.heap]
-		left, _ := slices.BinarySearchFunc(h.firsts, at.before, ID.compare)
+		left, _ := slices.BinarySearchFunc(h.firsts, at.before, ID.Compare)
 		if at.before == (ID{}) {
 			left = len(h.extents)
 		}

@@ -24,7 +24,7 @@ const firstScanRead, largestRead = 16 << 10, 256 << 10
 // NewWindow returns a Window that uses room's memory, and allocates only for a larger record.
 func NewWindow(room []byte) Window { return Window{buffer: buffer{room}} }
 
-// read is [heap.read] through the window.
+// read returns a record, whose data is nil if there is none.
 func (w *Window) read(h *heap, id ID) (r record, err error) {
 	ahead := 0
 	if w.moveOn(h, id) {

@@ -1,0 +1,45 @@
+package backend
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/memory"
+)
+
+// A growth is what a heavy load of small, scattered writes adds to the size of a flush. Each flush
+// rewrites pages all over the index, so one that is four times as large writes half as many for each change.
+type growth struct {
+	added atomic.Int64
+	last  time.Time // when the last flush began
+}
+
+// A flushReport describes one flush.
+type flushReport struct {
+	began     time.Time
+	changes   int   // their bytes in the overlay
+	pageBytes int64 // written for the trees
+}
+
+const (
+	// grownInterval is the time between flushes that growth aims for.
+	grownInterval = time.Second
+	// Flushes grow only while pages are at least this share of their changes. Large values would gain nothing.
+	worthwhilePages = 8
+)
+
+func (g *growth) bytes() int { return int(g.added.Load()) }
+
+// follow sizes the next flush. It grows by a quarter at most, so that a short burst takes little memory.
+func (g *growth) follow(l limits, r flushReport) {
+	wanted := float64(r.changes) * grownInterval.Seconds() / max(r.began.Sub(g.last), time.Millisecond).Seconds()
+	if g.last = r.began; r.pageBytes < int64(r.changes/worthwhilePages) {
+		wanted = 0
+	}
+	now := float64(l.flushBytes + g.bytes())
+	next := int64(min(max(wanted, now/2), now*1.25)) - int64(l.flushBytes)
+	g.added.Store(min(max(next, 0), memory.Spare(l.flushGrowth)))
+}
+
+// flushBytes of changes are flushed without waiting.
+func (g *generation) flushBytes() int { return g.handle.limits.flushBytes + g.growth.bytes() }

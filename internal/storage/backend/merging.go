@@ -1,0 +1,57 @@
+package backend
+
+import (
+	"context"
+
+	"github.com/swapline/swapline/internal/storage/btree"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// A merging is the cleaner's copying, which runs beside the flusher.
+type merging struct {
+	*btree.Merge
+	copied chan struct{} // closed when it has ended
+}
+
+// startMerging copies on another goroutine. If the file cannot be opened a second time, it copies before it returns.
+func (f *file) startMerging(ctx context.Context, merge *btree.Merge) *merging {
+	m := &merging{merge, make(chan struct{})}
+	again := f.openAgain()
+	if again == nil {
+		m.Copy(ctx, f.device)
+		close(m.copied)
+		return m
+	}
+	go func() {
+		defer close(m.copied)
+		defer again.Close() // all that counts has been synced
+		m.Copy(ctx, newDevice(again))
+	}()
+	return m
+}
+
+func (m *merging) done() bool {
+	select {
+	case <-m.copied:
+		return true
+	default:
+		return false
+	}
+}
+
+// openAgain returns nil if there is no descriptor to spare, or if the path no longer leads to this file.
+func (f *file) openAgain() *vfs.File {
+	own, err := f.device.Identity()
+	if err != nil {
+		return nil
+	}
+	again, err := vfs.Open(f.path)
+	if err != nil {
+		return nil
+	}
+	if found, err := again.Identity(); err != nil || found != own {
+		_ = again.Close()
+		return nil
+	}
+	return again
+}
