@@ -22,7 +22,7 @@ const (
 	ratePeriod = 50 * time.Millisecond
 )
 
-var requests rateMeter
+var requests = rateMeter{crowds: make(chan struct{})}
 
 // Linger returns how long a stage may wait to gather work: nothing at a light load, and at most MostLinger.
 func Linger() time.Duration { return requests.linger(time.Now()) }
@@ -30,7 +30,12 @@ func Linger() time.Duration { return requests.linger(time.Now()) }
 // NoteRequests counts requests that have just arrived.
 func NoteRequests(n int, now time.Time) { requests.note(n, now, Most) }
 
+// Crowds receives now and then while requests are frequent. Only one goroutine may use it.
+func Crowds() <-chan struct{} { return requests.crowds }
+
 type rateMeter struct {
+	crowds chan struct{}
+
 	mu    sync.Mutex
 	began time.Time // of this period
 	count int
@@ -54,6 +59,11 @@ func (m *rateMeter) note(n int, now time.Time, processors func() int) {
 		rate := float64(m.count) / period.Seconds() / float64(min(processors(), ampleProcessors))
 		m.wait.Store(int64(min(max(rate-lightRate, 0)/(heavyRate-lightRate), 1) * float64(MostLinger)))
 		m.expires.Store(int64(now.Sub(epoch) + 4*ratePeriod))
-		m.began, m.count = now, 0
+		if m.began, m.count = now, 0; rate > lightRate {
+			select {
+			case m.crowds <- struct{}{}:
+			default:
+			}
+		}
 	}
 }

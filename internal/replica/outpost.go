@@ -14,6 +14,14 @@ func (r *Replica) newOutpost() *join.Outpost {
 		way, _ := r.routes.Get()
 		return way.Upstream.URL == "" && !r.Verdict().SlowElsewhere
 	}
+	outpost.KeepsUpstream = func(ctx context.Context) {
+		if way, valid := r.routes.Get(); way.Upstream.URL != "" {
+			select {
+			case <-valid.Done():
+			case <-ctx.Done():
+			}
+		}
+	}
 	return outpost
 }
 

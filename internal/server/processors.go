@@ -17,6 +17,9 @@ const (
 	leastProcessors = 6
 	// fitPeriod is how long a sudden load waits for each doubling.
 	fitPeriod = 250 * time.Millisecond
+	// A replica that uses under idleCores looks only every idlePeriod, or when a crowd comes.
+	idleCores  = 0.05
+	idlePeriod = time.Second
 	// Processors double when they are over busyShare in use. They halve after
 	// calmPeriods in which that would have left them under calmShare.
 	busyShare   = 0.7
@@ -46,10 +49,11 @@ func fitProcessors(ctx context.Context) {
 	}
 	fit := fitter{count: most, most: most}
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
-	for last, used := time.Now(), processTime(); wait.Beat(ctx, fitPeriod); {
+	for last, used, idle := time.Now(), processTime(), false; awaitFit(ctx, idle); {
 		now, total := time.Now(), processTime()
-		changed := fit.note(float64(total-used)/float64(now.Sub(last)), waits.queueing())
-		last, used = now, total
+		busy := float64(total-used) / float64(now.Sub(last))
+		changed := fit.note(busy, waits.queueing())
+		last, used, idle = now, total, busy < idleCores && fit.count <= leastProcessors
 		if changed && fit.count < fit.most {
 			cores.Use(fit.count)
 		} else if changed {
@@ -57,6 +61,19 @@ func fitProcessors(ctx context.Context) {
 			fit.count, fit.most = cores.Most(), cores.Most()
 		}
 	}
+}
+
+// awaitFit reports false if ctx ends first.
+func awaitFit(ctx context.Context, idle bool) bool {
+	if !idle {
+		return wait.Beat(ctx, fitPeriod)
+	}
+	select {
+	case <-time.After(wait.UntilBeat(idlePeriod)):
+	case <-cores.Crowds():
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 type fitter struct {

@@ -28,6 +28,8 @@ const (
 type Outpost struct {
 	// Current reports whether it follows its cluster, and Orphaned whether it finds no trace of that.
 	Current, Orphaned func() bool
+	// KeepsUpstream returns at once if it has no upstream, and otherwise when that may have changed or ctx ends.
+	KeepsUpstream func(ctx context.Context)
 
 	*sentry
 	seeds []string
@@ -55,6 +57,8 @@ func (o *Outpost) Run(ctx context.Context) {
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
 		case !met && time.Since(tried) > meetingPause && o.Current():
 			tried, met = time.Now(), o.meet(ctx)
+		case met && !o.standsAsAccepted():
+			o.KeepsUpstream(ctx)
 		}
 	}
 }
