@@ -217,31 +217,27 @@ func (h *Hub) shelve(x *excerpt, first bool) {
 		h.metrics.borrowed.Add(float64(len(x.events)))
 		h.shelf.put(x)
 	}
-	h.advanceFromShelf()
+	if !x.more { // else others may be about to join it
+		h.advanceFromShelf()
+	}
 }
 
-// advanceFromShelf moves the head over one excerpt, unless no watcher would take it. It reports whether it did.
+// advanceFromShelf moves the head over the excerpts that follow it, unless no watcher would take them. They make
+// one delivery, until that is as large as a pass or has much for one group. It reports whether there were any.
 func (h *Hub) advanceFromShelf() bool {
 	x := h.shelf.at(h.current.next)
 	if x == nil || !h.hasCurrent() {
 		return false
 	}
-	h.deliverExcerpt(x)
+	d, next := delivery{hub: h, cohort: h.current}, h.current.next
+	for bytes := 0; x != nil && bytes < passBytes && !d.bulky && !d.full(); x = h.shelf.at(next) {
+		next, bytes = d.offerExcerpt(x, next, neverEnough), bytes+x.frame().size
+	}
+	d.finish(next)
 	return true
 }
 
-// deliverExcerpt moves the head to the end of an excerpt that starts no later than just after it.
-func (h *Hub) deliverExcerpt(x *excerpt) {
-	if x.use(); x.through <= h.head() {
-		return
-	}
-	d := delivery{hub: h, cohort: h.current, inPlace: h.mayKeep(x)}
-	x.offerTo(&d, h.current.next, func(int64) bool { return false })
-	d.finish(x.through + 1)
-}
-
-// mayKeep reports whether streams may send an excerpt's events from where they lie. A large one found room when it came.
-func (h *Hub) mayKeep(x *excerpt) bool { return x.isLarge() || h.shelf.hasRoom() }
+func neverEnough(int64) bool { return false }
 
 func (h *Hub) tidyShelf() {
 	h.shelf.tidy(func(x *excerpt) bool { return h.countBehind() == 0 && (x.through <= h.head() || h.watchers == 0) })

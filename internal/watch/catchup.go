@@ -119,10 +119,12 @@ func (h *Hub) passOverFile(view *backend.View, from int64) (end int64) {
 }
 
 func (h *Hub) passOverExcerpt(x *excerpt, from int64) (end int64) {
-	h.deliverExcerpt(x) // no cursor passes the head
+	if x.through > h.head() { // no cursor passes the head
+		d := delivery{hub: h, cohort: h.current}
+		d.finish(d.offerExcerpt(x, h.current.next, neverEnough))
+	}
 	h.pass(nil, from, x.through+1, func(d *delivery) int64 {
-		d.inPlace = h.mayKeep(x)
-		end = x.offerTo(d, from, d.reach)
+		end = d.offerExcerpt(x, from, d.reach)
 		return end
 	})
 	return end

@@ -27,6 +27,7 @@ type delivery struct {
 	ahead cohorts
 	// inPlace lets streams keep the excerpt that the events come from.
 	inPlace bool
+	bulky   bool // a feed has much of it
 
 	revision int64    // of the latest event
 	matched  []*group // that take it
@@ -83,14 +84,11 @@ func (d *delivery) offer(event state.Event) {
 	d.matched = d.cohort.indexed().match(event.Kv.Key, d.matched[:0])
 	takers := d.matched[:0]
 	for _, g := range d.matched {
-		if g.filters(event) {
+		if g.from > d.revision || g.filters(event) {
 			continue
 		}
-		if g.feed == nil {
+		if takers = append(takers, g); g.feed == nil {
 			d.feeds = append(d.feeds, newFeed(g))
-		}
-		if g.feed.from <= d.revision {
-			takers = append(takers, g)
 		}
 	}
 	d.matched = takers
@@ -118,6 +116,7 @@ func (d *delivery) give(f *feed, event state.Event) {
 	case d.sendsInPlace(f):
 		c, encoded := d.lent.encoded(d.place, f.group.prevKV)
 		f.add(d.revision, c, encoded)
+		d.bulky = d.bulky || f.bytes >= feedBytes
 		return
 	case d.encode(t, f, event):
 		f.add(d.revision, t.chunk, t.last)
@@ -192,8 +191,8 @@ func (d *delivery) shares(g *group) bool {
 // handOut queues the feeds, which have every event before end, and moves the cohort there.
 func (d *delivery) handOut(end int64) {
 	out := handout{hub: d.hub, through: end - 1}
-	for _, f := range d.feeds {
-		if d.err == nil && len(f.runs) > 0 {
+	for i, f := range d.feeds {
+		if prefetchAfter(d.feeds[i:]); d.err == nil {
 			out.share(f)
 		}
 		f.release()

@@ -180,9 +180,11 @@ func (x *excerpt) endBefore(revision int64) {
 	*frame = chunk{bytes: bytes.Clone(frame.bytes[:size]), size: size}
 }
 
-// offerTo offers the events from a revision on. It stops between two revisions once
+// offerExcerpt offers its events from a revision on. It stops between two revisions once
 // enough says so, and returns the first revision that it left out.
-func (x *excerpt) offerTo(d *delivery, from int64, enough func(revision int64) bool) (end int64) {
+func (d *delivery) offerExcerpt(x *excerpt, from int64, enough func(revision int64) bool) (end int64) {
+	x.use()
+	d.inPlace = x.isLarge() || d.hub.shelf.hasRoom() // a large one found room when it came
 	// These are all the parts of an event that a delivery looks at.
 	event := state.Event{Event: &mvccpb.Event{Kv: &mvccpb.KeyValue{}}}
 	frame := x.frame().bytes

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // A feed is the events that a delivery has gathered for one group. So an
 // event costs the same however many watch it, and a watcher however many events it takes.
 type feed struct {
 	group *group
-	from  int64 // no member is due an earlier revision
 	runs  []run
 	tail  *tail // the rest of the last revision, if there was no room for it
 	bytes int
@@ -31,10 +32,7 @@ var spareFeeds = sync.Pool{New: func() any { return new(feed) }}
 
 func newFeed(g *group) *feed {
 	f := spareFeeds.Get().(*feed)
-	f.group, f.from, g.feed = g, g.members[0].next, f
-	for _, w := range g.members { // which also fetches them all from memory at once
-		f.from = min(f.from, w.next)
-	}
+	f.group, g.feed = g, f
 	return f
 }
 
@@ -43,6 +41,20 @@ func (f *feed) release() {
 	f.group.dense = f.bytes >= denseBytes
 	f.group.feed, *f = nil, feed{runs: f.runs[:0]}
 	spareFeeds.Put(f)
+}
+
+// prefetchAfter has the members of the feeds after the first on their way from memory, in two steps.
+func prefetchAfter(feeds []*feed) {
+	const most = 32
+	if len(feeds) > 4 {
+		memory.Prefetch(&feeds[4].group.members[0])
+	}
+	if len(feeds) > 2 {
+		members := feeds[2].group.members
+		for _, w := range members[:min(len(members), most)] {
+			memory.Prefetch(w)
+		}
+	}
 }
 
 // isDense reports whether the feed is, once it has so many more bytes.
@@ -133,10 +145,17 @@ type parcel struct {
 	chunks  []*chunk
 	ledger  *ledger
 
-	events      int
-	first, past int // its place in the feed
-	oneRun      [1][]byte
-	oneChunk    [1]*chunk
+	events, takers int
+	first, past    int // its place in the feed
+	oneRun         [1][]byte
+	oneChunk       [1]*chunk
+}
+
+// seal follows the last taker, of a parcel that may be nil. An atomic count of each would wait for every cache miss before it.
+func (p *parcel) seal() {
+	if p != nil {
+		p.holders.Store(int32(p.takers))
+	}
 }
 
 // own is about what the parcel takes besides its chunks.

@@ -57,16 +57,18 @@ func (o *handout) share(f *feed) {
 			continue
 		}
 		if p == nil || p.first != first || p.past != past {
+			p.seal()
 			p = f.pack(first, past, &o.hub.ledger)
 		}
 		if m.parcel = p; p != to.last {
 			m.bytes, to.last, to.begun = m.bytes+p.size, p, f.runs[past-1].revision
 		}
-		p.holders.Add(1)
+		p.takers++
 		*to.messages = append(*to.messages, m)
 		to.room, to.bytes, to.prompt = to.room-m.bytes, to.bytes+m.bytes, to.prompt || prompt
 		w.heard, o.responses, o.events = true, o.responses+1, o.events+p.events
 	}
+	p.seal()
 }
 
 func (o *handout) portionOf(s *Stream) *portion {

@@ -41,6 +41,7 @@ func (s span) isShortPrefix() bool {
 // A group is the watchers of one index that take the same events in the same form.
 type group struct {
 	selection
+	from    int64 // no member is due an earlier revision
 	members []*watcher
 	sibling *group // the next with the same span
 	dense   bool   // its last feed had denseBytes
@@ -67,12 +68,10 @@ func (x *index) add(w *watcher) {
 		g = g.sibling
 	}
 	if g == nil {
-		g = &group{selection: w.selection, sibling: first}
+		g = &group{selection: w.selection, sibling: first, from: w.next}
 		x.set(w.span, g)
 	}
-	if g.feed != nil {
-		g.feed.from = min(g.feed.from, w.next)
-	}
+	g.from = min(g.from, w.next)
 	w.selection, w.group, w.slot = g.selection, g, int32(len(g.members)) // so they share the keys' memory
 	g.members = append(g.members, w)
 }
