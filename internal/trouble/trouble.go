@@ -9,6 +9,7 @@ type Name string
 // The troubles besides those of disk steps.
 const (
 	HungApplier    Name = "applier"
+	HungDisk       Name = "disk"      // at every sync of a file
 	FailingReads   Name = "reads"     // of any file
 	ClockAhead     Name = "clock"     // the wall clock, by two hours
 	SameBoot       Name = "same-boot" // all runs have one number, as on a machine that is reverted with its memory

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
+	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
 const (
@@ -24,8 +26,8 @@ const (
 	// By default Swapline's log holds as many bytes as its file, between these two. etcd's holds less.
 	leastDefaultLog = 64 << 20
 	mostDefaultLog  = 512 << 20
-	// silence is how long a replica says nothing before it counts as away.
-	silence = 500 * time.Millisecond
+	// awayAfter is how long a replica says nothing before it counts as away.
+	awayAfter = 500 * time.Millisecond
 	// closeBehind is how far behind the leader a replica has caught up.
 	closeBehind = 50 * time.Millisecond
 	// staleSample discards a comparison of two indexes read too far apart.
@@ -40,6 +42,10 @@ func (r *run) cast(ctx context.Context) (err error) {
 	if !r.Fault.hitsReplica() && !r.aimed() && (r.Profiles == "" || len(r.bed.Replicas) == 1) {
 		return nil
 	}
+	if r.Fault == DarkZone {
+		r.victim, err = r.awaitPreferredLeader(ctx)
+		return err
+	}
 	if r.leader, err = r.bed.Leader(ctx); err != nil {
 		return err
 	}
@@ -50,7 +56,7 @@ func (r *run) cast(ctx context.Context) (err error) {
 			r.victim = replica
 		}
 	}
-	if r.Fault == KillLeader {
+	if r.Fault.hitsLeader() {
 		r.victim = r.leader
 	}
 	if r.victim == nil {
@@ -59,10 +65,22 @@ func (r *run) cast(ctx context.Context) (err error) {
 	return nil
 }
 
+// victims are the replicas that the fault takes away.
+func (r *run) victims() []*testbed.Replica {
+	if r.Fault == DarkZone {
+		return r.bed.FirstZone()
+	}
+	return []*testbed.Replica{r.victim}
+}
+
 func (r *run) inject(ctx context.Context) error {
 	switch r.Fault {
-	case KillLeader:
-		return r.kill(ctx)
+	case KillLeader, SilenceLeader, HangLeader:
+		return r.failLeader(ctx)
+	case DarkZone:
+		return r.darkenZone(ctx)
+	case RollingRestart:
+		return r.rollThrough(ctx)
 	case Restart:
 		return r.restart(ctx)
 	case PowerCut:
@@ -108,7 +126,11 @@ func (r *run) forceSwap(ctx context.Context) error {
 		r.background.Go(func() { r.defragment(ctx) })
 	}
 	if r.Mishap.happens() {
-		defer r.strike(ctx)()
+		undo, err := r.strike(ctx)
+		if err != nil {
+			return err
+		}
+		defer undo()
 	}
 	return r.awaitCatchUp(ctx)
 }
@@ -148,6 +170,9 @@ func (r *run) plannedReturn() time.Duration {
 		outage := 1.05 * float64(r.writesToMiss(int64(r.Data))) / r.pace().Writes
 		at += r.Steady + drainTime + time.Duration(outage*float64(time.Second))
 	}
+	if r.Fault == DarkZone {
+		at += r.Steady + r.Outage
+	}
 	return max(at, r.leaseTTL())
 }
 
@@ -169,7 +194,7 @@ func (r *run) writesToMiss(file int64) int64 {
 // silent or knows no leader.
 func (r *run) outsideOutage(ctx context.Context) error {
 	present := func() error {
-		ctx, cancel := context.WithTimeout(ctx, silence)
+		ctx, cancel := context.WithTimeout(ctx, awayAfter)
 		defer cancel()
 		status, err := r.victim.Status(ctx)
 		if err == nil && status.Leader == 0 {
@@ -210,8 +235,8 @@ func (r *run) hook(ctx context.Context, command string) error {
 	return nil
 }
 
-// awaitCatchUp waits until the victim has applied what the leader had a
-// moment before. If it never does, the run goes on and fails its gate.
+// awaitCatchUp waits until the victims have applied what the leader had a
+// moment before. If they never do, the run goes on and fails its gate.
 func (r *run) awaitCatchUp(ctx context.Context) error {
 	r.enter(CatchingUp)
 	for looked, deadline := r.now(), r.now()+r.CatchUp; r.now() < deadline; {
@@ -226,8 +251,11 @@ func (r *run) awaitCatchUp(ctx context.Context) error {
 		if err := r.sleepUntil(ctx, sampled+closeBehind); err != nil {
 			return err
 		}
-		behind, behindErr := r.victim.Status(ctx)
-		if aheadErr == nil && behindErr == nil && behind.RaftAppliedIndex >= ahead.RaftAppliedIndex && r.now()-sampled < staleSample {
+		lags := func(victim *testbed.Replica) bool {
+			behind, err := victim.Status(ctx)
+			return err != nil || behind.RaftAppliedIndex < ahead.RaftAppliedIndex
+		}
+		if aheadErr == nil && !slices.ContainsFunc(r.victims(), lags) && r.now()-sampled < staleSample {
 			r.result.Timeline.CaughtUp = r.now()
 			break
 		}
@@ -235,23 +263,23 @@ func (r *run) awaitCatchUp(ctx context.Context) error {
 	return nil
 }
 
-// kill ends the victim without warning anybody.
-func (r *run) kill(ctx context.Context) error {
+// beginOutage returns at the moment for a replica to fail.
+func (r *run) beginOutage(ctx context.Context) error {
 	if err := r.sleepUntil(ctx, r.now().Truncate(record.SlotLength)+2*record.SlotLength-killLead); err != nil {
 		return err
 	}
 	r.result.Timeline.Away = r.now()
 	r.enter(Away)
-	r.victim.Node.Kill()
 	return nil
 }
 
 // restart times a follower from the start of its process to its first
 // linearizable answer.
 func (r *run) restart(ctx context.Context) error {
-	if err := r.kill(ctx); err != nil {
+	if err := r.beginOutage(ctx); err != nil {
 		return err
 	}
+	r.victim.Node.Kill()
 	r.result.Timeline.Returned = r.now()
 	if err := r.victim.Node.Start(); err != nil {
 		return err
@@ -263,28 +291,4 @@ func (r *run) restart(ctx context.Context) error {
 	}
 	r.result.Timeline.Serving = r.now()
 	return r.awaitCatchUp(ctx)
-}
-
-// cutPower kills every replica at once, and times them from their start with cold
-// files until all give linearizable answers.
-func (r *run) cutPower(ctx context.Context) error {
-	r.result.Timeline.Away = r.now()
-	r.enter(Away)
-	r.bed.Cluster.KillAll()
-	for _, n := range r.bed.Cluster.Nodes() {
-		n.LoseCounter()
-	}
-	if err := r.bed.ForgetFiles(); err != nil {
-		return err
-	}
-	r.result.Timeline.Returned = r.now()
-	r.enter(CatchingUp)
-	if err := r.bed.Cluster.StartAll(); err != nil {
-		return err
-	}
-	limited, cancel := context.WithTimeout(ctx, r.CatchUp)
-	defer cancel()
-	err := r.bed.Cluster.WaitHealthy(limited)
-	r.result.Timeline.Serving = r.now()
-	return err
 }

@@ -21,7 +21,7 @@ var errNotHeld = errors.New("the load was not held, and the rest could not have 
 // heldGates are what it takes to hold a fleet, beyond the gates of every run.
 func heldGates(r *Result, s Summary) []Gate {
 	list := windowGates(r.Record, s.Steady.Window, "steady", false)
-	if s.During.Window.Length() > 0 {
+	if s.During.Window.Length() > 0 && !r.ridesOut() {
 		list = append(list, windowGates(r.Record, s.During.Window, "fault", r.Fault.Swaps())...)
 	}
 	// The events of a cancelled watch never come, and so are in no percentile.

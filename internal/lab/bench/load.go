@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/fleet"
 	"github.com/swapline/swapline/internal/lab/testbed"
@@ -42,6 +43,8 @@ type Load struct {
 	CompactEvery time.Duration `group:"Load" json:"compact_every_ns" default:"10s" help:"How often to compact. Zero means never."`
 	Seed         uint64        `group:"Load" json:"seed" default:"1" help:"Decides the requests."`
 	Client       string        `group:"Load" json:"client" enum:"lean,clientv3" default:"lean" help:"What makes the connections: ${enum}."`
+	Ping         time.Duration `group:"Load" json:"ping_ns,omitempty" help:"A client pings a connection that has been quiet for this long. The default is never."`
+	PingTimeout  time.Duration `group:"Load" json:"ping_timeout_ns" default:"2s" help:"If no answer comes in this time, it connects elsewhere."`
 	Shape        `embed:""`
 }
 
@@ -61,7 +64,7 @@ type Shape struct {
 	Lapse           float64       `group:"Fleet" json:"lapse,omitempty" help:"The fraction of the leases that end in the second after it returns."`
 	Relist          float64       `group:"Fleet" json:"relist,omitempty" help:"The fraction of the clients that reconnect and list again when it returns."`
 	RelistOver      time.Duration `group:"Fleet" json:"relist_over_ns" default:"3s" help:"The time over which they do."`
-	MostConnections int           `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the loss of one replica leaves no more than this on each. Zero adds none."`
+	MostConnections int           `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the fault leaves no more than this on each. Zero adds none."`
 }
 
 func (l Load) check() error {
@@ -98,7 +101,7 @@ func (l Load) keepAlives() float64 { return l.KeepAlives * l.Scale * l.growth() 
 
 func (l Load) config() fleet.Config {
 	config := fleet.Config{
-		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean",
+		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean", Pings: client.Pings{After: l.Ping, Timeout: l.PingTimeout},
 		Connections: l.connections(), Observers: l.Observers, SharedWatches: l.SharedWatches, Page: l.Page,
 		Broadcast: l.Broadcasts > 0, Audience: l.Audience,
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
-// Mishap is a second fault, in the middle of a swap. It kills or silences the leader or the donor.
+// Mishap is a second fault, in the middle of a swap. It strikes the leader or the donor.
 type Mishap string
 
 // transferPatience is how long a mishap waits for a transfer to begin.
@@ -21,24 +21,31 @@ func (m Mishap) happens() bool  { return m != "" && m != "none" }
 func (m Mishap) silences() bool { return strings.HasPrefix(string(m), "silence-") }
 
 // strike waits until the file is on its way, and makes the mishap happen. A killed
-// replica stays down. A silenced one loses its peers without being told, and gets
+// replica stays down, and a disk hangs for good. A silenced one loses its peers without being told, and gets
 // them back from the function that strike returns.
-func (r *run) strike(ctx context.Context) (undo func()) {
-	casualty := r.awaitDonor(ctx)
+func (r *run) strike(ctx context.Context) (undo func(), err error) {
+	casualty, undo := r.awaitDonor(ctx), func() {}
 	if casualty == nil {
-		return func() {} // which fails a gate
+		return undo, nil // which fails a gate
 	}
-	if strings.HasSuffix(string(r.Mishap), "-leader") {
+	how, atLeader := parseBlow(r.Mishap)
+	if atLeader {
 		casualty = r.leader
 	}
-	r.casualty.Store(casualty)
-	r.result.Casualty = string(r.Mishap) + ": " + casualty.Name
-	if !r.Mishap.silences() {
-		casualty.Node.Kill()
-		return func() {}
+	if err := r.doom(ctx, casualty); err != nil {
+		return undo, err
 	}
-	r.bed.Cluster.Partition(cluster.BlackHole, casualty.Node)
-	return func() { r.bed.Reconnect(0, casualty.Node) }
+	r.result.Casualty, r.result.Timeline.Mishap = string(r.Mishap)+": "+casualty.Name, r.now()
+	switch how {
+	case hang:
+		err = r.bed.HangDisk(casualty)
+	case silence:
+		r.bed.Cluster.Partition(cluster.BlackHole, casualty.Node)
+		undo = func() { r.bed.Reconnect(0, casualty.Node) }
+	case kill:
+		casualty.Node.Kill()
+	}
+	return undo, err
 }
 
 // awaitDonor finds the replica that is sending a file, or nil if none starts to.
@@ -60,7 +67,7 @@ func (r *run) awaitDonor(ctx context.Context) (donor *testbed.Replica) {
 // bystander is a replica that no fault has struck, and the first leader if possible.
 func (r *run) bystander() *testbed.Replica {
 	for _, replica := range slices.Concat([]*testbed.Replica{r.leader}, r.bed.Replicas) {
-		if replica != nil && replica != r.victim && replica != r.casualty.Load() {
+		if replica != nil && replica != r.victim && !r.casualties.has(replica) {
 			return replica
 		}
 	}

@@ -70,7 +70,7 @@ func (r *run) census(ctx context.Context) []tally {
 	tallies := make([]tally, len(r.bed.Replicas))
 	var group sync.WaitGroup
 	for i, replica := range r.bed.Replicas {
-		if replica.Node == nil || replica.Node.Running() {
+		if replica.Node == nil || (replica.Node.Running() && !replica.Node.Paused()) {
 			group.Go(func() { tallies[i] = count(ctx, replica) })
 		}
 	}
@@ -95,11 +95,11 @@ func (r *run) compare(before, after []tally) {
 	var firstTerm, lastTerm uint64
 	for i := range after {
 		trace := &r.result.Replicas[i]
-		killed := trace.Victim && (r.Fault == KillLeader || r.Fault == Restart) || r.Fault == PowerCut
-		killed = killed || (r.bed.Replicas[i] == r.casualty.Load() && !r.Mishap.silences())
-		trace.Lost = !killed && (!before[i].known || !after[i].known)
+		restarted := trace.Victim && (r.Fault == Restart || r.Fault == DarkZone) || r.Fault == PowerCut || r.Fault == RollingRestart
+		gone := !restarted && r.casualties.has(r.bed.Replicas[i]) && !r.Mishap.silences()
+		trace.Lost = !gone && (!before[i].known || !after[i].known)
 		trace.File = max(before[i].file, after[i].file)
-		if trace.Installs = after[i].installs; !killed {
+		if trace.Installs = after[i].installs; !restarted {
 			trace.Installs = max(after[i].installs-before[i].installs, 0)
 		}
 		firstTerm, lastTerm = max(firstTerm, before[i].term), max(lastTerm, after[i].term)

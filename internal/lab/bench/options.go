@@ -20,25 +20,36 @@ type Fault string
 
 // The first three force a swap.
 const (
-	Pause      Fault = "pause"     // freeze a follower until the log is trimmed
-	Partition  Fault = "partition" // cut it off from its peers instead
-	Outside    Fault = "outside"   // hooks or somebody else take it away and bring it back
-	KillLeader Fault = "kill-leader"
-	Restart    Fault = "restart"   // kill a follower and start it again at once
-	PowerCut   Fault = "power-cut" // kill every replica, and start them all with cold files
-	Reconnect  Fault = "reconnect" // every client drops its connection at once
-	NoFault    Fault = "none"
+	Pause          Fault = "pause"     // freeze a follower until the log is trimmed
+	Partition      Fault = "partition" // cut it off from its peers instead
+	Outside        Fault = "outside"   // hooks or somebody else take it away and bring it back
+	KillLeader     Fault = "kill-leader"
+	SilenceLeader  Fault = "silence-leader"  // freeze it
+	HangLeader     Fault = "hang-leader"     // no sync of its disk returns
+	DarkZone       Fault = "dark-zone"       // freeze the leader and one more voter, and later restart them
+	RollingRestart Fault = "rolling-restart" // drain and restart each replica in turn
+	Restart        Fault = "restart"         // kill a follower and start it again at once
+	PowerCut       Fault = "power-cut"       // kill every replica, and start them all with cold files
+	Reconnect      Fault = "reconnect"       // every client drops its connection at once
+	NoFault        Fault = "none"
 )
 
 // Swaps reports whether the fault is meant to force an install.
 func (f Fault) Swaps() bool { return f == Pause || f == Partition || f == Outside }
 
 // hitsReplica reports whether the fault has a victim.
-func (f Fault) hitsReplica() bool { return f != NoFault && f != Reconnect && f != PowerCut }
+func (f Fault) hitsReplica() bool {
+	return f != NoFault && f != Reconnect && f != PowerCut && f != RollingRestart
+}
+
+func (f Fault) hitsLeader() bool {
+	_, atLeader := parseBlow(f)
+	return atLeader
+}
 
 // Script is the course of a run.
 type Script struct {
-	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,restart,power-cut,reconnect,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
+	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,silence-leader,hang-leader,dark-zone,restart,rolling-restart,power-cut,reconnect,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
 	Warmup     time.Duration `group:"Course" default:"3s" help:"Traffic before anything is measured."`
 	Steady     time.Duration `group:"Course" default:"20s" help:"Measured traffic before the fault."`
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that. Zero leaves the log to the server's defaults."`
@@ -50,10 +61,11 @@ type Script struct {
 	LinkRate   testbed.Bytes `group:"Course" placeholder:"125MB" help:"For --fault partition: the bytes each second that a peer can send the replica once it is back."`
 	Defragment bool          `group:"Course" help:"Ask the replica to defragment its file the moment that it is back."`
 	WholeFiles bool          `group:"Course" help:"The returning replica takes no record from its old file, as if its disk were empty."`
-	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
+	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor,hang-leader" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
 	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that takes the replica at $VICTIM away."`
 	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that brings it back."`
-	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks."`
+	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark."`
+	DrainOver  time.Duration `group:"Course" default:"10s" help:"For --fault rolling-restart: the time over which each replica moves its clients."`
 }
 
 // Generator says where the load runs.
@@ -103,6 +115,8 @@ const (
 	// workerBurst is how many replies that arrive together a worker should have
 	// to get through.
 	workerBurst = 2500
+	// fullSet is the voters of which two can fail.
+	fullSet = 5
 )
 
 func (o Options) check() error {
@@ -115,7 +129,7 @@ func (o Options) check() error {
 		return errors.New("--machines, --data, --scale, --steady and --replicas must be above zero")
 	case o.Reads < 0 || o.Writes < 0 || o.Serializable < 0 || o.Serializable > 1 || o.Workers < 0:
 		return errors.New("rates and counts cannot be negative, and --serializable is a fraction")
-	case min(o.Age, o.LeaseChurn) < 0 || min(o.Audience, o.Herd, o.Streams, o.Watches) < 0 || min(o.History, o.Retain, o.RoundTrip) < 0:
+	case min(o.Age, o.LeaseChurn) < 0 || min(o.Audience, o.Herd, o.Streams, o.Watches) < 0 || min(o.History, o.Retain, o.RoundTrip, o.Ping, o.PingTimeout, o.DrainOver) < 0:
 		return errors.New("rates, counts and times cannot be negative")
 	case (o.Audience > 0 || o.Herd > 0) && o.Broadcasts <= 0:
 		return errors.New("--audience and --herd need --broadcasts")
@@ -133,11 +147,13 @@ func (o Options) check() error {
 		return errors.New("--copies needs --start-at, the same for every copy")
 	case running && o.Fault != Outside && o.Fault != NoFault && o.Fault != Reconnect:
 		return errors.New("with --endpoints, use --fault outside, reconnect or none")
-	case !running && o.Fault.hitsReplica() && o.Replicas < 3:
+	case o.Fault == DarkZone && o.Replicas != fullSet:
+		return errors.New("--fault dark-zone needs five replicas")
+	case !running && (o.Fault.hitsReplica() || o.Fault == RollingRestart) && o.Replicas < 3:
 		return errors.New("a fault needs at least three replicas; use --fault none")
 	case o.Fault.hitsReplica() && o.Writes == 0:
 		return errors.New("a fault needs writes; use --fault none")
-	case o.Mishap.happens() && (o.Replicas < 5 || (o.Fault != Pause && o.Fault != Partition)):
+	case o.Mishap.happens() && (o.Replicas < fullSet || (o.Fault != Pause && o.Fault != Partition)):
 		return errors.New("--mishap needs five replicas, and --fault pause or partition")
 	case o.LinkRate != 0 && o.Fault != Partition:
 		return errors.New("--link-rate needs --fault partition")
@@ -155,12 +171,16 @@ func (o Options) retention() int {
 	return max(leastRetention, int(o.pace().Writes*o.Retain.Seconds()))
 }
 
-// readReplicas is at least enough of them to keep within MostConnections while one replica is away.
+// readReplicas is at least enough of them to keep within MostConnections while the victims are away.
 func (o Options) readReplicas() int {
 	if o.MostConnections == 0 || !o.Fault.hitsReplica() {
 		return o.ReadReplicas
 	}
-	return max(o.ReadReplicas, (o.connections()+o.MostConnections-1)/o.MostConnections+1-o.Replicas)
+	away := 1
+	if o.Fault == DarkZone {
+		away = 2
+	}
+	return max(o.ReadReplicas, (o.connections()+o.MostConnections-1)/o.MostConnections+away-o.Replicas)
 }
 
 func (o Options) placement() fleet.Placement {

@@ -42,6 +42,8 @@ type Result struct {
 	// Casualty names the replica that the mishap struck, and Defragmented says how that request ended.
 	Casualty     string `json:"casualty,omitempty"`
 	Defragmented string `json:"defragmented,omitempty"`
+	// WatchStreams is how a rolling restart left them.
+	WatchStreams Spread `json:"watch_streams,omitempty"`
 
 	Device   []DiskSample   `json:"device,omitempty"` // the one under all the replicas
 	Replicas []Trace        `json:"replicas"`
@@ -67,6 +69,7 @@ type Timeline struct {
 	Steady   record.Window `json:"steady"`
 	Away     time.Duration `json:"away_ns"`
 	Returned time.Duration `json:"returned_ns"`
+	Mishap   time.Duration `json:"mishap_ns,omitempty"`
 	Serving  time.Duration `json:"serving_ns"`
 	CaughtUp time.Duration `json:"caught_up_ns"`
 	End      time.Duration `json:"end_ns"`

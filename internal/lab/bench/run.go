@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,7 @@ type run struct {
 	bed            *testbed.Testbed
 	fleet          *fleet.Fleet
 	leader, victim *testbed.Replica
-	casualty       atomic.Pointer[testbed.Replica] // of the mishap
+	casualties     casualties
 	start          time.Time
 	background     sync.WaitGroup // what runs beside the script
 	result         *Result
@@ -122,6 +123,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	r.enter(Starting)
 	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences(), Profiles: r.Profiles != ""}
 	settings.WholeFiles = r.WholeFiles || r.Mishap.happens() // which needs a transfer that lasts
+	how, _ := r.result.leaderBlow()
+	settings.Troubles, settings.Zones = how == hang, r.Fault == DarkZone || r.Fault == RollingRestart
 	freshStart := len(r.Endpoints) == 0 && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
 	if freshStart {
 		settings.Retention = loadRetention
@@ -194,7 +197,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 		workers.Go(func() { r.stopOnCrash(script, stop) })
 		r.result.Replicas = make([]Trace, len(r.bed.Replicas))
 		for i, replica := range r.bed.Replicas {
-			r.result.Replicas[i] = Trace{Name: replica.Name, Victim: replica == r.victim, Leader: replica == r.leader}
+			r.result.Replicas[i] = Trace{Name: replica.Name, Victim: slices.Contains(r.victims(), replica), Leader: replica == r.leader}
 			workers.Go(func() { r.sample(script, replica, &r.result.Replicas[i]) })
 			workers.Go(func() { r.sampleDisk(script, replica.Disk, &r.result.Replicas[i].Disk) })
 		}

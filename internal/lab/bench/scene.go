@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -46,13 +47,24 @@ var scenes = []scene{
 	{name: "watchers", flags: "watches=232000"}, // beside the 8,000 of its machines
 	{name: "cloud", flags: "round-trip=2ms", missing: "separate machines, and disks of 3,000 IOPS and 125 MiB/s"},
 	{name: "cold", flags: "fault=power-cut settle=20s", missing: "slow disks, and the loss of writes that were not synced"},
-	{name: "failure", flags: "fault=partition link-rate=500MB mishap=kill-donor", missing: "a disk that hangs"},
+	{name: "failure", flags: "fault=partition link-rate=500MB mishap=kill-donor"},
 	{name: "kubernetes", flags: fleetFlags + "connections=40 observers=5 data=1200MB groups=10000 small-groups=2500 skew=0.7 keep-alives=0 " +
 		"writes=40000 small-writes=25000 wave-writes=15000 compare=true reads=20000 serializable=0 scans=2"},
 	{name: "proxied", flags: fleetFlags + "connections=1000 groups=250000 small-groups=2500 shared-watches=250000 skew=0.8 " +
 		"keep-alives=50000 lease-ttl=20s lapse=0.05 writes=22000 small-writes=9780 reads=20000 prefix-reads=0.5 scans=0"},
 	{name: "direct", flags: fleetFlags + "connections=90000 most-connections=19000 small-values=true skew=0.9 " +
 		"keep-alives=25000 writes=10000 reads=100000 broadcasts=0.5 relist=0.333 scans=0"},
+}
+
+// pinging is for clients that must notice a silent replica by themselves. Leases and history outlast that.
+const pinging = "ping=10s lease-ttl=30s history=20s "
+
+// faultFlags go with a fault in any scene, and override the scene's.
+var faultFlags = map[Fault]string{
+	SilenceLeader:  pinging + "settle=15s",
+	HangLeader:     "settle=10s",
+	DarkZone:       pinging + "outage=32s", // which leaves 5 s in which the latencies must be back
+	RollingRestart: "catch-up=3m",
 }
 
 // scaledFlags are the ones that the size multiplies. Zero stays zero.
@@ -71,10 +83,13 @@ type Staging struct {
 // BeforeResolve is kong's hook. It supplies the flags that the command line leaves out.
 func (*Staging) BeforeResolve(parsed *kong.Context) error {
 	var chosen Staging
+	var fault Fault
 	for _, flag := range parsed.Flags() {
 		switch flag.Name {
 		case "scene":
 			chosen.Scene, _ = parsed.FlagValue(flag).(string)
+		case "fault":
+			fault, _ = parsed.FlagValue(flag).(Fault)
 		case "size":
 			chosen.Size, _ = parsed.FlagValue(flag).(float64)
 		}
@@ -83,6 +98,7 @@ func (*Staging) BeforeResolve(parsed *kong.Context) error {
 		return errors.New("--size must be a number above zero")
 	}
 	values := chosen.values()
+	maps.Copy(values, parseFlags(faultFlags[fault]))
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		value := values[flag.Name]
 		if full := cmp.Or(value, flag.Default); full != "" && slices.Contains(scaledFlags, flag.Name) {
@@ -105,10 +121,15 @@ func (s Staging) scene() scene {
 }
 
 func (s Staging) values() map[string]string {
-	flags, values := s.scene().flags, map[string]string{}
+	flags := s.scene().flags
 	if s.Size < 1 {
 		flags += " " + s.scene().smaller
 	}
+	return parseFlags(flags)
+}
+
+func parseFlags(flags string) map[string]string {
+	values := map[string]string{}
 	for flag := range strings.FieldsSeq(flags) {
 		name, value, _ := strings.Cut(flag, "=")
 		values[name] = value

@@ -114,9 +114,8 @@ func summarize(r *Result) Summary {
 	}
 	s.WorstSecondP99 = r.Record.WorstSecond(window, record.Read, 0.99)
 	s.CatchUp, s.Serving = max(t.CaughtUp-t.Returned, 0), max(t.Serving-t.Returned, 0)
-	if r.Fault == KillLeader {
-		after := record.Window{From: (t.Away + record.SlotLength/2).Truncate(record.SlotLength), To: t.End}
-		s.WritesResumed = max(r.Record.Sum(after, record.Write).FirstDone-t.Away, 0)
+	if _, atLeader := r.leaderBlow(); atLeader || r.Fault == DarkZone {
+		s.WritesResumed = longestPause(r.Record, record.Window{From: max(t.Away, t.Mishap), To: t.End})
 	}
 	for _, trace := range r.Replicas {
 		if trace.Victim {
@@ -185,7 +184,7 @@ func gates(r *Result, s Summary) []Gate {
 	}
 	if r.Load.RatedFor > 0 {
 		list = append(list, heldGates(r, s)...)
-	} else if greeting > 0 { // a client with no other connection has its reads wait that long
+	} else if greeting > 0 && r.Load.Ping == 0 { // a client with no other connection has its reads wait that long
 		list = append(list, Gate{"no new connection waits over 500 ms", greeting <= longestWait, "longest " + Short(greeting)})
 	}
 	if r.Broken != "" {
@@ -212,6 +211,7 @@ func gates(r *Result, s Summary) []Gate {
 			fmt.Sprintf("%.0f%% against %.0f%%", 100*during, 100*steady),
 		})
 	}
+	list = append(list, failureGates(r, s)...)
 	if len(r.Replicas) > 0 {
 		list = append(list, replicaGates(r, s)...)
 	}
@@ -226,10 +226,10 @@ func replicaGates(r *Result, s Summary) []Gate {
 		}
 	}
 	list := []Gate{{"every replica stays up", len(lost) == 0, strings.Join(lost, ", ")}}
-	if r.Fault == KillLeader {
-		return append(list, Gate{"writes resume", s.WritesResumed > 0, fmt.Sprintf("after %s and %d terms", Short(s.WritesResumed), r.Elections)})
+	if r.Fault.hitsLeader() {
+		return list
 	}
-	if r.Fault != PowerCut && !r.Mishap.happens() {
+	if !r.ridesOut() && !r.Mishap.happens() {
 		list = append(list, Gate{"no election", r.Elections == 0, fmt.Sprintf("%d new terms", r.Elections)})
 	}
 	switch installs := fmt.Sprintf("%d on the returning replica, %d on others", s.Installs, s.OtherInstalls); {

@@ -39,6 +39,8 @@ type leanConn struct {
 	err    error // set once the connection is broken
 	// greeted is called once: with nil at the server's first settings, or else with err.
 	greeted func(error)
+	retired bool
+	heard   time.Time // when input last came
 
 	streams streamTable
 	nextID  uint32
@@ -107,6 +109,9 @@ func (c *leanConn) Open(method string, like proto.Message, receive func(proto.Me
 	c.open(method, s)
 	return s
 }
+
+// Retired implements Conn.
+func (c *leanConn) Retired() bool { return c.retired }
 
 // Close implements Conn.
 func (c *leanConn) Close() { c.fail(errors.New("closed by the client")) }

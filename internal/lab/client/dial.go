@@ -21,6 +21,7 @@ type Dialer struct {
 	// Loopback is the source address for loopback endpoints, if not nil. Each
 	// source address has its own 28,000 ports.
 	Loopback net.IP
+	Pings    Pings
 }
 
 // Dial connects to one endpoint, and later calls done on the loop. Like grpc-go, it waits until
@@ -33,7 +34,12 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 			return
 		}
 		conn := newLeanConn(d.Loop, s, address, d.Target.Token)
-		conn.begin(func(err error) { done(conn, err) })
+		conn.begin(func(err error) {
+			if d.Pings.After > 0 {
+				conn.pingWhenQuiet(d.Pings)
+			}
+			done(conn, err)
+		})
 	}
 	if err != nil {
 		begin(nil, err)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+// ErrUnprocessed ends a call that the server says it never looked at. grpc-go sends such a call again, even a write.
+var ErrUnprocessed = status.Error(codes.Unavailable, "the server did not take the call")
 
 // headerBlock gathers what matters from the header block being decoded.
 type headerBlock struct {
@@ -49,6 +53,7 @@ func (c *leanConn) read(since time.Time) {
 	for buffer := c.loop.readBuffer; c.err == nil; {
 		n, err := c.socket.receive(buffer[len(c.partial):])
 		if n > 0 {
+			c.heard = since
 			err = cmp.Or(c.consume(buffer[:copy(buffer, c.partial)+n]), err)
 		}
 		if err == unix.EAGAIN { //nolint:errorlint // neither the socket nor crypto/tls wraps it
@@ -95,10 +100,10 @@ func (c *leanConn) handle(kind http2.FrameType, flags http2.Flags, id uint32, pa
 		}
 		return c.handleHeaders(flags, id, payload)
 	case http2.FramePing:
-		if flags.Has(http2.FlagPingAck) {
-			c.probed()
-		} else {
+		if !flags.Has(http2.FlagPingAck) {
 			c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, payload)
+		} else if bytes.Equal(payload, bandwidthProbe) {
+			c.probed()
 		}
 	case http2.FrameSettings:
 		if !flags.Has(http2.FlagSettingsAck) {
@@ -159,10 +164,11 @@ func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
 	s := c.streams.find(id)
 	switch {
 	case kind == http2.FrameGoAway:
-		// Calls that the server has accepted may still finish.
+		// Calls and streams that the server has accepted go on.
+		c.retired = true
 		for _, s := range c.streams.all() {
-			if s.id > number || !s.unary() {
-				s.end(status.Error(codes.Unavailable, "the server is going away"))
+			if s.id > number {
+				s.end(ErrUnprocessed)
 			}
 		}
 	case kind == http2.FrameWindowUpdate && id == 0:
@@ -175,7 +181,7 @@ func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
 		s.window += int(number)
 		s.backlog = s.write(s.backlog)
 	case http2.ErrCode(number) == http2.ErrCodeRefusedStream:
-		s.end(status.Error(codes.Unavailable, "the server refused the stream"))
+		s.end(ErrUnprocessed)
 	default:
 		s.end(status.Errorf(codes.Internal, "the server reset the stream: %v", http2.ErrCode(number)))
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -27,7 +28,11 @@ type stockConn struct {
 }
 
 func (d Dialer) dialStock(ctx context.Context, address *url.URL) (Conn, error) {
-	stock, err := d.Target.Only(address.String()).Client(grpc.WithContextDialer(d.dialTCP))
+	options := []grpc.DialOption{grpc.WithContextDialer(d.dialTCP)}
+	if d.Pings.After > 0 {
+		options = append(options, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: d.Pings.After, Timeout: d.Pings.Timeout}))
+	}
+	stock, err := d.Target.Only(address.String()).Client(options...)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +79,9 @@ func (c *stockConn) Open(method string, like proto.Message, receive func(proto.M
 	}()
 	return s
 }
+
+// Retired implements Conn.
+func (c *stockConn) Retired() bool { return c.grpc.GetState() != connectivity.Ready }
 
 // Close implements Conn.
 func (c *stockConn) Close() { c.cancel() }

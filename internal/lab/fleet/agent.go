@@ -17,16 +17,17 @@ const longestRedial = 2 * time.Second
 // agent is one client of the store: a machine, a proxy for many, or an API server. It keeps
 // a connection, renews some leases over it, and follows some keys with watches.
 //
-// Its connection always goes to its home endpoint, so a replica cannot shed
+// Its connection goes to its home endpoint unless that has gone silent, so a replica cannot shed
 // its share of the load by closing streams. Whatever cannot use that
 // connection borrows another agent's, which stands for a client that is
 // connected to every endpoint.
 type agent struct {
-	shard  *shard
-	number int
-	home   string
-	link   *link // nil while it is not connected
-	joined bool  // it has had all its watches once
+	shard    *shard
+	number   int
+	home     string
+	link     *link // nil while it is not connected
+	dialling bool  // its home
+	joined   bool  // it has had all its watches once
 
 	watchers  []*watcher
 	resumed   int           // how many of them are known to be in place
@@ -63,19 +64,51 @@ func (l *link) leave() {
 	}
 }
 
-// connect dials until it gets through, pausing longer each time.
+// connect has the agent dial its home, unless it is doing so.
 func (a *agent) connect(pause time.Duration) {
+	if !a.dialling {
+		a.dialling = true
+		a.dial(pause)
+	}
+}
+
+// dial goes on until it gets through, pausing longer each time.
+func (a *agent) dial(pause time.Duration) {
 	s, began := a.shard, time.Now()
 	s.dialer.Dial(s.ctx, a.home, func(conn client.Conn, err error) {
 		if now := time.Now(); err == nil || now.Sub(began) >= client.CallTimeout { // a refusal says nothing of a running server
 			s.record.Observe(record.Connect, began, now, err)
 		}
 		if err == nil {
+			a.dialling = false
 			a.connected(&link{Conn: conn, endpoint: a.home})
 			return
 		}
 		s.obstacle = err
-		s.loop.After(pause/2+rand.N(pause), func() { a.connect(min(2*pause, longestRedial)) })
+		s.loop.After(pause/2+rand.N(pause), func() { a.dial(min(2*pause, longestRedial)) })
+	})
+}
+
+// detour connects to another endpoint, for as long as the home is silent. That connection then stays open, for the watches on it.
+func (a *agent) detour() {
+	if a.link != nil {
+		return
+	}
+	s := a.shard
+	other := s.route(a, a.home)
+	if other == nil {
+		a.retry(errNoConnection, a.detour)
+		return
+	}
+	s.dialer.Dial(s.ctx, other.endpoint, func(conn client.Conn, err error) {
+		switch {
+		case err != nil:
+			a.retry(err, a.detour)
+		case a.link != nil:
+			conn.Close()
+		default:
+			a.connected(&link{Conn: conn, endpoint: other.endpoint})
+		}
 	})
 }
 
@@ -100,6 +133,9 @@ func (a *agent) lose(l *link, err error) {
 	a.link, s.obstacle = nil, err
 	s.loop.After(client.CallTimeout, l.Close) // calls on it may still succeed
 	s.loop.After(resendAfter, func() { a.connect(resendAfter) })
+	if client.Silent(err) {
+		a.detour()
+	}
 }
 
 // drop gives up the agent's watches and dials again at once. It returns the connection for closing, or nil if there was none.

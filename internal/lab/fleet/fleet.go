@@ -44,7 +44,8 @@ type Config struct {
 	Data        dataset.Dataset
 	Seed        uint64
 	Stock       bool // connect with clientv3
-	Connections int  // one for each agent; the agents share out the groups, and watch each
+	Pings       client.Pings
+	Connections int // one for each agent; the agents share out the groups, and watch each
 	// Observers are more agents, which each watch all groups with previous values, in place of those watches.
 	Observers     int
 	SharedWatches int // more watches, on the small groups
@@ -150,6 +151,12 @@ func (f *Fleet) Start(ctx context.Context, plan Plan) error { return f.tell(ctx,
 // are. An empty endpoint ends this.
 func (f *Fleet) Avoid(ctx context.Context, endpoint string) error {
 	return f.tell(ctx, "Avoid", endpoint)
+}
+
+// Excuse names the endpoints that a failure is about to strike. Agents are not told, and go on using them.
+// But a read's wait there is not timed, and a write that ends unknown there does not count as [record.Unknown].
+func (f *Fleet) Excuse(ctx context.Context, endpoints []string) error {
+	return f.tell(ctx, "Excuse", endpoints)
 }
 
 // Reconnect drops every connection at once, and waits until all are back.

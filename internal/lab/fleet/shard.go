@@ -62,6 +62,7 @@ type shard struct {
 	atVictim    []*agent
 	ending      atomic.Bool // the traffic is over, so slow readers hurry
 	avoided     string      // the endpoint that gets no requests
+	excused     []string
 
 	newest     int64               // the highest revision known to be committed
 	lastWrites map[span][]sighting // of watched spans that others write to, once the traffic has ended
@@ -75,7 +76,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 	}
 	s := &shard{
 		Config: config, index: index, count: count, loop: loop,
-		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
+		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, Pings: config.Pings, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(),
 	}
@@ -210,7 +211,7 @@ func (s *shard) route(a *agent, refusedBy string) *link {
 	const tries = 64
 	for try := range tries {
 		l := a.link
-		if l != nil && l.endpoint != s.avoided && (l.endpoint != refusedBy || try > tries/2) {
+		if l != nil && l.endpoint != s.avoided && (l.endpoint != refusedBy || try > tries/2) && !l.Retired() {
 			return l
 		}
 		a = s.agents[rand.IntN(len(s.agents))]

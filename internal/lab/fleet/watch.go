@@ -89,8 +89,11 @@ func (a *agent) listFor(w *watcher, then func()) {
 }
 
 func (a *agent) openWatches(endedOn string) bool {
-	s := a.shard
-	l := s.route(a, endedOn)
+	s, from := a.shard, a
+	if endedOn != "" { // clientv3 takes its endpoints in turn, and has no home to go back to
+		from = s.agents[rand.IntN(len(s.agents))]
+	}
+	l := s.route(from, endedOn)
 	if l == nil {
 		return false
 	}

@@ -131,6 +131,11 @@ func (s *shardService) Avoid(endpoint string, _ *bool) error {
 	return nil
 }
 
+func (s *shardService) Excuse(endpoints []string, _ *bool) error {
+	s.shard.do(func() { s.shard.excused = endpoints })
+	return nil
+}
+
 func (s *shardService) Reconnect(_ bool, _ *bool) error { return s.shard.reconnect() }
 
 func (s *shardService) Surge(_ bool, _ *bool) error {

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 )
@@ -112,7 +115,7 @@ func (s *shard) checkLost(id int, before write, expected, newest int64, reply *p
 	return s.checkFresh("failed comparison", newest, reply.Header.GetRevision())
 }
 
-// sendOnce sends a write. Like clientv3, it never resends one.
+// sendOnce sends a write. Like clientv3, it never resends one that the server has looked at.
 func (s *shard) sendOnce(method string, request, reply proto.Message, due time.Time, done func(error)) {
 	s.inFlight++
 	l := s.route(s.pickAgent(), "")
@@ -122,7 +125,15 @@ func (s *shard) sendOnce(method string, request, reply proto.Message, due time.T
 		return
 	}
 	l.Call(method, request, reply, func(err error) {
+		if errors.Is(err, client.ErrUnprocessed) && time.Since(due) < client.CallTimeout {
+			s.inFlight--
+			s.sendOnce(method, request, reply, due, done)
+			return
+		}
 		s.finish(record.Write, due, err)
+		if err != nil && status.Code(err) != codes.ResourceExhausted && !slices.Contains(s.excused, l.endpoint) {
+			s.record.Observe(record.Unknown, due, time.Now(), nil)
+		}
 		if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
 			kind := record.Refusal
 			if l.endpoint == s.plan.Victim {

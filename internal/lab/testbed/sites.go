@@ -1,8 +1,12 @@
 package testbed
 
-import "github.com/swapline/swapline/internal/lab/cluster"
+import (
+	"fmt"
 
-// sites is how many places the replicas take turns in, if Options.RoundTrip is set.
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// sites is how many places the replicas take turns in, if Options.RoundTrip or Settings.Zones is set.
 const sites = 3
 
 // Reconnect makes the links of some nodes whole, with the delay that their sites
@@ -19,4 +23,26 @@ func (t *Testbed) Reconnect(rate Bytes, nodes ...*cluster.Node) {
 			t.Cluster.SetLink(peer, node, link)
 		}
 	}
+}
+
+// zoneEnv puts the voters in their sites' zones, and has the first zone lead. Read replicas go in the others.
+// These are not flags, which other servers would refuse.
+func (t *Testbed) zoneEnv(index int) []string {
+	zone := index % sites
+	if index >= t.options.Replicas {
+		zone = sites - 1 - index%(sites-1)
+	}
+	env := []string{fmt.Sprint("SWAPLINE_ZONE=zone-", zone)}
+	if zone == 0 {
+		env = append(env, "SWAPLINE_LEADER_PRIORITY=1")
+	}
+	return env
+}
+
+// FirstZone lists the voters of the zone that leads under Settings.Zones.
+func (t *Testbed) FirstZone() (voters []*Replica) {
+	for i := 0; i < t.options.Replicas; i += sites {
+		voters = append(voters, t.Replicas[i])
+	}
+	return voters
 }

@@ -36,6 +36,8 @@ type Settings struct {
 	Proxy      bool // for partitions
 	Profiles   bool
 	WholeFiles bool
+	Zones      bool
+	Troubles   bool // for a disk that hangs
 }
 
 // Testbed is the servers under test.
@@ -49,6 +51,7 @@ type Testbed struct {
 	options    Options
 	settings   Settings
 	adminToken string
+	rootLogin  string        // NAME:PASSWORD, once it has turned authentication on
 	limits     *memoryLimits // nil without Options.Memory
 }
 
@@ -71,6 +74,11 @@ func (t *Testbed) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if t.settings.Troubles {
+		if err := checkTroubles(command[0]); err != nil {
+			return err
+		}
+	}
 	if t.Dir, err = os.MkdirTemp(t.options.Dir, "swapline-bench-"); err != nil {
 		return err
 	}
@@ -84,6 +92,7 @@ func (t *Testbed) start(ctx context.Context) error {
 		}
 		t.limits.confine(&layout)
 	}
+	t.addEnv(&layout)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if t.Cluster, err = cluster.Start(ctx, layout); err != nil {
@@ -112,6 +121,22 @@ func (t *Testbed) flags(int) []string {
 		flags = append(flags, "--enable-pprof")
 	}
 	return flags
+}
+
+func (t *Testbed) addEnv(layout *cluster.Options) {
+	earlier := layout.NodeEnv
+	layout.NodeEnv = func(index int) (env []string) {
+		if earlier != nil {
+			env = earlier(index)
+		}
+		if t.settings.Zones {
+			env = append(env, t.zoneEnv(index)...)
+		}
+		if t.settings.Troubles {
+			env = append(env, "TROUBLES="+t.troubleDir(index))
+		}
+		return env
+	}
 }
 
 func (t *Testbed) find(ctx context.Context) error {
@@ -227,6 +252,7 @@ func (t *Testbed) Complete(ctx context.Context) error {
 func (t *Testbed) enableAuth(ctx context.Context) error {
 	const root, machine = "root", "machine"
 	password := rand.Text()
+	t.rootLogin = root + ":" + password
 	for _, name := range []string{root, machine} {
 		_, userErr := t.Admin.UserAdd(ctx, name, password)
 		_, roleErr := t.Admin.RoleAdd(ctx, name)

@@ -1,0 +1,214 @@
+package bench
+
+// The failures that a fleet must ride out. Each is played here, and judged in failure_gates.go.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/testbed"
+)
+
+// A blow is what a fault or a mishap does to one replica: the first word of its name.
+type blow string
+
+const (
+	kill    blow = "kill"
+	silence blow = "silence"
+	hang    blow = "hang"
+)
+
+// parseBlow splits a name such as kill-leader.
+func parseBlow[Name ~string](name Name) (_ blow, atLeader bool) {
+	verb, target, _ := strings.Cut(string(name), "-")
+	return blow(verb), target == "leader"
+}
+
+// casualties are the replicas that a failure has struck.
+type casualties struct {
+	mu       sync.Mutex
+	replicas []*testbed.Replica
+}
+
+func (c *casualties) has(replica *testbed.Replica) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.replicas, replica)
+}
+
+// doom names the replicas that are about to fail, so that the clients' record tells them from the survivors.
+func (r *run) doom(ctx context.Context, replicas ...*testbed.Replica) error {
+	r.casualties.mu.Lock()
+	r.casualties.replicas = replicas
+	r.casualties.mu.Unlock()
+	var endpoints []string
+	for _, replica := range replicas {
+		endpoints = append(endpoints, replica.Endpoint)
+	}
+	return r.fleet.Excuse(ctx, endpoints)
+}
+
+// failLeader leaves the leader dead, frozen or without its disk, to the end of the run.
+func (r *run) failLeader(ctx context.Context) error {
+	if err := r.doom(ctx, r.leader); err != nil {
+		return err
+	}
+	if err := r.beginOutage(ctx); err != nil {
+		return err
+	}
+	switch how, _ := parseBlow(r.Fault); how {
+	case hang:
+		return r.bed.HangDisk(r.leader)
+	case silence:
+		r.leader.Node.Pause()
+	case kill:
+		r.leader.Node.Kill()
+	}
+	return nil
+}
+
+// darkenZone freezes the two voters of the leader's zone, so that neither peers nor clients are told.
+// They come back as after a power cut.
+func (r *run) darkenZone(ctx context.Context) error {
+	if err := r.doom(ctx, r.victims()...); err != nil {
+		return err
+	}
+	if err := r.beginOutage(ctx); err != nil {
+		return err
+	}
+	for _, replica := range r.victims() {
+		replica.Node.Pause()
+	}
+	if err := r.sleepUntil(ctx, r.now()+r.Outage); err != nil {
+		return err
+	}
+	r.result.Timeline.Returned = r.now()
+	for _, replica := range r.victims() {
+		replica.Node.LoseCounter()
+	}
+	if err := r.bed.Cluster.StartAll(); err != nil {
+		return err
+	}
+	if err := errors.Join(r.fleet.Excuse(ctx, nil), r.fleet.Surge(ctx)); err != nil {
+		return err
+	}
+	r.profile(ctx, "swap", r.Settle)
+	return r.awaitCatchUp(ctx)
+}
+
+// rollThrough drains and restarts each replica, the read replicas first, and waits for the watches to spread out.
+func (r *run) rollThrough(ctx context.Context) error {
+	r.result.Timeline.Away = r.now()
+	r.enter(Away)
+	for _, replica := range slices.Backward(r.bed.Replicas) {
+		limited, cancel := context.WithTimeout(ctx, r.DrainOver+r.CatchUp)
+		err := r.bed.DrainAndRestart(limited, replica, r.DrainOver)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	r.result.Timeline.Returned = r.now()
+	r.enter(CatchingUp)
+	for deadline := r.now() + r.CatchUp; r.now() < deadline; {
+		if err := r.sleepUntil(ctx, r.now()+scrapeInterval); err != nil {
+			return err
+		}
+		if err := r.countStreams(ctx); err != nil {
+			return err
+		}
+		if r.result.WatchStreams.even() {
+			r.result.Timeline.CaughtUp = r.now()
+			break
+		}
+	}
+	return nil
+}
+
+func (r *run) countStreams(ctx context.Context) error {
+	r.result.WatchStreams = nil
+	for _, voter := range r.bed.Replicas[:r.Replicas] {
+		metrics, err := voter.Metrics(ctx)
+		if err != nil {
+			return err
+		}
+		r.result.WatchStreams = append(r.result.WatchStreams, int(metrics["swapline_watch_streams"]))
+	}
+	return nil
+}
+
+// cutPower kills every replica at once, and starts them with cold files. Of five voters
+// or more, the leader stays down until the others give linearizable answers.
+func (r *run) cutPower(ctx context.Context) error {
+	nodes := r.bed.Cluster.Nodes()
+	first := nodes
+	if r.Replicas >= fullSet {
+		leader, err := r.bed.Leader(ctx)
+		if err != nil {
+			return err
+		}
+		first = r.bed.Cluster.Others(leader.Node)
+	}
+	if err := r.beginOutage(ctx); err != nil {
+		return err
+	}
+	r.bed.Cluster.KillAll()
+	for _, n := range nodes {
+		n.LoseCounter()
+	}
+	if err := r.bed.ForgetFiles(); err != nil {
+		return err
+	}
+	r.result.Timeline.Returned = r.now()
+	r.enter(CatchingUp)
+	limited, cancel := context.WithTimeout(ctx, r.CatchUp)
+	defer cancel()
+	if err := startAndAwait(limited, first); err != nil {
+		return err
+	}
+	r.result.Timeline.Serving = r.now()
+	if err := startAndAwait(limited, nodes); err != nil {
+		return err
+	}
+	r.result.Timeline.CaughtUp = r.now()
+	return nil
+}
+
+func startAndAwait(ctx context.Context, nodes []*cluster.Node) error {
+	var group errgroup.Group
+	for _, n := range nodes {
+		group.Go(func() error {
+			if !n.Running() {
+				if err := n.Start(); err != nil {
+					return err
+				}
+			}
+			return n.WaitHealthy(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+// preferencePatience allows for a hand-over that fails once.
+const preferencePatience = 30 * time.Second
+
+// awaitPreferredLeader gives the lead time to reach the first zone, and returns that zone's other voter.
+func (r *run) awaitPreferredLeader(ctx context.Context) (other *testbed.Replica, err error) {
+	ctx, cancel := context.WithTimeout(ctx, preferencePatience)
+	defer cancel()
+	zone := r.bed.FirstZone()
+	err = cluster.Poll(ctx, func() (err error) {
+		if r.leader, err = r.bed.Leader(ctx); err == nil && !slices.Contains(zone, r.leader) {
+			return fmt.Errorf("%s leads, although it is not in the zone that is preferred", r.leader.Name)
+		}
+		return err
+	})
+	return zone[1-max(slices.Index(zone, r.leader), 0)], err
+}

@@ -1,0 +1,63 @@
+package testbed
+
+import (
+	"context"
+	"debug/buildinfo"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/swapline/swapline/internal/trouble"
+)
+
+// ErrNoTroubles means that a disk was to hang under a server that cannot be made to.
+var ErrNoTroubles = errors.New("a disk can hang only under a server from 'go build -tags troubles ./cmd/swapline'")
+
+func checkTroubles(program string) error {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return err
+	}
+	if built, err := buildinfo.ReadFile(path); err == nil {
+		for _, setting := range built.Settings {
+			if setting.Key == "-tags" && slices.Contains(strings.Split(setting.Value, ","), "troubles") {
+				return nil
+			}
+		}
+	}
+	return ErrNoTroubles
+}
+
+func (t *Testbed) troubleDir(index int) string {
+	return filepath.Join(t.Dir, fmt.Sprint("troubles-", index))
+}
+
+// HangDisk makes every sync of a replica wait for good. It needs Settings.Troubles.
+func (t *Testbed) HangDisk(r *Replica) error {
+	return os.MkdirAll(filepath.Join(t.troubleDir(r.Node.Index), string(trouble.HungDisk)), 0o700)
+}
+
+// DrainAndRestart does what the manual tells an operator to, and waits until the replica serves again.
+func (t *Testbed) DrainAndRestart(ctx context.Context, r *Replica, over time.Duration) error {
+	command, err := ServerCommand(t.options.Server)
+	if err != nil {
+		return err
+	}
+	drain := exec.CommandContext(ctx, command[0], "drain", r.Endpoint, "--over", over.String())
+	drain.Env = append(os.Environ(), "SWAPLINE_CACERT="+t.Target.CAFile, "SWAPLINE_USER="+t.rootLogin)
+	if output, err := drain.CombinedOutput(); err != nil {
+		return fmt.Errorf("drain %s: %w: %s", r.Name, err, output)
+	}
+	if err := r.Node.Terminate(ctx); err != nil {
+		return err
+	}
+	if err := r.Node.Start(); err != nil {
+		return err
+	}
+	return r.Node.WaitHealthy(ctx)
+}
