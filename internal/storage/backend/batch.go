@@ -23,8 +23,17 @@ func (h *Handle) Begin() *Batch {
 	h.dropBatch()
 	parent := h.Pin()
 	h.batch = &Batch{handle: h, parent: parent, layers: parent.layers}
-	h.batch.upper, h.batch.mortal = parent.upper.fork(), false
+	h.batch.upper, h.batch.mortal = h.fork(parent.upper), false
 	return h.batch
+}
+
+// fork is for the applier. A new overlay is sized by the last one.
+func (h *Handle) fork(upper *overlay) *overlay {
+	next := upper.fork()
+	if upper == noChanges {
+		next.expected = h.lastCounts
+	}
+	return next
 }
 
 func (h *Handle) dropBatch() {
@@ -75,7 +84,7 @@ func (b *Batch) PutWeighted(bucket Bucket, key, value []byte, weight uint32, had
 	b.write(bucket, c)
 }
 
-// Delete removes a key, if it exists. The batch keeps the slice, as Put does.
+// Delete removes a key, if it exists, from any bucket but Records. The batch keeps the slice, as Put does.
 func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: key}) }
 
 func (b *Batch) write(bucket Bucket, c change) {
@@ -110,11 +119,12 @@ func (b *Batch) Publish() {
 	next := now.layers
 	next.upper, next.mark = b.upper, b.mark
 	if now.upper != b.parent.upper {
-		next.upper = now.upper.fork()
+		next.upper = h.fork(now.upper)
 		for _, w := range h.writes {
 			next.upper.set(w.bucket, w.change)
 		}
 	}
+	h.lastCounts = next.upper.counts
 	h.publish(now.generation, next)
 	if now.upper == noChanges {
 		now.generation.dirty.Raise()

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/btree"
@@ -37,11 +38,9 @@ func (g *generation) flush() (int, error) {
 
 // batchOf returns an overlay's changes.
 func batchOf(mark Mark, changes *overlay) *btree.Batch {
-	batch := &btree.Batch{Label: mark.label()}
+	batch := &btree.Batch{Label: mark.label(), Records: slices.Clip(changes.records)}
 	for b := range Bucket(buckets) {
-		if b == Records {
-			batch.Records = make([]btree.Record, 0, changes.len(b))
-		} else {
+		if b != Records {
 			batch.Trees[b] = make([]btree.Change, 0, changes.len(b))
 		}
 		for c := range changes.all(b) {

@@ -107,6 +107,8 @@ type Handle struct {
 	batch    *Batch
 	writes   []write
 	settings settingsMemo
+	// lastCounts are those of the overlay that the applier published last.
+	lastCounts changeCounts
 
 	mu          sync.Mutex
 	room        chan struct{}

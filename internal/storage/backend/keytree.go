@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 const (
@@ -168,10 +170,21 @@ func (p *place) next() *node {
 			if b := p.enter(child); b != nil {
 				p.descend(b, nil)
 			}
+			p.prefetch()
 		}
 	}
 	p.rank++
 	return p.leaf.nodes[p.order.slot(p.rank-1)]
+}
+
+// prefetch is for a walk that has come to a further leaf. It asks for that one's nodes, and for the next leaf.
+func (p *place) prefetch() {
+	for _, n := range p.leaf.nodes[:p.order.count()] {
+		memory.PrefetchWhole(n)
+	}
+	if b, next := p.branches[p.depth-1], int(p.children[p.depth-1])+1; next < b.count {
+		memory.PrefetchWhole(b.leaves[next])
+	}
 }
 
 // find returns a key's node, or nil.
@@ -188,7 +201,7 @@ func (t *keyTree) find(key []byte) *node {
 
 // findOrAdd returns the node that has fresh's key. If there was none, that is fresh.
 func (t *keyTree) findOrAdd(fresh *node) *node {
-	// Records come in order.
+	// An import adds its keys in order, and so does a large deletion.
 	if t.greatest == nil || bytes.Compare(t.greatest.key, fresh.key) < 0 {
 		t.greatest = fresh
 		if order := slotOrder(t.lastLeaf.order.Load()); order.count() < leafSlots {

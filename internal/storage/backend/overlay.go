@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -31,11 +32,17 @@ type change struct {
 // earlier editions pass over, so a batch copies nothing.
 type overlay struct {
 	trees   [buckets]*keyTree
-	counts  [buckets]int32
+	records recordList // in place of a tree
+	counts  changeCounts
 	edition uint32
 	bytes   int
 	series  *series // nil while there are no changes
+	// expected is how large the overlay before this one grew.
+	expected changeCounts
 }
+
+// changeCounts has the number of changes in each bucket.
+type changeCounts [buckets]int32
 
 // A node is one key of an overlay, with its versions.
 type node struct {
@@ -95,13 +102,21 @@ func (s *slab[T]) take() *T {
 	return v
 }
 
-// A filter has bits set for each key in an overlay, so that most reads of other keys skip the trees.
-// The bits of later editions only cost an earlier one a lookup. It leaves out records:
-// one that is in the file is before all those of the overlay, and the way there is always the same.
-type filter [8192]atomic.Uint64
+// A filter has bits set for each key in an overlay's trees, so that most reads of other keys skip them.
+// The bits of later editions only cost an earlier one a lookup. Its length is a power of two.
+type filter []atomic.Uint64
 
-func (f *filter) bits(hash uint64) (word *atomic.Uint64, mask uint64) {
-	return &f[hash>>24%uint64(len(f))], 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64)
+func newFilter(expected changeCounts) filter {
+	const keysInWord, leastWords = 6, 4096
+	var keys int32
+	for _, count := range expected {
+		keys += count
+	}
+	return make(filter, max(1<<bits.Len32(uint32(keys-expected[Records])/keysInWord), leastWords))
+}
+
+func (f filter) bits(hash uint64) (word *atomic.Uint64, mask uint64) {
+	return &f[hash&uint64(len(f)-1)], 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64)
 }
 
 var keySeed = maphash.MakeSeed()
@@ -126,15 +141,23 @@ func (o *overlay) fork() *overlay {
 		}
 		s.latest, s.touched = o.edition+1, s.touched[:0]
 	}
-	return &overlay{trees: o.trees, counts: o.counts, edition: o.edition + 1, bytes: o.bytes, series: o.series}
+	next := *o
+	next.edition++
+	return &next
 }
 
 func (o *overlay) set(b Bucket, c change) {
-	if len(c.key) == 0 || len(c.key) > MaxKeySize || b == Records && len(c.key) != RecordKeySize {
-		panic(fmt.Sprintf("backend: a key of %d bytes", len(c.key)))
-	}
 	if o.series == nil {
-		o.series = &series{latest: o.edition}
+		o.series = &series{filter: newFilter(o.expected), latest: o.edition}
+	}
+	if b == Records {
+		o.records = o.records.add(c, int(o.expected[Records]))
+		o.counts[b]++
+		o.bytes += len(c.key) + len(c.value) + entryOverhead
+		return
+	}
+	if len(c.key) == 0 || len(c.key) > MaxKeySize {
+		panic(fmt.Sprintf("backend: a key of %d bytes", len(c.key)))
 	}
 	if o.trees[b] == nil {
 		o.trees[b] = newKeyTree()
@@ -145,7 +168,8 @@ func (o *overlay) set(b Bucket, c change) {
 	n, v := o.trees[b].findOrAdd(fresh), &fresh.first
 	if n != fresh {
 		v = s.versions.take()
-	} else if s.nodes.take(); b != Records {
+	} else {
+		s.nodes.take()
 		word, mask := s.filter.bits(hashKey(c.key))
 		word.Or(mask)
 	}
@@ -166,12 +190,12 @@ func (o *overlay) set(b Bucket, c change) {
 	n.newest.Store(v)
 }
 
-// get returns a key's change, if it has one. hash is the key's.
+// get returns a key's change, if it has one. hash is the key's. Like the methods that follow, it is not for Records.
 func (o *overlay) get(b Bucket, key []byte, hash uint64) (change, bool) {
 	if o.trees[b] == nil {
 		return change{}, false
 	}
-	if word, mask := o.series.filter.bits(hash); b == Records || word.Load()&mask == mask {
+	if word, mask := o.series.filter.bits(hash); word.Load()&mask == mask {
 		if n := o.trees[b].find(key); n != nil {
 			return n.at(o.edition)
 		}

@@ -88,14 +88,19 @@ func (l *layers) find(stored *btree.Snapshot, b Bucket, key []byte, w *Window) (
 	if l.expired() {
 		return nil, ErrPinExpired
 	}
+	if b == Records {
+		id := recordID(key)
+		for _, o := range [...]*overlay{l.upper, l.lower} {
+			if value = o.records.get(id); value != nil {
+				return value, nil
+			}
+		}
+		return stored.Record(id, w)
+	}
 	if c, ok := l.changed(b, key, hashKey(key)); ok {
 		return c.value, nil
 	}
-	if b == Records {
-		value, err = stored.Record(recordID(key), w)
-	} else {
-		value, _, err = stored.Get(int(b), key)
-	}
+	value, _, err = stored.Get(int(b), key)
 	return value, err
 }
 
@@ -134,8 +139,7 @@ func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []
 		m.turn.Rank = cores.Upkeep
 	}
 	if b == Records {
-		key := make([]byte, 0, RecordKeySize)
-		err = l.base.snapshot.ScanRecords(recordID(from), func(id btree.ID, value []byte) bool { return m.reach(appendRecordKey(key, id), value, 0) })
+		err = m.scanRecords(recordID(from))
 	} else {
 		err = l.base.snapshot.ScanWeights(int(b), from, to, m.reach)
 	}
@@ -159,6 +163,23 @@ type merger struct {
 	turn                 cores.Turn
 	done                 bool
 	err                  error
+}
+
+// scanRecords visits the file's records and then the overlays', which all come after them.
+func (m *merger) scanRecords(from btree.ID) error {
+	key := make([]byte, 0, RecordKeySize)
+	reach := func(id btree.ID, value []byte) bool { return m.reach(appendRecordKey(key, id), value, 0) }
+	if err := m.base.snapshot.ScanRecords(from, reach); err != nil {
+		return err
+	}
+	for _, o := range [...]*overlay{m.lower, m.upper} {
+		for _, r := range o.records.from(from) {
+			if m.done || !reach(r.ID, r.Data) {
+				return nil
+			}
+		}
+	}
+	return nil
 }
 
 // reach visits the changes up to a stored entry, and then that unless it is hidden.

@@ -44,21 +44,19 @@ func recordKey(i int) []byte {
 // newLargeDonor returns a donor whose file is a seventh garbage, as under load.
 func newLargeDonor(b *testing.B, value func(*rand.ChaCha8) []byte) *replica {
 	r, rng, total := newReplica(b), rand.NewChaCha8([32]byte{}), *benchEntries*7/6
-	for _, deleting := range []bool{false, true} {
-		for i := 0; i < total; i += 100 {
-			<-r.Room()
-			batch := r.Begin()
-			for j := i; j < i+100; j++ {
-				if !deleting {
-					batch.Put(backend.Records, recordKey(j), value(rng))
-				} else if j%7 == 0 {
-					batch.Delete(backend.Records, recordKey(j))
-				}
-			}
-			batch.Publish()
+	for i := 0; i < total; i += 100 {
+		<-r.Room()
+		batch := r.Begin()
+		for j := i; j < i+100; j++ {
+			batch.Put(backend.Records, recordKey(j), value(rng))
 		}
-		check(b, r.Flush(b.Context()))
+		batch.Publish()
 	}
+	var old []int
+	for j := 0; j < total; j += 7 {
+		old = append(old, j)
+	}
+	r.sweepOut(b, old)
 	return r
 }
 

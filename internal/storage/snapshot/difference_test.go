@@ -20,17 +20,18 @@ import (
 func (r *replica) write(t *testing.T, from, to int, value func(int) []byte) {
 	t.Helper()
 	b := r.Begin()
+	var old []int
 	for i := from; i < to; i++ {
 		if v := value(i); v != nil {
 			b.Put(backend.Records, recordKey(i), v)
 		}
 		if i >= 1000 && i%7 == 0 {
-			b.Delete(backend.Records, recordKey(i-1000))
+			old = append(old, i-1000)
 		}
 	}
 	b.SetMark(backend.Mark{Index: uint64(to), Term: 3})
 	b.Publish()
-	check(t, r.Flush(t.Context()))
+	r.sweepOut(t, old)
 }
 
 func noiseAt(i int) []byte { return randomValue(rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)})) }

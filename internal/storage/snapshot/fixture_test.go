@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,10 +25,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // A replica is a backend that can send and fetch.
 type replica struct {
 	*backend.Handle
-	dir      string
-	donor    *Donor
-	receiver *Receiver
-	failures chan error
+	dir       string
+	donor     *Donor
+	receiver  *Receiver
+	failures  chan error
+	nextSweep atomic.Pointer[func(*backend.Sweep)]
 }
 
 func newReplica(t testing.TB) *replica {
@@ -37,8 +39,13 @@ func newReplica(t testing.TB) *replica {
 	var err error
 	r.Handle, err = backend.Open(backend.Options{
 		Dir: r.dir, Logger: logger, Metrics: metrics,
-		Sweep: func(*backend.Sweep) (bool, error) { return false, nil },
-		Fail:  func(err error) { r.failures <- err },
+		Sweep: func(s *backend.Sweep) (bool, error) {
+			if sweep := r.nextSweep.Swap(nil); sweep != nil {
+				(*sweep)(s)
+			}
+			return false, nil
+		},
+		Fail: func(err error) { r.failures <- err },
 	})
 	check(t, err)
 	t.Cleanup(func() { check(t, r.Close()) })
@@ -190,4 +197,17 @@ func expectError(t testing.TB, err, want error) {
 	if !errors.Is(err, want) {
 		t.Fatalf("got %v, want %v", err, want)
 	}
+}
+
+// sweepOut flushes, and then removes records as compaction does.
+func (r *replica) sweepOut(t testing.TB, records []int) {
+	t.Helper()
+	check(t, r.Flush(t.Context()))
+	r.nextSweep.Store(new(func(s *backend.Sweep) {
+		for _, i := range records {
+			s.Delete(backend.Records, recordKey(i))
+		}
+	}))
+	r.Begin().Publish()
+	check(t, r.Flush(t.Context()))
 }
