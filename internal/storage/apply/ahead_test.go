@@ -43,6 +43,21 @@ func (m *machine) hash() uint64 {
 	return sum
 }
 
+// verifyFile stages a copy of the file, which checks the trees' totals against their entries.
+func (m *machine) verifyFile() {
+	check(m.t, m.backend.Flush(m.t.Context()))
+	checkpoint, err := m.backend.Checkpoint(m.t.Context())
+	check(m.t, err)
+	defer checkpoint.Release()
+	staging, err := m.backend.Stage(checkpoint.Size())
+	check(m.t, err)
+	_, err = checkpoint.WriteTo(staging)
+	check(m.t, err)
+	staged, err := staging.Finish(m.t.Context())
+	check(m.t, err)
+	staged.Discard()
+}
+
 // One machine applies a backlog while its file is flushed again and again, so that previews are made
 // by readers and by the applier, and go out of date. The other applies one entry at a time, with none.
 func TestReadingAheadChangesNoResult(t *testing.T) {
@@ -81,6 +96,7 @@ func TestReadingAheadChangesNoResult(t *testing.T) {
 	if ahead.hash() != plain.hash() {
 		t.Error("the states differ")
 	}
+	ahead.verifyFile()
 	if left := len(ahead.ahead.stretches); left > 0 {
 		t.Errorf("%d stretches are still held", left)
 	}

@@ -1,5 +1,7 @@
 package backend
 
+import "bytes"
+
 // A Batch is the applier's next state. It is a Reader that sees its own
 // writes, which nobody else sees before Publish.
 type Batch struct {
@@ -9,12 +11,18 @@ type Batch struct {
 	written int
 	spill   spill
 	preview *Preview
+	// lastRead is what a key held when it was read, unless its bucket has been written since. A write follows a read or two of its key.
+	lastRead write
 }
 
 // write is one Put or Delete of a batch.
 type write struct {
 	bucket Bucket
 	change
+}
+
+func (w *write) is(bucket Bucket, key []byte) bool {
+	return w.key != nil && w.bucket == bucket && bytes.Equal(w.key, key)
 }
 
 // Begin starts a batch on the published view. Only the applier may call it.
@@ -55,16 +63,29 @@ func (b *Batch) Get(bucket Bucket, key []byte) ([]byte, error) {
 	if bucket == Settings && b.handle.batch == b {
 		return b.handle.settings.get(&b.layers, key)
 	}
-	if p := b.preview; p != nil && p.Serves(b) {
-		hash := hashKey(key)
-		if c, ok := b.changed(bucket, key, hash); ok {
-			return c.value, nil
-		}
-		if l := p.find(bucket, key, hash); l != nil && l.Err == nil {
-			return l.Value, nil
-		}
+	if b.lastRead.is(bucket, key) {
+		return b.lastRead.value, nil
+	}
+	if c, ok := b.previewed(bucket, key); ok {
+		b.lastRead = write{bucket, c}
+		return c.value, nil
 	}
 	return b.layers.Get(bucket, key)
+}
+
+// previewed finds a key in the overlays or the preview.
+func (b *Batch) previewed(bucket Bucket, key []byte) (change, bool) {
+	if b.preview == nil || !b.preview.Serves(b) {
+		return change{}, false
+	}
+	hash := hashKey(key)
+	if c, ok := b.changed(bucket, key, hash); ok {
+		return c, true
+	}
+	if l := b.preview.find(bucket, key, hash); l != nil && l.Err == nil {
+		return change{l.Key, l.Value, weighing{weight: l.Weight}}, true
+	}
+	return change{}, false
 }
 
 // Put sets a key. The batch keeps both slices, which must never change again.
@@ -78,8 +99,11 @@ func (b *Batch) PutWeighted(bucket Bucket, key, value []byte, weight uint32, had
 	if c.weight = weight; weight != 0 {
 		c.gained++
 	}
-	if hadWeight {
+	if c.known = !hadWeight; hadWeight {
 		c.gained--
+		if b.lastRead.is(bucket, key) {
+			c.replaced, c.known = b.lastRead.weight, true
+		}
 	}
 	b.write(bucket, c)
 }
@@ -90,6 +114,9 @@ func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: 
 func (b *Batch) write(bucket Bucket, c change) {
 	b.upper.set(bucket, c)
 	b.parent.generation.memo.forget(bucket, c.key)
+	if bucket == b.lastRead.bucket {
+		b.lastRead.key = nil
+	}
 	if bucket == Settings {
 		b.handle.settings.forget()
 	}

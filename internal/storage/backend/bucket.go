@@ -42,7 +42,7 @@ func addChange(batch *btree.Batch, b Bucket, c change) {
 	if b == Records {
 		batch.Records = append(batch.Records, btree.Record{ID: recordID(c.key), Data: c.value})
 	} else {
-		batch.Trees[b] = append(batch.Trees[b], btree.Change{Key: c.key, Value: c.value, Weight: c.weight})
+		batch.Trees[b] = append(batch.Trees[b], btree.Change{Key: c.key, Value: c.value, Weight: c.weight, Replaced: c.replaced, Known: c.known})
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *Conversion) Put(b Bucket, key, value []byte, weight uint32) error {
 		key = bytes.Clone(key)
 		c.pending += 2 * entryOverhead // since a commit copies them
 	}
-	addChange(&c.batch, b, change{key: key, value: value, weight: weight})
+	addChange(&c.batch, b, change{key: key, value: value, weighing: weighing{weight: weight}})
 	if c.pending += len(key) + len(value) + entryOverhead; c.pending < conversionBatch {
 		return nil
 	}

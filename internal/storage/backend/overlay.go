@@ -20,8 +20,16 @@ const (
 // A change sets a key, or deletes it if value is nil.
 type change struct {
 	key, value []byte
-	weight     uint32
-	// gained is how many more entries have a weight with this change than without the overlay: -1, 0 or 1.
+	weighing
+}
+
+// A weighing is a change's weight, and how that compares with the state under its overlay.
+type weighing struct {
+	weight uint32
+	// replaced is the key's weight there, if known is set. It spares the flusher a look at the key's leaf.
+	replaced uint32
+	known    bool
+	// gained is how many more entries have a weight with the change: -1, 0 or 1.
 	gained int8
 }
 
@@ -56,15 +64,14 @@ type version struct {
 	value   []byte
 	older   *version
 	edition uint32
-	weight  uint32
-	gained  int8
+	weighing
 }
 
 // at returns the key's change as of an edition, if it had one.
 func (n *node) at(edition uint32) (change, bool) {
 	for v := n.newest.Load(); v != nil; v = v.older {
 		if v.edition <= edition {
-			return change{key: n.key, value: v.value, weight: v.weight, gained: v.gained}, true
+			return change{key: n.key, value: v.value, weighing: v.weighing}, true
 		}
 	}
 	return change{}, false
@@ -174,13 +181,13 @@ func (o *overlay) set(b Bucket, c change) {
 		word.Or(mask)
 	}
 	old := n.newest.Load()
-	*v = version{value: c.value, older: old, edition: o.edition, weight: c.weight, gained: c.gained}
+	*v = version{value: c.value, older: old, edition: o.edition, weighing: c.weighing}
 	if old == nil {
 		o.counts[b]++
 		o.bytes += len(c.key) + len(c.value) + entryOverhead
 	} else {
 		o.bytes += len(c.value) + versionOverhead
-		v.gained += old.gained
+		v.replaced, v.known, v.gained = old.replaced, old.known, v.gained+old.gained
 	}
 	if old != nil && old.edition == o.edition {
 		v.older = old.older // no other edition has seen old

@@ -94,7 +94,7 @@ func readSideBySide(s *btree.Snapshot, missed []missedLookup) {
 	read := func() {
 		for i := taken.Add(1); i <= int64(len(missed)); i = taken.Add(1) {
 			m := missed[i-1]
-			m.Value, _, m.Err = s.Get(m.tree, m.Key)
+			m.Value, m.Weight, m.Err = s.Get(m.tree, m.Key)
 		}
 	}
 	var readers sync.WaitGroup

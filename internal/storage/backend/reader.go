@@ -189,7 +189,7 @@ func (m *merger) reach(key, value []byte, weight uint32) bool {
 		if m.turn.Step(); m.expired() {
 			m.err = ErrPinExpired
 		}
-		c := earlier(earlier(m.nextUpper.change, m.nextLower.change), change{key: key, value: value, weight: weight})
+		c := earlier(earlier(m.nextUpper.change, m.nextLower.change), change{key: key, value: value, weighing: weighing{weight: weight}})
 		m.done = m.err != nil || c.key == nil || m.to != nil && bytes.Compare(c.key, m.to) >= 0 || c.value != nil && !m.visit(c.key, c.value, c.weight)
 		if m.done {
 			return false

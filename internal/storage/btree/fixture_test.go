@@ -303,7 +303,7 @@ func (m model) compareTree(s *Snapshot, tree int, random *rand.Rand) error {
 	for _, l := range lookups {
 		if want := cells[string(l.Key)].value; l.Err != nil {
 			return l.Err
-		} else if !bytes.Equal(l.Value, want) || (l.Value == nil) != (want == nil) {
+		} else if !bytes.Equal(l.Value, want) || (l.Value == nil) != (want == nil) || l.Weight != cells[string(l.Key)].weight {
 			return wrong("among others, %.20q is %x, not %x", l.Key, l.Value, want)
 		}
 	}

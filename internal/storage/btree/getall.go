@@ -13,6 +13,7 @@ const lanes = 16
 // A Lookup is a key, and what Get returns for it.
 type Lookup struct {
 	Key, Value []byte
+	Weight     uint32
 	Err        error
 }
 
@@ -42,7 +43,7 @@ func (s *Snapshot) GetAll(tree int, lookups []Lookup) {
 				if found, l.at, l.Err = s.descend(l.at, height, l.Key); l.at.page.serial != 0 {
 					left = append(left, l)
 				}
-				l.Value = found.value
+				l.Value, l.Weight = found.value, found.weight
 			}
 			open = left
 		}
