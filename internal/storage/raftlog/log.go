@@ -2,7 +2,8 @@
 //
 // [Log.Append] changes memory only. [Log.Sync] writes all that has changed as
 // one batch to the newest of a row of segment files, and syncs it. It then marks
-// the batch as synced in a file apart, and syncs that.
+// the batch as synced in a file apart, and syncs that. [Log.SyncUnmarked] leaves
+// the second sync to a later [Log.Mark].
 //
 // Invariants:
 //
@@ -33,8 +34,8 @@ import (
 // MaxNote is the size of the largest note. Every segment repeats the note.
 const MaxNote = 4096
 
-// Log is a durable raft log. It is safe for concurrent use, except that Sync,
-// Reset and Close must not overlap each other.
+// Log is a durable raft log. It is safe for concurrent use, except that the
+// syncs, Mark, Reset and Close must not overlap each other.
 type Log struct {
 	logger  *slog.Logger
 	metrics *metrics

@@ -23,8 +23,8 @@ type marks struct {
 type mark int64
 
 const (
-	// markSynced is the number of a batch that is durable. It is synced after the
-	// batch, and before anyone hears of that.
+	// markSynced is the number of a batch that is durable. It is written after
+	// the batch's sync, and before anyone hears of that.
 	markSynced mark = 0
 
 	// markOldest is the number of the oldest segment that is needed. It is

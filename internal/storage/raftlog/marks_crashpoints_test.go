@@ -52,3 +52,27 @@ func TestAcknowledgedBatchIsNeverTakenForTorn(t *testing.T) {
 		})
 	}
 }
+
+func TestUnmarkedBatchIsDurableAndItsLossIsDamageOnceItIsMarked(t *testing.T) {
+	for _, marked := range []bool{false, true} {
+		dir, d := faulttest.New(t)
+		l := open(t, dir)
+		syncBatch(t, l, 100)
+		start := l.writer.end
+		want := appendBatch(l, 2_000)
+		must(t, l.SyncUnmarked())
+		if marked {
+			must(t, l.Mark())
+		}
+		abandon(t, l)
+		must(t, d.PowerCut())
+		if !marked {
+			l = open(t, dir) // which marks it
+			wantEntries(t, l, want)
+			abandon(t, l)
+			must(t, d.PowerCut())
+		}
+		edit(t, segmentPath(dir, 1), func(data []byte) []byte { clear(data[start:]); return data })
+		wantOpenError(t, dir, vfs.ErrDamaged)
+	}
+}

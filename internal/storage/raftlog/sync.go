@@ -21,13 +21,14 @@ const writeBytes = 512 << 10
 
 // writer is the end of the log on disk.
 type writer struct {
-	segment *segment
-	end     int64  // of the last durable batch in segment
-	batch   uint64 // its number
-	state   state  // its state
-	marked  uint64 // the last batch whose mark is known to be durable
-	soiled  bool   // a failed write may have left bytes after end
-	broken  error
+	segment     *segment
+	end         int64  // of the last durable batch in segment
+	batch       uint64 // its number
+	state       state  // its state
+	markWritten uint64 // the last batch whose mark has been written
+	marked      uint64 // the last batch whose mark is known to be durable
+	soiled      bool   // a failed write may have left bytes after end
+	broken      error
 
 	buf    []byte
 	frames []frame
@@ -42,11 +43,20 @@ type batch struct {
 	flags   uint64
 }
 
-// Sync makes everything that was appended before the call durable.
+// Sync makes everything that was appended before the call durable, and marks it.
 //
 // If the disk is full, the error wraps [syscall.ENOSPC], nothing is lost, and
 // Sync may be called again. Any other error wraps [ErrBroken] and is final.
 func (l *Log) Sync() error {
+	if err := l.SyncUnmarked(); err != nil {
+		return err
+	}
+	return l.Mark()
+}
+
+// SyncUnmarked is Sync with one sync of the disk in place of two. If the power fails before the
+// next [Log.Mark], and the disk then loses the end of the log, Open takes that for a torn write.
+func (l *Log) SyncUnmarked() error {
 	w := &l.writer
 	if w.broken != nil {
 		return w.broken
@@ -61,23 +71,33 @@ func (l *Log) Sync() error {
 			return err
 		}
 	}
-	return l.markLastBatch()
+	return l.writeMark()
 }
 
-// markLastBatch durably records that the last batch is whole. Nothing else could tell
-// its loss from a power cut during its write. One sync for both might save the mark alone.
-func (l *Log) markLastBatch() error {
+// writeMark records that the last batch is whole. Nothing else could tell its loss from a
+// power cut during its write. It must follow the batch's sync, or it might be saved alone.
+func (l *Log) writeMark() error {
 	w := &l.writer
-	if w.marked == w.batch {
+	if w.markWritten == w.batch {
 		return nil
 	}
 	if err := l.marks.set(stepMark, markSynced, w.batch); err != nil {
 		return w.failWrite(err)
 	}
+	w.markWritten = w.batch
+	return nil
+}
+
+// Mark makes the loss of any batch that has been synced so far count as damage. It writes no batch, and any error is final.
+func (l *Log) Mark() error {
+	w := &l.writer
+	if w.broken != nil || w.marked == w.markWritten {
+		return w.broken
+	}
 	if err := l.marks.file.Sync(stepMarkSync); err != nil {
 		return w.fail(err)
 	}
-	w.marked = w.batch
+	w.marked = w.markWritten
 	return nil
 }
 
