@@ -2,7 +2,6 @@ package raftnode
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
@@ -27,15 +26,13 @@ func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) boo
 		return false
 	}
 	entries := m.GetEntries()
-	m.Entries = nil
-	e.head = appendMessage(append(e.head[:0], frameMessage), m)
-	m.Entries = entries
+	e.head = appendHead(append(e.head[:0], frameMessage), m)
 	if len(entries) == 0 {
 		return outbox.Send(e.head)
 	}
 	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
 		e.first, e.last = first, last
-		e.body = appendMessage(e.body[:0], &raftpb.Message{Entries: entries})
+		e.body = appendEntries(e.body[:0], entries)
 		e.packed, e.tried = e.packed[:0], false
 	}
 	if mayPack && !e.tried {
@@ -46,9 +43,4 @@ func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) boo
 		return outbox.SendAfter(packedHead(e.head[1:]), e.packed)
 	}
 	return outbox.SendAfter(e.head, e.body)
-}
-
-func appendMessage(to []byte, m *raftpb.Message) []byte {
-	to, _ = proto.MarshalOptions{}.MarshalAppend(to, m) // it has no required field and no string
-	return to
 }

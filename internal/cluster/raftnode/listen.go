@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
@@ -179,8 +178,11 @@ func decodeFrame(frame []byte) (*raftpb.Message, report, error) {
 		frame = unpack(frame[1:])
 		defer peer.Return(frame)
 	}
-	m := new(raftpb.Message)
-	if len(frame) == 0 || frame[0] != frameMessage || proto.Unmarshal(frame[1:], m) != nil || !travels(m.GetType()) {
+	if len(frame) == 0 || frame[0] != frameMessage {
+		return nil, report{}, errBadFrame
+	}
+	m := decodeMessage(frame[1:])
+	if m == nil || !travels(m.GetType()) {
 		return nil, report{}, errBadFrame
 	}
 	return m, report{}, nil

@@ -17,7 +17,7 @@ import (
 
 func packedFrame(m *raftpb.Message) []byte {
 	head := &raftpb.Message{Type: m.Type, Index: m.Index}
-	frame, _ := new(peer.Packer).Pack(packedHead(appendMessage(nil, head)), appendMessage(nil, &raftpb.Message{Entries: m.Entries}))
+	frame, _ := new(peer.Packer).Pack(packedHead(appendHead(nil, head)), appendEntries(nil, m.Entries))
 	return frame
 }
 

@@ -122,16 +122,21 @@ func (s *segment) decodeFrame(data []byte, at int64) (f frame, ok bool) {
 // bytes. It reports whether they were well formed.
 func (f *frame) collect(lo, hi uint64, out *page) bool {
 	d := decoder{rest: f.entries}
+	room := make([]struct {
+		raftpb.Entry
+		index, term uint64
+	}, f.count)
 	for index := f.prev.index + 1; index <= f.prev.index+f.count && index < hi && !out.full; index++ {
 		kind, data := raftpb.EntryType(d.number()), d.bytes()
 		if index < lo {
 			continue
 		}
-		e := &raftpb.Entry{Index: new(index), Term: new(f.term), Data: data}
+		e := &room[index-f.prev.index-1]
+		e.index, e.term, e.Index, e.Term, e.Data = index, f.term, &e.index, &e.term, data
 		if kind != raftpb.EntryNormal {
 			e.Type = new(kind)
 		}
-		out.add(e)
+		out.add(&e.Entry)
 	}
 	return !d.failed
 }

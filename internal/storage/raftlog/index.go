@@ -2,7 +2,9 @@ package raftlog
 
 import (
 	"fmt"
+	"math"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,10 +16,13 @@ const (
 	// spans, and a lookup reads about this much more than it needs.
 	spanBytes = 32 << 10
 
-	// tailBytes of committed entries stay in memory, and all later ones. That is
-	// over half a second of 6,000 1 KB writes a second, so healthy followers
-	// never cause a read.
-	tailBytes = 4 << 20
+	// The committed entries of about the last tailTime stay in memory, within these bounds,
+	// and all later ones. So healthy followers never cause a read, whatever the load.
+	tailTime     = 200 * time.Millisecond
+	tailBytes    = 4 << 20
+	maxTailBytes = 32 << 20
+	// loadTime is how long the load is averaged over, so that a short burst keeps no more.
+	loadTime = 10 * tailTime
 
 	// entryMemory is what an entry takes in memory besides its data.
 	entryMemory = 128
@@ -110,6 +115,9 @@ func (s *spans) add(in *segment, f *frame) {
 type tail struct {
 	entries []*raftpb.Entry
 	bytes   int
+	// inflow is a decaying sum of the bytes added up to a moment. At a steady rate it is those of loadTime.
+	inflow float64
+	added  time.Time
 }
 
 func (t *tail) has(index uint64) bool {
@@ -124,9 +132,11 @@ func (t *tail) from(index uint64) []*raftpb.Entry {
 	return t.entries[index-t.entries[0].GetIndex():]
 }
 
-func (t *tail) add(e *raftpb.Entry) {
-	t.entries = append(t.entries, e)
-	t.bytes += entryMemory + len(e.GetData())
+func (t *tail) add(entries []*raftpb.Entry, now time.Time) {
+	bytes := memoryOf(entries)
+	t.entries, t.bytes = append(t.entries, entries...), t.bytes+bytes
+	t.inflow *= math.Exp(-float64(now.Sub(t.added)) / float64(loadTime))
+	t.inflow, t.added = t.inflow+float64(bytes), now
 }
 
 // cut drops the entries after index.
@@ -139,7 +149,7 @@ func (t *tail) cut(index uint64) {
 // shrink drops the entries up to done, and those up to stable that do not fit.
 // Those after commit take no room: raft bounds them, and has yet to use them.
 func (t *tail) shrink(done, stable, commit uint64) {
-	room := tailBytes + memoryOf(t.from(commit+1))
+	room := min(max(int(t.inflow)/int(loadTime/tailTime), tailBytes), maxTailBytes) + memoryOf(t.from(commit+1))
 	for t.has(done) || t.has(stable) && t.bytes > room {
 		t.drop(t.entries[:1])
 		t.entries = t.entries[1:]

@@ -25,10 +25,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // MaxNote is the size of the largest note. Every segment repeats the note.
@@ -146,6 +147,7 @@ func (l *Log) locate(lo, hi uint64, out *page) (span, error) {
 		from.last = min(from.last, l.stable)
 		return from, nil
 	}
+	out.entries = slices.Grow(out.entries, int(min(hi-lo, 1+out.room/entryMemory)))
 	for _, e := range l.tail.from(lo)[:hi-lo] {
 		if !out.add(e) {
 			break
@@ -162,7 +164,7 @@ type page struct {
 }
 
 func (p *page) add(e *raftpb.Entry) bool {
-	size := uint64(proto.Size(e))
+	size := encodedSize(e)
 	if p.full || size > p.room && len(p.entries) > 0 {
 		p.full = true
 		return false
@@ -170,6 +172,18 @@ func (p *page) add(e *raftpb.Entry) bool {
 	p.room -= min(size, p.room)
 	p.entries = append(p.entries, e)
 	return true
+}
+
+// encodedSize is proto.Size without reflection, which a leader would pay for each entry and follower.
+func encodedSize(e *raftpb.Entry) uint64 {
+	size := 2 + protowire.SizeVarint(e.GetIndex()) + protowire.SizeVarint(e.GetTerm())
+	if e.Type != nil {
+		size += 2
+	}
+	if e.Data != nil {
+		size += 1 + protowire.SizeBytes(len(e.Data))
+	}
+	return uint64(size)
 }
 
 // HardState returns the latest hard state, synced or not. It is never nil.
@@ -199,8 +213,8 @@ func (l *Log) Append(entries []*raftpb.Entry, hs *raftpb.HardState) {
 	l.stable, l.syncing = min(l.stable, after), min(l.syncing, after)
 	l.tail.cut(after)
 	l.terms.cut(after)
+	l.tail.add(entries, time.Now())
 	for _, e := range entries {
-		l.tail.add(e)
 		l.terms.add(e.GetIndex(), e.GetTerm())
 	}
 	l.last = after + uint64(len(entries))
