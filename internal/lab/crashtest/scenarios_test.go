@@ -105,6 +105,10 @@ func servingScenarios() []scenario {
 	return []scenario{
 		{name: "sole voter", voters: 1, prepare: steady, points: slices.Concat(
 			at(batchSteps...), at(segmentSteps...), at(trimSteps...), passes(2, commitSteps...),
+			at("log.trim.keep"), at(writeFile("log.summary")...),
+		)},
+		{name: "reusing the log's files", voters: 1, prepare: reuseLog, points: slices.Concat(
+			at(batchSteps...), at("log.segment.header", "log.segment.sync", "log.segment.rename", "log.segment.syncdir"),
 		)},
 		{name: "leader", voters: 3, points: at("log.write", "log.sync", "flush.commit"), prepare: func(r *rig) func() {
 			r.serve()
@@ -160,6 +164,22 @@ func afterDeath(step string, torn bool) func(*rig) func() {
 		}
 		return r.start
 	}
+}
+
+// reuseLog waits until batches go to a file that has held others.
+func reuseLog(r *rig) func() {
+	r.serve()
+	for _, step := range []string{"log.trim.keep", "log.segment.rename", "log.summary.rename"} {
+		r.set(fault.Plan{})
+		r.await(step, func(context.Context) error {
+			passed, err := r.disk().Passed()
+			if !slices.Contains(passed, step) {
+				return errors.Join(err, errors.New("it has not been reached"))
+			}
+			return nil
+		})
+	}
+	return func() {}
 }
 
 // dieInTrim leaves segments that only an unsynced mark disowns.

@@ -37,6 +37,7 @@ func BenchmarkSync(b *testing.B) {
 func BenchmarkOpen512MB(b *testing.B) {
 	dir := b.TempDir()
 	l := open(b, dir)
+	l.Upgrade()
 	written := 0
 	writeBatches(b, l, 32, 1<<10, func() bool { written += 32 << 10; return written <= 512<<20 })
 	must(b, l.Close())

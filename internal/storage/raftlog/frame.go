@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/epoch"
 )
 
 // A batch is one or more frames. A frame is a header, little-endian:
@@ -48,6 +50,44 @@ type frame struct {
 	state   state
 	note    []byte
 	entries []byte // encoded; set by decodeFrame only
+	// fingerprints has each entry's, for the segment's summary. They are no part of the frame on disk.
+	fingerprints []byte
+}
+
+const fingerprintSize = 4
+
+func (f *frame) addFingerprint(data []byte) {
+	if f.fingerprints == nil {
+		f.fingerprints = make([]byte, 0, f.count*fingerprintSize)
+	}
+	index := f.prev.index + 1 + uint64(len(f.fingerprints)/fingerprintSize)
+	f.fingerprints = le.AppendUint32(f.fingerprints, uint32(epoch.Fingerprint(index, data)))
+}
+
+// takeFingerprints puts the fingerprints of a decoded frame in place of its entries. It reports whether those were well formed.
+func (f *frame) takeFingerprints() bool {
+	d := decoder{rest: f.entries}
+	for range f.count {
+		d.number()
+		f.addFingerprint(d.bytes())
+	}
+	f.entries = nil
+	return !d.failed
+}
+
+// appendHead encodes the body up to the entries.
+func (f *frame) appendHead(buf []byte) []byte {
+	for _, n := range f.numbers() {
+		buf = binary.AppendUvarint(buf, *n)
+	}
+	return appendBytes(buf, f.note)
+}
+
+func (f *frame) decodeHead(d *decoder) {
+	for _, n := range f.numbers() {
+		*n = d.number()
+	}
+	f.note = d.bytes()
 }
 
 // numbers lists the fields that open the body.
@@ -56,17 +96,14 @@ func (f *frame) numbers() [9]*uint64 {
 	return [...]*uint64{&f.flags, &f.prev.index, &f.prev.term, &f.count, &f.term, &s.term, &s.vote, &s.commit, &s.counter}
 }
 
-// appendFrame encodes f with its entries, to lie at f.start, and sets f.end.
+// appendFrame encodes f with its entries, to lie at f.start, and sets f.end and the fingerprints.
 func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry) []byte {
 	at := len(buf)
-	buf = append(buf, make([]byte, frameHeaderSize)...)
-	for _, n := range f.numbers() {
-		buf = binary.AppendUvarint(buf, *n)
-	}
-	buf = appendBytes(buf, f.note)
+	buf = f.appendHead(append(buf, make([]byte, frameHeaderSize)...))
 	for _, e := range entries {
 		buf = binary.AppendUvarint(buf, uint64(e.GetType()))
 		buf = appendBytes(buf, e.GetData())
+		f.addFingerprint(e.GetData())
 	}
 	s.sealFrame(buf[at:], f.start, f.batch)
 	f.end = f.start + int64(len(buf)-at)
@@ -110,10 +147,7 @@ func (s *segment) decodeFrame(data []byte, at int64) (f frame, ok bool) {
 	}
 	f = frame{start: at, end: at + size, batch: claimedBatch(data)}
 	d := decoder{rest: data[frameHeaderSize:size]}
-	for _, n := range f.numbers() {
-		*n = d.number()
-	}
-	f.note = d.bytes()
+	f.decodeHead(&d)
 	f.entries = d.rest
 	return f, !d.failed && f.count <= uint64(len(f.entries))
 }

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -16,32 +15,23 @@ import (
 )
 
 const (
-	// Segments double in size between these bounds. An idle replica holds one
+	// Segments grow with the log and its load, between these bounds. An idle replica holds one
 	// small segment, and 512 MB of log take about 40 descriptors.
 	minSegmentBytes = 256 << 10
 	maxSegmentBytes = 16 << 20
 
-	// A sync that changes no file metadata takes half the time, so segments are
-	// filled with zeros first: fillBytes to a sync, with a rest after each. That
-	// keeps the extra writing under 40 MB/s, and out of the way of batches.
-	fillBytes = 1 << 20
-	fillRest  = 25 * time.Millisecond
+	// A freed file waits this long to be used again, but for the last, which waits for good. So as many wait as the load needs.
+	reuseWithin = 3 * time.Second
 
 	// freeRest spreads out removals, whose discards delay other syncs.
 	freeRest = 10 * time.Millisecond
 
 	// retryRest is the wait after a failure, such as a full disk.
 	retryRest = time.Second
-
-	spareName = "next.tmp"
 )
 
-// zeros is small because the page cache makes folios the size of a write, and
-// each later sync pays for the whole folio that it touches.
-var zeros [32 << 10]byte
-
-// keeper owns the segment files. It prepares the next one and removes the old
-// ones in the background. Batches never wait for it, nor fail when it does.
+// keeper owns the segment files. In the background it prepares the next one, saves
+// summaries, and frees the old ones. Batches never wait for it, nor fail when it does.
 type keeper struct {
 	dir    string
 	marks  *marks
@@ -49,19 +39,31 @@ type keeper struct {
 	wake   wait.Signal
 	stop   context.CancelFunc
 	worker sync.WaitGroup
+	// upgraded is set once the files may hold what the third release cannot read.
+	upgraded atomic.Bool
+	// freed is the files that can be used again, oldest first. It belongs to the worker.
+	freed []freedFile
 
 	mu        sync.Mutex
 	segments  []*segment // in order, the spare too
 	spare     *segment   // ready and unused
 	wantAfter uint64     // a spare should follow the segment with this number
-	wantBytes int64
+	want      order
+	writing   uint64 // segments with a lower number get no more batches
 	oldest    uint64 // segments with a lower number are not needed
 }
 
-func (k *keeper) start() {
+type freedFile struct {
+	path  string
+	since time.Time
+}
+
+// start runs the keeper, and beside it a task that reads its files.
+func (k *keeper) start(task func(context.Context)) {
 	ctx, stop := context.WithCancel(context.Background())
 	k.stop = stop
 	k.worker.Go(func() { k.run(ctx) })
+	k.worker.Go(func() { task(ctx) })
 }
 
 // close stops the work and closes its files.
@@ -77,12 +79,20 @@ func (k *keeper) close() error {
 	return errors.Join(errs...)
 }
 
-// wantSpare asks for a segment to follow s. Asking again changes nothing.
-func (k *keeper) wantSpare(s *segment, bytes int64) {
+// wantSpare asks for a segment to follow s.
+func (k *keeper) wantSpare(s *segment, want order) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.wantAfter < s.number {
-		k.wantAfter, k.wantBytes = s.number, min(max(bytes, minSegmentBytes), maxSegmentBytes)
+	k.wantAfter, k.want = s.number, want
+	k.wake.Raise()
+}
+
+// sealBefore says that s has a durable batch, and hands over the summaries of the segments before it.
+func (k *keeper) sealBefore(s *segment) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.writing < s.number {
+		k.writing = s.number
 		k.wake.Raise()
 	}
 }
@@ -115,12 +125,17 @@ func (k *keeper) all() []*segment {
 
 func (k *keeper) run(ctx context.Context) {
 	for {
+		var surplus <-chan time.Time
+		if len(k.freed) > 1 {
+			surplus = time.After(reuseWithin - time.Since(k.freed[0].since))
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-k.wake:
+		case <-surplus:
 		}
-		if err := errors.Join(k.free(ctx), k.prepare(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(k.free(ctx), k.prepare(ctx), k.summarize(), k.dropSurplus(ctx)); err != nil && ctx.Err() == nil {
 			k.logger.Warn("log upkeep failed and will be tried again", "error", err)
 			if wait.Sleep(ctx, retryRest) {
 				k.wake.Raise()
@@ -129,11 +144,11 @@ func (k *keeper) run(ctx context.Context) {
 	}
 }
 
-// free removes the segments that are not needed. The directory is not synced:
+// free gives up the segments that are not needed. The directory is not synced:
 // the mark tells a restart to ignore any that come back.
 func (k *keeper) free(ctx context.Context) error {
 	k.mu.Lock()
-	oldest := k.oldest
+	oldest, wanted := k.oldest, k.want.bytes
 	k.mu.Unlock()
 	segments := k.all()
 	if segments[0].number >= oldest {
@@ -143,13 +158,62 @@ func (k *keeper) free(ctx context.Context) error {
 		return err
 	}
 	for _, s := range segments[:oldest-segments[0].number] {
-		if err := removeIfThere(stepTrimRemove, s.path); err != nil {
+		if err := removeIfThere(stepTrimRemove, s.pathWith(summarySuffix)); err != nil {
+			return err
+		}
+		size, _ := s.file.Size() // without one, it is removed
+		pause, err := time.Duration(0), error(nil)
+		if k.upgraded.Load() && size >= max(wanted, minSegmentBytes)/2 && size <= 2*maxSegmentBytes {
+			err = k.keepForReuse(s)
+		} else {
+			pause, err = freeRest, removeIfThere(stepTrimRemove, s.path)
+		}
+		if err != nil {
 			return err
 		}
 		k.mu.Lock()
 		k.segments = k.segments[1:]
 		k.mu.Unlock()
-		if err := errors.Join(s.file.Close(), rest(ctx, freeRest)); err != nil {
+		if err := errors.Join(s.file.Close(), rest(ctx, pause)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *keeper) keepForReuse(s *segment) error {
+	path := s.pathWith(freedSuffix)
+	err := vfs.Rename(stepTrimKeep, s.path, path)
+	if err == nil {
+		k.freed = append(k.freed, freedFile{path, time.Now()})
+	} else if errors.Is(err, fs.ErrNotExist) { // an earlier try failed after it took effect
+		return removeIfThere(stepTrimRemove, path)
+	}
+	return err
+}
+
+// dropSurplus removes one freed file that the load has had no use for.
+func (k *keeper) dropSurplus(ctx context.Context) error {
+	if len(k.freed) <= 1 || time.Since(k.freed[0].since) < reuseWithin {
+		return nil
+	}
+	if err := removeIfThere(stepTrimRemove, k.freed[0].path); err != nil {
+		return err
+	}
+	k.freed = k.freed[1:]
+	return rest(ctx, freeRest)
+}
+
+// summarize saves the summaries of the segments that are complete.
+func (k *keeper) summarize() error {
+	k.mu.Lock()
+	writing := k.writing
+	k.mu.Unlock()
+	for _, s := range k.all() {
+		if s.number >= writing || !k.upgraded.Load() {
+			break
+		}
+		if err := s.saveSummary(); err != nil {
 			return err
 		}
 	}
@@ -159,12 +223,21 @@ func (k *keeper) free(ctx context.Context) error {
 // prepare makes the spare, if one is wanted.
 func (k *keeper) prepare(ctx context.Context) error {
 	k.mu.Lock()
-	newest, after, bytes := k.segments[len(k.segments)-1].number, k.wantAfter, k.wantBytes
+	newest, after, want := k.segments[len(k.segments)-1].number, k.wantAfter, k.want
 	k.mu.Unlock()
 	if newest != after {
 		return nil
 	}
-	spare, err := createSegment(ctx, k.dir, newest+1, bytes)
+	var (
+		spare *segment
+		err   error
+	)
+	if last := len(k.freed) - 1; last >= 0 {
+		spare, err = reuseSegment(k.freed[last].path, newest+1)
+		k.freed = k.freed[:last]
+	} else {
+		spare, err = createSegment(ctx, k.dir, newest+1, want)
+	}
 	if err != nil {
 		return err
 	}
@@ -172,51 +245,6 @@ func (k *keeper) prepare(ctx context.Context) error {
 	defer k.mu.Unlock()
 	k.segments, k.spare = append(k.segments, spare), spare
 	return nil
-}
-
-// createSegment durably makes an empty segment, which takes its name only when
-// it is complete.
-func createSegment(ctx context.Context, dir string, number uint64, size int64) (*segment, error) {
-	tmp := filepath.Join(dir, spareName)
-	if err := removeIfThere(stepSegmentDiscard, tmp); err != nil {
-		return nil, err
-	}
-	file, err := vfs.Create(stepSegmentCreate, tmp)
-	if err != nil {
-		return nil, err
-	}
-	s := &segment{file: file, path: segmentPath(dir, number), number: number, salt: rand.Uint32(), size: size}
-	err = s.fill(ctx)
-	if err == nil {
-		err = vfs.Rename(stepSegmentRename, tmp, s.path)
-	}
-	if err == nil {
-		file.Renamed(s.path)
-		err = vfs.SyncDir(stepSegmentSyncDir, dir)
-	}
-	if err != nil {
-		// A segment that has its name already is replaced by the next attempt.
-		return nil, errors.Join(err, removeIfThere(stepSegmentDiscard, tmp), file.Close())
-	}
-	return s, nil
-}
-
-// fill writes and syncs the header and the zeros after it.
-func (s *segment) fill(ctx context.Context) error {
-	for at := int64(0); at < s.size; at += int64(len(zeros)) {
-		if at > 0 && at%fillBytes == 0 {
-			if err := errors.Join(s.file.Sync(stepSegmentSync), rest(ctx, fillRest)); err != nil {
-				return err
-			}
-		}
-		if err := s.file.WriteAt(stepSegmentFill, zeros[:min(int64(len(zeros)), s.size-at)], at); err != nil {
-			return err
-		}
-	}
-	if err := s.writeHeader(); err != nil {
-		return err
-	}
-	return s.file.Sync(stepSegmentSync)
 }
 
 func removeIfThere(step vfs.Step, path string) error {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestErrorsNameASegmentAndNotItsTemporaryName(t *testing.T) {
-	s, err := createSegment(t.Context(), t.TempDir(), 1, int64(len(zeros)))
+	s, err := createSegment(t.Context(), t.TempDir(), 1, order{bytes: int64(len(zeros))})
 	must(t, err)
 	must(t, s.file.Close())
 	_, err = s.file.ReadAt(make([]byte, 1), 0)

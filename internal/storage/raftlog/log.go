@@ -11,7 +11,7 @@
 //  2. Batches are numbered without gaps, and one is written only after the one
 //     before it is durable. So only the last can be torn, and only if no Sync
 //     has returned it as durable.
-//  3. Synced bytes never change, and the bytes after them are zero. A
+//  3. Synced bytes never change, and the bytes after them hold no frame. A
 //     conflicting suffix is replaced by a later batch that says so.
 //  4. Each segment can be the oldest: its first batch holds the whole hard
 //     state, the counter, the note, and the index and term that it follows.
@@ -30,6 +30,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/swapline/swapline/internal/epoch"
 )
 
 // MaxNote is the size of the largest note. Every segment repeats the note.
@@ -56,8 +58,9 @@ type Log struct {
 	newest  *segment // holds the last durable batch
 	state   state    // as appended, but with the durable counter
 	note    []byte
-	noted   bool // the note has changed since a Sync took it
-	reset   bool // a Reset is not durable yet
+	noted   bool          // the note has changed since a Sync took it
+	reset   bool          // a Reset is not durable yet
+	opening epoch.Digests // see TakeDigests
 }
 
 // state is what every batch records besides its entries.
@@ -211,6 +214,7 @@ func (l *Log) Append(entries []*raftpb.Entry, hs *raftpb.HardState) {
 		panic(fmt.Sprintf("raftlog: append after %d to a log that holds (%d, %d]", after, l.trimmed, l.last))
 	}
 	l.stable, l.syncing = min(l.stable, after), min(l.syncing, after)
+	l.opening = epoch.Digests{}
 	l.tail.cut(after)
 	l.terms.cut(after)
 	l.tail.add(entries, time.Now())
@@ -298,6 +302,13 @@ func (l *Log) Note() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.note)
+}
+
+// Upgrade lets the log save summaries and use its files again, after which the third release cannot open it.
+func (l *Log) Upgrade() {
+	if !l.keeper.upgraded.Swap(true) {
+		l.keeper.wake.Raise()
+	}
 }
 
 // Close releases the log's files. What has not been synced is dropped.

@@ -173,12 +173,15 @@ func (m *machine) forgetTail(*rapid.T) {
 
 func (m *machine) reopen(t *rapid.T) {
 	must(t, m.log.Close())
-	m.log = open(t, m.dir)
+	var err error
+	m.log, err = openReading(options(m.dir), rapid.SampledFrom([]int64{0, readAtStart}).Draw(t, "read"))
+	must(t, err)
 	first, _ := m.log.FirstIndex()
 	if first > m.trimmed+1 {
 		t.Fatalf("the log starts at %d, but was trimmed to %d", first, m.trimmed)
 	}
 	m.now, m.trimmed, m.appended = m.synced, first-1, false
+	wantDigests(t, m.log, m.now.between(first, m.now.last()+1))
 }
 
 func (m *machine) check(t *rapid.T) {
@@ -217,6 +220,7 @@ func TestLogMatchesModel(t *testing.T) {
 			"": m.check, "append": m.append, "vote": m.vote, "note": m.setNote, "sync": m.sync,
 			"append and sync": func(t *rapid.T) { m.append(t); m.sync(t) },
 			"reset":           m.reset, "trim": m.trim, "forget": m.forgetTail, "reopen": m.reopen,
+			"upgrade": func(*rapid.T) { m.log.Upgrade() },
 		})
 		m.reopen(t)
 		checkEntries(t, m.log, m.now.between(m.trimmed+1, m.now.last()+1), math.MaxUint64)

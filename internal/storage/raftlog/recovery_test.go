@@ -211,7 +211,7 @@ func TestNewerFormatIsNotDamage(t *testing.T) {
 	dir := t.TempDir()
 	must(t, open(t, dir).Close())
 	edit(t, segmentPath(dir, 1), func(data []byte) []byte {
-		le.PutUint32(data[len(segmentMagic):], formatVersion+1)
+		le.PutUint32(data[len(segmentMagic):], formatReused+1)
 		le.PutUint32(data[firstFrame-4:], checksum(data[:firstFrame-4]))
 		return data
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -16,7 +17,11 @@ const readBytes = 256 << 10
 type replay struct {
 	log       *Log
 	window    window
-	lastStart int64 // where the last whole batch starts
+	probe     window // for a look ahead of window
+	mustRead  int64  // of the newest segments, which are read even if they have a summary
+	lastStart int64  // where the last whole batch starts
+	unread    uint64 // no later entry was taken from a summary
+	digests   epoch.Digests
 }
 
 // run applies every whole batch, and leaves the log's writer after the last.
@@ -25,12 +30,22 @@ func (r *replay) run(segments []*segment, synced uint64) error {
 	w := &r.log.writer
 	w.segment, w.end = segments[0], firstFrame
 	stops := make([]int64, len(segments))
+	var rest int64
+	for _, s := range segments {
+		rest += s.size
+	}
 	for i, s := range segments {
-		for _, soon := range segments[i:min(i+3, len(segments))] {
-			soon.file.ReadAhead()
-		}
+		rest -= s.size
 		var err error
-		if stops[i], err = r.scan(s); err != nil {
+		if saved := s.loadSummary(); rest >= r.mustRead && len(saved.frames) > 0 {
+			stops[i], err = r.skim(s, saved)
+		} else {
+			for _, soon := range segments[i:min(i+3, len(segments))] {
+				soon.file.ReadAhead()
+			}
+			stops[i], err = r.scan(s)
+		}
+		if err != nil {
 			return err
 		}
 		if i > 0 && w.segment == s && stops[0] == firstFrame {
@@ -39,6 +54,9 @@ func (r *replay) run(segments []*segment, synced uint64) error {
 	}
 	if w.batch < synced {
 		return damage(w.segment, w.end, fmt.Sprintf("the log ends at batch %d, but %d had been synced", w.batch, synced))
+	}
+	if w.batch != 0 && len(w.segment.summary.frames) == 0 {
+		return damage(w.segment, w.end, "it has a summary, but no batch follows it")
 	}
 	for i := slices.Index(segments, w.segment); i < len(segments); i++ {
 		blank, err := r.checkTorn(segments[i], stops[i])
@@ -49,12 +67,27 @@ func (r *replay) run(segments []*segment, synced uint64) error {
 			w.soiled = !blank || stops[i] > w.end
 		}
 	}
-	r.log.newest, r.log.state = w.segment, w.state
+	r.log.newest, r.log.state, r.log.opening = w.segment, w.state, r.digests
 	return nil
 }
 
 func damage(s *segment, at int64, what string) error {
 	return fmt.Errorf("%s: at byte %d: %s: %w", s.path, at, what, vfs.ErrDamaged)
+}
+
+// skim applies a segment's summary and returns where its frames stop.
+func (r *replay) skim(s *segment, saved summary) (stop int64, err error) {
+	w := &r.log.writer
+	if w.batch != 0 && saved.firstBatch != w.batch+1 {
+		return 0, damage(w.segment, w.end, fmt.Sprintf("batch %d is followed by %d", w.batch, saved.firstBatch))
+	}
+	for i := range saved.frames {
+		if err := r.apply(s, &saved.frames[i]); err != nil {
+			return 0, err
+		}
+	}
+	r.unread = r.log.last
+	return w.end, nil
 }
 
 // scan applies a segment's whole batches and returns where its frames stop.
@@ -73,7 +106,9 @@ func (r *replay) scan(s *segment) (stop int64, err error) {
 		if w.batch != 0 && f.batch != w.batch+1 {
 			return 0, damage(w.segment, w.end, fmt.Sprintf("batch %d is followed by %d", w.batch, f.batch))
 		}
-		f.note, f.entries = slices.Clone(f.note), nil
+		if f.note = slices.Clone(f.note); !f.takeFingerprints() {
+			return 0, damage(s, at, "malformed entries")
+		}
 		frames, at = append(frames, f), f.end
 		if f.flags&flagEndsBatch == 0 {
 			continue
@@ -82,6 +117,7 @@ func (r *replay) scan(s *segment) (stop int64, err error) {
 			if err := r.apply(s, &frames[i]); err != nil {
 				return 0, err
 			}
+			s.summary.add(&frames[i])
 		}
 		r.lastStart, frames = frames[0].start, frames[:0]
 	}
@@ -105,6 +141,7 @@ func (r *replay) apply(s *segment, f *frame) error {
 	case w.batch == 0 || f.flags&flagReset != 0 || f.prev.index < l.trimmed:
 		// In the last case, what the frame follows was in a freed segment.
 		l.restartLocked(f.prev)
+		r.digests = epoch.DigestAt(f.prev.index, 0)
 	case f.prev.index > l.last || l.terms.at(f.prev.index) != f.prev.term:
 		return damage(s, f.start, "entries do not follow the ones before")
 	}
@@ -113,6 +150,12 @@ func (r *replay) apply(s *segment, f *frame) error {
 		l.terms.add(f.prev.index+1, f.term)
 	}
 	l.spans.add(s, f)
+	r.digests = r.digests.Through(f.prev.index)
+	_, sum := r.digests.Last()
+	for fingerprint := range slices.Chunk(f.fingerprints, fingerprintSize) {
+		sum += epoch.Digest(le.Uint32(fingerprint))
+		r.digests.Sums = append(r.digests.Sums, sum)
+	}
 	l.last = f.prev.index + f.count
 	l.stable = l.last
 	if f.flags&flagNote != 0 {
@@ -123,11 +166,13 @@ func (r *replay) apply(s *segment, f *frame) error {
 }
 
 // checkTorn fails unless what follows stop could be left by a power cut during
-// the next batch. It reports whether those bytes are all zero.
+// the next batch. It reports whether they show no trace of one.
 //
 // A power cut leaves each sector as it was written or as it was before, which
 // is zero. So a bad frame with no blank sector is damaged. So is one that is
 // followed by a later batch, which was only written after this one was synced.
+//
+// A reused file had any bytes before, so there only the second rule holds, and the mark tells the rest.
 func (r *replay) checkTorn(s *segment, stop int64) (blank bool, err error) {
 	bad, err := r.frameAt(s, stop)
 	if err != nil {
@@ -137,7 +182,7 @@ func (r *replay) checkTorn(s *segment, stop int64) (blank bool, err error) {
 	if !ok {
 		size = frameHeaderSize
 	}
-	if int64(len(bad)) == size && !hasBlankSector(bad, stop) {
+	if !s.reused && int64(len(bad)) == size && !hasBlankSector(bad, stop) {
 		return false, damage(s, stop, "wrong checksum")
 	}
 	blank = true
@@ -149,8 +194,8 @@ func (r *replay) checkTorn(s *segment, stop int64) (blank bool, err error) {
 		if isZero(data) {
 			continue
 		}
-		blank = false
-		if s.hasBatchAfter(r.log.writer.batch+1, data, at) {
+		blank = s.reused
+		if r.hasBatchAfter(s, data, at) {
 			return false, damage(s, stop, "a bad frame is followed by a later batch")
 		}
 	}
@@ -158,14 +203,20 @@ func (r *replay) checkTorn(s *segment, stop int64) (blank bool, err error) {
 }
 
 // hasBatchAfter searches data, which lies at an offset, for the header of a
-// frame whose batch number is above the given one.
-func (s *segment) hasBatchAfter(batch uint64, data []byte, at int64) bool {
+// frame from after the next batch. Among a reused file's old bytes it takes a whole frame.
+func (r *replay) hasBatchAfter(s *segment, data []byte, at int64) bool {
+	batch := r.log.writer.batch + 1
 	// A checksum alone would match by chance once in 4 GB. No log has this many
 	// batches, and random bytes almost never claim fewer.
 	const plausible = 1 << 44
 	for i := 0; i+frameHeaderSize <= len(data); i++ {
 		if claimed := claimedBatch(data[i:]); claimed > batch && claimed < plausible {
-			if _, ok := s.frameSize(data[i:], at+int64(i)); ok {
+			size, ok := s.frameSize(data[i:], at+int64(i))
+			if ok && s.reused {
+				whole, _ := r.probe.get(s, at+int64(i), size) // the search meets a failed read itself
+				_, ok = s.decodeFrame(whole, at+int64(i))
+			}
+			if ok {
 				return true
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,9 +18,17 @@ import (
 var ErrCopied = errors.New("the log is a copy of the original files")
 
 const (
-	segmentMagic  = "swplnlog"
-	formatVersion = 1
+	segmentMagic = "swplnlog"
+	// What follows a segment's last batch is zero in the first format. In the second it is whatever the file held before.
+	formatBlank  = 1
+	formatReused = 2
+
 	segmentSuffix = ".log"
+	summarySuffix = ".summary"
+	freedSuffix   = ".free"
+
+	// pageSize is the page cache's unit.
+	pageSize = 4096
 
 	// sectorSize is the most that a disk is trusted to write atomically.
 	sectorSize = 512
@@ -46,6 +55,14 @@ type segment struct {
 	number uint64
 	salt   uint32
 	size   int64 // when it was opened or created; batches may run past it
+	reused bool
+	// summary belongs to the writer until the segment is sealed, and then to the keeper.
+	summary summary
+}
+
+// pathWith returns the path of a file that goes with the segment.
+func (s *segment) pathWith(suffix string) string {
+	return strings.TrimSuffix(s.path, segmentSuffix) + suffix
 }
 
 func segmentPath(dir string, number uint64) string {
@@ -54,7 +71,15 @@ func segmentPath(dir string, number uint64) string {
 
 // Owns reports whether a log makes a file with this name.
 func Owns(name string) bool {
-	return isSegment(name) || name == spareName || name == marksName || name == marksName+".tmp"
+	return isSegment(name) || isCompanion(name) || name == spareName || name == marksName || name == marksName+".tmp"
+}
+
+// isCompanion reports whether a name is that of a summary, whole or not, or of a freed file.
+func isCompanion(name string) bool {
+	return slices.ContainsFunc([]string{summarySuffix, summarySuffix + ".tmp", freedSuffix}, func(suffix string) bool {
+		number, ok := strings.CutSuffix(name, suffix)
+		return ok && isSegment(number+segmentSuffix)
+	})
 }
 
 func isSegment(name string) bool {
@@ -68,7 +93,10 @@ func (s *segment) writeHeader() error {
 	if err != nil {
 		return err
 	}
-	header := segmentHeader{Version: formatVersion, Salt: s.salt, Number: s.number, Identity: identity}
+	header := segmentHeader{Version: formatBlank, Salt: s.salt, Number: s.number, Identity: identity}
+	if s.reused {
+		header.Version = formatReused
+	}
 	copy(header.Magic[:], segmentMagic)
 	sector := make([]byte, firstFrame)
 	if _, err := binary.Encode(sector, le, header); err != nil {
@@ -106,14 +134,14 @@ func (s *segment) readHeader(allowCopy bool) error {
 		return err
 	case le.Uint32(sector[firstFrame-4:]) != checksum(sector[:firstFrame-4]) || string(header.Magic[:]) != segmentMagic:
 		return fmt.Errorf("%s: header: %w", s.path, vfs.ErrDamaged)
-	case header.Version != formatVersion:
-		return fmt.Errorf("%s: version %d, want %d: %w", s.path, header.Version, formatVersion, vfs.ErrVersion)
+	case header.Version != formatBlank && header.Version != formatReused:
+		return fmt.Errorf("%s: version %d, want up to %d: %w", s.path, header.Version, formatReused, vfs.ErrVersion)
 	case segmentPath(filepath.Dir(s.path), header.Number) != s.path:
 		return fmt.Errorf("%s: holds segment %d: %w", s.path, header.Number, vfs.ErrDamaged)
 	case !header.Identity.SameFile(identity) && !allowCopy:
 		return fmt.Errorf("%s: %w", s.path, ErrCopied)
 	}
-	s.number, s.salt = header.Number, header.Salt
+	s.number, s.salt, s.reused = header.Number, header.Salt, header.Version == formatReused
 	s.size, err = s.file.Size()
 	return err
 }

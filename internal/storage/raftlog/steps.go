@@ -28,7 +28,10 @@ const (
 	stepTrimMark   vfs.Step = "log.trim.mark"
 	stepTrimSync   vfs.Step = "log.trim.sync"
 	stepTrimRemove vfs.Step = "log.trim.remove"
+	stepTrimKeep   vfs.Step = "log.trim.keep" // sets a file aside to be used again
 )
+
+const stepSummary vfs.Step = "log.summary"
 
 // Opening and closing.
 const (

@@ -3,11 +3,14 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/epoch"
 )
 
 // ErrBroken reports a log that will never sync again. After a failed fsync the
@@ -29,6 +32,11 @@ type writer struct {
 	marked      uint64 // the last batch whose mark is known to be durable
 	soiled      bool   // a failed write may have left bytes after end
 	broken      error
+
+	// A spare was last asked for in this segment. Since then, or since Open, so many bytes have been written.
+	orderedIn *segment
+	orderedAt time.Time
+	written   int64
 
 	buf    []byte
 	frames []frame
@@ -115,6 +123,7 @@ func (l *Log) Reset(index, term uint64) error {
 func (l *Log) restartLocked(at position) {
 	l.trimmed, l.stable, l.last = at.index, at.index, at.index
 	l.terms, l.spans, l.tail = terms{at}, nil, tail{}
+	l.opening = epoch.Digests{}
 }
 
 func (l *Log) takeBatch() batch {
@@ -178,9 +187,15 @@ func (l *Log) writeBatch(b *batch) error {
 	}
 	l.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	l.metrics.writtenBytes.Add(float64(end - w.end))
-	w.end, w.batch, w.state = end, w.batch+1, b.state
-	if end > max(w.segment.size, minSegmentBytes)/2 {
-		l.keeper.wantSpare(w.segment, 2*max(end, w.segment.size))
+	w.end, w.batch, w.state, w.written = end, w.batch+1, b.state, w.written+end-w.end
+	for i := range w.frames {
+		w.segment.summary.add(&w.frames[i])
+	}
+	l.keeper.sealBefore(w.segment)
+	if w.orderedIn != w.segment && end > max(w.segment.size/4, minSegmentBytes/2) {
+		rate := float64(w.written) / max(time.Since(w.orderedAt), leastLife/10).Seconds()
+		l.keeper.wantSpare(w.segment, orderAfter(max(end, w.segment.size), l.Weight(0, math.MaxUint64), rate))
+		w.orderedIn, w.orderedAt, w.written = w.segment, time.Now(), 0
 	}
 	return nil
 }
@@ -217,7 +232,11 @@ func (w *writer) write(b *batch) (end int64, err error) {
 			if cap(buf) <= 2*writeBytes {
 				w.buf = buf
 			}
-			err := w.segment.file.WriteAt(stepWrite, buf, f.end-int64(len(buf)))
+			at := f.end - int64(len(buf))
+			if w.segment.reused { // or the kernel would first read the rest of an old page from the disk
+				buf = append(buf, zeros[:-f.end&(pageSize-1)]...)
+			}
+			err := w.segment.file.WriteAt(stepWrite, buf, at)
 			if err != nil || len(rest) == 0 {
 				return f.end, err
 			}

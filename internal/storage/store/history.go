@@ -140,8 +140,11 @@ func (s *Store) loadHistory(logged []epoch.Landmark) error {
 	return nil
 }
 
-// loggedDigests reads the whole log, which must be at rest.
+// loggedDigests returns those of the whole log, which must be at rest.
 func (s *Store) loggedDigests() (epoch.Digests, error) {
+	if digests, ok := s.Log.TakeDigests(); ok {
+		return digests, nil
+	}
 	const pieceBytes = 4 << 20
 	next, end := s.FirstIndex(), s.LastIndex()+1
 	digests := epoch.DigestAt(next-1, 0)

@@ -15,6 +15,7 @@ func (s *Store) Version() compat.Version { return s.Identity().Version.OrFirst()
 // NoteVersion closes the disk to builds older than v. It comes before the
 // storage file holds anything of that version.
 func (s *Store) NoteVersion(v compat.Version) error {
+	defer s.upgradeLog()
 	if v <= s.Version() {
 		return nil
 	}
@@ -23,6 +24,12 @@ func (s *Store) NoteVersion(v compat.Version) error {
 		s.logger.Info("noted the cluster's version: older builds cannot take part", "version", v)
 	}
 	return err
+}
+
+func (s *Store) upgradeLog() {
+	if s.Version() >= compat.Fourth {
+		s.Log.Upgrade()
+	}
 }
 
 // versionRaised is shown the batch that does that, with which the file's digest may begin.
