@@ -153,10 +153,7 @@ func (a *agent) hear(stream *watchStream, reply *pb.WatchResponse) {
 	case len(reply.Events) == 0:
 		w.progress(reply)
 	default:
-		now := time.Now()
-		for _, event := range reply.Events {
-			s.right(a.hearEvent(w, event, now))
-		}
+		a.hearEvents(w, reply.Events)
 	}
 }
 
