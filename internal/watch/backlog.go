@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"errors"
 	"math"
 	"runtime"
 	"sync"
@@ -9,14 +10,26 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+const (
+	// mostReaders fill any line.
+	mostReaders = 6
+	// stretchesEach may be waiting for each reader, or for the line, so that a slow one leaves none idle.
+	stretchesEach = 3
+)
+
 // A backlog is the excerpts that answer one Want. An event's previous value takes a read of its own,
 // so one goroutine would be slower than a client. Several each read a stretch of revisions, of about one excerpt.
 type backlog struct {
 	view    *backend.View
-	want    Want  // From is the first revision that no stretch has
-	stretch int64 // how many the next one gets
+	prevKV  bool
+	length  int64 // of the next stretch
 	stopped chan struct{}
-	readers sync.WaitGroup
+}
+
+// A stretch is the revisions [from, end), whose excerpts a reader sends on a channel and then closes that.
+type stretch struct {
+	from, end int64
+	readings  chan reading
 }
 
 // A reading is one encoded excerpt, or the reason why there is none.
@@ -28,57 +41,74 @@ type reading struct {
 
 // eachExcerpt lends visit every excerpt from a Want up to the view's revision, in order.
 func eachExcerpt(view *backend.View, want Want, visit func(excerpt []byte) error) error {
-	b := backlog{view: view, want: want}
-	first := b.read(want, math.MaxInt64)
-	if first.next == 0 { // as when the borrower is level
-		return b.use(first, visit)
-	}
-	b.want.From, b.stopped = first.next, make(chan struct{})
-	defer b.readers.Wait()
-	defer close(b.stopped)
-	if err := b.use(first, visit); err != nil {
+	b := backlog{view: view, prevKV: want.PrevKV}
+	first := b.read(want.From, math.MaxInt64, largestExcerpt)
+	if err := b.use(first, visit); err != nil || first.next == 0 { // as when the borrower is level
 		return err
 	}
-	var stretches []chan reading
-	for {
-		for len(stretches) <= max(runtime.GOMAXPROCS(0)/2, 1) && b.want.From <= view.Mark().Revision {
-			stretches = append(stretches, b.begin())
+	count := min(max(2*runtime.GOMAXPROCS(0)/3, 1), mostReaders)
+	unread := make(chan stretch, count*stretchesEach)
+	b.stopped = make(chan struct{})
+	var readers sync.WaitGroup
+	for range count {
+		readers.Go(func() { b.readAll(unread) })
+	}
+	defer func() { close(b.stopped); close(unread); readers.Wait() }()
+	var begun []stretch
+	for next := first.next; ; begun = begun[1:] {
+		for len(begun) < cap(unread) && next <= view.Mark().Revision {
+			s := stretch{next, next + b.length, make(chan reading, 2)}
+			unread <- s
+			begun, next = append(begun, s), s.end
 		}
-		if len(stretches) == 0 {
+		if len(begun) == 0 {
 			return nil
 		}
-		for r := range stretches[0] {
-			if err := b.use(r, visit); err != nil {
-				return err
-			}
+		if err := b.useAll(begun[0], visit); err != nil {
+			return err
 		}
-		stretches = stretches[1:]
 	}
 }
 
-func (b *backlog) read(want Want, end int64) (r reading) {
-	r.from = want.From
-	r.excerpt, r.next, r.err = appendExcerpt(peer.Borrow(excerptBytes), b.view, want, end)
+// useAll itself reads the rest of a stretch that has a large revision, so that only one such is in memory.
+func (b *backlog) useAll(s stretch, visit func([]byte) error) error {
+	for from := s.from; from != 0 && from < s.end; {
+		r, ok := <-s.readings
+		if !ok || errors.Is(r.err, errHugeRevision) {
+			r = b.read(from, s.end, largestExcerpt)
+		}
+		if err := b.use(r, visit); err != nil {
+			return err
+		}
+		from = r.next
+	}
+	return nil
+}
+
+func (b *backlog) read(from, end int64, most int) (r reading) {
+	r.from = from
+	r.excerpt, r.next, r.err = appendExcerpt(peer.Borrow(excerptBytes), b.view, Want{From: from, PrevKV: b.prevKV}, end, most)
 	return r
 }
 
-// begin starts on the next stretch.
-func (b *backlog) begin() chan reading {
-	want, end, readings := b.want, b.want.From+b.stretch, make(chan reading, 1)
-	b.want.From = end
-	b.readers.Go(func() {
-		defer close(readings)
-		for want.From != 0 && want.From < end {
-			r := b.read(want, end)
+func (b *backlog) readAll(stretches <-chan stretch) {
+	for s := range stretches {
+		for from := s.from; from != 0 && from < s.end; {
 			select {
-			case readings <- r:
-				want.From = r.next
+			case <-b.stopped:
+				return
+			default:
+			}
+			r := b.read(from, s.end, largeExcerpt)
+			select {
+			case s.readings <- r:
+				from = r.next
 			case <-b.stopped:
 				return
 			}
 		}
-	})
-	return readings
+		close(s.readings)
+	}
 }
 
 // use also sizes later stretches by this excerpt, at a little under a full one.
@@ -87,8 +117,8 @@ func (b *backlog) use(r reading, visit func([]byte) error) error {
 		return r.err
 	}
 	defer peer.Return(r.excerpt)
-	if revisions := r.next - r.from; revisions >= b.stretch/2 || len(r.excerpt) >= excerptBytes/2 { // else it is only the rest of a stretch
-		b.stretch = min(max(revisions*(excerptBytes-3*excerptSlack)/int64(len(r.excerpt)), 1), passEvents)
+	if revisions := r.next - r.from; revisions >= b.length/2 || len(r.excerpt) >= excerptBytes/2 { // else it is only the rest of a stretch
+		b.length = min(max(revisions*(excerptBytes-3*excerptSlack)/int64(len(r.excerpt)), 1), passEvents)
 	}
 	return visit(r.excerpt)
 }

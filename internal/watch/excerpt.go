@@ -136,7 +136,7 @@ func (x *excerpt) form(withPrevious bool) int { return formOf(withPrevious && x.
 func (x *excerpt) frame() *chunk { return x.forms[x.form(true)] }
 
 // isLarge reports whether the last revision is far larger than an excerpt should be.
-func (x *excerpt) isLarge() bool { return x.frame().size > 2*excerptBytes }
+func (x *excerpt) isLarge() bool { return x.frame().size > largeExcerpt }
 
 // encoded returns one of the events, and the chunk in which it lies.
 func (x *excerpt) encoded(place int, withPrevious bool) (*chunk, []byte) {

@@ -16,6 +16,8 @@ const (
 	excerptBytes = 512 << 10
 	// An excerpt ends within excerptSlack of that, so that it nearly always fits a buffer of that size.
 	excerptSlack = 32 << 10
+	// An excerpt over largeExcerpt ends with a large revision.
+	largeExcerpt = 2 * excerptBytes
 	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
 	largestExcerpt = 32 << 20
 	// reportTries of a millisecond each cover the moment between the applier's publishing a view and reporting it.
@@ -38,7 +40,7 @@ var (
 // appendExcerpt answers a Want with whole revisions before end, as an encoded WatchResponse. Its header
 // says through which, Fragment that there are more, and CompactRevision that From is gone.
 // It also returns where the next one starts, or zero if this is the last.
-func appendExcerpt(b []byte, r backend.Reader, want Want, end int64) (_ []byte, next int64, err error) {
+func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes int) (_ []byte, next int64, err error) {
 	mark := r.Mark()
 	excerpt := newResponse(noWatchID, mark.Revision)
 	switch {
@@ -50,7 +52,7 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, end int64) (_ []byte, 
 		end, err := readRevisions(r, want.From, min(end, want.From+passEvents, mark.Revision+1), passEvents,
 			func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
 			func(event state.Event) {
-				if len(b) > largestExcerpt {
+				if len(b) > mostBytes {
 					e.fail(errHugeRevision)
 				} else {
 					b = e.append(b, event, want.PrevKV)

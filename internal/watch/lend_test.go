@@ -1,9 +1,12 @@
 package watch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -111,6 +114,36 @@ func TestBacklogComesInOneRequestThatNoCompactionOvertakes(t *testing.T) {
 	})
 	if c.expect(want...); len(requests) != 1 {
 		t.Errorf("it took %d requests", len(requests))
+	}
+}
+
+func TestBacklogOfUnevenRevisionsComesWholeAndInOrder(t *testing.T) {
+	f, rng := newFixture(t, 0), rand.New(rand.NewPCG(1, 2))
+	var want []int64
+	for i := range 400 {
+		puts := []*pb.PutRequest{put(fmt.Sprint(i%7), strings.Repeat("v", rng.IntN(1<<rng.IntN(19))))}
+		for j := 0; i%90 == 50 && j < 4; j++ {
+			puts = append(puts, put(fmt.Sprint("large", j), strings.Repeat("v", excerptBytes)))
+		}
+		want = append(want, slices.Repeat([]int64{f.Do(txn(puts...)).Revision}, len(puts))...)
+	}
+	view := f.Pin()
+	defer view.Release()
+	var got []int64
+	next, more := Want{From: 2, PrevKV: true}, true
+	err := eachExcerpt(view, next, func(frame []byte) error {
+		x, err := parseExcerpt(frame, next)
+		if err != nil || !more {
+			return cmp.Or(err, errors.New("an excerpt follows the last"))
+		}
+		for _, e := range x.events {
+			got = append(got, e.revision)
+		}
+		next.From, more = x.through+1, x.more
+		return nil
+	})
+	if err != nil || more || !slices.Equal(got, want) {
+		t.Errorf("got %d of %d events, with more=%v and the error %v", len(got), len(want), more, err)
 	}
 }
 
