@@ -2,8 +2,12 @@ package apply
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,11 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 func randomWrite(r *rand.Rand) proto.Message {
-	key := func() []byte { return fleetKey(r.IntN(3000)) }
-	put := &pb.PutRequest{Key: key(), Value: fmt.Append(nil, r.Int()), Lease: max(r.Int64N(40)-30, 0)}
+	key := func() []byte { return fleetKey(r.IntN(5000)) }
+	put := &pb.PutRequest{Key: key(), Value: fmt.Append(nil, r.Int()>>r.IntN(60)), Lease: max(r.Int64N(40)-30, 0)}
 	switch r.IntN(20) {
 	case 0:
 		return &pb.LeaseGrantRequest{ID: 1 + r.Int64N(9), TTL: 60}
@@ -43,19 +48,19 @@ func (m *machine) hash() uint64 {
 	return sum
 }
 
-// verifyFile stages a copy of the file, which checks the trees' totals against their entries.
+// verifyFile checks, in a copy of the file, the trees' totals against their entries.
 func (m *machine) verifyFile() {
 	check(m.t, m.backend.Flush(m.t.Context()))
 	checkpoint, err := m.backend.Checkpoint(m.t.Context())
 	check(m.t, err)
 	defer checkpoint.Release()
-	staging, err := m.backend.Stage(checkpoint.Size())
+	file, err := os.Create(filepath.Join(m.t.TempDir(), "copy.db"))
 	check(m.t, err)
-	_, err = checkpoint.WriteTo(staging)
+	_, err = checkpoint.WriteTo(file)
+	check(m.t, errors.Join(err, file.Close()))
+	image, err := backend.OpenFile(file.Name())
 	check(m.t, err)
-	staged, err := staging.Finish(m.t.Context())
-	check(m.t, err)
-	staged.Discard()
+	check(m.t, errors.Join(image.Verify(m.t.Context()), image.Close()))
 }
 
 // One machine applies a backlog while its file is flushed again and again, so that previews are made
@@ -79,7 +84,10 @@ func TestReadingAheadChangesNoResult(t *testing.T) {
 			continue
 		}
 	})
-	ahead.run(entries, 100, 50)
+	for part := range slices.Chunk(entries, 3000) {
+		ahead.run(part, 100, 50)
+		ahead.verifyFile()
+	}
 	stop()
 	flusher.Wait()
 
@@ -96,7 +104,6 @@ func TestReadingAheadChangesNoResult(t *testing.T) {
 	if ahead.hash() != plain.hash() {
 		t.Error("the states differ")
 	}
-	ahead.verifyFile()
 	if left := len(ahead.ahead.stretches); left > 0 {
 		t.Errorf("%d stretches are still held", left)
 	}
