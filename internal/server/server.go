@@ -50,6 +50,7 @@ func (s Server) Run(ctx context.Context) error {
 	defer stopTuning()
 	paceCollector(tuning)
 	tuners.Go(func() { fitProcessors(tuning) })
+	tuners.Go(func() { useHugePages(tuning) })
 	tuners.Go(func() {
 		if err := reserveDescriptors(); err != nil {
 			s.Logger.Debug("cannot make room for descriptors", "error", err)

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"time"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	hugePage = 2 << 20
+	// mergePeriod is the time between two looks at a busy replica's memory.
+	mergePeriod = 2 * time.Second
+	// A replica is busy if it uses this share of a core.
+	mergeShare = 0.5
+	// A merge that copies takes over mergeCopies, and holds up every page fault meanwhile. So a pause follows it.
+	mergeCopies = 50 * time.Microsecond
+	mergePause  = 2 * time.Millisecond
+)
+
+// useHugePages merges a busy replica's memory into huge pages until ctx ends, where the kernel
+// gives them only on request. That spares most walks of the page tables: see journal/huge-pages.md.
+func useHugePages(ctx context.Context) {
+	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
+		return
+	}
+	for used := processTime(); wait.Beat(ctx, mergePeriod); {
+		before := used
+		if used = processTime(); float64(used-before) > mergeShare*float64(mergePeriod) && mergeResident(ctx) != nil {
+			return
+		}
+	}
+}
+
+// mergeResident merges each huge page's worth of anonymous memory that is all resident, so the process takes no more than before.
+func mergeResident(ctx context.Context) error {
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	mappings, err := self.ProcMaps()
+	resident := make([]byte, hugePage/os.Getpagesize())
+	for _, m := range mappings {
+		if m.Inode != 0 || !m.Perms.Write {
+			continue
+		}
+		for at := (m.StartAddr + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.EndAddr; at += hugePage {
+			if _, _, errno := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 || bytes.IndexByte(resident, 0) >= 0 {
+				continue
+			}
+			began := time.Now()
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE); errors.Is(errno, unix.ENOMEM) {
+				return nil // the machine has none to spare just now
+			}
+			if time.Since(began) > mergeCopies && !wait.Sleep(ctx, mergePause) {
+				return ctx.Err()
+			}
+		}
+	}
+	return err
+}

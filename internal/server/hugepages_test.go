@@ -1,0 +1,59 @@
+package server
+
+import (
+	"bytes"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func hugeKilobytes(t *testing.T) int {
+	t.Helper()
+	sums, err := os.ReadFile("/proc/self/smaps_rollup")
+	if err != nil {
+		t.Skip(err)
+	}
+	count, _ := strconv.Atoi(string(regexp.MustCompile(`AnonHugePages: *(\d+)`).FindSubmatch(sums)[1]))
+	return count
+}
+
+func TestOnlyResidentMemoryIsMergedIntoHugePages(t *testing.T) {
+	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
+		t.Skip("the kernel decides by itself")
+	}
+	const size = 16 * hugePage
+	touched := func(stride int) []byte {
+		memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = unix.Munmap(memory) })
+		for i := 0; i < size; i += stride {
+			memory[i] = 1
+		}
+		return memory
+	}
+	page := os.Getpagesize()
+	if err := unix.Madvise(touched(page), unix.MADV_COLLAPSE); err != nil {
+		t.Skip("the kernel merges nothing: ", err)
+	}
+	_, sparse, before := touched(page), touched(2*page), hugeKilobytes(t)
+	if err := mergeResident(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if gained := (hugeKilobytes(t) - before) << 10; gained < size/2 {
+		t.Errorf("%d bytes were merged, of %d", gained, size)
+	}
+	resident := make([]byte, size/page)
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&sparse[0])), size, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if count := len(slices.DeleteFunc(resident, func(in byte) bool { return in == 0 })); count > size/page/2 {
+		t.Errorf("%d pages are resident, of which %d were touched", count, size/page/2)
+	}
+}
