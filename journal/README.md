@@ -68,6 +68,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again |
 | [small-read-replicas](small-read-replicas.md) | Why 200 one-core read replicas collapsed: fan-out by cores, timed beats and a second thread |
+| [huge-pages](huge-pages.md) | Merging resident memory into huge pages, and why not a lazier collector |
 | [placement](placement.md) | Zones, the preferred leader, draining, and one census for discovery and balance |
 
 ## Clients
