@@ -80,6 +80,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [wake-ups](wake-ups.md) | Why thread wake-ups were the CPU cost, and how requests are gathered |
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
 | [waits-follow-the-load](waits-follow-the-load.md) | When reads wait for company, answering on the poller, and where a read's CPU goes |
+| [where-reads-wait](where-reads-wait.md) | What made the direct fleet's reads late, cheaper lists and lookups, and the paces and priorities that did not help |
 | [small-lists](small-lists.md) | Lists that wait without a goroutine and share calls to a peer, and asking a second peer beside a halting one |
 | [one-admission-table](one-admission-table.md) | Classes and ages in place of laps and lines, the suite of overloads, and what refusing reads costs |
 | [one-budget](one-budget.md) | One fair memory budget, and lists that are never whole in memory |

@@ -19,9 +19,10 @@ const (
 	mildWrites  = 64
 	leastWrites = 8
 	// Whatever the limit, one write passes for each callsPerWrite calls that arrive. That is about a
-	// quarter of their cost. It takes up to twice as many as the queue's delay nears a read's limit,
-	// where more writes would only get reads refused. At most mostPasses are saved up.
+	// quarter of their cost. Past sharedDelay the number grows as the square of the queue's delay: even refusing
+	// may then take all of the processors, and the queue would never stop growing. At most mostPasses are saved up.
 	callsPerWrite = 16
+	sharedDelay   = 250 * time.Millisecond
 	mostPasses    = 1024
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
 	mostWrites = 8192
@@ -77,7 +78,8 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	case now.Sub(*since) >= standingTime:
 		half := min(t.writes, cmp.Or(t.limit, mostWrites)) / 2
 		t.limit = max(half, int(mildWrites*SlowDelay/delay), leastWrites)
-		t.price = min(max(int(callsPerWrite*delay/(3*SlowDelay)), callsPerWrite), 2*callsPerWrite)
+		excess := max(float64(delay)/float64(sharedDelay), 1)
+		t.price = int(callsPerWrite * excess * excess)
 		t.changed, *since = now, now
 	}
 }

@@ -92,7 +92,7 @@ func TestALateGreetingCountsAsAWaitOfTheReadsThatFollowIt(t *testing.T) {
 }
 
 func TestWritesKeepALeastShareOfTheCallsWhileAQueueStands(t *testing.T) {
-	for delay, want := range map[time.Duration]int{2 * SlowDelay: 100, time.Minute: 50} {
+	for delay, want := range map[time.Duration]int{2 * SlowDelay: 100, 2 * sharedDelay: 25, time.Minute: 0} {
 		var th Throttle
 		now := time.Now()
 		th.NoteCalls(1e6) // calm saves nothing up
