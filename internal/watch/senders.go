@@ -4,12 +4,18 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 const (
 	// A lane takes on another sender each time that its oldest outbox has waited this much longer.
 	promptPatience = time.Millisecond
 	crowdPatience  = 100 * time.Millisecond
+	// On a replica with many requests, a crowd gets half of a processor for up to crowdSpread, in
+	// stints of spreadStint. At full speed it would fill the processors, and those of the clients too.
+	crowdSpread = 400 * time.Millisecond
+	spreadStint = 2 * time.Millisecond
 	// servedPerTurn is how many outboxes a sender serves before it lets other goroutines run.
 	servedPerTurn = 32
 )
@@ -20,13 +26,17 @@ type senders struct{ prompt, crowd lane }
 
 func (s *senders) init() {
 	s.prompt.patience, s.prompt.share = promptPatience, 2
-	s.crowd.patience, s.crowd.share = crowdPatience, 3
+	s.crowd.patience, s.crowd.share, s.crowd.spread = crowdPatience, 3, busySpread
 }
+
+func busySpread() time.Duration { return crowdSpread / cores.MostLinger * cores.Linger() }
 
 // A lane is a queue of outboxes. It has goroutines only while it is not empty.
 type lane struct {
 	patience time.Duration
 	share    int // it uses at most one processor in so many
+	// spread, if set, returns how long an outbox may wait just now for the sake of requests.
+	spread func() time.Duration
 
 	mu      sync.Mutex
 	waiting []waitingOutbox
@@ -47,20 +57,41 @@ func (l *lane) add(o *outbox) {
 }
 
 func (l *lane) hire(now time.Time) {
-	if l.senders == 0 || now.Sub(l.waiting[0].since) > l.patience*time.Duration(l.senders) && l.senders < runtime.GOMAXPROCS(0)/l.share {
+	if l.senders == 0 || l.overdue(now) > l.patience*time.Duration(l.senders) && l.senders < runtime.GOMAXPROCS(0)/l.share {
 		l.senders++
 		go l.send()
 	}
 }
 
+// overdue returns how long past the spread the oldest outbox has waited. It needs mu, and an outbox.
+func (l *lane) overdue(now time.Time) time.Duration {
+	waited := now.Sub(l.waiting[0].since)
+	if l.spread == nil {
+		return waited
+	}
+	return waited - l.spread()
+}
+
+func (l *lane) mayRest() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) > 0 && l.overdue(time.Now()) < 0
+}
+
 func (l *lane) send() {
 	var scratch []Response
-	for served := 1; ; served++ {
+	for served, rested := 1, time.Now(); ; served++ {
 		o := l.next()
 		if o == nil {
 			return
 		}
-		if o.serve(l, &scratch); served%servedPerTurn == 0 {
+		if o.serve(l, &scratch); served%servedPerTurn != 0 {
+			continue
+		}
+		if time.Since(rested) >= spreadStint && l.mayRest() {
+			time.Sleep(spreadStint)
+			rested = time.Now()
+		} else {
 			runtime.Gosched()
 		}
 	}

@@ -108,8 +108,8 @@ func Defaults() Options {
 const (
 	// leastRetention keeps a slow run's log longer than an ordinary hiccup.
 	leastRetention = 300
-	// A worker gets at most this many connections and, if there are cores to
-	// spare, about this many requests each second, which leaves it half idle.
+	// If there are cores to spare, a worker gets at most this many connections, and about
+	// this many requests each second, which leaves it half idle. Two on one core would wait for each other.
 	workerConnections = 10_000
 	workerRate        = 12_000
 	// workerBurst is how many replies that arrive together a worker should have
@@ -188,10 +188,10 @@ func (o Options) placement() fleet.Placement {
 	if place.Shards > 0 {
 		return place
 	}
-	connections := float64(workerConnections)
+	connections := math.Inf(1) // that a worker can hold
 	var files unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil {
-		connections = min(connections, float64(files.Max)/2)
+		connections = float64(files.Max) * 2 / 3
 	}
 	wanted := max((o.pace().Reads+o.pace().Writes+o.keepAlives())/workerRate, float64(o.Readers)/workerBurst)
 	if o.Broadcasts > 0 || o.Fault == Reconnect {
@@ -200,6 +200,7 @@ func (o Options) placement() fleet.Placement {
 	if o.RatedFor > 0 { // events and surges outweigh the rates
 		wanted = float64(o.connections()) / float64(o.Replicas)
 	}
+	wanted = max(wanted, float64(o.connections())/workerConnections)
 	cores := cmp.Or(len(o.LoadCPUs.List), runtime.NumCPU()/2)
 	copies := float64(o.Copies)
 	place.Shards = int(math.Ceil(max(float64(o.connections())/connections/copies, min(wanted/copies, float64(cores)))))
