@@ -19,9 +19,9 @@ const (
 	mildWrites  = 64
 	leastWrites = 8
 	// Whatever the limit, one write passes for each callsPerWrite calls that arrive. That is about a
-	// quarter of their cost. Past sharedDelay the number grows as the square of the queue's delay: even refusing
+	// fifth of their cost. Past sharedDelay the number grows as the square of the queue's delay: even refusing
 	// may then take all of the processors, and the queue would never stop growing. At most mostPasses are saved up.
-	callsPerWrite = 16
+	callsPerWrite = 25
 	sharedDelay   = 250 * time.Millisecond
 	mostPasses    = 1024
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
@@ -104,6 +104,9 @@ func (t *Throttle) NoteHeld(delay time.Duration, now time.Time) {
 func (t *Throttle) BeginWrite(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if !t.slowSince[InSockets].IsZero() && now.Sub(t.lastSlow) <= shortFor {
+		t.changed = now // a long lap has yet to tell whether the queue still stands
+	}
 	// The wait is twice as long after a cut, so that a queue that still stands cuts again first.
 	for t.limit > 0 && now.Sub(t.changed) >= 2*standingTime {
 		t.changed = t.changed.Add(standingTime)

@@ -111,3 +111,22 @@ func TestWritesKeepALeastShareOfTheCallsWhileAQueueStands(t *testing.T) {
 		storetest.Equal(t, "writes beside other calls, at a delay of "+delay.String(), passing(), want)
 	}
 }
+
+func TestTheLimitDoesNotGrowDuringALongLap(t *testing.T) {
+	const lap = time.Second
+	var th Throttle
+	now := time.Now()
+	for range 10 {
+		for range lap / standingTime {
+			now = now.Add(standingTime)
+			for i := 0; i < 1000 && th.BeginWrite(now); i++ {
+			}
+		}
+		th.Note(InSockets, lap, now)
+		th.writes = 0
+	}
+	storetest.Equal(t, "the limit", th.limit < mildWrites, true)
+	th.Note(InSockets, 0, now)
+	th.BeginWrite(now.Add(4 * time.Second))
+	storetest.Equal(t, "the limit after a calm", th.limit, 0)
+}
