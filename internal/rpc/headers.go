@@ -231,7 +231,33 @@ func (*callContext) Deadline() (time.Time, bool) { return time.Time{}, false }
 func (*callContext) Done() <-chan struct{}       { return nil }
 func (*callContext) Err() error                  { return nil }
 
+// The keys of those two are private to their packages, which show them only by asking a context.
+var (
+	metadataKey = keyOf(func(ctx context.Context) { metadata.FromIncomingContext(ctx) })
+	peerKey     = keyOf(func(ctx context.Context) { peer.FromContext(ctx) })
+)
+
+// A keyTrap is an empty context that keeps the last key that it was asked for.
+type keyTrap struct {
+	context.Context
+	key any
+}
+
+func (t *keyTrap) Value(key any) any {
+	t.key = key
+	return nil
+}
+
+func keyOf(ask func(context.Context)) any {
+	trap := &keyTrap{Context: context.Background()}
+	ask(trap)
+	return trap.key
+}
+
 func (c *callContext) Value(key any) any {
+	if key != metadataKey && key != peerKey {
+		return nil
+	}
 	m := c.metadata
 	m.once.Do(func() {
 		md := make(metadata.MD, len(m.fields))

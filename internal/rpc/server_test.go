@@ -30,6 +30,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
@@ -357,4 +358,11 @@ func TestSilentClientsAreDropped(t *testing.T) {
 	f.sweep(time.Now().Add(2 * pingTimeout))
 	must(io.ReadAll(silent.conn))
 	answering.sync()
+}
+
+func TestAContextBuildsNoMetadataForAnotherKey(t *testing.T) {
+	call := &callContext{metadata: new(metadataSet)}
+	if memory.ClaimOf(call) != nil || call.metadata.ctx != nil {
+		t.Error("it has a claim, or has built its metadata")
+	}
 }
