@@ -19,6 +19,19 @@ A patched replica logged each round of over 25 ms by its stages, each slow pass 
 Once events were sent from a few goroutines, the same run with 32,000 reads a second went from 80 to 13 ms before the fault, and from 115 to 31 ms after it. That run's outage was too short to force an install.
 What is left is the first 300 ms on the returning replica.
 
+At full size and 250,000 machines, the read p99 after the return was still 72 ms. Two thirds of the late reads came in the half second in which a broadcast met the reconnecting clients.
+Serializable reads were as late as the others, so no round was at fault: the steady load took 14 cores, the reconnections about 5, and the broadcast 6 to 12 more.
+Its events are due within a second, and were out in 250 ms. So a replica with many requests now gives a crowd's events half of a processor for their first 400 ms (`watch/senders.go`).
+The load generator also ran nine workers on its eight cores, and now runs no more than it has cores while their descriptors last.
+
+Three replicas on 12 cores, with 45,000 connections, 50,000 reads a second and a broadcast every second, as a third of the clients reconnect. The load had four cores, and no outage forced an install. One run each:
+
+| Build | Workers | Read p99 before, and after the return | Broadcast p99 after it |
+|---|---|---|---|
+| Crowds at full speed | 5 | 12, 53 ms | 434 ms |
+| The same, while the host kept 3.8 processors waiting | 4 | 22, 76 ms | 418 ms |
+| Crowds spread | 4 | 7, 32 ms | 524 ms |
+
 ## What was changed
 
 Each figure is for that change by itself, in alternating runs of 4 s on a shared machine.
@@ -27,6 +40,7 @@ Each figure is for that change by itself, in alternating runs of 4 s on a shared
 |---|---|---|
 | A [small list](small-lists.md) is one message, with no context, claim or borrowed buffer. One core, 8,000 lists of three keys a second | 69, 65 µs a request | 63, 60 µs |
 | A share of a round looks its keys up together, and each setting once (`backend/glance.go`). So does a helper. One replica on two cores, 2,000 readers on 30 connections, 120,000 keys | 222,000, 225,000 reads/s | 283,000, 243,000 |
+| A call's metadata is built only for who asks for it, and not for any lookup in its context. 14,400 connections | 93 MB of heap | 81 MB |
 | An idle read replica's outpost waits for its route to change, and no longer looks ten times a second | 0.76, 0.77% of a core | 0.52% |
 | An idle replica fits its processors once a second, or when a crowd comes | 0.52% | 0.33% |
 
