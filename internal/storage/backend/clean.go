@@ -26,10 +26,22 @@ const (
 )
 
 // clean ends and begins the steps of the cleaner that are due after a flush of so many bytes.
-//
-// The pace above suits a light load. Under a heavy one, each flush also owes a share of its own
-// size, which grows with the excess. That is all of it at half of the alarming excess.
 func (g *generation) clean(flushed int) error {
+	free := g.handle.limits.freeBytes(g.handle.opts.Dir)
+	leeway := g.leeway.after(flushed, time.Now(), g.base.usage.Live, free)
+	g.file.engine.SetLeeway(leeway)
+	if err := g.takeSteps(flushed); err != nil {
+		return err
+	}
+	if leeway > 0 && !g.cleaning.More && !g.cleaning.Commit { // there may be work once it has faded
+		g.cleaning.More, g.nextCleaning = true, time.Now().Add(longestCleaningPause)
+	}
+	return nil
+}
+
+// takeSteps keeps to the pace above, which suits a light load. Under a heavy one, each flush also owes a
+// share of its own size, which grows with the excess. That is all of it at half of the alarming excess.
+func (g *generation) takeSteps(flushed int) error {
 	alarm := g.base.usage.Live/8 + alarmingExcess
 	share := min(2*float64(g.cleaning.Excess)/float64(alarm), 1)
 	g.owedCleaning = min(g.owedCleaning+int64(share*float64(flushed)), g.cleaning.Excess, 2*largestStep)

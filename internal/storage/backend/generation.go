@@ -43,7 +43,8 @@ type generation struct {
 	sweeping     bool  // compaction has more to remove
 	cleaning     btree.Cleaning
 	nextCleaning time.Time
-	owedCleaning int64    // garbage that has to go for the cleaner to keep up with the flushes
+	owedCleaning int64 // garbage that has to go for the cleaner to keep up with the flushes
+	leeway       leeway
 	merging      *merging // nil unless a step of the cleaner is under way
 	defrag       *defragmentation
 	flushDue     <-chan time.Time // nil while no flush is planned

@@ -22,6 +22,7 @@ type cleaner struct {
 	began       uint64 // the first commit of the shrinking
 	purge       *purge
 	drain       *drain
+	leeway      int64  // see SetLeeway
 	merging     *Merge // between BeginClean and EndClean
 }
 
@@ -121,6 +122,9 @@ func (f *File) CleanInPlace() (Cleaning, error) {
 	defer func() { f.inPlace = false }()
 	return f.Clean()
 }
+
+// SetLeeway lets the file hold so many more bytes of dead records, and as many of free space, before that is worth any writing. A purge ignores it.
+func (f *File) SetLeeway(bytes int64) { f.cleaner.leeway = bytes }
 
 // StopCleaning gives up any purge, drain or shrinking.
 func (f *File) StopCleaning() {
@@ -225,8 +229,12 @@ func (c *cleaner) needOf(heap int) need {
 			unpinned.grow(e)
 		}
 	}
+	var leeway int64
+	if heap == recordHeap {
+		leeway = c.leeway
+	}
 	over := func(w window, factor float64) int64 {
-		return max(w.garbage-int64(factor*(garbageShares[heap]*float64(w.live)+garbageSlack)), 0)
+		return max(w.garbage-leeway-int64(factor*(garbageShares[heap]*float64(w.live)+garbageSlack)), 0)
 	}
 	if excess := over(all, pinnedGarbageFactor); excess > over(unpinned, 1) {
 		return need{excess: excess}

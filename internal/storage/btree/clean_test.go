@@ -167,3 +167,23 @@ func TestPurgeLeavesNoTraceOfWhatWasDeleted(t *testing.T) {
 	}
 	f.check()
 }
+
+func TestLeewaySparesWritesUntilItEnds(t *testing.T) {
+	o := newOverwriter(t, 60)
+	written := func(leeway int64) int64 {
+		o.file.SetLeeway(leeway)
+		o.overwrite(30)
+		before := o.device.written
+		o.overwrite(30)
+		return o.device.written - before
+	}
+	if without, with := written(0), written(30<<20); with > without*3/4 {
+		t.Fatalf("%d bytes were written with leeway, and %d without", with, without)
+	}
+	o.file.SetLeeway(0)
+	o.cleanFully()
+	if u := o.last.Usage(); u.Garbage > u.Live/4 {
+		t.Fatalf("after the leeway: %+v", u)
+	}
+	o.check()
+}

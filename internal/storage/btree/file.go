@@ -296,7 +296,7 @@ func (f *File) truncate() error {
 	if f.reclaim(); f.cleaner.merging != nil { // which may be about to write there
 		return nil
 	}
-	if free := f.length - f.space.end; free == 0 || free < min(f.length/4, truncateStep/2) && !f.cleaner.shrinking {
+	if free := f.length - f.space.end; free == 0 || free < min(f.length/4, truncateStep/2)+f.cleaner.leeway && !f.cleaner.shrinking {
 		return nil
 	}
 	f.length = max(f.space.end, f.length-truncateStep)

@@ -16,8 +16,8 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	i := f.space.firstFit(last.liveBlocks())
 	fits := i >= 0 && f.space.holes[i].offset < last.Offset
 	if !c.shrinking {
-		if holes < max(f.length/8, leastHoles) || c.newestOldPin() != 0 || !fits && c.sparsest(last, f.nextCommit()) == nil {
-			cut := f.length-f.space.end >= truncateStep/2
+		if holes < max(f.length/8, leastHoles)+c.leeway || c.newestOldPin() != 0 || !fits && c.sparsest(last, f.nextCommit()) == nil {
+			cut := f.length-f.space.end >= truncateStep/2+c.leeway
 			return Cleaning{More: cut, Commit: cut}, nil
 		}
 		c.startShrinking()

@@ -1,0 +1,28 @@
+package backend
+
+import (
+	"math"
+	"time"
+)
+
+// A leeway is how much more garbage and free space a file may hold under a heavy load. The disk's bandwidth
+// is then shorter than its room. Records that are left longer mostly die before they have to be copied,
+// and holes are soon filled again. It fades with the load.
+type leeway struct {
+	recent float64 // bytes that were flushed, each counting less as it ages
+	noted  time.Time
+}
+
+const (
+	// leewayTime is about how long a flush counts.
+	leewayTime = 20 * time.Second
+	// lightRate, in bytes a second, earns no leeway.
+	lightRate = 16 << 20
+)
+
+// after counts a flush, which may be empty, and returns the leeway. That is at most half of the data, and a quarter of the disk's free room.
+func (l *leeway) after(flushed int, now time.Time, live, free int64) int64 {
+	l.recent = l.recent*math.Exp(-now.Sub(l.noted).Seconds()/leewayTime.Seconds()) + float64(flushed)
+	l.noted = now
+	return max(min(int64(l.recent-lightRate*leewayTime.Seconds()), live/2, free/4), 0)
+}
