@@ -17,7 +17,7 @@ var (
 )
 
 func fleetKey(b []byte, n int) []byte {
-	return fmt.Appendf(b[:0], "/registry/pods/namespace-%04d/deployment-%07d", n/500, n)
+	return fmt.Appendf(b[:0], "/registry/pods/namespace-%06d/app-%09d", n/500, n)
 }
 
 // agedFile has a record and an entry for each key, and buffers as scattered writes leave them.
