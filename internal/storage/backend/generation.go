@@ -68,6 +68,7 @@ func (h *Handle) startGeneration(first *base) *generation {
 	}
 	if old := h.view.Load(); old != nil {
 		old.generation.end()
+		g.growth.added.Store(old.generation.growth.added.Load())
 	}
 	h.publish(g, layers{upper: noChanges, lower: noChanges, base: first, mark: first.mark})
 	h.wake()

@@ -19,6 +19,7 @@ type flushReport struct {
 	began     time.Time
 	changes   int   // their bytes in the overlay
 	pageBytes int64 // written for the trees
+	replaying bool
 }
 
 const (
@@ -31,13 +32,18 @@ const (
 func (g *growth) bytes() int { return int(g.added.Load()) }
 
 // follow sizes the next flush. It grows by a quarter at most, so that a short burst takes little memory.
+// The replay after a swap is such a burst at any load, so there it grows more slowly still.
 func (g *growth) follow(l limits, r flushReport) {
 	wanted := float64(r.changes) * grownInterval.Seconds() / max(r.began.Sub(g.last), time.Millisecond).Seconds()
 	if g.last = r.began; r.pageBytes < int64(r.changes/worthwhilePages) {
 		wanted = 0
 	}
 	now := float64(l.flushBytes + g.bytes())
-	next := int64(min(max(wanted, now/2), now*1.25)) - int64(l.flushBytes)
+	most := now * 1.25
+	if r.replaying {
+		most = now * 1.05
+	}
+	next := int64(min(max(wanted, now/2), most)) - int64(l.flushBytes)
 	g.added.Store(min(max(next, 0), memory.Spare(l.flushGrowth)))
 }
 

@@ -10,12 +10,13 @@ import (
 func TestFlushesGrowOnlyUnderAHeavyLoadOfSmallWrites(t *testing.T) {
 	l, now := defaultLimits, time.Now()
 	var g growth
+	replaying := false
 	// load makes flushes of changes that come at a rate, and write so many bytes of pages for each hundred.
 	load := func(flushes, bytesPerSecond, pagePercent int) int {
 		for range flushes {
 			changes := l.flushBytes + g.bytes()
 			now = now.Add(time.Duration(changes) * time.Second / time.Duration(bytesPerSecond))
-			g.follow(l, flushReport{now, changes, int64(changes * pagePercent / 100)})
+			g.follow(l, flushReport{now, changes, int64(changes * pagePercent / 100), replaying})
 		}
 		return g.bytes()
 	}
@@ -33,5 +34,9 @@ func TestFlushesGrowOnlyUnderAHeavyLoadOfSmallWrites(t *testing.T) {
 	}
 	if added := load(2, 10<<20, 50); added != 0 {
 		t.Errorf("%d bytes are left after it", added)
+	}
+	replaying = true
+	if added := load(4, 200<<20, 50); added > l.flushBytes/4 {
+		t.Errorf("a short replay added %d bytes", added)
 	}
 }
