@@ -121,6 +121,34 @@ func TestCrowdThatIsBeingSentAnEventHoldsUpNoOtherWatcher(t *testing.T) {
 	}
 }
 
+func TestRequestsThatWaitForTheHubAreAnsweredTogether(t *testing.T) {
+	f, sink := newFixture(t, 0), newCrowdSink()
+	s := sink.join(f, 1, 1, hotKey)[0]
+	f.hub.await(func() {
+		for range 2 * bundledRequests {
+			s.Handle(t.Context(), &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: key("a")}})
+		}
+		if waiting := len(f.hub.inbox.requests); waiting != 2 {
+			t.Errorf("the requests take %d turns", waiting)
+		}
+	})
+	if f.awaitSent([]*Stream{s}); sink.responses.Load() != 2*bundledRequests || sink.offers.Load() > 2 {
+		t.Errorf("%d replies took %d offers", sink.responses.Load(), sink.offers.Load())
+	}
+}
+
+func TestProgressFollowsAWriteThoughEarlierRequestsAreWaiting(t *testing.T) {
+	f := newFixture(t, 0)
+	c := f.connect(nobody)
+	c.watch(key("a"))
+	f.hub.await(func() {
+		f.hub.inbox.post(func() { f.Do(put("b", "1")); c.askProgress() })
+		c.request(key("c"))
+	})
+	c.next()
+	c.expectProgress(2)
+}
+
 func TestEventsGoBetweenRequestsThatTakeLong(t *testing.T) {
 	f := newFixture(t, 0)
 	f.connect(nobody).watch(key("a"))

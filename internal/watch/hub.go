@@ -47,6 +47,8 @@ const DefaultProgressInterval = 10 * time.Minute
 const (
 	// taskTurn is how long clients' requests may keep events waiting.
 	taskTurn = 5 * time.Millisecond
+	// While requests are waiting, history gets one pass in so many turns. A crowd that is still arriving would have it read again and again.
+	turnsPerPass = 8
 	// Writing to a socket costs about as much as twenty events. So on a busy replica, the next delivery
 	// waits pausePerStream for each stream that the last one wrote to, if that is within these bounds.
 	pausePerStream           = 100 * time.Microsecond
@@ -155,7 +157,7 @@ func (h *Hub) Run(ctx context.Context) {
 	progress := time.NewTicker(cmp.Or(h.opts.ProgressInterval, DefaultProgressInterval))
 	defer progress.Stop()
 	h.changes.restart(h.opts.Pin)
-	turn := cores.Turn{Rank: cores.Deferrable}
+	turn, busyTurns := cores.Turn{Rank: cores.Deferrable}, 0
 	for {
 		select {
 		case <-ctx.Done():
@@ -164,7 +166,11 @@ func (h *Hub) Run(ctx context.Context) {
 		case <-progress.C:
 			h.reportProgress()
 		case <-h.inbox.wake:
-			h.do(h.inbox.take(), taskTurn)
+			if h.do(h.inbox.take(), taskTurn) {
+				busyTurns = 0
+			} else if busyTurns++; busyTurns%turnsPerPass != 0 {
+				continue
+			}
 			replaying := h.catchUp()
 			borrowed := h.advanceFromShelf() // also for the watchers that have just caught up
 			h.behind.Store(int64(h.countBehind()))
@@ -176,8 +182,8 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 }
 
-// do leaves for later the tasks that it has not begun within a time.
-func (h *Hub) do(w work, limit time.Duration) {
+// do leaves for later the tasks that it has not begun within a time, and reports whether it did all.
+func (h *Hub) do(w work, limit time.Duration) (done bool) {
 	if w.jumped {
 		h.jump()
 	}
@@ -192,9 +198,10 @@ func (h *Hub) do(w work, limit time.Duration) {
 	for i, task := range w.tasks {
 		if task(); i+1 < len(w.tasks) && time.Since(began) > limit {
 			h.inbox.putBack(w.tasks[i+1:])
-			return
+			return false
 		}
 	}
+	return true
 }
 
 // head is the revision up to which the current watchers have had everything.

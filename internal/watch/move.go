@@ -81,7 +81,7 @@ func (s *Stream) tellWhereToResume() {
 func (s *Stream) finish(reason error) {
 	s.leaving = true
 	s.hub.dismiss(s)
-	s.out.push(message{rare: &rarity{end: reason}})
+	s.push(message{rare: &rarity{end: reason}})
 }
 
 // endAfter ignores further requests, and ends the stream after a time if nothing else has.

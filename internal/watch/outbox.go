@@ -83,12 +83,6 @@ func (o *outbox) admitRequest(ctx context.Context) bool {
 	return true
 }
 
-func (o *outbox) push(m message) {
-	ms := newMessages()
-	*ms = append(*ms, m)
-	o.pushAll(ms, true)
-}
-
 // pushAll takes over ms, and never blocks.
 func (o *outbox) pushAll(ms *messages, prompt bool) {
 	if len(*ms) == 0 {

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -37,13 +36,16 @@ type Stream struct {
 	out outbox
 	// account is charged with the watchers.
 	account *memory.Account
-	// tokenLiveAt is when a read round last found the stream's token live. Only Handle uses it.
-	tokenLiveAt time.Time
+
+	// Only Handle uses these.
+	tokenLiveAt time.Time // when a read round last found the stream's token live
+	bundle      *bundle   // the latest
 
 	// Owned by the hub's goroutine.
 	watchers  map[int64]*watcher
 	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of rights
 	portion   portion
+	replies   *messages   // to the bundle that is being answered
 	rights    auth.Rights // as last checked; zero until a create has shown a valid credential
 	grantedBy uint64      // a log index whose state allowed the newest watcher
 	creates   int
@@ -88,32 +90,6 @@ func (h *Hub) Open(sink Sink) *Stream {
 	return s
 }
 
-// Handle takes one request. Until ctx ends, it blocks while the client is not
-// reading its responses, and while a new watcher's rights cannot be established.
-func (s *Stream) Handle(ctx context.Context, request *pb.WatchRequest) {
-	if !s.out.admitRequest(ctx) {
-		return
-	}
-	var judged verdict
-	if create := request.GetCreateRequest(); create != nil {
-		judged = s.judge(ctx, create)
-	}
-	s.hub.inbox.postWhenRoom(func() {
-		defer s.out.push(message{rare: answered})
-		switch {
-		case s.leaving || s.out.closed.Load():
-		case request.GetCreateRequest() != nil:
-			s.create(judged, request.GetCreateRequest())
-		case request.GetCancelRequest() != nil:
-			if w := s.watchers[request.GetCancelRequest().WatchId]; w != nil {
-				w.cancel(newResponse(w.id, s.hub.head()))
-			}
-		case request.GetProgressRequest() != nil:
-			s.reportProgress()
-		}
-	})
-}
-
 // Close drops the stream's watchers and whatever they have not sent.
 func (s *Stream) Close() {
 	s.out.closed.Store(true)
@@ -122,7 +98,7 @@ func (s *Stream) Close() {
 
 func (s *Stream) reply(response *pb.WatchResponse) {
 	s.out.ledger.add(controlBytes)
-	s.out.push(message{rare: &rarity{control: response}})
+	s.push(message{rare: &rarity{control: response}})
 }
 
 func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
