@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -13,19 +14,20 @@ type merging struct {
 	copied chan struct{} // closed when it has ended
 }
 
-// startMerging copies on another goroutine. If the file cannot be opened a second time, it copies before it returns.
+// startMerging copies on another goroutine, which gives way to requests. If the file cannot be opened a second time, it copies before it returns.
 func (f *file) startMerging(ctx context.Context, merge *btree.Merge) *merging {
 	m := &merging{merge, make(chan struct{})}
 	again := f.openAgain()
 	if again == nil {
-		m.Copy(ctx, f.device)
+		m.Copy(f.device, ctx.Err)
 		close(m.copied)
 		return m
 	}
 	go func() {
 		defer close(m.copied)
 		defer again.Close() // all that counts has been synced
-		m.Copy(ctx, newDevice(again))
+		turn := cores.Turn{Rank: cores.Upkeep}
+		m.Copy(newDevice(again), func() error { turn.Stride(); return ctx.Err() })
 	}()
 	return m
 }

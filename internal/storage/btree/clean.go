@@ -2,7 +2,6 @@ package btree
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 )
@@ -79,7 +78,7 @@ func (f *File) Clean() (Cleaning, error) {
 	if m == nil {
 		return step, err
 	}
-	m.Copy(context.Background(), f.device)
+	m.Copy(f.device, nil)
 	return f.EndClean(m)
 }
 

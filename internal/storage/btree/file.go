@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -151,12 +152,12 @@ func (f *File) change(b *Batch) error {
 	return nil
 }
 
-// manyRecords are worth a goroutine.
-const manyRecords = 1024
+// manyRecords are worth a goroutine, if that leaves a processor to the readers.
+const manyRecords, leastProcessors = 1024, 3
 
 // changeHeaps writes the records and the trees, side by side if there are many. They have no heap in common.
 func (f *File) changeHeaps(b *Batch) error {
-	if len(b.Records) < manyRecords {
+	if len(b.Records) < manyRecords || runtime.GOMAXPROCS(0) < leastProcessors {
 		if err := f.changeRecords(f.device, b.Records); err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package btree
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 )
@@ -39,13 +38,14 @@ func (m *Merge) add(heap, first, end int) {
 
 func (m *Merge) holds(r run) bool { return m != nil && m.held[r.offset] }
 
-// Copy writes the new extents, and syncs them. EndClean returns its error.
+// Copy writes the new extents, and syncs them. EndClean returns its error. After each source it
+// calls between, unless that is nil, which may pause it or end it.
 //
 // Beside commits, device must be the file opened a second time. The system reports a lost
 // write once to each that has the file open, and a commit must hear of its own.
-func (m *Merge) Copy(ctx context.Context, device Device) {
+func (m *Merge) Copy(device Device, between func() error) {
 	for i := range m.parts {
-		if m.err = m.parts[i].copyLive(ctx, m.file, device); m.err != nil {
+		if m.err = m.parts[i].copyLive(m.file, device, between); m.err != nil {
 			return
 		}
 	}
@@ -64,7 +64,7 @@ func (f *File) syncMerge(device Device) error {
 	return f.syncErr
 }
 
-func (p *mergePart) copyLive(ctx context.Context, f *File, device Device) (err error) {
+func (p *mergePart) copyLive(f *File, device Device, between func() error) (err error) {
 	a := appender{file: f, device: device, step: stepClean}
 	b := extentBuffers.get()
 	defer extentBuffers.put(b)
@@ -73,7 +73,10 @@ func (p *mergePart) copyLive(ctx context.Context, f *File, device Device) (err e
 		if err == nil {
 			err = e.eachLive(whole, func(_ slot, r record) error { return a.add(r) })
 		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err == nil && between != nil {
+			err = between()
+		}
+		if err != nil {
 			p.written = a.abandon()
 			return err
 		}
@@ -150,6 +153,6 @@ func (p *mergePart) lateDeaths(h *heap, now []*extent) (late []ID, err error) {
 func (c *cleaner) merge(heap, first, end int) error {
 	m := newMerge(c.file)
 	m.add(heap, first, end)
-	m.Copy(context.Background(), c.file.device)
+	m.Copy(c.file.device, nil)
 	return m.adopt()
 }

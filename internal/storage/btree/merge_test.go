@@ -63,7 +63,7 @@ func TestMergeBesideCommits(t *testing.T) {
 			m := f.beginMerge()
 			commits()
 			var copying sync.WaitGroup
-			copying.Go(func() { m.Copy(f.t.Context(), f.file.device) })
+			copying.Go(func() { m.Copy(f.file.device, nil) })
 			commits()
 			copying.Wait()
 			commits()
@@ -108,7 +108,7 @@ func TestPowerCutAtEveryStepOfAMergeBesideACommit(t *testing.T) {
 		}
 		return nil
 	}
-	m.Copy(t.Context(), f.device)
+	m.Copy(f.device, nil)
 	f.endMerge(m)
 	commit()
 	if f.check(); !interrupted {
@@ -126,7 +126,7 @@ func TestRefusedMergeGivesItsSpaceBack(t *testing.T) {
 		}
 		return nil
 	}
-	m.Copy(t.Context(), f.device)
+	m.Copy(f.device, nil)
 	f.killSome(10, 120)
 	f.commit()
 	if _, err := f.file.EndClean(m); !errors.Is(err, syscall.ENOSPC) {
@@ -148,7 +148,7 @@ func TestNoCommitFollowsAMergesFailedSync(t *testing.T) {
 	m, committed := f.beginMerge(), f.model.clone()
 	f.device.track().before = func(step vfs.Step, _ diskChange) error {
 		if step == stepManifest {
-			m.Copy(t.Context(), f.device)
+			m.Copy(f.device, nil)
 		} else if step == stepCleanSync {
 			return syscall.EIO
 		}
