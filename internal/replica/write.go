@@ -21,7 +21,7 @@ func (r *Replica) wireWrites() {
 	r.writes = write.New(write.Options{
 		Courier: r.courier, Upstream: upstream{r}, Quota: r.quota, Memory: r.memory, Spacing: r.spacing(writeLingers),
 		File: writtenFile{r.store}, Ledger: r.store.Applier.Ledger(), Witnesses: witnesses{r},
-		CommitTime: renewals{r}.commitTime, EntryTime: func() time.Duration { return r.node.EntryTime() }, // only a leader asks
+		CommitTime: renewals{r}.commitTime, Speed: func() (entry, commit time.Duration) { return r.node.Speed() }, // only a leader asks
 		SmallJobs: r.config.SmallJobs,
 		Show:      r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.metrics.forwardedWrites, Throttled: r.metrics.throttledWrites,
 	})

@@ -25,11 +25,16 @@ func AppendList[T ~[]byte](b []byte, items []T) []byte {
 
 // SplitList is the inverse of AppendList. The items point into b.
 func SplitList[T ~[]byte](b []byte) (items []T, err error) {
-	for len(b) > 0 {
-		item, n := protowire.ConsumeBytes(b)
+	count := 0
+	for rest := b; len(rest) > 0; count++ {
+		_, n := protowire.ConsumeBytes(rest)
 		if n < 0 {
 			return nil, errBadList
 		}
+		rest = rest[n:]
+	}
+	for items = slices.Grow(items, count); len(b) > 0; {
+		item, n := protowire.ConsumeBytes(b)
 		items, b = append(items, item), b[n:]
 	}
 	return items, nil

@@ -109,7 +109,7 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 	for i, e := range run {
 		entries[i] = apply.FromLog(e)
 	}
-	n.proposals.match(entries)
+	n.proposals.match(entries, &n.commitSpeed)
 	last := entries[len(entries)-1].Index
 	n.backlog.handed = last
 	handed := time.Now()

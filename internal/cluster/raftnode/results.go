@@ -3,6 +3,7 @@ package raftnode
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/apply"
@@ -11,6 +12,7 @@ import (
 // A proposal is entries that this node has appended together, and their results.
 type proposal struct {
 	term, first uint64
+	made        time.Time
 	// next is the first that has not been handed to the applier. It is used inside drive.
 	next     uint64
 	complete chan struct{}
@@ -22,7 +24,7 @@ type proposal struct {
 }
 
 func newProposal(term, first uint64, entries int) *proposal {
-	return &proposal{term: term, first: first, next: first, results: make([]state.Result, entries), complete: make(chan struct{}), missing: entries}
+	return &proposal{made: time.Now(), term: term, first: first, next: first, results: make([]state.Result, entries), complete: make(chan struct{}), missing: entries}
 }
 
 func (p *proposal) end() uint64 { return p.first + uint64(len(p.results)) }
@@ -64,10 +66,11 @@ func (p *proposal) abandon() {
 type proposals []*proposal
 
 // match has the applier report each proposal in a run of committed entries, and refuses those that the run shuts out.
-func (all *proposals) match(run []apply.Entry) {
+func (all *proposals) match(run []apply.Entry, speed *commitSpeed) {
 	first, last := run[0].Index, run[len(run)-1]
 	*all = slices.DeleteFunc(*all, func(p *proposal) bool {
 		if p.next <= last.Index {
+			speed.note(time.Since(p.made))
 			p.fail(first, errUnknown)
 			for done := p.applied; p.next < p.end() && p.next <= last.Index; p.next++ {
 				// Another leader's entry may have taken the index, or raft may have blanked a second change of members.

@@ -15,7 +15,7 @@ func TestAProposalThatWasOverwrittenHereAndWinsElsewhereGetsItsResult(t *testing
 	first, second := newProposal(2, 10, 2), newProposal(4, 10, 1)
 	all := proposals{first, second}
 	run := []apply.Entry{{Index: 10, Term: 2, Command: storetest.Put(1)}, {Index: 11, Term: 5}}
-	all.match(run)
+	all.match(run, new(commitSpeed))
 	run[0].Done(state.Result{Index: 10})
 	<-first.complete
 	<-second.complete

@@ -25,5 +25,17 @@ func (s *applierSpeed) note(entries int, handed, now time.Time) {
 	s.entryTime.Store(int64(s.busy / s.entries))
 }
 
-// EntryTime returns how long this member's applier has lately taken for an entry, or zero if that is unknown.
-func (n *Node) EntryTime() time.Duration { return time.Duration(n.speed.entryTime.Load()) }
+// commitSpeed measures how long this node's proposals take to commit, with every queue on their way.
+type commitSpeed struct{ usual atomic.Int64 }
+
+// note is called inside drive.
+func (s *commitSpeed) note(took time.Duration) {
+	const proposals = 16
+	usual := s.usual.Load()
+	s.usual.Store(usual + (int64(min(took, speedMemory))-usual)/proposals)
+}
+
+// Speed returns how long this member has lately taken to apply an entry, and to commit a proposal. Zero is unknown.
+func (n *Node) Speed() (entry, commit time.Duration) {
+	return time.Duration(n.speed.entryTime.Load()), time.Duration(n.commitSpeed.usual.Load())
+}

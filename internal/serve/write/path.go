@@ -82,8 +82,8 @@ type Options struct {
 	Witnesses Witnesses
 	// CommitTime returns how long the disks and the distance between the voters make any commit take.
 	CommitTime func() time.Duration
-	// EntryTime returns how long the leader's applier has lately taken for an entry, or zero.
-	EntryTime func() time.Duration
+	// Speed returns how long the leader has lately taken to apply an entry and to commit a batch, or zeros.
+	Speed func() (entry, commit time.Duration)
 	// SmallJobs is for tests. One command in so many becomes a job, whatever its size, and steps start at one key.
 	SmallJobs int
 	// Show is told an index before any client of this replica hears of it.

@@ -74,7 +74,7 @@ func (h *hop) path(t *testing.T) *Path {
 		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
 		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
 		Show: func(index uint64) { h.shown = max(h.shown, index) },
-		File: &h.file, Ledger: new(ledger.Ledger), Witnesses: h, Throttle: new(admit.Throttle), CommitTime: func() time.Duration { return 0 }, EntryTime: func() time.Duration { return 0 },
+		File: &h.file, Ledger: new(ledger.Ledger), Witnesses: h, Throttle: new(admit.Throttle), CommitTime: func() time.Duration { return 0 }, Speed: func() (_, _ time.Duration) { return 0, 0 },
 		Throttled: prometheus.NewCounter(prometheus.CounterOpts{Name: "throttled"}),
 		Forwarded: prometheus.NewCounter(prometheus.CounterOpts{Name: "forwarded"}),
 	})

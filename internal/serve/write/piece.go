@@ -63,11 +63,11 @@ func (p piece) lane() lane {
 
 // entryCost returns what a small write costs just now.
 func (p *Path) entryCost() int64 {
-	entry := p.opts.EntryTime()
+	entry, commit := p.opts.Speed()
 	if entry == 0 {
 		return windowOverhead
 	}
-	window := min(p.opts.CommitTime()+standingTime, longestWindow)
+	window := min(commit+standingTime, longestWindow)
 	return min(int64(min(entry, window))*windowBytes/int64(window), mostEntryCost)
 }
 

@@ -161,7 +161,7 @@ func TestTheWindowHoldsTheSameTimeOfSmallWritesAtAnySpeed(t *testing.T) {
 	p := (&hop{}).path(t)
 	for _, commit := range []time.Duration{0, 40 * time.Millisecond} {
 		for _, entry := range []time.Duration{4 * time.Microsecond, 20 * time.Microsecond} {
-			p.opts.EntryTime, p.opts.CommitTime = func() time.Duration { return entry }, func() time.Duration { return commit }
+			p.opts.Speed = func() (_, _ time.Duration) { return entry, commit }
 			var held time.Duration
 			put := []write{{command: storetest.Put(1), size: 300, lane: ordinary}}
 			w := window{inJob: p.job.running, fits: func(int64) bool { return true }}
