@@ -58,7 +58,10 @@ func (p *Path) Gather(burst func()) { p.batches.Gather(burst) }
 
 // admit counts a command of this replica's until dismiss, or reports that there are too many.
 func (p *Path) admit(command state.Command) bool {
-	if laneOf(command) == ordinary && p.unanswered.Add(1) > mostBehindJob && (p.job.running() || p.line.standing.Load()) {
+	if laneOf(command) != ordinary {
+		return true
+	}
+	if n := p.unanswered.Add(1); n > mostUnanswered || n > mostBehindJob && (p.job.running() || p.line.standing.Load()) {
 		p.dismiss(command)
 		return false
 	}

@@ -60,6 +60,8 @@ const (
 	// mostBehindJob of a replica's clients' writes may wait for a job or the throttle. Each holds one of the 32,768 calls
 	// that a replica has, and of a connection's 16,384. Reads and logins need some of both.
 	mostBehindJob = 15_000
+	// mostUnanswered may wait for anything else. That is more than one connection can have.
+	mostUnanswered = 24_000
 	// keepAlivesInEntry keep the applier for up to about 10 ms.
 	keepAlivesInEntry = 1024
 	// mostStepsInRound share a commit where that is slow. A read or a keep-alive waits for one round at most.

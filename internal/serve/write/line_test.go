@@ -99,3 +99,17 @@ func TestAWriteWhoseCallerLeftWhileItWaitedIsNotProposed(t *testing.T) {
 		<-c.delivered
 	})
 }
+
+func TestWritesThatPileUpForAnyReasonLeaveCallsForReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := unshown((&hop{propose: func(state.Command) state.Result {
+			time.Sleep(time.Second)
+			return state.Result{}
+		}}).path(t))
+		p.unanswered.Store(mostUnanswered - 1)
+		last := start(p)
+		storetest.Equal(t, "one more write", <-start(p).delivered, rpctypes.ErrGRPCRequestTooManyRequests)
+		storetest.Must(t, p.Commit(t.Context(), grant).Err)
+		storetest.Must(t, <-last.delivered)
+	})
+}
