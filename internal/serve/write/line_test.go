@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -96,7 +97,7 @@ func TestAWriteWhoseCallerLeftWhileItWaitedIsNotProposed(t *testing.T) {
 		p.beginJob()
 		c := start(p)
 		c.gone.Store(true)
-		<-c.delivered
+		storetest.Equal(t, "its answer", <-c.delivered, route.ErrUnknown)
 	})
 }
 
