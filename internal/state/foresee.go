@@ -3,6 +3,7 @@ package state
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -37,6 +38,20 @@ func (c Command) Foresee(p *backend.Preview) {
 			return true
 		})
 	}
+}
+
+// PrefetchKeys asks for the memory that Foresee will read: a usual write's keys are before and after its value.
+func (c Command) PrefetchKeys() {
+	const start, end = 192, 96
+	memory.PrefetchBytes(c[:min(len(c), start)])
+	memory.PrefetchBytes(c[max(len(c)-end, 0):])
+}
+
+// Prefetch asks for the memory that applying the command will read. The processor itself keeps ahead of a longer copy.
+func (c Command) Prefetch() {
+	const start, end = 512, 96
+	memory.PrefetchBytes(c[:min(len(c), start)])
+	memory.PrefetchBytes(c[max(len(c)-end, min(len(c), start)):])
 }
 
 func foreseePut(p *backend.Preview, req *pb.PutRequest) {

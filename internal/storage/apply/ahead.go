@@ -18,6 +18,8 @@ const (
 	furthestAhead = 24
 	// mostReaders keep up with the applier even if each lookup reads the file.
 	mostReaders = 3
+	// A command is fetched into the processor's cache while so many before it are worked on.
+	prefetchAhead = 3
 )
 
 // A readAhead looks up the keys of queued entries before they are applied, a stretch at a time.
@@ -71,7 +73,10 @@ func (r *readAhead) prepare(b *backend.Batch, index uint64) (last uint64) {
 func (s *stretch) read(preview func(*backend.Preview, func())) *backend.Preview {
 	p := previews.Get().(*backend.Preview)
 	preview(p, func() {
-		for _, c := range s.commands {
+		for i, c := range s.commands {
+			if i+prefetchAhead < len(s.commands) {
+				s.commands[i+prefetchAhead].PrefetchKeys()
+			}
 			c.Foresee(p)
 		}
 	})

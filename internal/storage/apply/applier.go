@@ -251,6 +251,9 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 		if e.Index > previewed {
 			previewed = a.ahead.prepare(b, e.Index)
 		}
+		if i+1 < len(t.entries) {
+			t.entries[i+1].Command.Prefetch()
+		}
 		a.turn.Step()
 		trouble.Hang(trouble.HungApplier)
 		if err := out.add(b, &t.entries[i], state.ApplyShort); errors.Is(err, state.ErrLong) {

@@ -1,6 +1,10 @@
 package backend
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/swapline/swapline/internal/memory"
+)
 
 // A Batch is the applier's next state. It is a Reader that sees its own
 // writes, which nobody else sees before Publish.
@@ -55,8 +59,20 @@ func (h *Handle) dropBatch() {
 	}
 }
 
-// Use has the batch take what it can from a preview, until it is given another or nil.
-func (b *Batch) Use(p *Preview) { b.preview = p }
+// Use has the batch take what it can from a preview, until it is given another.
+func (b *Batch) Use(p *Preview) {
+	b.preview = p
+	for bucket, lookups := range p.lookups {
+		if len(lookups) < 2 {
+			continue
+		}
+		// These keys are about to be read and written, perhaps on another processor than looked them up.
+		for i := range lookups {
+			memory.PrefetchBytes(lookups[i].Value)
+		}
+		b.upper.prefetch(Bucket(bucket), lookups)
+	}
+}
 
 // Get implements Reader.
 func (b *Batch) Get(bucket Bucket, key []byte) ([]byte, error) {

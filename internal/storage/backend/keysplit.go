@@ -119,7 +119,7 @@ func newLeaf(entries []treeEntry, skip int) *leaf {
 }
 
 func newBranch(entries []treeEntry, skip int) *branch {
-	b := &branch{count: len(entries), skip: skip}
+	b := &branch{routes: routes{count: len(entries), skip: skip}}
 	for i, e := range entries {
 		if b.heads[i], b.nodes[i], b.leaves[i] = e.head, e.node, e.leaf; e.branch != nil {
 			b.branches[i].Store(e.branch)

@@ -3,9 +3,11 @@ package backend
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
 const (
@@ -53,11 +55,16 @@ func (o slotOrder) with(rank int) slotOrder {
 
 // A branch has either leaves or branches. It never changes, but that one of its branches is replaced.
 type branch struct {
+	routes
+	branches [branchSlots]atomic.Pointer[branch]
+	nodes    [branchSlots]*node // the least under each child. The first is never compared.
+}
+
+// routes are what a search reads of a branch over leaves.
+type routes struct {
 	count, skip int
 	heads       [branchSlots]uint64
 	leaves      [branchSlots]*leaf
-	branches    [branchSlots]atomic.Pointer[branch]
-	nodes       [branchSlots]*node // the least under each child. The first is never compared.
 }
 
 func newKeyTree() *keyTree {
@@ -196,6 +203,30 @@ func (t *keyTree) find(key []byte) *node {
 			return found
 		}
 		b = b.branches[child].Load()
+	}
+}
+
+// prefetch brings the leaves of some keys into the processor's cache. It goes down for all at once, so that the misses overlap.
+func (t *keyTree) prefetch(lookups []btree.Lookup) {
+	var at [16]*branch
+	root := t.root.Load()
+	for some := range slices.Chunk(lookups, len(at)) {
+		for i := range some {
+			at[i] = root
+		}
+		for at[0] != nil {
+			for i := range some {
+				b := at[i]
+				child := b.route(some[i].Key)
+				if l := b.leaves[child]; l != nil {
+					at[i] = nil
+					memory.PrefetchWhole(l)
+				} else {
+					at[i] = b.branches[child].Load()
+					memory.PrefetchWhole(&at[i].routes)
+				}
+			}
+		}
 	}
 }
 

@@ -8,6 +8,9 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
 const (
@@ -208,6 +211,18 @@ func (o *overlay) get(b Bucket, key []byte, hash uint64) (change, bool) {
 		}
 	}
 	return change{}, false
+}
+
+// prefetch brings into the processor's cache what getting and setting some keys will read.
+func (o *overlay) prefetch(b Bucket, lookups []btree.Lookup) {
+	if o.trees[b] == nil {
+		return
+	}
+	for i := range lookups {
+		word, _ := o.series.filter.bits(hashKey(lookups[i].Key))
+		memory.Prefetch(word)
+	}
+	o.trees[b].prefetch(lookups)
 }
 
 // A cursor is one of a bucket's changes in an edition. Past the last, its key is nil.
