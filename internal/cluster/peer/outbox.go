@@ -72,7 +72,13 @@ func (o *Outbox) Send(frames ...[]byte) bool { return o.SendAfter(nil, frames...
 
 // SendAfter is Send for frames that each start with head.
 func (o *Outbox) SendAfter(head []byte, bodies ...[]byte) bool {
-	if o.offer(o.limit, head, bodies) {
+	defer o.Flush()
+	return o.Queue(head, bodies...)
+}
+
+// Queue is SendAfter for a caller that holds a lock. It leaves the system call to a Flush, which must follow.
+func (o *Outbox) Queue(head []byte, bodies ...[]byte) bool {
+	if o.enqueue(o.limit, head, bodies) {
 		return true
 	}
 	o.conn.traffic.sendFailures.Inc()
@@ -114,32 +120,45 @@ func (o *Outbox) sendBelow(ctx context.Context, limit int, head, body []byte) er
 
 // offer sends a frame for each body, each starting with head.
 func (o *Outbox) offer(limit int, head []byte, bodies [][]byte) bool {
+	defer o.Flush()
+	return o.enqueue(limit, head, bodies)
+}
+
+func (o *Outbox) enqueue(limit int, head []byte, bodies [][]byte) bool {
 	for _, body := range bodies {
 		if len(head)+len(body) > MaxFrame {
 			return false
 		}
 	}
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	if len(o.queue) >= limit || o.conn.closed() {
-		o.mu.Unlock()
 		return false
 	}
 	for _, body := range bodies {
 		o.queue = appendFrame(grow(o.queue, len(frameHeader{})+len(head)+len(body)), head, body)
 	}
-	mine := !o.writing
-	burst := mine && time.Since(o.rested) < burstGap
-	direct := mine && !burst && o.raw != nil && len(o.queue) <= directLimit
+	return true
+}
+
+// Flush starts the queued frames on their way. It never blocks.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	if o.writing || len(o.queue) == 0 {
+		o.mu.Unlock()
+		return
+	}
+	burst := time.Since(o.rested) < burstGap
+	direct := !burst && o.raw != nil && len(o.queue) <= directLimit
 	o.writing = true
 	if direct {
 		o.takeLocked()
 	}
 	o.mu.Unlock()
 
-	if mine && (!direct || o.writeDirect()) {
+	if !direct || o.writeDirect() {
 		o.wake <- burst
 	}
-	return true
 }
 
 // writeDirect writes what the socket takes at once, and reports whether more is left.

@@ -17,7 +17,7 @@ import (
 // saves a goroutine switch for every message.
 func (n *Node) drive(event func()) bool {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	defer n.unflushed.flushAfter(&n.mu)
 	if n.raft == nil || n.ctx.Err() != nil { // a disk in doubt must not vote while the node winds down
 		return false
 	}
@@ -142,7 +142,7 @@ func (n *Node) send(m *raftpb.Message) {
 	n.tally.mark(m)
 	if m.GetTo() == n.id {
 		n.step(m)
-	} else if !n.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).worthPacking()) {
+	} else if !n.encoded.queue(n.unflushed.add(n.links.outbox(m.GetTo())), m, n.inlet(m.GetTo()).worthPacking()) {
 		n.raft.ReportUnreachable(m.GetTo())
 	}
 }

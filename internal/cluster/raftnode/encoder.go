@@ -22,13 +22,21 @@ type encoder struct {
 
 // send reports whether an outbox, which may be nil, took the message.
 func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bool {
+	if outbox != nil {
+		defer outbox.Flush()
+	}
+	return e.queue(outbox, m, mayPack)
+}
+
+// queue is send, but leaves the outbox to be flushed.
+func (e *encoder) queue(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bool {
 	if outbox == nil {
 		return false
 	}
 	entries := m.GetEntries()
 	e.head = appendHead(append(e.head[:0], frameMessage), m)
 	if len(entries) == 0 {
-		return outbox.Send(e.head)
+		return outbox.Queue(nil, e.head)
 	}
 	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
 		e.first, e.last = first, last
@@ -40,7 +48,7 @@ func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) boo
 		e.tried = true
 	}
 	if mayPack && len(e.packed) > 0 {
-		return outbox.SendAfter(packedHead(e.head[1:]), e.packed)
+		return outbox.Queue(packedHead(e.head[1:]), e.packed)
 	}
-	return outbox.SendAfter(e.head, e.body)
+	return outbox.Queue(e.head, e.body)
 }

@@ -169,12 +169,12 @@ func (n *Node) ask(everyone bool) {
 	q := question{n.polls.boot, n.polls.last}
 	frame := appendNumbers([]byte{frameQuestion}, q.Boot, q.Number)
 	for _, id := range others {
-		n.links.send(id, frame)
+		n.unflushed.send(n.links.outbox(id), frame)
 	}
 	if leader == n.id {
 		n.hearAnswer(n.id, n.testify(q))
 	} else {
-		n.links.send(leader, frame)
+		n.unflushed.send(n.links.outbox(leader), frame)
 	}
 }
 
@@ -244,7 +244,7 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 				own := n.Store.History()
 				t.Epoch, t.digest = own.Newest().ID, own.Digests.Only(t.Commit)
 			}
-			n.links.send(from, t.frame())
+			n.unflushed.send(n.links.outbox(from), t.frame())
 		})
 	case kind == frameAnswer && len(numbers) >= 4:
 		t := testimony{question: question{numbers[0], numbers[1]}, Term: numbers[2], Commit: numbers[3]}

@@ -162,7 +162,10 @@ func (k *keeper) free(ctx context.Context) error {
 			return err
 		}
 		size, _ := s.file.Size() // without one, it is removed
-		pause, err := time.Duration(0), error(nil)
+		var (
+			pause time.Duration
+			err   error
+		)
 		if k.upgraded.Load() && size >= max(wanted, minSegmentBytes)/2 && size <= 2*maxSegmentBytes {
 			err = k.keepForReuse(s)
 		} else {
