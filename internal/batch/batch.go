@@ -41,6 +41,9 @@ type Spacing struct {
 	Last func() bool
 	// Linger, if set, returns the least spacing of Relaxed batches just now.
 	Linger func() time.Duration
+	// Behind, if set, returns their least spacing while as many as may be are in flight. So
+	// round trips pace them, which follow the disks and the processors, and no timer does.
+	Behind func() time.Duration
 }
 
 // Info describes a batch.
@@ -169,6 +172,9 @@ func (b *Batcher[T]) nextStart() time.Time {
 		spacing = max(spacing, b.spacing.Relaxed)
 		if b.spacing.Linger != nil {
 			spacing = max(spacing, b.spacing.Linger())
+		}
+		if b.spacing.Behind != nil && b.inFlight >= depth {
+			spacing = max(spacing, b.spacing.Behind())
 		}
 	}
 	return b.lastStart.Add(spacing * time.Duration(min(max(b.inFlight, overlap), widest*overlap)) / overlap)

@@ -148,3 +148,20 @@ func TestBatchesFormBehindThoseInFlightAndLingerUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestTripsPaceRelaxedBatchesUnlessTheyTakeTooLong(t *testing.T) {
+	const ms = time.Millisecond
+	for trip, want := range map[time.Duration]time.Duration{2 * ms: 2 * ms, time.Second: 3 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &recorder{trip: trip}
+			b := New(Spacing{Prompt: ms, Behind: func() time.Duration { return 3 * ms }}, r.run)
+			b.Add(Relaxed, 0)
+			synctest.Wait()
+			b.Add(Relaxed, 1)
+			b.Wait()
+			if got := r.starts[1].Sub(r.starts[0]); got != want {
+				t.Errorf("behind a trip of %v a batch left after %v, want %v", trip, got, want)
+			}
+		})
+	}
+}

@@ -43,23 +43,27 @@ func (r *Replica) noteJob() {
 
 // lingers are the spacings of relaxed batches, as multiples of [cores.Linger]: none at
 // a light load, and so many milliseconds at a heavy one. A request waits half as long on average.
-type lingers struct{ onLeader, elsewhere time.Duration }
+// behindOwn is the leader's while its last batch is being committed, and ends with that commit.
+type lingers struct{ onLeader, behindOwn, elsewhere time.Duration }
 
-// A batch that the leader proposes costs every voter a sync and several wake-ups. One
-// that is passed on costs two messages. Keep-alives wait again among the leader's
-// writes. journal/write-waits.md has what other spacings cost.
+// A batch that the leader proposes costs every voter a sync and several wake-ups, so commits
+// pace them. One that is passed on costs two messages. Keep-alives wait again among the
+// leader's writes. journal/write-waits.md and one-sync.md have what other spacings cost.
 var (
-	writeLingers   = lingers{onLeader: 3}
+	writeLingers   = lingers{behindOwn: 3}
 	renewalLingers = lingers{onLeader: 1, elsewhere: 3}
 )
 
 func (r *Replica) spacing(l lingers) batch.Spacing {
-	s := batch.Spacing{Prompt: cores.MostLinger, Last: r.leading, Linger: func() time.Duration {
-		if r.leading() {
-			return l.onLeader * cores.Linger()
+	linger := func(onLeader, elsewhere time.Duration) func() time.Duration {
+		return func() time.Duration {
+			if r.leading() {
+				return onLeader * cores.Linger()
+			}
+			return elsewhere * cores.Linger()
 		}
-		return l.elsewhere * cores.Linger()
-	}}
+	}
+	s := batch.Spacing{Prompt: cores.MostLinger, Last: r.leading, Linger: linger(l.onLeader, l.elsewhere), Behind: linger(l.behindOwn, 0)}
 	if thrift := r.thrift(); thrift > 1 {
 		s.Relaxed = 2 * thrift * cores.MostLinger
 	}
