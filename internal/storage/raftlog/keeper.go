@@ -21,7 +21,7 @@ const (
 	maxSegmentBytes = 16 << 20
 
 	// A freed file waits this long to be used again, but for the last, which waits for good. So as many wait as the load needs.
-	reuseWithin = 3 * time.Second
+	reuseWithin = 5 * time.Second
 
 	// freeRest spreads out removals, whose discards delay other syncs.
 	freeRest = 10 * time.Millisecond
