@@ -15,7 +15,7 @@ const (
 	// with zeros first: fillBytes to a sync, with a rest after each, out of the way of batches.
 	fillBytes = 1 << 20
 	fillRest  = 25 * time.Millisecond
-	// From busyRate bytes a second, batches are too large to gain by that, and the disk has better things to do.
+	// From busyRate bytes a second, the filling could not keep up, and would take the disk from the batches.
 	busyRate = 20 << 20
 	// leastLife is the time that a segment should last.
 	leastLife = 200 * time.Millisecond

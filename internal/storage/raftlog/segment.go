@@ -146,6 +146,20 @@ func (s *segment) readHeader(allowCopy bool) error {
 	return err
 }
 
+// write puts frames at the segment's end. It may use the memory after them.
+func (s *segment) write(frames []byte, at int64) error {
+	if s.reused { // whole pages, or the kernel would first read the rest of an old one from the disk
+		return s.file.WriteAt(stepWrite, append(frames, zeros[:-(at+int64(len(frames)))&(pageSize-1)]...), at)
+	}
+	for piece := range slices.Chunk(frames, len(zeros)) { // as small as those, and for the same reason
+		if err := s.file.WriteAt(stepWrite, piece, at); err != nil {
+			return err
+		}
+		at += int64(len(piece))
+	}
+	return nil
+}
+
 // readAt reads bytes that must be there.
 func (s *segment) readAt(p []byte, at int64) error {
 	_, err := s.file.ReadAt(p, at)

@@ -232,11 +232,7 @@ func (w *writer) write(b *batch) (end int64, err error) {
 			if cap(buf) <= 2*writeBytes {
 				w.buf = buf
 			}
-			at := f.end - int64(len(buf))
-			if w.segment.reused { // or the kernel would first read the rest of an old page from the disk
-				buf = append(buf, zeros[:-f.end&(pageSize-1)]...)
-			}
-			err := w.segment.file.WriteAt(stepWrite, buf, at)
+			err := w.segment.write(buf, f.end-int64(len(buf)))
 			if err != nil || len(rest) == 0 {
 				return f.end, err
 			}
