@@ -46,7 +46,7 @@ func eachExcerpt(view *backend.View, want Want, visit func(excerpt []byte) error
 	if err := b.use(first, visit); err != nil || first.next == 0 { // as when the borrower is level
 		return err
 	}
-	count := min(max(2*runtime.GOMAXPROCS(0)/3, 1), mostReaders)
+	count := min((2*runtime.GOMAXPROCS(0)+2)/3, mostReaders)
 	unread := make(chan stretch, count*stretchesEach)
 	b.stopped = make(chan struct{})
 	var readers sync.WaitGroup

@@ -9,7 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // A crowdSink takes all that it is offered, once its gate is open, and counts the responses and the offers.
@@ -147,6 +150,43 @@ func TestProgressFollowsAWriteThoughEarlierRequestsAreWaiting(t *testing.T) {
 	})
 	c.next()
 	c.expectProgress(2)
+}
+
+func TestLargeCohortsThatMeetHearEachEventOnce(t *testing.T) {
+	const each = indexedAtOnce + 100
+	f, sink := newFixture(t, 0), newCrowdSink()
+	own := func(number int) *pb.WatchCreateRequest { return key(fmt.Sprint(number % 1000)) }
+	streams := sink.join(f, 1, each, own)
+	f.Do(put("other", "2"), put("7", "3"), put("7", "4"))
+	f.awaitSent(streams)
+	sink.responses.Store(0)
+	late := f.hub.Open(sink)
+	streams = append(streams, late)
+	f.hub.await(func() {
+		for i := range 2 * each {
+			create := own(i % each)
+			create.StartRevision = int64(3 + i/each)
+			late.create(verdict{}, create)
+		}
+		for f.hub.catchUp() {
+		}
+		if n := len(f.hub.current.indexes); n != 3 {
+			t.Errorf("the three cohorts have %d indexes between them", n)
+		}
+		f.hub.remove(late.watchers[8])
+		f.Do(put("8", "5"))
+	})
+	f.awaitSent(streams)
+	waittest.Until(t, "the indexes to become one", func() (one bool) {
+		f.hub.await(func() { one = len(f.hub.current.indexes) == 1 })
+		return one
+	})
+	f.Do(put("8", "6"))
+	f.awaitSent(streams)
+	const ofOneKey = each/1000 + 1
+	if got, want := testutil.ToFloat64(f.hub.metrics.events), (2+2+1)*ofOneKey+2*(3*ofOneKey-1); int(got) != want {
+		t.Errorf("%v events were given out, want %d", got, want)
+	}
 }
 
 func TestEventsGoBetweenRequestsThatTakeLong(t *testing.T) {

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// A pass over history ends at passBytes encoded, at passResponses queued, or after
+	// A pass over history ends at passBytes encoded, at passResponses queued, at passMoves joiners, or after
 	// looking at so many events for each watcher that is behind, within these bounds. That
 	// is a few milliseconds' work, and current watchers get their events before the next.
 	passBytes                   = 4 << 20
 	passResponses               = 1 << 16
+	passMoves                   = 4 * indexedAtOnce
 	passEventsEach              = 4
 	leastPassEvents, passEvents = 2048, 8192
 	// gatherPasses is the longest that watchers wait for others to draw level.

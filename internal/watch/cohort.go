@@ -5,20 +5,31 @@ import (
 	"slices"
 )
 
+// indexedAtOnce is the most watchers that are put in an index between two deliveries, which takes a few milliseconds.
+const indexedAtOnce = 4096
+
 // A cohort is the watchers that are at one revision: the current ones, or some that are
 // behind. They have one cursor, so a delivery moves any number of them for the cost of its events.
 type cohort struct {
 	next    int64 // a member's own next counts only if it is higher
 	members []*watcher
-	index   *index // of the members; nil until a delivery needs it
+	// indexes has each member in one of them. A small cohort has none until a delivery needs it.
+	// A large one that joins brings its own, which is emptied into the first little by little.
+	indexes []*index
+	tidied  int // the seat at which that goes on
 }
 
 func (c *cohort) add(w *watcher) {
+	if c.seat(w); c.indexes != nil {
+		c.indexes[0].add(w)
+	} else if len(c.members) >= indexedAtOnce {
+		c.index()
+	}
+}
+
+func (c *cohort) seat(w *watcher) {
 	w.cohort, w.seat = c, int32(len(c.members))
 	c.members = append(c.members, w)
-	if c.index != nil {
-		c.index.add(w)
-	}
 }
 
 func (c *cohort) remove(w *watcher) {
@@ -26,8 +37,8 @@ func (c *cohort) remove(w *watcher) {
 	c.members[w.seat] = c.members[last]
 	c.members[w.seat].seat = w.seat
 	c.members[last], c.members = nil, c.members[:last]
-	if c.index != nil {
-		c.index.remove(w)
+	if w.group != nil {
+		w.group.index.remove(w)
 	}
 	w.next, w.cohort = max(w.next, c.next), nil
 }
@@ -37,22 +48,58 @@ func (c *cohort) merge(other *cohort) *cohort {
 	if len(other.members) > len(c.members) {
 		c, other = other, c
 	}
+	whole := len(other.members) >= indexedAtOnce // so both have indexes
+	if whole {
+		c.indexes = append(c.indexes, other.indexes...)
+	}
 	for _, w := range other.members {
-		w.next, w.group = max(w.next, other.next), nil
-		c.add(w)
+		if w.next = max(w.next, other.next); whole {
+			c.seat(w)
+		} else {
+			w.group = nil
+			c.add(w)
+		}
 	}
 	c.next = max(c.next, other.next)
 	return c
 }
 
-func (c *cohort) indexed() *index {
-	if c.index == nil {
-		c.index = &index{}
-		for _, w := range c.members {
-			c.index.add(w)
+func (c *cohort) index() {
+	c.indexes = []*index{{}}
+	for _, w := range c.members {
+		c.indexes[0].add(w)
+	}
+}
+
+// match appends the groups whose spans hold key.
+func (c *cohort) match(key []byte, groups []*group) []*group {
+	if c.indexes == nil {
+		c.index()
+	}
+	for _, x := range c.indexes {
+		groups = x.match(key, groups)
+	}
+	return groups
+}
+
+// tidy moves some members to the first index, and reports whether there are still others.
+func (c *cohort) tidy() (more bool) {
+	if len(c.indexes) <= 1 {
+		return false
+	}
+	first := c.indexes[0]
+	for range min(indexedAtOnce, len(c.members)) {
+		if c.tidied <= 0 || c.tidied > len(c.members) {
+			c.tidied = len(c.members)
+		}
+		c.tidied--
+		if w := c.members[c.tidied]; w.group.index != first {
+			w.group.index.remove(w)
+			first.add(w)
 		}
 	}
-	return c.index
+	c.indexes = slices.DeleteFunc(c.indexes, func(x *index) bool { return x != first && x.empty() })
+	return len(c.indexes) > 1
 }
 
 // cohorts are in order of cursor. None is empty, and no two have the same.

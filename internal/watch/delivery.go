@@ -40,11 +40,12 @@ type delivery struct {
 	due    bool     // no further revision should join
 
 	bytes, responses, streams int // in all
+	moved                     int // watchers, from one cohort to another
 }
 
 // full reports whether a pass should stop. The cohorts ahead get one that starts where they are.
 func (d *delivery) full() bool {
-	return d.bytes >= passBytes || d.responses >= passResponses || len(d.cohort.members) == 0
+	return d.bytes >= passBytes || d.responses >= passResponses || d.moved >= passMoves || len(d.cohort.members) == 0
 }
 
 // offerAll offers the events from a revision on.
@@ -70,6 +71,7 @@ func (d *delivery) gather(end, reached int64) {
 		if len(d.ahead[0].members) > len(d.cohort.members) { // then its groups take the place of these
 			d.handOut(reached)
 		}
+		d.moved += min(len(d.cohort.members), len(d.ahead[0].members))
 		d.cohort = d.cohort.merge(d.ahead[0])
 	}
 }
@@ -81,7 +83,7 @@ func (d *delivery) offer(event state.Event) {
 		d.reach(revision)
 		d.gather(revision+1, revision)
 	}
-	d.matched = d.cohort.indexed().match(event.Kv.Key, d.matched[:0])
+	d.matched = d.cohort.match(event.Kv.Key, d.matched[:0])
 	takers := d.matched[:0]
 	for _, g := range d.matched {
 		if g.from > d.revision || g.filters(event) {

@@ -174,7 +174,7 @@ func (h *Hub) Run(ctx context.Context) {
 			replaying := h.catchUp()
 			borrowed := h.advanceFromShelf() // also for the watchers that have just caught up
 			h.behind.Store(int64(h.countBehind()))
-			if h.tidyShelf(); borrowed || replaying || h.unsettled {
+			if h.tidyShelf(); h.current.tidy() || borrowed || replaying || h.unsettled {
 				h.inbox.wake.Raise()
 				turn.Stride()
 			}

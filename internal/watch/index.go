@@ -43,6 +43,7 @@ type group struct {
 	selection
 	from    int64 // no member is due an earlier revision
 	members []*watcher
+	index   *index
 	sibling *group // the next with the same span
 	dense   bool   // its last feed had denseBytes
 	feed    *feed  // what the current delivery has for it
@@ -61,6 +62,8 @@ type prefixTable struct {
 	groups map[string]*group
 }
 
+func (x *index) empty() bool { return x.keys == nil && len(x.prefixes) == 0 && x.ranges == nil }
+
 func (x *index) add(w *watcher) {
 	first := x.find(w.span)
 	g := first
@@ -68,7 +71,7 @@ func (x *index) add(w *watcher) {
 		g = g.sibling
 	}
 	if g == nil {
-		g = &group{selection: w.selection, sibling: first, from: w.next}
+		g = &group{selection: w.selection, index: x, sibling: first, from: w.next}
 		x.set(w.span, g)
 	}
 	g.from = min(g.from, w.next)
