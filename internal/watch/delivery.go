@@ -192,19 +192,25 @@ func (d *delivery) shares(g *group) bool {
 
 // handOut queues the feeds, which have every event before end, and moves the cohort there.
 func (d *delivery) handOut(end int64) {
-	out := handout{hub: d.hub, through: end - 1}
-	for i, f := range d.feeds {
-		if prefetchAfter(d.feeds[i:]); d.err == nil {
-			out.share(f)
+	d.cohort.next = max(d.cohort.next, end)
+	for _, ofCrowds := range [...]bool{false, true} { // the others' responses leave first
+		out := handout{hub: d.hub, through: end - 1, prompt: !ofCrowds}
+		for i, f := range d.feeds {
+			if d.err == nil && f.ofCrowd == ofCrowds {
+				prefetchAfter(d.feeds[i:])
+				out.share(f)
+			}
 		}
+		d.responses, d.streams = d.responses+out.responses, d.streams+len(out.streams)
+		out.send()
+	}
+	for _, f := range d.feeds {
 		f.release()
 	}
 	for _, c := range d.chunks {
 		c.release()
 	}
-	d.cohort.next, d.responses, d.streams = max(d.cohort.next, end), d.responses+out.responses, d.streams+len(out.streams)
 	d.feeds, d.chunks, d.tapes, d.held, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, false
-	out.send()
 }
 
 // finish hands out the rest. After a failure there may be gaps, so every stream ends instead.

@@ -12,10 +12,11 @@ import (
 // A feed is the events that a delivery has gathered for one group. So an
 // event costs the same however many watch it, and a watcher however many events it takes.
 type feed struct {
-	group *group
-	runs  []run
-	tail  *tail // the rest of the last revision, if there was no room for it
-	bytes int
+	group   *group
+	ofCrowd bool
+	runs    []run
+	tail    *tail // the rest of the last revision, if there was no room for it
+	bytes   int
 	// taken is the bytes of the last run's revision.
 	taken int
 }
@@ -32,7 +33,7 @@ var spareFeeds = sync.Pool{New: func() any { return new(feed) }}
 
 func newFeed(g *group) *feed {
 	f := spareFeeds.Get().(*feed)
-	f.group, g.feed = g, f
+	f.group, f.ofCrowd, g.feed = g, len(g.members) >= crowdWatchers, f
 	return f
 }
 
@@ -43,15 +44,17 @@ func (f *feed) release() {
 	spareFeeds.Put(f)
 }
 
+// membersAhead is how many watchers are fetched from memory before their turn.
+const membersAhead = 24
+
 // prefetchAfter has the members of the feeds after the first on their way from memory, in two steps.
 func prefetchAfter(feeds []*feed) {
-	const most = 32
-	if len(feeds) > 4 {
+	if len(feeds) > 4 && len(feeds[4].group.members) > 0 {
 		memory.Prefetch(&feeds[4].group.members[0])
 	}
 	if len(feeds) > 2 {
 		members := feeds[2].group.members
-		for _, w := range members[:min(len(members), most)] {
+		for _, w := range members[:min(len(members), membersAhead)] {
 			memory.Prefetch(w)
 		}
 	}

@@ -1,5 +1,7 @@
 package watch
 
+import "github.com/swapline/swapline/internal/memory"
+
 // crowdWatchers is the size of a group whose responses give way to everybody else's.
 const crowdWatchers = 1024
 
@@ -7,6 +9,7 @@ const crowdWatchers = 1024
 type handout struct {
 	hub     *Hub
 	through int64 // the feeds' last revision
+	prompt  bool  // they are not those of crowds
 
 	streams   []*Stream // each has a portion
 	stopped   []stop
@@ -21,7 +24,6 @@ type portion struct {
 	bytes    int
 	last     *parcel // which another of its watchers may have for nothing
 	begun    int64   // the last revision in that
-	prompt   bool    // not all of it is a crowd's
 	stopped  bool    // a watcher has had less than it is due
 }
 
@@ -33,8 +35,11 @@ type stop struct {
 
 func (o *handout) share(f *feed) {
 	var p *parcel // the last that was packed
-	prompt := len(f.group.members) < crowdWatchers
-	for _, w := range f.group.members {
+	members := f.group.members
+	for i, w := range members {
+		if i+membersAhead < len(members) {
+			memory.Prefetch(members[i+membersAhead])
+		}
 		first := f.placeOf(w.next)
 		if first == len(f.runs) {
 			continue
@@ -65,7 +70,7 @@ func (o *handout) share(f *feed) {
 		}
 		p.takers++
 		*to.messages = append(*to.messages, m)
-		to.room, to.bytes, to.prompt = to.room-m.bytes, to.bytes+m.bytes, to.prompt || prompt
+		to.room, to.bytes = to.room-m.bytes, to.bytes+m.bytes
 		w.heard, o.responses, o.events = true, o.responses+1, o.events+p.events
 	}
 	p.seal()
@@ -91,7 +96,7 @@ func (o *handout) send() {
 	o.hub.ledger.add(o.responses * messageBytes)
 	for _, s := range o.streams {
 		s.out.bytes.Add(int64(s.portion.bytes))
-		if s.out.pushAll(s.portion.messages, s.portion.prompt); s.portion.stopped {
+		if s.out.pushAll(s.portion.messages, o.prompt); s.portion.stopped {
 			s.out.awaitRoom()
 		}
 		s.portion = portion{}
