@@ -31,6 +31,8 @@ type Staging struct {
 	behind writeBehind
 	pacer  pacer
 	check  *arrivalCheck
+	// spent says where the time has gone, apart from waiting for the donor.
+	spent struct{ writing, writeBack, paced time.Duration }
 }
 
 // Stage begins to receive a file of the given size. If the disk has no room for
@@ -62,9 +64,11 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 	}
 	for written < len(p) {
 		piece := p[written:min(len(p), written+writeBackStep)]
+		began := time.Now()
 		if err := s.file.WriteAt(stepStageWrite, piece, s.offset); err != nil {
 			return written, err
 		}
+		s.spent.writing += time.Since(began)
 		written += len(piece)
 		s.offset += int64(len(piece))
 		if s.unsent += int64(len(piece)); s.unsent >= writeBackStep {
@@ -93,7 +97,10 @@ func (s *Staging) writeBack() error {
 	began, start := time.Since(s.began), s.behind.offset+s.behind.size
 	s.unsent = 0
 	err := vfs.Do(stepStageWriteBack, func() error { return s.behind.send(s.file, start, s.offset-start) })
-	time.Sleep(s.pacer.pause(began, time.Since(s.began)))
+	ended := time.Since(s.began)
+	pause := s.pacer.pause(began, ended)
+	s.spent.writeBack, s.spent.paced = s.spent.writeBack+ended-began, s.spent.paced+pause
+	time.Sleep(pause)
 	return err
 }
 
@@ -122,7 +129,8 @@ func (s *Staging) Finish(ctx context.Context) (*Staged, error) {
 		return nil, err
 	}
 	h.opts.Logger.Info("swap: stage", "index", staged.event.Index, "bytes", staged.event.Bytes,
-		"duration", time.Since(s.began), "verify", staged.event.Verify)
+		"duration", time.Since(s.began), "verify", staged.event.Verify,
+		"writing", s.spent.writing, "write_back", s.spent.writeBack, "paced", s.spent.paced)
 	return staged, nil
 }
 
