@@ -18,11 +18,10 @@ type Held struct {
 }
 
 // A Basis is the live file, as a source of the records that a snapshot shares with it.
-// It pins the file only during a call. Any number of goroutines may Fill at once.
+// It pins the file only during a call. Any number of goroutines may use it.
 type Basis struct {
 	handle   *Handle
 	diskWait atomic.Int64
-	passed   btree.ID
 }
 
 // Basis returns one that has yet to wait for the disk.
@@ -48,15 +47,6 @@ func (s *Basis) Fill(room, outline []byte) ([]byte, error) {
 	}
 	defer b.release()
 	return b.snapshot.Through(timedReads{b.file.device.File, &s.diskWait}).Fill(room, outline)
-}
-
-// Pass takes each filled extent in order, and drops the records before it from memory. The new file
-// then takes their pages: it pushes out none that is yet to be copied, and a virtual machine's host need find none.
-func (s *Basis) Pass(filled []byte) {
-	if b, err := s.handle.pinFile(); err == nil {
-		defer b.release()
-		s.passed = b.snapshot.Outlived(s.passed, filled, b.file.device.Evict)
-	}
 }
 
 // DiskWait returns how long all calls of Fill together have waited for the disk.

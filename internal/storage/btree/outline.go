@@ -61,19 +61,3 @@ func (s *Snapshot) Fill(room, outline []byte) ([]byte, error) {
 	}
 	return whole, nil
 }
-
-// Outlived visits the ranges of the file whose records all come before those of an extent that Fill has made,
-// so that no later outline needs them. It starts at the record from, and returns where to start next time.
-func (s *Snapshot) Outlived(from ID, filled []byte, visit func(offset, size int64)) (next ID) {
-	h, first := &s.heaps[recordHeap], table(filled).start()
-	first.next()
-	for i := max(h.holder(from), 0); i < h.holder(first.id); i++ {
-		r := h.extents[i].run()
-		// The kernel keeps a group of pages that a range only touches.
-		if before := h.extents[max(i-1, 0)].run(); before.end() == r.offset {
-			r = run{before.offset, before.size + r.size}
-		}
-		visit(r.offset, r.size)
-	}
-	return first.id
-}

@@ -122,26 +122,3 @@ func FuzzOutline(fuzz *testing.F) {
 		}
 	})
 }
-
-func TestNoOutlineNeedsWhatAnEarlierOneHasOutlived(t *testing.T) {
-	f := newFixture(t, 1)
-	for range 12 {
-		f.churn(400, 1000)
-		f.add(randomBytes(f.random, usualExtent))
-		f.commit()
-	}
-	device, basis := f.copyOf()
-	var next ID
-	var outlived int64
-	f.eachOutline(basis, func(outline, _ []byte) {
-		filled, err := basis.Fill(nil, outline)
-		f.must(err)
-		next = basis.Outlived(next, filled, func(offset, size int64) {
-			clear(device.data[offset:][:size])
-			outlived = max(outlived, offset+size)
-		})
-	})
-	if outlived < int64(len(device.data))*3/4 {
-		t.Errorf("only the first %d of %d bytes were outlived", outlived, len(device.data))
-	}
-}
