@@ -44,6 +44,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [write-window](write-window.md) | Why writes wait outside the log under overload |
 | [write-latency](write-latency.md) | Where a write's time goes, staggered flushes, and what did not help |
 | [write-waits](write-waits.md) | How long a write waits for company, and an overlay that a batch does not copy |
+| [the-applier](the-applier.md) | From 17 µs a write to 3: a decoder, a tree for the overlay, lookups side by side, and the cache of rights |
 | [idle-cost](idle-cost.md) | What wakes an idle replica |
 | [failover](failover.md) | Quick elections without a short timeout: after a crash, after silence, and on slow disks |
 | [one-judge](one-judge.md) | Who is fit: stalls timed against the quickest voter, and lag measured in time |

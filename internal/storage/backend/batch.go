@@ -61,7 +61,10 @@ func (h *Handle) dropBatch() {
 
 // Use has the batch take what it can from a preview, until it is given another.
 func (b *Batch) Use(p *Preview) {
-	b.preview = p
+	if b.preview = p; p.used {
+		return
+	}
+	p.used = true
 	for bucket, lookups := range p.lookups {
 		if len(lookups) < 2 {
 			continue

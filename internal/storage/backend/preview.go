@@ -17,6 +17,7 @@ import (
 type Preview struct {
 	from    *layers // while keys are being named
 	base    *base
+	used    bool // by a batch
 	lookups [buckets][]btree.Lookup
 	places  map[uint64]int32 // among a bucket's lookups, by the key's hash plus the bucket
 }
@@ -75,7 +76,7 @@ func (p *Preview) Reset() {
 	if p.base == nil {
 		return
 	}
-	p.base = nil
+	p.base, p.used = nil, false
 	clear(p.places)
 	for b, lookups := range p.lookups {
 		p.lookups[b] = slices.Delete(lookups, 0, len(lookups))
