@@ -203,6 +203,9 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 	if proto.Size(request) > maxWriteBytes {
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
+	if err := s.awaitToken(ctx, tokenWait); err != nil {
+		return none, err
+	}
 	call := rpc.StreamOf(ctx)
 	reply, err := s.replica.Write(memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim()), s.credential(ctx), request)
 	if clients.Of(call).ResendsWrites {

@@ -40,6 +40,9 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 
 func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if state.ReadOnly(request) {
+		if err := s.awaitToken(ctx, 0); err != nil {
+			return nil, err
+		}
 		return query[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
 	}
 	return write[*pb.TxnResponse](ctx, s.server, request)

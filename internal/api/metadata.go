@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // credential returns what the client presented with the call that ctx belongs to.
@@ -56,10 +57,33 @@ func (s *server) check(call *rpc.Stream) error {
 	if sentAway {
 		return cmp.Or(checkLeader(verdict, call), read.ErrBehind)
 	}
-	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) {
+	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) && !mayWriteKeys(call) {
 		return read.ErrBehind
 	}
 	return checkLeader(verdict, call)
+}
+
+// mayWriteKeys picks the calls that etcd's Go client does not send again once they are refused. Their handlers call awaitToken.
+func mayWriteKeys(call *rpc.Stream) bool {
+	switch call.Method() {
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName:
+		return true
+	}
+	return false
+}
+
+// tokenWait is how long a write waits for a starting replica to learn its token's age. It is under most
+// clients' deadlines, so that they hear of a refusal, and are not left with an unknown outcome.
+const tokenWait = 4 * time.Second
+
+// awaitToken comes before the token is used, so that waiting revives none.
+func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
+	for began := time.Now(); s.tokens.Unsure(tokenOf(rpc.StreamOf(ctx))); {
+		if time.Since(began) >= limit || !wait.Sleep(ctx, readyPoll) {
+			return read.ErrBehind
+		}
+	}
+	return nil
 }
 
 // needsState leaves out the services with which an operator looks into a dispute, and settles it.

@@ -22,6 +22,9 @@ func (s *server) takeSimpleWrites(registrar *rpc.Server) {
 		pb.KV_Txn_FullMethodName:         state.SimpleTxn,
 	} {
 		registrar.InlineCalls(method, func(call *rpc.Stream, encoded []byte) bool {
+			if s.tokens.Unsure(tokenOf(call)) {
+				return false
+			}
 			c := s.credentialOf(call)
 			c.Token, _ = auth.Hide(c.Token, s.replica.Version().OrOldest()) // which spares the leader a copy
 			command := simple(c, encoded)

@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,8 +15,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/serve/read"
 )
 
 // Clients other than Go's give a watch up if it is refused, so a replica that has just started must keep them waiting.
@@ -72,4 +75,29 @@ func TestNewWatchWithAnExpiredTokenLeavesNodesOpenWatchesAlone(t *testing.T) {
 		err = fmt.Errorf("the open watch ended: %w", err)
 	}
 	knownbug.FailsAtTimes(t, err)
+}
+
+// etcd's Go client does not send a refused write again, so a restart would fail it.
+func TestStartingReplicaKeepsAWriteWithANewerTokenWaiting(t *testing.T) {
+	s := start(t, 3)
+	_, followers := s.roles()
+	n, others := followers[0], s.Others(followers[0])
+	admin := s.as("", others[0])
+	s.admit(admin, "root")
+	_, err := admin.AuthEnable(s.within(patience))
+	s.must(err)
+	n.Kill()
+	login, err := admin.Authenticate(s.within(patience), "root", "root")
+	s.must(err)
+	s.Partition(cluster.Reset, n)
+	s.run(n)
+	s.metric(n, installs) // it listens
+
+	ctx, kv := metadata.AppendToOutgoingContext(s.within(patience), "token", login.Token), pb.NewKVClient(n.Conn())
+	if _, err := kv.Txn(ctx, &pb.TxnRequest{}, grpc.WaitForReady(true)); !errors.Is(err, read.ErrBehind) {
+		t.Errorf("a read got %v", err)
+	}
+	defer time.AfterFunc(100*time.Millisecond, s.Heal).Stop()
+	_, err = kv.Put(ctx, &pb.PutRequest{Key: []byte("k")})
+	s.must(err)
 }
