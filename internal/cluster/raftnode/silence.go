@@ -114,8 +114,9 @@ func (s *silence) lately() time.Duration {
 // there is less to gain by starting it early, and more to lose by a mistake.
 func (s *silence) patience() time.Duration {
 	n := s.node
+	least := leastSilence
 	if time.Since(s.ledSince.last()) < n.ElectionTimeout { // its rhythm is not yet known
-		return n.ElectionTimeout
+		least = n.ElectionTimeout * 3 / 4 // which leaves time to replace it within the whole
 	}
-	return max(leastSilence, latenessFactor*s.lately()) + 4*n.Routes.Distance() + 2*n.Health.SyncTime()
+	return max(least, latenessFactor*s.lately()) + 4*n.Routes.Distance() + 2*n.Health.SyncTime()
 }

@@ -16,7 +16,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 	r.drive(func() {
 		s := &r.silence
 		r.Routes.SetDistance(0)
-		storetest.Equal(t, "with a new leader", s.patience(), r.ElectionTimeout)
+		storetest.Equal(t, "with a new leader", s.patience(), r.ElectionTimeout*3/4)
 		s.ledSince.beat(s.ledSince.last().Add(-r.ElectionTimeout))
 		s.note(50 * time.Millisecond)
 		storetest.Equal(t, "with a punctual one", s.patience(), 200*time.Millisecond)
