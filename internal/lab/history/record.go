@@ -189,6 +189,8 @@ type Fault struct {
 	Detail string `json:",omitzero"`
 	// Patience is set if no other node was in trouble. Clients of those waited that long for a write, and none may have got an unknown outcome sooner.
 	Patience time.Duration `json:",omitzero"`
+	// Also lists the nodes that failed with it, which are not among those others.
+	Also []int `json:",omitzero"`
 }
 
 // digestPrefix is how much of a value stays readable in a history.

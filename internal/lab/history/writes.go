@@ -39,7 +39,7 @@ func (c *checker) checkFates() {
 		}
 		for _, r := range c.Records {
 			during := f.Call <= r.Call && r.Return <= f.Return && r.Return-r.Call < f.Fault.Patience
-			if during && r.Node != f.Node && r.Outcome == Unknown && r.Txn != nil && r.Txn.mayWrite() {
+			if during && r.Node != f.Node && !slices.Contains(f.Fault.Also, r.Node) && r.Outcome == Unknown && r.Txn != nil && r.Txn.mayWrite() {
 				c.fail(KnownFate, r, "only node %d had failed", f.Node)
 			}
 		}
