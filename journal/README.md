@@ -70,6 +70,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again |
 | [small-read-replicas](small-read-replicas.md) | Why 200 one-core read replicas collapsed: fan-out by cores, timed beats and a second thread |
 | [huge-pages](huge-pages.md) | Merging resident memory into huge pages, and why not a lazier collector |
+| [riding-out-failures](riding-out-failures.md) | The scenes and simulator cases for a leader's, a zone's and a restart's failures, and what they found |
 | [placement](placement.md) | Zones, the preferred leader, draining, and one census for discovery and balance |
 
 ## Clients

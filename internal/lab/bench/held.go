@@ -24,8 +24,11 @@ func heldGates(r *Result, s Summary) []Gate {
 	if s.During.Window.Length() > 0 && !r.ridesOut() {
 		list = append(list, windowGates(r.Record, s.During.Window, "fault", r.Fault.Swaps())...)
 	}
-	// The events of a cancelled watch never come, and so are in no percentile.
-	list = append(list, Gate{"no watch falls behind the history", r.Record.Rewatches == 0, Count(r.Record.Rewatches) + " cancelled"})
+	// The events of a cancelled watch never come, and so are in no percentile. But a quiet watch whose replica
+	// fails without warning resumes from its last event, which no store need still have.
+	if !r.ridesOut() || r.Fault == RollingRestart {
+		list = append(list, Gate{"no watch falls behind the history", r.Record.Rewatches == 0, Count(r.Record.Rewatches) + " cancelled"})
+	}
 	if lapse := r.Record.Sum(record.Whole, record.Lapse); lapse.Count > 0 {
 		list = append(list, Gate{"abandoned leases end", lapse.Failed == 0, Short(lapse.Max) + " late"})
 	}

@@ -11,8 +11,12 @@ import (
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
-// longestRedial caps the pause between attempts to reach a dead replica.
-const longestRedial = 2 * time.Second
+const (
+	// longestRedial caps the pause between attempts to reach a dead replica.
+	longestRedial = 2 * time.Second
+	// detoursOver is the time over which the agents of a silent replica connect elsewhere. They borrow connections meanwhile.
+	detoursOver = 3 * time.Second
+)
 
 // agent is one client of the store: a machine, a proxy for many, or an API server. It keeps
 // a connection, renews some leases over it, and follows some keys with watches.
@@ -132,10 +136,13 @@ func (a *agent) lose(l *link, err error) {
 	s := a.shard
 	a.link, s.obstacle = nil, err
 	s.loop.After(client.CallTimeout, l.Close) // calls on it may still succeed
-	s.loop.After(resendAfter, func() { a.connect(resendAfter) })
-	if client.Silent(err) {
-		a.detour()
+	pause := resendAfter
+	if client.Silent(err) { // all of a replica's agents notice together, and one thread could not dial for them at once
+		pause = rand.N(detoursOver)
+		s.loop.After(pause, a.detour)
+		pause += detoursOver
 	}
+	s.loop.After(pause, func() { a.connect(resendAfter) })
 }
 
 // drop gives up the agent's watches and dials again at once. It returns the connection for closing, or nil if there was none.

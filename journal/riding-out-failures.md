@@ -1,0 +1,1 @@
+# Riding out failures
