@@ -114,9 +114,10 @@ func (s *silence) lately() time.Duration {
 // there is less to gain by starting it early, and more to lose by a mistake.
 func (s *silence) patience() time.Duration {
 	n := s.node
-	least := leastSilence
-	if time.Since(s.ledSince.last()) < n.ElectionTimeout { // its rhythm is not yet known
-		least = n.ElectionTimeout * 3 / 4 // which leaves time to replace it within the whole
+	// The most leaves time to replace it within the election timeout. A new leader gets that, since its rhythm is not yet known.
+	allowed := n.ElectionTimeout * 3 / 4
+	if time.Since(s.ledSince.last()) >= n.ElectionTimeout {
+		allowed = min(allowed, latenessFactor*s.lately())
 	}
-	return max(least, latenessFactor*s.lately()) + 4*n.Routes.Distance() + 2*n.Health.SyncTime()
+	return max(leastSilence, allowed) + 4*n.Routes.Distance() + 2*n.Health.SyncTime()
 }

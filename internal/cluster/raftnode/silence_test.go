@@ -23,6 +23,8 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 		s.note(150 * time.Millisecond)
 		s.note(100 * time.Millisecond)
 		storetest.Equal(t, "with one that has been late", s.patience(), 450*time.Millisecond)
+		s.note(r.ElectionTimeout)
+		storetest.Equal(t, "with one that has been very late", s.patience(), r.ElectionTimeout*3/4)
 		s.worstAt = s.worstAt.Add(-2 * latenessMemory)
 		r.Routes.SetDistance(100 * time.Millisecond)
 		storetest.Equal(t, "with a distant one that was late long ago", s.patience(), 600*time.Millisecond)
