@@ -28,7 +28,8 @@ const (
 // limit takes a whole period's allowance at once, though, and then holds every
 // write for the rest of the period, the syncs of any log on it included. So
 // once stalls keep coming, the steps are spread out evenly. A stall by itself
-// means nothing: any disk, and any thread, is held up now and then. Times count from the start.
+// means nothing: any disk, and any thread, is held up now and then. Nor does it slow down
+// for stalls that come at any pace, as on a disk that others fill. Times count from the start.
 type pacer struct {
 	size     int64         // of the file
 	interval time.Duration // between two steps; zero while there is no pacing
@@ -58,7 +59,11 @@ func (p *pacer) pause(began, now time.Duration) time.Duration {
 
 // stall takes note of one. A spell runs from the end of one stall to the end of another, so it spans whole periods of a rate limit.
 func (p *pacer) stall(began, now time.Duration) {
-	if p.interval > 0 {
+	switch {
+	case float64(p.interval) > float64(p.safe)/headroom: // it came under the limit, so pacing is no cure
+		p.interval, p.spell = 0, stallSpell{began: now}
+		return
+	case p.interval > 0:
 		p.interval = p.safe
 	}
 	took := now - p.spell.began

@@ -96,3 +96,25 @@ func TestPacerLetsGoOnceALimitIsLifted(t *testing.T) {
 		t.Fatalf("took %v, against 1.9 s unpaced and 10 s at the limit", took)
 	}
 }
+
+// The disk is full of others' writes, so it stalls as often at any pace.
+func TestPacerGivesUpOnStallsThatComeAtAnyPace(t *testing.T) {
+	for name, c := range map[string]struct {
+		stalls  func(step int) bool
+		unpaced time.Duration
+	}{
+		"all along":              {func(step int) bool { return step%3 == 0 }, 6 * time.Second},
+		"often, and then rarely": {func(step int) bool { return step < 40 || step%40 == 0 }, 1960 * time.Millisecond},
+	} {
+		step := 0
+		took, _ := simulate(func(began time.Duration) time.Duration {
+			if step++; c.stalls(step) {
+				return began + 15*time.Millisecond
+			}
+			return began
+		})
+		if took > c.unpaced*5/4 {
+			t.Errorf("stalls %s: took %v, against %v unpaced", name, took, c.unpaced)
+		}
+	}
+}
