@@ -11,6 +11,10 @@ const (
 	// of the process makes one slow lap, and its backlog is worked off in the next.
 	slowLap  = 200 * time.Millisecond
 	slowLaps = 2
+	// A flood would make the last of those laps take seconds. So that one counts from lostLap
+	// on, unless the poller has lately stood still for longStop, as it does in a pause.
+	lostLap  = 500 * time.Millisecond
+	longStop = 400 * time.Millisecond
 )
 
 // Bulk work rests while requests queue: see [cores.NoteQueue]. Laps over briskLap
@@ -28,10 +32,12 @@ type Laps struct {
 	// Throttle hears of each lap.
 	Throttle *Throttle
 
-	began  time.Time // zero between laps
-	visits int       // in this lap
-	slow   int       // laps in a row before this one
-	burst  time.Time // when it began; zero after a brisk lap
+	began   time.Time // zero between laps
+	visits  int       // in this lap
+	slow    int       // laps in a row before this one
+	burst   time.Time // when it began; zero after a brisk lap
+	moved   time.Time // when a pass last began or ended
+	excused int       // laps, this one included, that may be a pause's
 }
 
 // BeginPass returns the wait of the calls that a pass will find.
@@ -40,19 +46,28 @@ func (l *Laps) BeginPass(now time.Time) Wait {
 		l.began = now
 	}
 	cores.NoteQueue(l.queueingSince(now))
-	if l.slow < slowLaps {
+	l.move(now)
+	if l.slow < slowLaps && (l.slow < slowLaps-1 || l.excused > 0 || now.Sub(l.began) < lostLap) {
 		return Wait{}
 	}
 	return Wait{Age: now.Sub(l.began), Lasting: true}
 }
 
+func (l *Laps) move(now time.Time) {
+	if now.Sub(l.moved) > longStop {
+		l.excused = slowLaps
+	}
+	l.moved = now
+}
+
 // EndPass ends the lap too, unless more sockets are ready and the lap has made fewer
 // visits than there are sockets. A busy one is always ready again.
 func (l *Laps) EndPass(now time.Time, visits, sockets int, more bool) (lap time.Duration, over bool) {
+	l.move(now)
 	if l.visits += visits; more && l.visits < sockets {
 		return 0, false
 	}
-	lap = now.Sub(l.began)
+	lap, l.excused = now.Sub(l.began), max(l.excused-1, 0)
 	if l.slow++; lap <= slowLap {
 		l.slow = 0
 	}

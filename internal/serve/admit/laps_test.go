@@ -75,3 +75,27 @@ func TestABurstIsOneQueueAndLastingOverloadIsMany(t *testing.T) {
 	l.Idle()
 	expect("when a full pass has left nothing", time.Time{})
 }
+
+func TestASuddenFloodIsRefusedWithinItsSecondLap(t *testing.T) {
+	const pass = 100 * time.Millisecond
+	for stop, want := range map[time.Duration]bool{0: true, time.Second: false} {
+		l := Laps{Throttle: new(Throttle)}
+		now := time.Now()
+		refuses := func(passes int) (refused bool) {
+			for range passes {
+				refused = KeyRead.Refuses(l.BeginPass(now))
+				now = now.Add(pass)
+				l.EndPass(now, 1, passes, true)
+			}
+			return refused
+		}
+		for range 3 {
+			refuses(1)
+		}
+		now = now.Add(stop)
+		if first, second := refuses(10), refuses(10); first || second != want {
+			t.Errorf("after a stop of %v, the first long lap refuses reads: %t, and the second: %t", stop, first, second)
+		}
+		l.Idle()
+	}
+}
