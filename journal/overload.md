@@ -151,4 +151,19 @@ Three replicas on two cores with 300 connections hold 30,000 reads and 3,000 wri
 | Four times | a8a9fc5 | 107,900 | 2,100, and still falling | 1.25 s |
 | Four times | One in 16 | 66,100 | 6,590 | 2.36 s |
 
-At four times the load that share was too large: writes got twice their held rate, and reads were refused for it. So it now shrinks to one in 32 as the queue's delay nears 300 ms.
+At four times the load that share was too large: writes got twice their held rate, and reads were refused for it. It is now one in 25, and past a delay of 250 ms it shrinks with the delay's square.
+The limit also grew between the ends of long laps, since only those can cut it. It now waits for the lap's verdict.
+
+With 6,000 connections, the same two cores hold 25,000 reads and 2,500 writes a second. Six cores made the load. The host's speed varied, so compare only within a pair. The later builds also have other work on writes.
+
+| Load | Build | Linearizable reads answered a second | Writes a second | Longest attempt at a read |
+|---|---|---|---|---|
+| Twice | a8a9fc5 | 45,000 | 390 | 453 ms |
+| Twice | One in 25 | 45,100 | 1,990 | 437 ms |
+| Five times | a8a9fc5 | 37,400 | 80 | 1.8 s |
+| Five times | One in 25 | 50,700 | 1,790 | 5.0 s |
+| Five times | No share, in turn with the next | 55,600, 27,900 | 720, 790 | 1.6, 4.2 s |
+| Five times | One in 25 | 48,400, 40,000 | 1,180, 1,050 | 1.2, 4.2 s |
+
+I blamed the share for the waits of seconds, but they came without it too. A log of the laps put them at the flood's start: nothing was refused until two slow laps had ended, and the second took up to 3.5 s.
+That lap now counts from 500 ms on. A pause of the process, which any stop of 400 ms is taken for, still refuses nothing.

@@ -13,7 +13,6 @@ package read
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +29,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // ErrBehind refuses a call that this replica cannot prove right. Clients retry it.
@@ -119,7 +119,7 @@ type Reader struct {
 	// listers are the large lists that wait for a peer.
 	listers crowd
 	// rides counts the carriages that are under way.
-	rides sync.WaitGroup
+	rides wait.Group
 	// congestedAt is when a round last found the network congested, if one has.
 	congestedAt atomic.Pointer[time.Time]
 	remoteness  remoteness
@@ -160,6 +160,6 @@ func (r *Reader) Gather(burst func()) {
 func (r *Reader) Drain() {
 	r.local.Wait() // first, since its reads may go on to a round
 	r.rounds.Wait()
-	r.rides.Wait()
+	r.rides.Close()
 	r.pins.Close()
 }

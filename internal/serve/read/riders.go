@@ -116,15 +116,20 @@ func (r *Reader) carry(round Round, riders []rider) {
 		return
 	}
 	for share := range slices.Chunk(riders, ridersInCall) {
-		r.rides.Go(func() {
+		c := &carriage{reader: r, riders: share}
+		if !r.rides.Enter() {
+			c.refuse(ErrBehind)
+			continue
+		}
+		go func() {
+			defer r.rides.Leave()
 			ctx, cancel := context.WithTimeout(r.life, longestRide)
 			defer cancel()
-			c := &carriage{reader: r, riders: share}
 			if round.Err == nil {
 				r.forward(ctx, round, c)
 			}
 			r.conclude(ctx, round, c)
-		})
+		}()
 	}
 }
 

@@ -103,3 +103,11 @@ func TestHaltingPeersThatGoSilentDelayNoListByOver500ms(t *testing.T) {
 		})
 	}
 }
+
+func TestAListThatComesAfterTheDrainIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := leftBehind(t, time.Millisecond, 0)
+		r.Drain()
+		storetest.Equal(t, "its error", (<-startList(r, everyKey())).err, ErrBehind)
+	})
+}
