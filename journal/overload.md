@@ -167,3 +167,4 @@ With 6,000 connections, the same two cores hold 25,000 reads and 2,500 writes a 
 
 I blamed the share for the waits of seconds, but they came without it too. A log of the laps put them at the flood's start: nothing was refused until two slow laps had ended, and the second took up to 3.5 s.
 That lap now counts from 500 ms on. A pause of the process, which any stop of 400 ms is taken for, still refuses nothing.
+In two pairs at five times the load, the longest attempt was 0.9 and 2.9 s with that, and 0.8 and over 5 s without. A single pass can take 400 ms on such cores, and then passes for a pause. The 500 ms are still missed there.

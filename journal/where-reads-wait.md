@@ -78,4 +78,7 @@ The direct fleet's profile is flat. Sending to clients is 23%, at 13 µs a call,
 Accepting and closing are 4% while a third of the clients reconnect.
 With TLS and authentication, the cipher, the records and the token add about 9% to the steady state, and handshakes 10% more while clients reconnect.
 
+Three voters on five cores answered 371,000 pipelined reads a second over 500,000 keys, against 321,000 at a8a9fc5, in one pair. That is 12 µs each, and 1,200,000 on nine cores would need 7.5.
+On a lone replica with 120,000 keys, half of a read was its lookup and record, and a third the front end, no part of which was over 5%.
+
 At a quarter of its size the `crowd` scene passes every gate, with a longest read of 463 ms. The load generator's own longest lap is 447 ms of that.
