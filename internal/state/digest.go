@@ -131,12 +131,11 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 	if open.last+1 < first { // the mark was moved without entries
 		open.last, open.sums = first-1, nil
 	}
+	closed := 0
 	for open.last < b.Mark().Index {
 		if (open.last+1)%pageEntries == 0 && len(open.sums) > 0 {
-			if err := closePage(b, open); err != nil {
-				return err
-			}
-			open.sums = nil
+			closePage(b, open)
+			open.sums, closed = nil, closed+1
 		}
 		open.last++
 		entry := fingerprint(open.last)
@@ -146,16 +145,17 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 		sum += entry.Sum
 		open.sums = binary.BigEndian.AppendUint32(open.sums, uint32(sum))
 	}
-	open.store(b, schema.DigestKey)
-	return nil
+	if open.store(b, schema.DigestKey); closed == 0 {
+		return nil
+	}
+	return dropPages(b, func(old digestPage, dropped int) bool { return dropped < closed*prunedPages && old.compactedIn(b) })
 }
 
 // closePage keeps no page that made no revision, or an idle store would grow for ever.
-func closePage(b *backend.Batch, page digestPage) error {
+func closePage(b *backend.Batch, page digestPage) {
 	if page.revisedAt >= page.first() {
 		page.store(b, closedPageKey(page.last))
 	}
-	return dropPages(b, func(old digestPage, dropped int) bool { return dropped < prunedPages && old.compactedIn(b) })
 }
 
 // dropPages deletes the oldest closed pages, for as long as drop agrees.
