@@ -16,17 +16,17 @@ type Batch struct {
 	spill   spill
 	preview *Preview
 	// lastRead is what a key held when it was read, unless its bucket has been written since. A write follows a read or two of its key.
-	lastRead write
+	lastRead entry
 }
 
-// write is one Put or Delete of a batch.
-type write struct {
+// An entry is what a key of a bucket holds.
+type entry struct {
 	bucket Bucket
 	change
 }
 
-func (w *write) is(bucket Bucket, key []byte) bool {
-	return w.key != nil && w.bucket == bucket && bytes.Equal(w.key, key)
+func (e *entry) is(bucket Bucket, key []byte) bool {
+	return e.key != nil && e.bucket == bucket && bytes.Equal(e.key, key)
 }
 
 // Begin starts a batch on the published view. Only the applier may call it.
@@ -54,8 +54,6 @@ func (h *Handle) dropBatch() {
 		h.batch.spill.drop()
 		h.batch = nil
 		h.settings.forget()
-		clear(h.writes)
-		h.writes = h.writes[:0]
 	}
 }
 
@@ -86,7 +84,7 @@ func (b *Batch) Get(bucket Bucket, key []byte) ([]byte, error) {
 		return b.lastRead.value, nil
 	}
 	if c, ok := b.previewed(bucket, key); ok {
-		b.lastRead = write{bucket, c}
+		b.lastRead = entry{bucket, c}
 		return c.value, nil
 	}
 	return b.layers.Get(bucket, key)
@@ -140,7 +138,6 @@ func (b *Batch) write(bucket Bucket, c change) {
 		b.handle.settings.forget()
 	}
 	b.written += len(c.key) + len(c.value) + entryOverhead
-	b.handle.writes = append(b.handle.writes, write{bucket, c})
 }
 
 // Written returns about how much memory the batch's writes hold, those that later ones replaced too.
@@ -166,9 +163,7 @@ func (b *Batch) Publish() {
 	next.upper, next.mark = b.upper, b.mark
 	if now.upper != b.parent.upper {
 		next.upper = h.fork(now.upper)
-		for _, w := range h.writes {
-			next.upper.set(w.bucket, w.change)
-		}
+		b.upper.repeatOn(next.upper)
 	}
 	h.lastCounts = next.upper.counts
 	h.publish(now.generation, next)

@@ -103,9 +103,8 @@ type Handle struct {
 
 	view atomic.Pointer[View] // stored under mu
 
-	// The applier's open batch, its writes, and what it has read of Settings.
+	// The applier's open batch, and what it has read of Settings.
 	batch    *Batch
-	writes   []write
 	settings settingsMemo
 	// lastCounts are those of the overlay that the applier published last.
 	lastCounts changeCounts

@@ -42,12 +42,13 @@ type weighing struct {
 // A fork is the next edition of the same trees. It adds versions to their nodes, which
 // earlier editions pass over, so a batch copies nothing.
 type overlay struct {
-	trees   [buckets]*keyTree
-	records recordList // in place of a tree
-	counts  changeCounts
-	edition uint32
-	bytes   int
-	series  *series // nil while there are no changes
+	trees     [buckets]*keyTree
+	records   recordList // in place of a tree
+	inherited int        // so many of those are from earlier editions
+	counts    changeCounts
+	edition   uint32
+	bytes     int
+	series    *series // nil while there are no changes
 	// expected is how large the overlay before this one grew.
 	expected changeCounts
 }
@@ -85,7 +86,7 @@ type series struct {
 	filter filter
 	// latest is the edition of the last fork, and touched the nodes that have a version of it.
 	latest  uint32
-	touched []*node
+	touched [buckets][]*node
 
 	nodes    slab[node]
 	versions slab[version]
@@ -143,16 +144,21 @@ func (o *overlay) fork() *overlay {
 		switch s.latest {
 		case o.edition:
 		case o.edition + 1:
-			for _, n := range s.touched {
-				n.newest.Store(n.newest.Load().older)
+			for _, nodes := range s.touched {
+				for _, n := range nodes {
+					n.newest.Store(n.newest.Load().older)
+				}
 			}
 		default:
 			panic("backend: a fork of an overlay that has been superseded")
 		}
-		s.latest, s.touched = o.edition+1, s.touched[:0]
+		s.latest = o.edition + 1
+		for b := range s.touched {
+			s.touched[b] = s.touched[b][:0]
+		}
 	}
 	next := *o
-	next.edition++
+	next.edition, next.inherited = o.edition+1, len(o.records)
 	return &next
 }
 
@@ -195,9 +201,30 @@ func (o *overlay) set(b Bucket, c change) {
 	if old != nil && old.edition == o.edition {
 		v.older = old.older // no other edition has seen old
 	} else {
-		s.touched = append(s.touched, n)
+		s.touched[b] = append(s.touched[b], n)
 	}
 	n.newest.Store(v)
+}
+
+// repeatOn makes the changes of o's own edition, which must be the latest, in an overlay that lies on the state before them.
+func (o *overlay) repeatOn(other *overlay) {
+	if o.series == nil {
+		return
+	}
+	var key [RecordKeySize]byte
+	for _, r := range o.records[o.inherited:] {
+		other.set(Records, change{key: appendRecordKey(key[:0], r.ID), value: r.Data})
+	}
+	for b, nodes := range o.series.touched {
+		for _, n := range nodes {
+			v := n.newest.Load()
+			c := change{n.key, v.value, v.weighing}
+			if v.older != nil {
+				c.replaced, c.known, c.gained = v.older.weight, true, v.gained-v.older.gained
+			}
+			other.set(Bucket(b), c)
+		}
+	}
 }
 
 // get returns a key's change, if it has one. hash is the key's. Like the methods that follow, it is not for Records.

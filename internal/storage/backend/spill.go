@@ -55,8 +55,6 @@ func (b *Batch) Spill() error {
 	b.spill.drop()
 	b.spill.draft = f.pin(draft)
 	b.base, b.upper, b.written = b.spill.draft, noChanges.fork(), 0
-	clear(b.handle.writes)
-	b.handle.writes = b.handle.writes[:0]
 	return nil
 }
 
@@ -71,10 +69,9 @@ func (b *Batch) borrowFile() error {
 	}
 	b.parent.Release()
 	b.parent = h.Pin()
+	written := b.upper
 	b.base, b.lower, b.upper = b.parent.base, noChanges, noChanges.fork()
-	for _, w := range h.writes {
-		b.upper.set(w.bucket, w.change)
-	}
+	written.repeatOn(b.upper)
 	return nil
 }
 
