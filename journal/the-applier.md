@@ -38,6 +38,9 @@ A second series, on three cores. Other work on the cache and the flusher landed 
 | A key is looked up once, and its old weight goes to the flusher | 3.4, 3.4, 4.0 | 7.4, 7.0, 8.1 |
 | Prefetching (`69a6837`) | 2.5, 3.1, 2.5 | 5.6, 6.9, 5.5 |
 
+Two more parts were 6% each in a replica's profile, and are gone: a list of every write, kept for the rare flush that comes while a batch is open, and a scan for old digests
+every 128 entries. The benchmark cannot tell the difference: 2.7, 2.2 and 3.0 µs against 2.6, 2.7 and 2.9.
+
 On one core, with 200,000 keys, the process's time for a write:
 
 | Batches | Before | After |
@@ -47,7 +50,8 @@ On one core, with 200,000 keys, the process's time for a write:
 | One write each | 22.8, 23.9, 21.5 | 16.0, 18.9, 13.5 |
 
 A large deletion takes 1.4 µs a key against 1.9, and 2.5 to 2.7 against 3.2 to 3.6 for a lease's keys. Three voters on nine cores, with values of 250 to 750 B, held 150,000 compare-and-swaps a second in one run
-(p99 217 ms). Offered 200,000 puts, they answered 149,000 with the leader's applier 62% busy.
+(p99 217 ms). Offered 200,000 puts, they answered 149,000 before the prefetching and 160,000 after it, in one run each. The appliers then took about 4 µs a write,
+were busy up to 85% of the time, and spent up to a tenth more reporting to raft under its lock.
 
 ## The decoder
 
