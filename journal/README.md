@@ -18,7 +18,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [swap-backend](swap-backend.md) | One view and one writer a file, so that the three classic failures cannot arise |
 | [extents](extents.md) | Replacing bbolt with a tree that writes each megabyte once. The entries on deferring, sparing and pacing describe the engine that it replaced |
 | [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
-| [a-swap-that-ends](a-swap-that-ends.md) | Holding the log by the size of the file, against sending it beside the file; a file that overtakes a slow applier |
+| [a-swap-that-ends](a-swap-that-ends.md) | Holding the log by the size of the file, against sending it beside the file; a file that overtakes a slow applier; the pacer and the applier's share |
+| [sending-the-difference](sending-the-difference.md) | Filling in a snapshot from the old file, and compressing within a budget |
 | [transfer](transfer.md) | Compression, skipping free pages, and pacing |
 | [resuming-transfers](resuming-transfers.md) | Limits that ended slow transfers, and going on after a broken link |
 | [large-file-swap](large-file-swap.md) | Why the swap failed with a large file: compaction, not the transfer |
