@@ -2,7 +2,7 @@
 
 ## The problem
 
-A replica that was away for seconds was sent the whole file, compressed, though it held most of it. Compression was about half of a transfer's CPU, on a machine that had none to spare.
+A replica that was away for seconds was sent the whole file, compressed, though it held most of it. Compression was a quarter to a half of a transfer's CPU, on a machine that had none to spare.
 b32ac4e had built a difference for 6,000 writes a second. The question was whether much is left to reuse at 40,000.
 
 ## The design
