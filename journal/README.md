@@ -65,6 +65,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [peer-transport](peer-transport.md) | Frames on a socket, and calls that say whether they ran |
 | [full-network](full-network.md) | What a saturated network did to reads and leases, and how the cluster now rides it out |
 | [fate-of-a-write](fate-of-a-write.md) | Stamps, markers and plain results: what became of a write whose reply was lost |
+| [the-write-path](the-write-path.md) | Writes with no goroutine, a window that follows the applier, and fewer refusals |
 | [read-replica-tree](read-replica-tree.md) | A tree of read replicas, against raft learners |
 | [busy-and-frozen-upstreams](busy-and-frozen-upstreams.md) | Rounds that skip a busy inner replica, leaving a silent one early, and packed feeds |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |
