@@ -14,8 +14,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/swapline/swapline/internal/memory"
 )
 
 // Prefix holds every key that a benchmark touches.
@@ -45,8 +43,6 @@ const (
 	// corpusBytes is far more than a compressor's window, so that values
 	// seldom repeat each other within one.
 	corpusBytes = 32 << 20
-	// After prefetchedBytes of a text, the processor fetches the rest ahead by itself.
-	prefetchedBytes = 768
 )
 
 // Dataset is a fleet's configuration: groups of the same number of keys, each under a prefix.
@@ -140,7 +136,9 @@ func (s Stamp) body() []byte {
 	return Text(random.Uint64(), min(max(size, smallestValue), largestValue)-stampBytes)
 }
 
-func readStamp(value []byte) (Stamp, error) {
+// Check reads the stamp of a value, and fails unless every other byte is as
+// the stamp says.
+func Check(value []byte) (Stamp, error) {
 	var raw [stampBytes / 2]byte
 	if len(value) < stampBytes {
 		return Stamp{}, fmt.Errorf("a value of only %d bytes", len(value))
@@ -148,28 +146,10 @@ func readStamp(value []byte) (Stamp, error) {
 	if _, err := hex.Decode(raw[:], value[:stampBytes]); err != nil {
 		return Stamp{}, fmt.Errorf("a value with a broken stamp: %w", err)
 	}
-	return Stamp{
+	s := Stamp{
 		Key:    int(binary.BigEndian.Uint64(raw[0:])),
 		Serial: binary.BigEndian.Uint64(raw[8:]),
 		Due:    time.UnixMicro(int64(binary.BigEndian.Uint64(raw[16:]))),
-	}, nil
-}
-
-// Prefetch has the text that Check will compare with a value on its way from memory. It returns the key that the value names.
-func (d Dataset) Prefetch(value []byte) (key int) {
-	s, _ := readStamp(value) // Check reports that
-	s.Small = d.Small(s.Key)
-	body := s.body()
-	memory.PrefetchBytes(body[:min(len(body), prefetchedBytes)])
-	return s.Key
-}
-
-// Check reads the stamp of a value, and fails unless every other byte is as
-// the stamp says.
-func Check(value []byte) (Stamp, error) {
-	s, err := readStamp(value)
-	if err != nil {
-		return s, err
 	}
 	for _, s.Small = range [...]bool{true, false} {
 		if bytes.Equal(value[stampBytes:], s.body()) {

@@ -10,28 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
-	"github.com/swapline/swapline/internal/memory"
 )
-
-// eventsAhead is how many events before its check the memory for one is fetched.
-const eventsAhead = 2
-
-// hearEvents checks a response's events. Half of that is waiting for memory, unless that is asked for early.
-func (a *agent) hearEvents(w *watcher, events []*mvccpb.Event) {
-	s, now := a.shard, time.Now()
-	for i, event := range events {
-		if i+eventsAhead < len(events) {
-			later := events[i+eventsAhead]
-			if id := s.Data.Prefetch(later.GetKv().GetValue()); w.has(id) {
-				memory.Prefetch(&w.heard[id-w.first])
-			}
-			if later.PrevKv != nil {
-				s.Data.Prefetch(later.PrevKv.Value)
-			}
-		}
-		s.right(a.hearEvent(w, event, now))
-	}
-}
 
 // hearEvent makes sure that an event is whole, for this watcher, and the very next one of its key.
 func (a *agent) hearEvent(w *watcher, event *mvccpb.Event, now time.Time) error {

@@ -153,7 +153,10 @@ func (a *agent) hear(stream *watchStream, reply *pb.WatchResponse) {
 	case len(reply.Events) == 0:
 		w.progress(reply)
 	default:
-		a.hearEvents(w, reply.Events)
+		now := time.Now()
+		for _, event := range reply.Events {
+			s.right(a.hearEvent(w, event, now))
+		}
 	}
 }
 
