@@ -100,6 +100,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [short-lease-budget](short-lease-budget.md) | Asking a relay and moving a holder by the time that its lease has left |
 | [cheap-keep-alives](cheap-keep-alives.md) | Renewals that write nothing, and why a starved leader lost short leases |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
+| [watch-groups](watch-groups.md) | Groups of like watchers, a few senders and turns for requests, in place of a sharded hub |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |
 | [peers-and-clients](peers-and-clients.md) | Keeping a client's certificate, and other local users, off the peer port |

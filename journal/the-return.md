@@ -22,10 +22,54 @@ Earlier tests had missed it: their watchers each took a small part of the events
 The line's own flow control does the pacing, so the protocol is unchanged, and a request still comes from one view. A request whose watchers all wait for their clients
 ends after 250 ms, or gives its turn to other parked watchers.
 
+### A missed wake-up
+
+The first shelf (67fc2ba) still took 2.3 to 3.1 s for 280,000 events. We blamed the client's window, then the socket, then Go's scheduler, and timers on each showed them all idle.
+The hub tried the head before its pass. A watcher that the pass made current then waited for the borrower's 50 ms timer, at every stall. With the order changed (6929206) it took 1.1 s.
+The benchmark had shown it all along, as runs of 0.5 and 7 µs a write that we had put down to noise. The test now requires that the client waits for no timer.
+
+## The stages
+
+Three replicas on nine cores at 32,000 writes a second, one of them paused for 9 s, and a watcher of everything with previous values on each. The backlog was 322,000 events, or 589 MB. One traced run, at e10d6d8:
+
+| Stage | Took | Its floor |
+|---|---|---|
+| Noticing the lag: one read round | 11 ms | A round trip |
+| Asking, up to the first excerpt | 3 ms | The same |
+| The lender's reading and encoding | About 1.4 s of processor | 0.8 s: a system call for each previous value, and two copies |
+| Its writing to the line | 0.38 s | 0.3 s: a checksum and a copy |
+| Matching, at the borrower | 0.13 s | Next to nothing |
+| Writing to the client | 0.40 s | 0.3 s: two copies |
+| The load generator's reading and checking, from its profile | About 0.8 s | Not the server's |
+| All, since they overlap | 1.06 s, and 0.2 s for what was written meanwhile | The client's time |
+
+`BenchmarkReturn` has 100,000 writes of 250 to 1,550 bytes. The figures are µs a write on four quiet cores, over three runs of each build in a row:
+
+| Change | Lender, with previous values | Without | Borrower: a watcher of everything | 100,000 watchers |
+|---|---|---|---|---|
+| The shelf | 4.2-4.6 | 0.59-0.64 | 0.5-1.7 | 12.9-15.4 |
+| [Groups](watch-groups.md) (7160ee7) | 3.9-4.5 | 0.48-0.60 | 0.6-7.2 | 3.9-4.1 |
+| No reflection, and one buffer for previous values (b54fe1d) | 2.8-3.2 | 0.49-0.61 | 2.0-6.5 | 4.0-4.3 |
+| Three readers at the lender; the wake-up; waiting excerpts in one delivery, and watchers fetched ahead (530f75e) | 1.1-1.2 | 0.18 | 0.30-0.36 | 2.4-2.9 |
+
+Each of the last row's changes works on other columns. Of the last column's two, run alternately, merging gave 3.2 and 4.0 against 2.3 and 3.4, and fetching ahead 3.7 and 3.2 against 3.2 and 2.8.
+
+At full size and 250,000 machines, the watch delay's p99 from the return on went from 9.96 s to 0.89 s in the Kubernetes fleet, whose writes had also become faster.
+In the proxied fleet it was 2.42 s at 200,000 machines, and became 0.74 s at 250,000. Those are single runs, from before ee77b22.
+
+| Also tried or weighed | Outcome |
+|---|---|
+| A goroutine for each stretch of the backlog, four at a time (2a9095b) | It kept under two cores busy, since a new one began only when the oldest had been written. Readers now last, and may be three stretches ahead each: 1.3-1.4 µs became 1.1-1.2 |
+| Several lenders at once | Not built. One outruns a client, and several would need new messages, and lose the one view that no compaction overtakes |
+| Fetching the load generator's texts ahead of its checks (9dbe064, since removed) | 0.18-0.28 s of checking became 0.18-0.21 s: no clear gain |
+
+**What is left.** One client must read all of the backlog, which takes the generator 2.5 to 3 µs an event. So at 500,000 Kubernetes machines no server can make up 7 s in under 1.5 s for it.
+A previous value costs the hub 4.6 µs at full size, which is a fifth of a core at 250,000 machines. Reading a batch's previous values in the file's order, off the hub, is the next step.
+
 ## One copy of a large revision
 
 Slow watchers that each borrowed a large revision each held a copy. Borrowing it in pieces would have needed new messages, and a pin at the peer for as long as the slowest client.
-Instead, a watcher that takes 16 KiB of an excerpt is sent its events from the excerpt itself, and a large one stays on the shelf while any stream holds it. Later watchers find it there.
+Instead, a watcher that takes 32 KiB of an excerpt is sent its events from the excerpt itself, and a large one stays on the shelf while any stream holds it. Later watchers find it there.
 With 128 MiB held, further large revisions are left to the file, as those over 32 MiB always were.
 
 ## Narrowing a widely held role

@@ -20,7 +20,7 @@ A ramp makes a fresh run for each size. Raising the rate within one run would be
 | Proxied | The same | The victim's 100,000 watchers take 1.3-2.1 s to become current. The replicas use 18-20 of 24 cores, and the read p99 is 39 ms at 119,000, so reads are next |
 | Direct | Read p99 after the return | It comes while a third of the clients list again, with 14 cores busy on average. Each broadcast also delays some reads by 100-150 ms in the steady state |
 
-The step in the Kubernetes fleet suggests that borrowed events stop helping once the missed ones outgrow some limit, at about 45,000 writes. That is a guess: no profile was taken.
+The step in the Kubernetes fleet suggests that borrowed events stop helping once the missed ones outgrow some limit, at about 45,000 writes. That was a guess, and [a wrong one](the-return.md#why-borrowing-stopped).
 
 ## Why the figures are below the earlier ones
 
