@@ -36,7 +36,7 @@ Three replicas on nine cores at 32,000 writes a second, one of them paused for 9
 |---|---|---|
 | Noticing the lag: one read round | 11 ms | A round trip |
 | Asking, up to the first excerpt | 3 ms | The same |
-| The lender's reading and encoding | About 1.4 s of processor | 0.8 s: a system call for each previous value, and two copies |
+| The lender's reading and encoding | About 1.4 s of processor, estimated from other profiles | 0.8 s: a system call for each previous value, and two copies |
 | Its writing to the line | 0.38 s | 0.3 s: a checksum and a copy |
 | Matching, at the borrower | 0.13 s | Next to nothing |
 | Writing to the client | 0.40 s | 0.3 s: two copies |
@@ -52,7 +52,7 @@ Three replicas on nine cores at 32,000 writes a second, one of them paused for 9
 | No reflection, and one buffer for previous values (b54fe1d) | 2.8-3.2 | 0.49-0.61 | 2.0-6.5 | 4.0-4.3 |
 | Three readers at the lender; the wake-up; waiting excerpts in one delivery, and watchers fetched ahead (530f75e) | 1.1-1.2 | 0.18 | 0.30-0.36 | 2.4-2.9 |
 
-Each of the last row's changes works on other columns. Of the last column's two, run alternately, merging gave 3.2 and 4.0 against 2.3 and 3.4, and fetching ahead 3.7 and 3.2 against 3.2 and 2.8.
+Each of the last row's changes works on other columns. The last column's two were run alternately: merging took 3.2-4.0 to 2.3-3.4, and fetching ahead 3.2-3.7 to 2.8-3.2.
 
 At full size and 250,000 machines, the watch delay's p99 from the return on went from 9.96 s to 0.89 s in the Kubernetes fleet, whose writes had also become faster.
 In the proxied fleet it was 2.42 s at 200,000 machines, and became 0.74 s at 250,000. Those are single runs, from before ee77b22.

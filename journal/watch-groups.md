@@ -8,7 +8,7 @@ The plan was to shard it by stream.
 A replica of the proxied fleet, at 160,000 events a second, spent 0.37 of a core in the hub and 0.55 in sending.
 
 - Each event visited each of its watchers, and each batch made another response. A hub that was late did no less.
-- A walk of the interval tree was 17 cache misses, or 7 µs a write.
+- A walk of the interval tree took 7 µs a write, mostly in cache misses.
 - Each stream's responses had a goroutine, and mostly a system call each. A broadcast put thousands of goroutines ahead of every read.
 - All waiting requests ran before the next event.
 

@@ -125,7 +125,8 @@ func (f *fleet) benchReplay(b *testing.B, previous bool) {
 	for b.Loop() {
 		f.check(History(v, v.Mark().Floor, math.MaxInt64, func(e Event) bool {
 			if events++; previous {
-				f.withPrevious(v, e)
+				_, err := f.events.Measure(e, v)
+				f.check(err)
 			}
 			return true
 		}))

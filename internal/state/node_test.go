@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,6 +36,7 @@ type node struct {
 	sweep    func(*backend.Sweep) (bool, error)
 	effects  Effects // of the last command
 	handover Handover
+	events   EventEncoder
 }
 
 // crawlingSweep looks at two records in each flush, so that it is nearly always
@@ -138,7 +140,15 @@ func (n *node) history(from int64) []*mvccpb.Event {
 func (n *node) withPrevious(r backend.Reader, e Event) *mvccpb.Event {
 	previous, err := Previous(r, e)
 	n.check(err)
-	return &mvccpb.Event{Type: e.Type, Kv: proto.CloneOf(e.Kv), PrevKv: previous}
+	whole := &mvccpb.Event{Type: e.Type, Kv: proto.CloneOf(e.Kv), PrevKv: previous}
+	want, err := proto.Marshal(&pb.WatchResponse{Events: []*mvccpb.Event{whole}})
+	n.check(err)
+	size, err := n.events.Measure(e, r)
+	n.check(err)
+	if got := n.events.Append(nil); size != len(want) || !bytes.Equal(got, want) {
+		n.t.Fatalf("%v was measured as %d bytes, and encoded as %x", whole, size, got)
+	}
+	return whole
 }
 
 func (n *node) applyCommand(cmd Command, wantReply bool) Result {
