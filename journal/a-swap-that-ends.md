@@ -92,3 +92,13 @@ Where replicas share a saturated machine, the kernel gives each thread about hal
 Two other ways were weighed and not built. The leader could slow writes for a replica that is not gaining, but one slow machine would then slow all. The replica could refuse its own clients' writes, but the throttle already does that when reads suffer.
 
 The applier also read each megabyte of its backlog itself, between two batches: 6 to 10% of its time, before it became three times quicker. A reader of its own now keeps its queue full (d6cdcbb). That was not timed by itself.
+
+## Where it stands
+
+The load of 60,000 writes a second, at 7f1760c, with the quicker applier, flusher and log of that commit. One run, of five replicas on only 13 cores.
+
+| Transfer of 2.2 GB | Caught up | Writes failed | Read p99; write p99 | Most anonymous memory |
+|---|---|---|---|---|
+| 2.95 s: 1.2 writing, 1.35 in write-back, none paced | 6.1 s | None | 68 ms; 117 ms, against 51 and 152 before the fault | 373 MB before, 476 MB in the swap |
+
+The transfer is now bound by the disk, which took 1.6 GB/s in all. The replay gains 65,000 entries a second on the others. The goal of 4 s needs a disk with more to spare, or fewer bytes for each write. A file of 12 GB has not been swapped with this code.
