@@ -17,6 +17,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 |---|---|
 | [swap-backend](swap-backend.md) | One view and one writer a file, so that the three classic failures cannot arise |
 | [extents](extents.md) | Replacing bbolt with a tree that writes each megabyte once. The entries on deferring, sparing and pacing describe the engine that it replaced |
+| [lookups](lookups.md) | A hash index for each cached page, and a cache that follows the load |
+| [parallel-flush](parallel-flush.md) | Cleaning beside the flusher, and trading room in the file for bytes written |
 | [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
 | [a-swap-that-ends](a-swap-that-ends.md) | Holding the log by the size of the file, against sending it beside the file; a file that overtakes a slow applier; the pacer and the applier's share |
 | [sending-the-difference](sending-the-difference.md) | Filling in a snapshot from the old file, and compressing within a budget |

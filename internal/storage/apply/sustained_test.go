@@ -40,7 +40,8 @@ func BenchmarkSustained(b *testing.B) {
 		check(b, f.backend.Flush(context.Background()))
 	}
 	next := -1
-	write(*benchKeys, func() int { next++; return next })
+	const namespaces = 1000
+	write(*benchKeys, func() int { next++; return next%(*benchKeys/namespaces)*namespaces + next/(*benchKeys/namespaces) })
 	written := func() float64 {
 		self, err := procfs.Self()
 		check(b, err)

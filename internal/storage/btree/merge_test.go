@@ -147,10 +147,11 @@ func TestNoCommitFollowsAMergesFailedSync(t *testing.T) {
 	f := newFixture(t, 1)
 	m, committed := f.beginMerge(), f.model.clone()
 	f.device.track().before = func(step vfs.Step, _ diskChange) error {
+		if step == stepCleanSync {
+			return syscall.EIO
+		}
 		if step == stepManifest {
 			m.Copy(f.device, nil)
-		} else if step == stepCleanSync {
-			return syscall.EIO
 		}
 		return nil
 	}
