@@ -10,7 +10,7 @@ which was near its limit of 0.7 to 1.0 GB/s, so bytes counted as much as time.
 
 | Change | Why |
 |---|---|
-| The sweep lists the records that it removes, and sorts them once | 4.9 of its 5.6 µs went on inserting them into an overlay, and more on walking that. It now takes about 0.4 µs |
+| The sweep lists the records that it removes, and sorts them once | 4.9 of its 5.6 µs went on inserting them into an overlay, and more on walking that. It now takes about 0.5 µs |
 | Records are written beside the trees | They have no heap in common. With under three processors they are not, so that one is left to reads |
 | The cleaner copies on another goroutine | The flusher plans a merge and adopts it, and marks what died meanwhile. It alone decides what a root names and what is free |
 | Each flush owes the cleaner a share of its size | The fixed 40 MiB/s was too little, so the file grew until writes had to wait for every merge |
@@ -35,7 +35,17 @@ Records are 42 MB/s of each. So leeway is the larger gain, and costs a quarter m
 `BenchmarkSustained` in `internal/storage/apply` puts evenly over a million keys, with compactions, on four cores of a busy VM. It includes the applier and making the entries.
 Each range is the four quarters of a run of four million writes.
 
-RATES
+| Values | | Writes a second | CPU a write, µs | Bytes a write | The file at the end, for MiB in use |
+|---|---|---|---|---|---|
+| 1 KB, one run | Before | 190,000, falling to 143,000 | 13.9 | 1,717 | 2,669 for 1,757 |
+| | After, without leeway | 245,000-287,000 | 10.5 | 2,085 | 2,456 for 1,757 |
+| 256 B, two runs in turn | Before | 194,000-255,000 | 11.9-12.8 | 636-650 | 1,030 for 550 |
+| | After | 200,000-242,000 | 10.4-10.8 | 551-557 | 1,050 for 550 |
+
+Both "before" rows have the [new cache](lookups.md). At 1 KB the old cleaner wrote less because it was behind. At 256 B the rate gained nothing, and the goal of 250,000 was missed: in a profile the applier
+was 75% busy, the trees' goroutine 26% and the flusher 19%.
+
+In five replicas' Kubernetes fleet at 350,000 machines, flushing and sweeping took 3.2 µs a write, in a run too short for the cleaner to start.
 
 The first four changes, and the growth, were not timed apart there. The figures for the sweep are from profiles.
 
@@ -54,7 +64,7 @@ A merge's failed sync also forbids any later root, for systems that report only 
 
 ## Not built
 
-- **Building the tree's groups in parallel.** Serial numbers must rise through a heap, so each goroutine would need a range of its own. The trees take 2 to 3 µs a write on their goroutine, which allows over 300,000 a second.
+- **Building the tree's groups in parallel.** Serial numbers must rise through a heap, so each goroutine would need a range of its own. The trees take 1.2 to 3 µs a write on their goroutine, which allows over 300,000 a second.
 - **A sweep that reads no records.** The reading is about 0.3 µs a write from the page cache. Noting what each write supersedes would hold 12 bytes for every revision in the history, and a restart would still need the reading.
 - **Flushes of 96 MiB.** By the square root they would save 2 MB/s more, for up to 250 MB of heap.
 
