@@ -82,3 +82,6 @@ Three voters on five cores answered 371,000 pipelined reads a second over 500,00
 On a lone replica with 120,000 keys, half of a read was its lookup and record, and a third the front end, no part of which was over 5%.
 
 At a quarter of its size the `crowd` scene passes every gate, with a longest read of 463 ms. The load generator's own longest lap is 447 ms of that.
+
+After a power cut of three replicas under 22,500 connections, the benchmark's longest read took 1.55 s. The replicas' longest lap was 137 ms, and no stage of a round took over 84 ms.
+The load generator, with two cores for all that dialling, sent its requests 1.2 s late. So that run cannot say whether the 500 ms are kept.
