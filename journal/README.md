@@ -41,6 +41,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [store-id](store-id.md) | Founding once by command, one function for every start, and which guards etcd's `new` still needs |
 | [waiting-for-absentees](waiting-for-absentees.md) | Why accepted disks wait for every listed member and read replica |
 | [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage |
+| [reusing-the-log](reusing-the-log.md) | Log files that are used again, `O_DIRECT`, and a start from summaries |
+| [one-sync](one-sync.md) | Why one sync for a batch loses no write, what paces batches, and raft's lock |
 | [applying-before-the-sync](applying-before-the-sync.md) | Keeping one slow disk from stalling its replica's reads |
 | [read-rounds](read-rounds.md) | Four ways to find a read index, and why a one-round-trip poll won |
 | [catching-up-from-the-log](catching-up-from-the-log.md) | Refilling a follower with old entries without holding up anybody else |

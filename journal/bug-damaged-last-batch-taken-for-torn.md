@@ -27,6 +27,6 @@ The keeper now has a descriptor of its own for `marks`. With one, its sync could
 | 16 x 1 KB | 540 µs | 873 µs |
 | 256 x 1 KB | 3.7 ms | 2.8 ms, which shows the noise |
 
-A log that an earlier release left at a power cut has the old doubt, for that one start.
+A log that an earlier release left at a power cut has the old doubt, for that one start. The second sync was [later moved](one-sync.md) off the path of most writes.
 
 **Test.** `TestAcknowledgedBatchIsNeverTakenForTorn` (raftlog, with crash points).

@@ -37,7 +37,7 @@ next segment is not ready, the writer appends past the end of the present one. T
 covers a burst, a shortage of descriptors, and a disk with room for a batch but not for a segment.
 Segments double from 256 KB to 16 MB, so an idle replica holds 256 KB.
 
-Reusing old segments would avoid the zeros. We did not build it: recovery relies on unwritten space
+Reusing old segments would avoid the zeros. We did not build it [until later](reusing-the-log.md): recovery relies on unwritten space
 being zero, and reuse starts only after the first 512 MB.
 
 `BenchmarkSync`, which syncs flat out and so competes with the filling (load average 8):
