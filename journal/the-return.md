@@ -54,6 +54,9 @@ Three replicas on nine cores at 32,000 writes a second, one of them paused for 9
 
 Each of the last row's changes works on other columns. The last column's two were run alternately: merging took 3.2-4.0 to 2.3-3.4, and fetching ahead 3.2-3.7 to 2.8-3.2.
 
+In the end, with three replicas on five or six full cores, the latest event after a return was 0.92 and 0.94 s late with 280,000 missed by a watcher of everything.
+With 155,000 writes and 1.3 million events missed by watchers of prefixes, it was 1.23 s late. There the hub takes about 0.7 s of processor, and sending 1 s more on other cores.
+
 At full size and 250,000 machines, the watch delay's p99 from the return on went from 9.96 s to 0.89 s in the Kubernetes fleet, whose writes had also become faster.
 In the proxied fleet it was 2.42 s at 200,000 machines, and became 0.74 s at 250,000. Those are single runs, from before ee77b22.
 
