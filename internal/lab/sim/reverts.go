@@ -3,6 +3,7 @@ package sim
 // These stories take volumes back to earlier pictures, with their inodes intact.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -290,7 +291,17 @@ func (o operator) compactPast(revision int64) {
 		_, err := pb.NewKVClient(m.conn()).Compact(ctx, &pb.CompactionRequest{Revision: revision + 1})
 		return unless(rpctypes.ErrGRPCCompacted, err)
 	})
-	time.Sleep(2 * time.Second) // for every replica to apply it
+	time.Sleep(2 * time.Second) // for the first machine to have it in its log, and every watch hub to hear of it
+	var compacted uint64
+	for _, other := range o.machines { // a read replica may first have to wait for a dead one's place in the tree
+		o.await(other, "apply a compaction", func(ctx context.Context) error {
+			status, err := pb.NewMaintenanceClient(other.conn()).Status(ctx, &pb.StatusRequest{})
+			if compacted = cmp.Or(compacted, status.GetRaftIndex()); err == nil && status.RaftAppliedIndex < compacted {
+				return fmt.Errorf("it is at index %d of %d", status.RaftAppliedIndex, compacted)
+			}
+			return err
+		})
+	}
 }
 
 // lengthenLog adds entries that take no revision.
