@@ -69,8 +69,8 @@ func (s *shard) followLapse(at time.Time) {
 			s.record.LeasesLost += gone
 		case reply.Count == 0:
 			s.finish(record.Lapse, at.Add(together), nil)
-		case now.Sub(at) > s.patience():
-			s.finish(record.Lapse, at.Add(together), fmt.Errorf("their keys are still there after %v", s.patience()))
+		case now.Sub(at) > s.patience()+s.plan.LapseGrace:
+			s.finish(record.Lapse, at.Add(together), fmt.Errorf("their keys are still there after %v", s.patience()+s.plan.LapseGrace))
 		default:
 			s.loop.After(max(lapsePoll, at.Sub(now)/2), func() { s.followLapse(at) })
 		}
