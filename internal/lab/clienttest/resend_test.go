@@ -13,6 +13,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -59,6 +60,7 @@ func (r resend) write(ending string, args ...string) error {
 }
 
 // listSlowly returns once the replica holds a reply with all the large values, for a client that takes half a minute over it.
+// The replica can open no file until then, so that the reply stays in memory, as it does when the disk is full.
 func (r resend) listSlowly() {
 	arrived := new(atomic.Int64)
 	slow := clustertest.Client(r.t, clientv3.Config{Endpoints: []string{r.endpoint}, DialOptions: []grpc.DialOption{
@@ -67,6 +69,12 @@ func (r resend) listSlowly() {
 			return trickle{conn, arrived}, err
 		}),
 	}})
+	_, err := slow.Get(r.ctx, "other")
+	r.check(err)
+	var files unix.Rlimit
+	r.check(unix.Prlimit(r.Node(0).PID(), unix.RLIMIT_NOFILE, nil, &files))
+	r.check(unix.Prlimit(r.Node(0).PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Max: files.Max}, nil))
+	defer func() { r.check(unix.Prlimit(r.Node(0).PID(), unix.RLIMIT_NOFILE, &files, nil)) }()
 	go func() {
 		_, _ = slow.Txn(r.ctx).Then(clientv3.OpPut("other", ""), clientv3.OpGet("large/", clientv3.WithPrefix())).Commit()
 	}()
