@@ -31,7 +31,7 @@ func requireRight(t *testing.T, r *Result, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Record.Wrong > 0 || len(r.Record.LateEvents) > 0 || r.Record.LeasesLost > 0 || r.Broken != "" || r.Record.Unchecked || r.Record.Checked() == 0 {
+	if r.Record.Wrong > 0 || len(r.Record.LateEvents) > 0 || r.Record.LeasesLost+r.Record.LeasesNeglected > 0 || r.Broken != "" || r.Record.Unchecked || r.Record.Checked() == 0 {
 		t.Fatal(r.Report())
 	}
 }
@@ -159,6 +159,7 @@ func TestEachGateCanFail(t *testing.T) {
 		"over 500 ms":         func(_ *Result, observe observer) { observe(record.Wait, time.Second, 501*time.Millisecond, nil) }, // before the fault
 		"no new connection":   func(_ *Result, observe observer) { observe(record.Connect, 11*time.Second, 501*time.Millisecond, nil) },
 		"no lease lost":       func(r *Result, _ observer) { r.Record.LeasesLost = 1 },
+		"renews every lease":  func(r *Result, _ observer) { r.Record.LeasesNeglected = 1 },
 		"to a scan":           func(_ *Result, observe observer) { observe(record.Scan, 11*time.Second, 1501*time.Millisecond, nil) },
 		"its share":           func(_ *Result, observe observer) { observe(record.VictimWait, time.Second, time.Millisecond, nil) },
 		"stays up":            func(r *Result, _ observer) { r.Replicas[0].Lost = true },

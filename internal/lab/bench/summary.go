@@ -182,6 +182,9 @@ func gates(r *Result, s Summary) []Gate {
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
 		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
 	}
+	if neglected := r.Record.LeasesNeglected; neglected > 0 {
+		list = append(list, Gate{"the load generator renews every lease", false, Count(neglected) + " left for a whole TTL, so the run is void"})
+	}
 	if r.Load.RatedFor > 0 {
 		list = append(list, heldGates(r, s)...)
 	} else if greeting > 0 && r.Load.Ping == 0 { // a client with no other connection has its reads wait that long

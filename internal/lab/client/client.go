@@ -38,6 +38,8 @@ type Conn interface {
 	// has the type of like, and a last time with the error that ended it.
 	// A message lasts only until receive returns.
 	Open(method string, like proto.Message, receive func(proto.Message, error)) Stream
+	// Poll takes in what has arrived, out of turn. A timer calls it before it concludes that an answer has not come.
+	Poll()
 	// Retired reports whether the server has told the client to go away. What is in progress goes on.
 	Retired() bool
 	// Close fails whatever is in progress.

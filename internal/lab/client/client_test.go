@@ -200,3 +200,27 @@ func (c tappedConn) Read(p []byte) (int, error) {
 	_, _ = c.copy.Write(p[:n]) // fails once the test has heard enough
 	return n, err
 }
+
+func TestOverdueTimersLeaveTurnsForTheRest(t *testing.T) {
+	loop, err := client.NewLoop()
+	if err != nil {
+		t.Fatal(err)
+	}
+	const timers = 20
+	ran := 0
+	for range timers {
+		loop.After(0, func() {
+			ran++
+			time.Sleep(time.Millisecond)
+		})
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	loop.Run(ctx, func(time.Time) time.Duration {
+		stop()
+		return 0
+	})
+	if ran == timers {
+		t.Error("one turn ran the whole backlog of timers")
+	}
+}

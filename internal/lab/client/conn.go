@@ -72,6 +72,9 @@ func (c *leanConn) begin(greeted func(error)) {
 	c.greeted = greeted
 	c.loop.After(CallTimeout, func() {
 		if c.greeted != nil {
+			c.Poll()
+		}
+		if c.greeted != nil {
 			c.fail(errors.New("no greeting before the deadline"))
 		}
 	})
@@ -109,6 +112,9 @@ func (c *leanConn) Open(method string, like proto.Message, receive func(proto.Me
 	c.open(method, s)
 	return s
 }
+
+// Poll implements Conn.
+func (c *leanConn) Poll() { c.read(time.Now()) }
 
 // Retired implements Conn.
 func (c *leanConn) Retired() bool { return c.retired }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// longestWait bounds how late the loop notices a deadline or its context.
+	// longestWait bounds how late the loop notices the end of its context.
 	longestWait = 20 * time.Millisecond
 	// A busy loop naps for a fixed time, and is not woken by each reply. Waking a
 	// core costs more than a request, on both sides. With the kernel's timer
@@ -87,14 +87,12 @@ func (l *Loop) Post(run func()) bool {
 func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) {
 	defer l.close()
 	for polled := time.Now(); ctx.Err() == nil; {
-		now := time.Now()
-		l.expireCalls(now)
+		now, before := time.Now(), l.calls.Len()
 		l.runTimers(now)
 		wait := min(pace(now), longestWait)
 		l.flush()
-		if len(l.timers) > 0 {
-			wait = min(wait, l.timers[0].at.Sub(now))
-		}
+		wait = l.untilTimer(now, wait)
+		begun := l.calls.Len() - before
 		if len(l.ready[awaited])+len(l.ready[unasked]) == 0 && wait > 0 {
 			l.sleep(wait)
 			polled = time.Now()
@@ -104,8 +102,8 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 		if l.woken {
 			l.runPosted()
 		}
-		l.serve(awaited)
-		l.serve(unasked)
+		l.serve(awaited, begun) // or a loop that is behind would begin calls faster than it ends them
+		l.serve(unasked, 0)
 	}
 }
 
@@ -137,16 +135,6 @@ func (l *Loop) runPosted() {
 	l.mu.Unlock()
 	for _, run := range posted {
 		run()
-	}
-}
-
-func (l *Loop) expireCalls(now time.Time) {
-	for l.calls.Len() > 0 {
-		oldest := l.calls.Front().Value.(*leanStream)
-		if oldest.deadline.After(now) {
-			return
-		}
-		oldest.expire()
 	}
 }
 

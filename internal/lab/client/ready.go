@@ -20,6 +20,8 @@ const (
 	fullTurn  = time.Millisecond
 	shortTurn = 100 * time.Microsecond
 	longWait  = 250 * time.Millisecond
+	// turnWrites is about how many sockets can be written to in a full turn.
+	turnWrites = 64
 	// pollBatch is how many sockets one poll can report.
 	pollBatch = 1024
 )
@@ -66,8 +68,8 @@ func (l *Loop) line(conn *leanConn, since time.Time) {
 	}
 }
 
-// serve reads from the first sockets of a line.
-func (l *Loop) serve(line int) {
+// serve reads from the first sockets of a line, for a turn and at least that many.
+func (l *Loop) serve(line, least int) {
 	if len(l.ready[line]) == 0 {
 		return
 	}
@@ -75,11 +77,12 @@ func (l *Loop) serve(line int) {
 	if line == unasked && now.Sub(since) < longWait {
 		turn = shortTurn
 	}
-	for until := now.Add(turn); len(l.ready[line]) > 0 && now.Before(until); now = time.Now() {
+	for until := now.Add(turn); len(l.ready[line]) > 0 && (least > 0 || now.Before(until)); now = time.Now() {
 		conn, waiting := l.ready[line][0].conn, l.ready[line][0].since
 		if l.ready[line] = l.ready[line][1:]; conn.inLine[line] { // or else it was served from the other line
 			conn.inLine = [lines]bool{}
 			conn.read(waiting)
+			least--
 		}
 	}
 	if l.OnLap != nil {

@@ -80,6 +80,9 @@ func (c *stockConn) Open(method string, like proto.Message, receive func(proto.M
 	return s
 }
 
+// Poll implements Conn. The connection's own goroutines read it.
+func (c *stockConn) Poll() {}
+
 // Retired implements Conn.
 func (c *stockConn) Retired() bool { return c.grpc.GetState() != connectivity.Ready }
 

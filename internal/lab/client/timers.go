@@ -30,8 +30,46 @@ func (l *Loop) After(wait time.Duration, run func()) {
 	heap.Push(&l.timers, &timer{time.Now().Add(wait), run})
 }
 
+// runTimers ends overdue calls and runs what is due, for one turn. Timers that renew
+// themselves would otherwise keep a loop that is behind from the input that stops them.
 func (l *Loop) runTimers(now time.Time) {
-	for len(l.timers) > 0 && !l.timers[0].at.After(now) {
+	until, most := now.Add(fullTurn), len(l.unflushed)+turnWrites
+	for l.expireCall(now) || l.runTimer(now) {
+		if len(l.unflushed) >= most || time.Now().After(until) {
+			return
+		}
+	}
+}
+
+func (l *Loop) runTimer(now time.Time) bool {
+	due := len(l.timers) > 0 && !l.timers[0].at.After(now)
+	if due {
 		heap.Pop(&l.timers).(*timer).run()
 	}
+	return due
+}
+
+func (l *Loop) expireCall(now time.Time) bool {
+	if l.calls.Len() == 0 {
+		return false
+	}
+	oldest := l.calls.Front().Value.(*leanStream)
+	if oldest.deadline.After(now) {
+		return false
+	}
+	if oldest.conn.Poll(); !oldest.ended {
+		oldest.expire()
+	}
+	return true
+}
+
+// untilTimer shortens a wait to when a timer or a deadline is next due.
+func (l *Loop) untilTimer(now time.Time, wait time.Duration) time.Duration {
+	if len(l.timers) > 0 {
+		wait = min(wait, l.timers[0].at.Sub(now))
+	}
+	if l.calls.Len() > 0 {
+		wait = min(wait, l.calls.Front().Value.(*leanStream).deadline.Sub(now))
+	}
+	return wait
 }

@@ -67,6 +67,8 @@ func verdict(out io.Writer, result *bench.Result) error {
 		return fmt.Errorf("%d answers were wrong:\n%s", answers.Wrong, strings.Join(answers.WrongExamples, "\n"))
 	case answers.LeasesLost > 0:
 		return fmt.Errorf("%d live machines lost their lease", answers.LeasesLost)
+	case answers.LeasesNeglected > 0:
+		return fmt.Errorf("this machine was too busy to renew %d leases", answers.LeasesNeglected)
 	case len(answers.LateEvents) > 0:
 		return errors.New(answers.Undelivered())
 	case answers.Unchecked:

@@ -116,8 +116,17 @@ func (a *agent) detour() {
 	})
 }
 
+func (a *agent) setLink(l *link) {
+	if a.link != nil {
+		a.shard.linked--
+	}
+	if a.link = l; l != nil {
+		a.shard.linked++
+	}
+}
+
 func (a *agent) connected(l *link) {
-	a.link = l
+	a.setLink(l)
 	l.renewals = l.Open(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveResponse{}, func(reply proto.Message, err error) {
 		if err != nil {
 			a.lose(l, err)
@@ -134,7 +143,8 @@ func (a *agent) lose(l *link, err error) {
 		return
 	}
 	s := a.shard
-	a.link, s.obstacle = nil, err
+	a.setLink(nil)
+	s.obstacle = err
 	s.loop.After(client.CallTimeout, l.Close) // calls on it may still succeed
 	pause := resendAfter
 	if client.Silent(err) { // all of a replica's agents notice together, and one thread could not dial for them at once
@@ -149,7 +159,8 @@ func (a *agent) lose(l *link, err error) {
 func (a *agent) drop() *link {
 	old := a.link
 	if old != nil {
-		a.link, a.watches, a.resumed, a.lostAt = nil, nil, 0, time.Now()
+		a.setLink(nil)
+		a.watches, a.resumed, a.lostAt = nil, 0, time.Now()
 		a.connect(retryPause)
 	}
 	return old

@@ -18,7 +18,7 @@ const progressInterval = 500 * time.Millisecond
 func (s *shard) stop() *record.Record {
 	s.ending.Store(true)
 	s.do(func() {
-		s.sources, s.plan.Pace = slices.DeleteFunc(s.sources, func(source *source) bool { return !source.lasting }), Pace{}
+		s.sources, s.plan.Pace = nil, Pace{}
 		s.noteCores()
 	})
 	s.await(func() int { return s.inFlight })

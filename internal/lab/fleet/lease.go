@@ -26,12 +26,14 @@ const (
 
 // lease is one machine's. It has one key.
 type lease struct {
-	id       int64
-	agent    *agent
-	held     bool
-	renewDue time.Time // of the keep-alive that awaits an answer
-	doomed   bool      // it is among those that are left to lapse
-	dropped  bool      // and has had its last keep-alive
+	id        int64
+	agent     *agent
+	held      bool
+	renewDue  time.Time // of the keep-alive that awaits an answer
+	offered   time.Time // when it was granted, or its latest keep-alive was sent or had no connection
+	neglected bool      // the shard has let a whole TTL pass without one
+	doomed    bool      // it is among those that are left to lapse
+	dropped   bool      // and has had its last keep-alive
 }
 
 func (s *shard) makeLeases() {
@@ -73,7 +75,7 @@ func (s *shard) takeLeases(i int) {
 		case err != nil:
 			l.agent.retry(err, again)
 		default:
-			l.held = true
+			l.held, l.offered = true, time.Now()
 			put := &pb.PutRequest{Key: fmt.Append([]byte(s.leasedPrefix(l.doomed)), l.id-firstLease), Lease: l.id}
 			l.agent.insist(pb.KV_Put_FullMethodName, put, &pb.PutResponse{}, func() {
 				s.leased++
@@ -87,7 +89,7 @@ func (s *shard) takeLeases(i int) {
 func (s *shard) renewalSource() *source {
 	gap := seconds(float64(s.Leases) / s.KeepAlives / float64(len(s.leases)))
 	turn := 0
-	return &source{due: time.Now(), gap: func() time.Duration { return gap }, lasting: true, send: func(due time.Time) {
+	return &source{due: time.Now(), gap: func() time.Duration { return gap }, send: func(due time.Time) {
 		l := &s.leases[s.scatter(turn, len(s.leases))]
 		if turn++; l.held && !l.dropped && l.renewDue.IsZero() {
 			l.renewDue = due
@@ -96,15 +98,47 @@ func (s *shard) renewalSource() *source {
 	}}
 }
 
+// renew sends a keep-alive, and repeats it until it is answered. An answer that is only unread
+// counts: repeats for those would multiply the load just when the shard is behind.
 func (l *lease) renew(due time.Time) {
-	if !l.renewDue.Equal(due) {
-		return
-	}
-	s := l.agent.shard
-	if link := s.route(l.agent, ""); link != nil {
+	s, now := l.agent.shard, time.Now()
+	l.noteNeglect(now)
+	l.offered = now
+	link := s.route(l.agent, "")
+	if link != nil {
 		link.renewals.Send(&pb.LeaseKeepAliveRequest{ID: l.id})
 	}
-	s.loop.After(resendAfter, func() { l.renew(due) })
+	s.loop.After(resendAfter, func() {
+		if link != nil && l.renewDue.Equal(due) {
+			link.Poll()
+		}
+		if l.renewDue.Equal(due) {
+			l.renew(due)
+		}
+	})
+}
+
+// noteNeglect blames the shard if it has given the store the right to end the lease.
+func (l *lease) noteNeglect(now time.Time) {
+	if s := l.agent.shard; l.held && !l.neglected && now.Sub(l.offered) >= s.LeaseTTL {
+		l.neglected = true
+		s.record.LeasesNeglected++
+	}
+}
+
+// countNeglected is how many of the doomed leases, or of the others, may be gone through the shard's own fault.
+func (s *shard) countNeglected(doomed bool) (count int) {
+	now := time.Now()
+	for i := range s.leases {
+		l := &s.leases[i]
+		if !l.dropped {
+			l.noteNeglect(now)
+		}
+		if l.neglected && l.doomed == doomed {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *shard) renewed(reply *pb.LeaseKeepAliveResponse) {
@@ -119,8 +153,9 @@ func (s *shard) renewed(reply *pb.LeaseKeepAliveResponse) {
 		l.renewDue = time.Time{}
 	}
 	if reply.TTL <= 0 && l.held {
-		l.held = false
-		s.record.LeasesLost++
+		if l.held = false; !l.neglected {
+			s.record.LeasesLost++
+		}
 	}
 }
 
@@ -131,7 +166,7 @@ func (s *shard) checkLeases() {
 	s.inFlight++
 	s.agents[0].insist(pb.KV_Range_FullMethodName, s.countLeased(false), reply, func() {
 		s.inFlight--
-		s.record.LeasesLost = max(s.record.LeasesLost, len(s.leases)-len(s.doomed)-int(reply.Count))
+		s.record.LeasesLost = max(s.record.LeasesLost, len(s.leases)-len(s.doomed)-int(reply.Count)-s.countNeglected(false))
 	})
 }
 

@@ -50,7 +50,9 @@ func (s *shard) conclude(r *read, reply *pb.RangeResponse, now time.Time, err er
 func (s *shard) attempt(r *read) {
 	l := s.route(r.agent, r.refusedBy)
 	if l == nil {
-		s.loop.After(clientBackoff, func() { s.refused(r, errNoConnection) })
+		if s.stranded = append(s.stranded, r); len(s.stranded) == 1 {
+			s.loop.After(clientBackoff, s.retryStranded)
+		}
 		return
 	}
 	reply := &pb.RangeResponse{}
@@ -69,6 +71,20 @@ func (s *shard) attempt(r *read) {
 		r.refusedBy = l.endpoint
 		s.refused(r, err)
 	})
+}
+
+// retryStranded lets reads go on that have a connection again, or are overdue. They wait
+// together, as in grpc-go: each one's own tries would soon take all of the loop's time.
+func (s *shard) retryStranded() {
+	for ; len(s.stranded) > 0; s.stranded = s.stranded[1:] {
+		r := s.stranded[0]
+		if time.Since(r.due) <= client.CallTimeout && s.route(r.agent, r.refusedBy) == nil {
+			s.loop.After(clientBackoff, s.retryStranded)
+			return
+		}
+		s.refused(r, errNoConnection)
+	}
+	s.stranded = nil
 }
 
 func (s *shard) refused(r *read, err error) {

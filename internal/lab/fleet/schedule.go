@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// burst is how much one source sends before the loop reads replies again.
+	// burst is how many keep-alives, and other requests, are sent before the loop reads replies again.
 	burst = 128
 	// largePrime is larger than any key count. Multiplying by it scatters
 	// neighbours.
@@ -19,10 +19,9 @@ const (
 
 // source is one kind of request, sent on schedule whatever the servers do.
 type source struct {
-	due     time.Time
-	gap     func() time.Duration
-	send    func(due time.Time)
-	lasting bool // it goes on before and after the traffic
+	due  time.Time
+	gap  func() time.Duration
+	send func(due time.Time)
 }
 
 // start sets the shard's share of the traffic going.
@@ -71,15 +70,19 @@ func (s *shard) addInTurns(at time.Time, fleetRate float64, send func(time.Time)
 	}
 }
 
-// sendDue sends what is due, oldest first so that a seed always gives the
-// same requests, and says how long it is until more is.
+// sendDue sends what is due, and says how long it is until more is. Keep-alives do not wait behind a backlog of traffic.
 func (s *shard) sendDue(now time.Time) time.Duration {
-	if len(s.sources) == 0 {
+	return min(s.sendFrom(s.renewals, now), s.sendFrom(s.sources, now))
+}
+
+// sendFrom sends the oldest first, so that a seed always gives the same requests.
+func (s *shard) sendFrom(sources []*source, now time.Time) time.Duration {
+	if len(sources) == 0 {
 		return time.Second
 	}
 	for range burst {
-		next := s.sources[0]
-		for _, source := range s.sources {
+		next := sources[0]
+		for _, source := range sources {
 			if source.due.Before(next.due) {
 				next = source
 			}

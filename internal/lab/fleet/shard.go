@@ -46,6 +46,7 @@ type shard struct {
 	doomed   []*lease
 	started  int // agents that have begun to join
 	joined   int
+	linked   int // agents that are connected
 	leased   int
 	obstacle error // the latest reason why one could not join
 	hopeless error // why none ever will
@@ -53,6 +54,8 @@ type shard struct {
 	plan        Plan
 	cpuAtStart  time.Duration
 	sources     []*source
+	renewals    []*source  // which go on before and after the traffic
+	stranded    []*read    // that wait for a connection, the oldest first
 	waveAt      time.Time  // when a wave began, or the first will
 	smallWrites int        // so far
 	random      *rand.Rand // decides the workload, and nothing that depends on replies
@@ -91,7 +94,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
 	s.assignWatchers()
 	if s.makeLeases(); len(s.leases) > 0 {
-		s.sources = append(s.sources, s.renewalSource())
+		s.renewals = []*source{s.renewalSource()}
 	}
 	loop.OnLap = func(replies bool, began, ended time.Time) {
 		kind := record.StreamLap
@@ -209,6 +212,9 @@ func (s *shard) portion(count int) int { return (count + s.count - 1 - s.index) 
 // returns nil if none will do.
 func (s *shard) route(a *agent, refusedBy string) *link {
 	const tries = 64
+	if s.linked == 0 {
+		return nil
+	}
 	for try := range tries {
 		l := a.link
 		if l != nil && l.endpoint != s.avoided && (l.endpoint != refusedBy || try > tries/2) && !l.Retired() {

@@ -26,8 +26,9 @@ func (s *shard) surge() {
 	s.waveAt = time.Now()
 	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
 	for _, i := range random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)] {
-		a := s.agents[i]
-		s.loop.After(seconds(random.Float64()*s.plan.RelistOver.Seconds()), func() {
+		a, due := s.agents[i], s.waveAt.Add(seconds(random.Float64()*s.plan.RelistOver.Seconds()))
+		s.loop.After(time.Until(due), func() {
+			s.record.Observe(record.Lag, due, time.Now(), nil)
 			if old := a.drop(); old != nil {
 				old.leave()
 				for _, w := range a.watchers {
@@ -66,7 +67,7 @@ func (s *shard) followLapse(at time.Time) {
 		switch now, gone := time.Now(), len(s.doomed)-int(reply.Count); {
 		case gone > 0 && now.Before(at):
 			s.inFlight--
-			s.record.LeasesLost += gone
+			s.record.LeasesLost += max(gone-s.countNeglected(true), 0)
 		case reply.Count == 0:
 			s.finish(record.Lapse, at.Add(together), nil)
 		case now.Sub(at) > s.patience()+s.plan.LapseGrace:

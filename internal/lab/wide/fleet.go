@@ -40,7 +40,7 @@ func runChecked(ctx context.Context, options bench.Options) (*bench.Result, erro
 	case len(result.Record.LateEvents) > 0:
 		return nil, errors.New(result.Record.Undelivered())
 	}
-	return result, expect("leases lost", result.Record.LeasesLost, 0)
+	return result, errors.Join(expect("leases lost", result.Record.LeasesLost, 0), expect("leases not renewed", result.Record.LeasesNeglected, 0))
 }
 
 func broadcast(ctx context.Context, o Options) (Outcome, error) {
