@@ -28,14 +28,13 @@ func (s *shard) stop() *record.Record {
 		s.findLastWrites()
 	})
 	unanswered := s.await(func() int { return s.inFlight })
-	if unanswered == 0 {
-		s.awaitEvents()
-	}
+	judged := unanswered == 0 && s.awaitEvents()
 
 	finished := record.New()
 	s.do(func() {
-		s.record.Unchecked = unanswered > 0
-		s.judgeWatchers()
+		if s.record.Unchecked = unanswered > 0; !judged {
+			s.judgeWatchers()
+		}
 		s.noteUnanswered()
 		finished, s.record = s.record, finished
 	})
@@ -110,8 +109,9 @@ func (s *shard) debts(yield func(debt) bool) {
 }
 
 // awaitEvents waits for the late events. It asks their watchers for progress,
-// so that a store which thinks that it has delivered them says so.
-func (s *shard) awaitEvents() {
+// so that a store which thinks that it has delivered them says so. Once none is late it judges
+// them in the same turn, since a watcher that lists again a moment later is owed all of its keys.
+func (s *shard) awaitEvents() (judged bool) {
 	asked := map[*watchStream]time.Time{}
 	s.await(func() (late int) {
 		for d := range s.debts {
@@ -124,8 +124,12 @@ func (s *shard) awaitEvents() {
 				stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 			}
 		}
+		if judged = late == 0; judged {
+			s.judgeWatchers()
+		}
 		return late
 	})
+	return judged
 }
 
 func (s *shard) judgeWatchers() {

@@ -292,3 +292,19 @@ func messagesOf(path string) (request, reply func() proto.Message) {
 	}
 	return maker(method.(protoreflect.MethodDescriptor).Input()), maker(method.(protoreflect.MethodDescriptor).Output())
 }
+
+func TestClosingChecksComeAfterTheLastReconnection(t *testing.T) {
+	crowd := pace
+	crowd.Relist, crowd.RelistOver = 1, 3*time.Second
+	f := playAt(t, crowd, 0, fleet.Config{}, func(proto.Message) error { return nil }, func(r *record.Record) bool { return r.Checked() > 0 })
+	if err := f.Surge(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	r, err := f.Stop(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if back := r.Sum(record.Whole, record.Connect).Count; back != data.Groups || r.Wrong > 0 || len(r.LateEvents) > 0 {
+		t.Errorf("%d of %d had reconnected; wrong: %q; late: %v", back, data.Groups, r.WrongExamples, r.LateEvents)
+	}
+}

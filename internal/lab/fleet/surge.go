@@ -27,7 +27,9 @@ func (s *shard) surge() {
 	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
 	for _, i := range random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)] {
 		a, due := s.agents[i], s.waveAt.Add(seconds(random.Float64()*s.plan.RelistOver.Seconds()))
+		s.inFlight++
 		s.loop.After(time.Until(due), func() {
+			s.inFlight--
 			s.record.Observe(record.Lag, due, time.Now(), nil)
 			if old := a.drop(); old != nil {
 				old.leave()
