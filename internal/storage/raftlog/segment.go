@@ -151,11 +151,14 @@ func (s *segment) write(frames []byte, at int64) error {
 	if s.reused { // whole pages, or the kernel would first read the rest of an old one from the disk
 		return s.file.WriteAt(stepWrite, append(frames, zeros[:-(at+int64(len(frames)))&(pageSize-1)]...), at)
 	}
-	for piece := range slices.Chunk(frames, len(zeros)) { // as small as those, and for the same reason
-		if err := s.file.WriteAt(stepWrite, piece, at); err != nil {
+	// The pieces are as small as zeros, and for the same reason. Each ends on a page, since
+	// a crash between two must leave a blank sector in the frame, or that would look damaged.
+	for len(frames) > 0 {
+		size := min(len(frames), len(zeros)-int(at%pageSize))
+		if err := s.file.WriteAt(stepWrite, frames[:size], at); err != nil {
 			return err
 		}
-		at += int64(len(piece))
+		frames, at = frames[size:], at+int64(size)
 	}
 	return nil
 }
