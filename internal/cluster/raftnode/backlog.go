@@ -46,7 +46,7 @@ func (b *backlog) tend() {
 func (b *backlog) read(from uint64) {
 	n := b.node
 	// They are committed, so they cannot change. After a failure, raft's own read meets it again.
-	page, _ := n.Store.Log.Entries(from, n.Store.Log.HardState().GetCommit()+1, backlogPageBytes)
+	page, _ := n.Store.Log.Committed(from, backlogPageBytes)
 	n.drive(func() {
 		if b.page, b.reading = page, false; len(page) > 0 {
 			// Raft hands over nothing after a page until it hears from the applier, so it hears of nothing new.

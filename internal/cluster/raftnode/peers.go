@@ -54,6 +54,8 @@ type report struct {
 	Epoch uint64
 	// CanElect is set while it hears a majority of the voters.
 	CanElect bool
+	// TimedWait is set if it would give a waiver by itself, after UnprovenWait.
+	TimedWait bool
 }
 
 func (r report) frame() []byte {
@@ -142,6 +144,16 @@ func (p *peers) sumOfBoots(ids []uint64) (sum uint64) {
 	return sum
 }
 
+// allWaitForGood reports whether each of the voters, but for self, last said that its wait is not timed.
+func (p *peers) allWaitForGood(voters []uint64, self uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.ContainsFunc(voters, func(id uint64) bool {
+		r, heard := p.reports[id]
+		return id != self && (!heard || r.TimedWait)
+	})
+}
+
 // forget drops a former member.
 func (p *peers) forget(id uint64) {
 	p.mu.Lock()
@@ -181,6 +193,7 @@ func (n *Node) report() report {
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
+		TimedWait: n.UnprovenWait > 0,
 	}
 }
 

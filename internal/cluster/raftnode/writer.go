@@ -115,11 +115,12 @@ func (w *writer) busy() bool { return w.dirty || w.syncing }
 
 // mayMarkLater reports whether the next batch may be acknowledged after one sync. A disk that then loses it
 // in a power cut is one that has gone back in time, so package proof must be sure to cover that. It does not
-// cover a sole voter or one that may be about to be, a wait that is timed, or a cluster with the third release.
+// cover a sole voter or one that may be about to be, a wait that any voter times, or a cluster with the third release.
 func (w *writer) mayMarkLater() bool {
 	n := w.node
 	settled := !w.voted && w.unsavedChange.Load() == 0 && n.raft.BasicStatus().Applied >= w.lastChange
-	return settled && len(n.voters) > 1 && n.UnprovenWait == 0 && n.Store.Version() >= compat.Fourth
+	untimed := n.UnprovenWait == 0 && n.peers.allWaitForGood(n.voters, n.id)
+	return settled && untimed && len(n.voters) > 1 && n.Store.Version() >= compat.Fourth
 }
 
 func (w *writer) run() {

@@ -7,6 +7,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+func TestAVoterTellsItsPeersOfItsTimedWait(t *testing.T) {
+	r := newRig(t)
+	r.drive(func() {
+		r.UnprovenWait = time.Minute
+		if _, told, err := decodeFrame(r.report().frame()); err != nil || !told.TimedWait {
+			t.Errorf("the report says %+v, %v", told, err)
+		}
+	})
+}
+
 func TestOneSyncIsEnoughOnlyWhereADiskMustBeProven(t *testing.T) {
 	for name, c := range map[string]struct {
 		arrange func(r *rig)
@@ -15,6 +25,8 @@ func TestOneSyncIsEnoughOnlyWhereADiskMustBeProven(t *testing.T) {
 		"plain writes": {func(*rig) {}, true},
 		"a sole voter": {func(r *rig) { r.voters = r.voters[:1] }, false},
 		"a timed wait": {func(r *rig) { r.UnprovenWait = time.Minute }, false},
+		"a peer's timed wait, which ends the wait for all": {func(r *rig) { r.peers.record(3, report{TimedWait: true}) }, false},
+		"a voter that has not said how long it waits":      {func(r *rig) { r.peers.forget(3) }, false},
 		"a new vote": {func(r *rig) {
 			r.writer.append(nil, &raftpb.HardState{Term: new(uint64(3)), Vote: new(uint64(2)), Commit: new(uint64(2))})
 		}, false},
@@ -27,6 +39,8 @@ func TestOneSyncIsEnoughOnlyWhereADiskMustBeProven(t *testing.T) {
 			r := newRig(t)
 			r.lead()
 			r.sync()
+			r.peers.record(2, report{})
+			r.peers.record(3, report{})
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if c.arrange(r); r.writer.mayMarkLater() != c.want {
