@@ -18,17 +18,25 @@ type Tracker interface {
 	Forget(conn *tls.Conn)
 }
 
+const http1Protocol = "http/1.1"
+
+// prepareTLS has the listener offer its HTTP versions.
+func (l *Listener) prepareTLS() {
+	usual, dismissed := []string{http2.NextProtoTLS, http1Protocol}, []string{http1Protocol, http2.NextProtoTLS}
+	if l.HTTPOnly {
+		usual, dismissed = []string{http1Protocol}, []string{http1Protocol}
+	}
+	l.TLS, l.dismissedTLS = withProtocols(l.TLS, usual), withProtocols(l.TLS, dismissed)
+}
+
 // withProtocols returns config, and any that it hands out per client, set up
-// to offer the listener's HTTP versions.
-func (l Listener) withProtocols(config *tls.Config) *tls.Config {
+// to choose the first of these protocols that a client offers.
+func withProtocols(config *tls.Config, protocols []string) *tls.Config {
 	if config == nil {
 		return nil
 	}
 	config = config.Clone()
-	config.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
-	if l.HTTPOnly {
-		config.NextProtos = []string{"http/1.1"}
-	}
+	config.NextProtos = protocols
 	config.DynamicRecordSizingDisabled = true // each record costs a system call
 	if perClient := config.GetConfigForClient; perClient != nil {
 		// A connection keeps its configuration, so clients share the last one made.
@@ -38,7 +46,7 @@ func (l Listener) withProtocols(config *tls.Config) *tls.Config {
 			chosen, err := perClient(hello)
 			known := last.Load()
 			if known == nil || known.from != chosen {
-				known = &adapted{chosen, l.withProtocols(chosen)}
+				known = &adapted{chosen, withProtocols(chosen, protocols)}
 				last.Store(known)
 			}
 			return known.to, err
@@ -48,7 +56,11 @@ func (l Listener) withProtocols(config *tls.Config) *tls.Config {
 }
 
 func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
-	secure := tls.Server(accepted, from.TLS)
+	config := from.TLS
+	if s.dismissed.Load() {
+		config = from.dismissedTLS
+	}
+	secure := tls.Server(accepted, config)
 	if err := s.handshake(accepted, secure); err != nil {
 		return err
 	}
