@@ -38,3 +38,14 @@ func TestAnAbsenceDoesNotCountAsTimeSpentOnATransfer(t *testing.T) {
 		storetest.Equal(t, "the hold", p.hold(), store.NoHold)
 	})
 }
+
+// A peer whose own disk is full holds the log for good, and a hold may take the room of a second file.
+func TestAVoterThatFetchesAFileHoldsNoLogForAnother(t *testing.T) {
+	r := newRig(t)
+	r.peers.record(2, report{NeedsLogAfter: 1})
+	r.drive(func() {
+		storetest.Equal(t, "the hold", r.logHold(), 1)
+		r.startFetch(9)
+		storetest.Equal(t, "the hold during a fetch", r.logHold(), store.NoHold)
+	})
+}

@@ -92,9 +92,17 @@ func (n *Node) trim() {
 	if n.transfer.swapping {
 		return
 	}
-	hold := min(n.peers.hold(), n.Hold())
+	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), n.logHold())
+}
+
+// logHold returns the index after which others need this node's log.
+func (n *Node) logHold() uint64 {
+	hold := n.Hold()
+	if n.transfer.cancel == nil { // else its own file may need the room, and it is too far behind to feed a peer
+		hold = min(hold, n.peers.hold())
+	}
 	for _, o := range n.offers {
 		hold = min(hold, o.index)
 	}
-	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), hold)
+	return hold
 }
