@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/census"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // zonePatience is how long a replica waits for a busy donor in its own zone, before it takes a file from outside.
@@ -56,19 +55,15 @@ func (f *Follower) homeward() *search {
 	return s
 }
 
-// donorAtHome returns an upstream in this replica's zone that will send it a file, if there is one or soon will be.
-func (f *Follower) donorAtHome(ctx context.Context, since time.Time) *feed {
-	for f.Zone != "" {
+// lookHomeFirst runs a search, unless that is for a file and this replica's zone has a donor that is free or soon
+// will be. It returns the search that decided. For the log alone, any upstream will do for a moment, and sooner.
+func (f *Follower) lookHomeFirst(ctx context.Context, anywhere *search, since time.Time) (*search, *feed) {
+	if f.Zone != "" && anywhere.request.TakesFile {
 		home := f.homeward()
 		home.request.TakesFile, home.stagger = true, 0
-		found := f.look(ctx, home)
-		if home.forked && found != nil { // the search that follows judges that
-			_ = found.conn.Close()
-			return nil
-		}
-		if found != nil || !home.busy || time.Since(since) > zonePatience || !wait.Sleep(ctx, max(about(maxSearchPause), home.appointment)) {
-			return found
+		if found := f.look(ctx, home); found != nil || home.busy && time.Since(since) < zonePatience {
+			return home, found
 		}
 	}
-	return nil
+	return anywhere, f.look(ctx, anywhere)
 }

@@ -197,3 +197,30 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 		t.Errorf("a voter lists %v, %v", list, err)
 	}
 }
+
+func TestAReadReplicaPassesRequestsOnWhileItWaitsForADonorInItsZone(t *testing.T) {
+	s := layOut(t, cluster.Options{Size: 3, NodeFlags: func(i int) []string { return []string{fmt.Sprint("--zone=", min(i, 3))} }})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	s.fill(s.Node(0), "filler/", 320, 100<<10)
+	s.put(s.Node(0), "saved", "yes")
+	first, err := s.AddReadReplica()
+	s.must(err)
+	s.must(first.Wipe())
+	s.SetLinks(s.Voters(), []*node{first}, cluster.Link{BytesPerSecond: 512 << 10})
+	s.run(first)
+	s.awaitMetric(first, "swapline_snapshot_transfer_received_bytes", 1)
+
+	second, err := s.AddReadReplica()
+	s.must(err)
+	s.expect("saved", "yes", second)
+	s.put(second, "passed", "on")
+	if feed := followed.FindString(second.Log()); feed != "" {
+		t.Fatalf("it answered only after %q", feed)
+	}
+	s.Heal()
+	s.awaitMetric(second, installs, 1)
+	if from := followed.FindStringSubmatch(second.Log())[1]; from != first.PeerURL {
+		t.Errorf("it took its file from %s", from)
+	}
+}
