@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -165,7 +166,7 @@ func (c caller) HearsRefusals() bool                       { return !c.simple }
 func (caller) AccountIn(pool *memory.Pool) *memory.Account { return pool.NewAccount() }
 func (c caller) Credential() state.Credential              { return c.credential }
 
-// A client reads only when the test does, as its channel has no buffer.
+// A client reads only when the test does, unless it has a window.
 type client struct {
 	*Stream
 	caller
@@ -183,10 +184,24 @@ func (f *fixture) connect(credential state.Credential) *client {
 	return f.connectAs(caller{credential: credential})
 }
 
-func (f *fixture) connectAs(who caller) *client {
-	c := &client{caller: who, t: f.t, responses: make(chan *pb.WatchResponse), ended: make(chan struct{})}
+func (f *fixture) connectAs(who caller) *client { return f.connectWithWindow(who, 0) }
+
+// connectWithWindow makes a client that takes so many responses before the test reads them.
+func (f *fixture) connectWithWindow(who caller, responses int) *client {
+	c := &client{caller: who, t: f.t, responses: make(chan *pb.WatchResponse, responses), ended: make(chan struct{})}
 	c.Stream = f.hub.Open(c)
 	return c
+}
+
+func (c *client) Offer(responses []Response) (sent int) {
+	for _, r := range responses {
+		if len(c.responses) == cap(c.responses) || SizeOf(r.Events) > chunkBytes ||
+			c.Send(cmp.Or(r.Control, newResponse(r.WatchID, r.Revision)), r.Events) != nil {
+			break
+		}
+		sent++
+	}
+	return sent
 }
 
 func (c *client) Send(response *pb.WatchResponse, events [][]byte) error {

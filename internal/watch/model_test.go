@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -49,10 +50,12 @@ type model struct {
 	values             map[string][]byte
 	events             []*mvccpb.Event
 	floor, latestStart int64
+	valueBytes         func() int
 }
 
 func newModel(f *fixture, truth truth, seed uint64) *model {
 	m := &model{fixture: f, truth: truth, rng: rand.New(rand.NewPCG(seed, 0)), values: map[string][]byte{}}
+	m.valueBytes = func() int { return m.rng.IntN(20 << 10) }
 	for range 4 {
 		m.clients = append(m.clients, &checkedClient{client: m.connect(nobody), model: m})
 	}
@@ -123,7 +126,7 @@ func (m *model) write() {
 	}
 	var puts []*pb.PutRequest
 	for _, key := range slices.Compact([]string{m.key(), m.key()}) {
-		one := put(key, fmt.Sprint(revision, strings.Repeat(".", m.rng.IntN(20<<10))))
+		one := put(key, fmt.Sprint(revision, strings.Repeat(string(rune('a'+revision%26)), m.valueBytes())))
 		record(mvccpb.Event_PUT, key, one.Value)
 		m.values[key], puts = one.Value, append(puts, one)
 	}
@@ -140,8 +143,9 @@ type checkedClient struct {
 
 type modelWatcher struct {
 	*pb.WatchCreateRequest
-	open bool
-	next int64 // everything before it has been accounted for
+	open      bool
+	next      int64 // everything before it has been accounted for
+	fragments []*mvccpb.Event
 }
 
 func (c *checkedClient) create() {
@@ -217,7 +221,10 @@ func (c *checkedClient) check(response *pb.WatchResponse) {
 	case len(response.Events) == 0:
 		c.advance(w, response.Header.Revision, nil)
 	default:
-		c.advance(w, response.Events[len(response.Events)-1].Kv.ModRevision, response.Events)
+		if w.fragments = append(w.fragments, response.Events...); !response.Fragment {
+			c.advance(w, response.Header.Revision, w.fragments)
+			w.fragments = nil
+		}
 	}
 }
 
@@ -238,7 +245,7 @@ func (c *checkedClient) advance(w *modelWatcher, through int64, got []*mvccpb.Ev
 		if w.PrevKv && (revision > c.model.floor || got[0].PrevKv != nil) {
 			want.PrevKv = event.PrevKv
 		}
-		if describe(got[0]) != describe(want) {
+		if describe(got[0]) != describe(want) || !bytes.Equal(got[0].Kv.Value, want.Kv.Value) || !bytes.Equal(got[0].PrevKv.GetValue(), want.PrevKv.GetValue()) {
 			c.t.Fatalf("watcher %v got %q, want %q", w.WatchCreateRequest, describe(got[0]), describe(want))
 		}
 		got = got[1:]
