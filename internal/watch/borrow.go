@@ -143,7 +143,8 @@ func (r *readAhead) awaitRoom(from, end int64) bool {
 		if time.Since(r.began) >= requestTurn {
 			giveUp := true
 			h.await(func() {
-				_, othersWait := h.wantParked(0)()
+				_, parked := h.wantParked(0)()
+				othersWait := parked || len(h.doubted) > 0 // their claims go with the next request
 				giveUp = r.unused.Load() >= excerptsAhead && !h.isReading(from, end) && (othersWait || time.Since(idleSince) >= requestTurn)
 			})
 			if giveUp {

@@ -1,9 +1,12 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -11,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
@@ -124,6 +129,57 @@ func FuzzParseExcerpt(f *testing.F) {
 		var whole pb.WatchResponse
 		if err == nil && proto.Unmarshal(frame, &whole) == nil && len(x.events) != len(whole.Events) {
 			t.Errorf("%d events were found of %d", len(x.events), len(whole.Events))
+		}
+	})
+}
+
+func TestLargeExcerptIsGivenBackThoughItsLastHolderOutlivesEveryStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		c := f.connect(nobody)
+		c.watch(key("a"))
+		f.lag()
+		f.Do(put("a", strings.Repeat("v", largeExcerpt)))
+		if err := f.borrow(); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		c.Close()
+		synctest.Wait() // the hub hears of the close before the blocked send does
+		c.End(errStopped)
+		time.Sleep(2 * shelfLife)
+		if used := f.hub.opts.Memory.Used(); used != 0 {
+			t.Errorf("%d bytes are still charged", used)
+		}
+	})
+}
+
+func TestSlowClientsBacklogHoldsUpNoCheckOfRights(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		doubted, slow := f.connect(withReader(f)), f.connect(state.Credential{CommonName: "root"})
+		doubted.watch(key("b"))
+		slow.watch(key("a"))
+		f.lagBehindLender()
+		f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")})
+		var backlog []string
+		for range 600 {
+			backlog = append(backlog, fmt.Sprint(f.Do(put("a", strings.Repeat("v", 32<<10))).Revision, " PUT a=vvvvvvvv"))
+		}
+		revision := f.Do(put("b", "1")).Revision
+		var others sync.WaitGroup
+		defer others.Wait()
+		reading, done := context.WithCancel(t.Context())
+		others.Go(func() { defer done(); slow.readEvery(100*time.Millisecond, backlog) })
+		others.Go(func() {
+			for f.stream(func() {}); wait.Sleep(reading, borrowPause); {
+				f.stream(func() {})
+			}
+		})
+		began := time.Now()
+		doubted.expect(fmt.Sprint(revision, " PUT b=1"))
+		if waited := time.Since(began); waited > 2*requestTurn { // by synctest's clock
+			t.Errorf("the doubted stream waited for %v", waited)
 		}
 	})
 }

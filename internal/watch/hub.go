@@ -126,7 +126,7 @@ func NewHub(opts Options) *Hub {
 		watcherPool: memory.NewPool(memory.Budget(allWatcherBytes)),
 	}
 	h.ledger.account = opts.Memory.NewAccount()
-	h.shelf.init(opts.Memory, func() bool { return h.wantPrevKV > 0 })
+	h.shelf.init(opts.Memory, func() bool { return h.wantPrevKV > 0 }, h.inbox.wake.Raise)
 	h.senders.init()
 	h.tails.init(opts.Pin, opts.Memory)
 	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)

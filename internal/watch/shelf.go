@@ -23,10 +23,14 @@ type shelf struct {
 	excerpts []*excerpt // in order of arrival
 	// needsPrevious hides the excerpts that lack previous values.
 	needsPrevious func() bool
+	// reminder has what is left tidied again, since a hub without streams has nothing else to wake it.
+	reminder *time.Timer
 }
 
-func (s *shelf) init(pool *memory.Pool, needsPrevious func() bool) {
+func (s *shelf) init(pool *memory.Pool, needsPrevious func() bool, remind func()) {
 	s.ledger.account, s.limit, s.needsPrevious = pool.NewAccount(), int(memory.Budget(shelfBytes)), needsPrevious
+	s.reminder = time.AfterFunc(shelfLife, remind)
+	s.reminder.Stop()
 }
 
 // hasRoom reports whether streams may keep more excerpts in memory. Any goroutine may ask.
@@ -78,6 +82,9 @@ func (s *shelf) tidy(useless func(*excerpt) bool) {
 		x.release()
 		return true
 	})
+	if len(s.excerpts) > 0 {
+		s.reminder.Reset(shelfLife)
+	}
 }
 
 func (s *shelf) clear() {
@@ -85,6 +92,7 @@ func (s *shelf) clear() {
 		x.release()
 	}
 	s.excerpts = nil
+	s.reminder.Stop()
 }
 
 // use lets the excerpt's loan fetch another.
