@@ -18,14 +18,14 @@ func TestGroupsFollowTheModel(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			f := newFixture(t, 5*time.Millisecond)
-			m := groupModel{model: newModel(f, f, seed), others: f.hub.opts.Memory.NewAccount(), loans: make(chan error, 1)}
+			m := groupModel{model: newModel(f, f, seed), others: f.hub.opts.Memory.NewAccount(), loans: make(chan struct{}, 1)}
 			m.valueBytes = func() int {
 				return m.rng.IntN([]int{50, 50, 50, 50, 2 << 10, 2 << 10, 40 << 10, 400 << 10}[m.rng.IntN(8)])
 			}
 			for _, window := range []int{1, 8, 64, 1024} {
 				m.clients = append(m.clients, &checkedClient{client: f.connectWithWindow(caller{}, window), model: m.model})
 			}
-			m.loans <- nil
+			m.loans <- struct{}{}
 			for range 600 {
 				m.step()
 			}
@@ -51,7 +51,7 @@ type groupModel struct {
 	*model
 	others *memory.Account
 	short  bool
-	loans  chan error // has an element while none is under way
+	loans  chan struct{} // has an element while none is under way
 }
 
 func (m *groupModel) step() {
@@ -110,7 +110,7 @@ func (m *groupModel) toggleShortage() {
 func (m *groupModel) beginLoan() {
 	select {
 	case <-m.loans:
-		go func() { m.loans <- m.borrow() }()
+		go func() { _ = m.borrow(); m.loans <- struct{}{} }()
 	default:
 	}
 }
