@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/fleet"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
@@ -49,11 +50,15 @@ func (r *run) doom(ctx context.Context, replicas ...*testbed.Replica) error {
 	r.casualties.mu.Lock()
 	r.casualties.replicas = replicas
 	r.casualties.mu.Unlock()
-	var endpoints []string
+	return r.excuse(ctx, replicas)
+}
+
+func (r *run) excuse(ctx context.Context, replicas []*testbed.Replica) error {
+	failure := fleet.Failure{Frozen: r.Fault == SilenceLeader || r.Fault == DarkZone}
 	for _, replica := range replicas {
-		endpoints = append(endpoints, replica.Endpoint)
+		failure.Endpoints = append(failure.Endpoints, replica.Endpoint)
 	}
-	return r.fleet.Excuse(ctx, endpoints)
+	return r.fleet.Excuse(ctx, failure)
 }
 
 // failLeader leaves the leader dead, frozen or without its disk, to the end of the run.
@@ -97,7 +102,7 @@ func (r *run) darkenZone(ctx context.Context) error {
 	if err := r.bed.Cluster.StartAll(); err != nil {
 		return err
 	}
-	if err := errors.Join(r.fleet.Excuse(ctx, nil), r.fleet.Surge(ctx)); err != nil {
+	if err := errors.Join(r.excuse(ctx, nil), r.fleet.Surge(ctx)); err != nil {
 		return err
 	}
 	r.profile(ctx, "swap", r.Settle)
@@ -155,6 +160,9 @@ func (r *run) cutPower(ctx context.Context) error {
 			return err
 		}
 		first = r.bed.Cluster.Others(leader.Node)
+	}
+	if err := r.excuse(ctx, r.bed.Replicas); err != nil {
+		return err
 	}
 	if err := r.beginOutage(ctx); err != nil {
 		return err

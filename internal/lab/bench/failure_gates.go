@@ -97,12 +97,30 @@ func longestPause(r *record.Record, window record.Window) (longest time.Duration
 	return longest
 }
 
-// zoneGates judge the latencies from when they must be back until the zone is, or over the last second of a short outage.
+// recoveryGates hold a fleet to its latencies once the time that a kill may cost has passed.
+// A replica that is silent or hung keeps its clients, and has to refuse them.
+func recoveryGates(r *Result) []Gate {
+	t := r.Timeline
+	switch how, atLeader := r.leaderBlow(); {
+	case atLeader && how == kill:
+		return windowGates(r.Record, upTo(max(t.Away, t.Mishap)+leaderPause, t.End), "afterwards", r.Fault.Swaps())
+	case r.Fault == PowerCut:
+		return windowGates(r.Record, upTo(t.Returned+coldStart, t.End), "afterwards", false)
+	}
+	return nil
+}
+
+// upTo is the time between two moments, or the last second before the end if that is longer.
+func upTo(from, end time.Duration) record.Window {
+	end = end.Truncate(record.SlotLength)
+	return record.Window{From: min(from, end-time.Second), To: end}
+}
+
+// zoneGates judge the latencies from when they must be back until the zone is.
 func zoneGates(r *Result) []Gate {
 	t := r.Timeline
 	noticed := t.Away + r.Load.Ping + r.Load.PingTimeout
-	end := t.Returned.Truncate(record.SlotLength)
-	list := windowGates(r.Record, record.Window{From: min(noticed+zoneRecovery, end-time.Second), To: end}, "15 s after clients notice", false)
+	list := windowGates(r.Record, upTo(noticed+zoneRecovery, t.Returned), "15 s after clients notice", false)
 	var installs []int
 	for _, trace := range r.Replicas {
 		if trace.Victim {

@@ -76,3 +76,39 @@ func TestAHungDiskIsRefusedWithAReleaseBuild(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFleetIsExcusedOnlyWhatAKillMustCost(t *testing.T) {
+	const away, returned, end = 5 * time.Second, 6 * time.Second, 20 * time.Second
+	const late, behind = "afterwards: linearizable read p99 within 50ms", "no watch falls behind the history"
+	for _, c := range []struct {
+		fault              Fault
+		slowRead           time.Duration
+		cancelled, orphans int
+		fails              string
+	}{
+		{fault: KillLeader, slowRead: away + 750*time.Millisecond, cancelled: 1, orphans: 1},
+		{fault: KillLeader, slowRead: away + time.Second, fails: late},
+		{fault: KillLeader, slowRead: away, cancelled: 2, orphans: 1, fails: behind},
+		{fault: PowerCut, slowRead: returned + 9*time.Second},
+		{fault: PowerCut, slowRead: returned + 10*time.Second, fails: late},
+		{fault: Pause, slowRead: away, cancelled: 1, orphans: 1, fails: behind},
+	} {
+		s := swapWith(func(r *Result, observe observer) {
+			r.Fault, r.Load.RatedFor, r.Record.Rewatches, r.Record.Orphans = c.fault, 1, c.cancelled, c.orphans
+			if r.Timeline.Returned, r.Timeline.End = returned, end; c.fault == PowerCut {
+				r.Replicas = []Trace{{}}
+			}
+			for due := time.Duration(0); due < end; due += 50 * time.Millisecond {
+				observe(record.Write, due, 0, nil)
+			}
+			observe(record.Read, c.slowRead, time.Second, nil)
+		})
+		var fails string
+		for _, gate := range failed(s.Gates) {
+			fails += gate.Name
+		}
+		if fails != c.fails {
+			t.Errorf("with %s, %q fails, want %q", c.fault, fails, c.fails)
+		}
+	}
+}

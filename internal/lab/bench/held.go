@@ -21,14 +21,15 @@ var errNotHeld = errors.New("the load was not held, and the rest could not have 
 // heldGates are what it takes to hold a fleet, beyond the gates of every run.
 func heldGates(r *Result, s Summary) []Gate {
 	list := windowGates(r.Record, s.Steady.Window, "steady", false)
-	if s.During.Window.Length() > 0 && !r.ridesOut() {
+	cancelled := r.Record.Rewatches
+	if r.ridesOut() {
+		list = append(list, recoveryGates(r)...)
+		cancelled -= r.Record.Orphans // they resume from their last events, which no store need still have
+	} else if s.During.Window.Length() > 0 {
 		list = append(list, windowGates(r.Record, s.During.Window, "fault", r.Fault.Swaps())...)
 	}
-	// The events of a cancelled watch never come, and so are in no percentile. But a quiet watch whose replica
-	// fails without warning resumes from its last event, which no store need still have.
-	if !r.ridesOut() || r.Fault == RollingRestart {
-		list = append(list, Gate{"no watch falls behind the history", r.Record.Rewatches == 0, Count(r.Record.Rewatches) + " cancelled"})
-	}
+	// The events of a cancelled watch never come, and so are in no percentile.
+	list = append(list, Gate{"no watch falls behind the history", cancelled == 0, Count(cancelled) + " cancelled"})
 	if lapse := r.Record.Sum(record.Whole, record.Lapse); lapse.Count > 0 {
 		list = append(list, Gate{"abandoned leases end", lapse.Failed == 0, Short(lapse.Max) + " late"})
 	}

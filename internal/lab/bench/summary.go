@@ -187,7 +187,7 @@ func gates(r *Result, s Summary) []Gate {
 	}
 	if r.Load.RatedFor > 0 {
 		list = append(list, heldGates(r, s)...)
-	} else if greeting > 0 && r.Load.Ping == 0 { // a client with no other connection has its reads wait that long
+	} else if greeting > 0 { // a client with no other connection has its reads wait that long
 		list = append(list, Gate{"no new connection waits over 500 ms", greeting <= longestWait, "longest " + Short(greeting)})
 	}
 	if r.Broken != "" {

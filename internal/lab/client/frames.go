@@ -17,8 +17,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// ErrUnprocessed ends a call that the server says it never looked at. grpc-go sends such a call again, even a write.
-var ErrUnprocessed = status.Error(codes.Unavailable, "the server did not take the call")
+// ErrUnprocessed ends a call that crossed the server's word to go away. grpc-go sends such a call once more, even a write.
+var ErrUnprocessed = status.Error(codes.Unavailable, "the server is going away")
 
 // headerBlock gathers what matters from the header block being decoded.
 type headerBlock struct {
@@ -181,7 +181,7 @@ func (c *leanConn) handleNumber(kind http2.FrameType, id, number uint32) {
 		s.window += int(number)
 		s.backlog = s.write(s.backlog)
 	case http2.ErrCode(number) == http2.ErrCodeRefusedStream:
-		s.end(ErrUnprocessed)
+		s.end(status.Error(codes.Unavailable, "the server refused the stream"))
 	default:
 		s.end(status.Errorf(codes.Internal, "the server reset the stream: %v", http2.ErrCode(number)))
 	}

@@ -78,9 +78,10 @@ func (a *agent) connect(pause time.Duration) {
 
 // dial goes on until it gets through, pausing longer each time.
 func (a *agent) dial(pause time.Duration) {
-	s, began := a.shard, time.Now()
+	s, began, failure := a.shard, time.Now(), a.shard.failure
 	s.dialer.Dial(s.ctx, a.home, func(conn client.Conn, err error) {
-		if now := time.Now(); err == nil || now.Sub(began) >= client.CallTimeout { // a refusal says nothing of a running server
+		frozen := failure.froze(a.home) || s.failure.froze(a.home)
+		if now := time.Now(); !frozen && (err == nil || now.Sub(began) >= client.CallTimeout) { // a refusal says nothing of a running server
 			s.record.Observe(record.Connect, began, now, err)
 		}
 		if err == nil {

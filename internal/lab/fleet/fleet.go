@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"net/rpc"
+	"slices"
 	"strings"
 	"time"
 
@@ -155,10 +156,20 @@ func (f *Fleet) Avoid(ctx context.Context, endpoint string) error {
 	return f.tell(ctx, "Avoid", endpoint)
 }
 
-// Excuse names the endpoints that a failure is about to strike. Agents are not told, and go on using them.
-// But a read's wait there is not timed, and a write that ends unknown there does not count as [record.Unknown].
-func (f *Fleet) Excuse(ctx context.Context, endpoints []string) error {
-	return f.tell(ctx, "Excuse", endpoints)
+// Failure names the endpoints that fail without warning. A write that ends unknown there
+// does not count as [record.Unknown], and the watches that are lost there are orphans.
+type Failure struct {
+	Endpoints []string
+	// Frozen ones cannot refuse anything, so reads and dials there are not timed.
+	Frozen bool
+}
+
+func (f Failure) struck(endpoint string) bool { return slices.Contains(f.Endpoints, endpoint) }
+func (f Failure) froze(endpoint string) bool  { return f.Frozen && f.struck(endpoint) }
+
+// Excuse tells the record of a failure that is about to strike. Agents are not told, and go on using its endpoints.
+func (f *Fleet) Excuse(ctx context.Context, failure Failure) error {
+	return f.tell(ctx, "Excuse", failure)
 }
 
 // Reconnect drops every connection at once, and waits until all are back.

@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -58,7 +57,7 @@ func (s *shard) attempt(r *read) {
 	reply := &pb.RangeResponse{}
 	l.Call(pb.KV_Range_FullMethodName, r.request, reply, func(err error) {
 		now := time.Now()
-		if !r.since.IsZero() && !slices.Contains(s.excused, l.endpoint) {
+		if !r.since.IsZero() && !s.failure.froze(l.endpoint) {
 			s.record.Observe(record.Wait, r.since, now, nil)
 			if l.endpoint == s.plan.Victim {
 				s.record.Observe(record.VictimWait, r.since, now, nil)

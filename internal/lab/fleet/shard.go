@@ -65,7 +65,7 @@ type shard struct {
 	atVictim    []*agent
 	ending      atomic.Bool // the traffic is over, so slow readers hurry
 	avoided     string      // the endpoint that gets no requests
-	excused     []string
+	failure     Failure
 
 	newest     int64               // the highest revision known to be committed
 	lastWrites map[span][]sighting // of watched spans that others write to, once the traffic has ended

@@ -36,6 +36,7 @@ type watcher struct {
 	revision int64       // through which it has been told
 	on       *watchStream
 	created  bool // progress from before this says nothing of it
+	orphan   bool // its replica has failed, and it has heard no event since
 }
 
 // resume takes the agent's watchers, one by one, from wherever they are to watching. A new
@@ -75,7 +76,7 @@ func (a *agent) listFor(w *watcher, then func()) {
 	l.done = func(l *listing, err error) {
 		switch {
 		case err == nil:
-			w.heard, w.revision, w.on = append(w.few[:0], l.found...), l.revision, nil
+			w.heard, w.revision, w.on, w.orphan = append(w.few[:0], l.found...), l.revision, nil, false
 			a.listPause = 0
 			then()
 		case !a.joined && errors.Is(err, errWrongAnswer):
@@ -108,7 +109,11 @@ func (a *agent) openWatches(endedOn string) bool {
 			if a.watches, s.obstacle = nil, err; a.lostAt.IsZero() {
 				a.lostAt = time.Now()
 			}
-			a.resumed = 0
+			if a.resumed = 0; s.failure.struck(l.endpoint) {
+				for _, w := range a.watchers {
+					w.orphan = true
+				}
+			}
 			s.loop.After(clientBackoff, func() { a.resume(l.endpoint) })
 		}
 	})
@@ -147,13 +152,16 @@ func (a *agent) hear(stream *watchStream, reply *pb.WatchResponse) {
 		a.noteWatching()
 	case reply.CompactRevision != 0:
 		// A real agent would now read its keys again and watch from there.
-		s.record.Rewatches++
+		if s.record.Rewatches++; w.orphan {
+			s.record.Orphans++
+		}
 		stream.watchers[reply.WatchId-1], w.heard = nil, nil
 		a.resume("")
 	case len(reply.Events) == 0:
 		w.progress(reply)
 	default:
 		now := time.Now()
+		w.orphan = false
 		for _, event := range reply.Events {
 			s.right(a.hearEvent(w, event, now))
 		}

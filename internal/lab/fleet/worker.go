@@ -131,8 +131,8 @@ func (s *shardService) Avoid(endpoint string, _ *bool) error {
 	return nil
 }
 
-func (s *shardService) Excuse(endpoints []string, _ *bool) error {
-	s.shard.do(func() { s.shard.excused = endpoints })
+func (s *shardService) Excuse(failure Failure, _ *bool) error {
+	s.shard.do(func() { s.shard.failure = failure })
 	return nil
 }
 

@@ -3,7 +3,6 @@ package fleet
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -117,6 +116,10 @@ func (s *shard) checkLost(id int, before write, expected, newest int64, reply *p
 
 // sendOnce sends a write. Like clientv3, it never resends one that the server has looked at.
 func (s *shard) sendOnce(method string, request, reply proto.Message, due time.Time, done func(error)) {
+	s.offerWrite(method, request, reply, due, true, done)
+}
+
+func (s *shard) offerWrite(method string, request, reply proto.Message, due time.Time, first bool, done func(error)) {
 	s.inFlight++
 	l := s.route(s.pickAgent(), "")
 	if l == nil {
@@ -125,13 +128,13 @@ func (s *shard) sendOnce(method string, request, reply proto.Message, due time.T
 		return
 	}
 	l.Call(method, request, reply, func(err error) {
-		if errors.Is(err, client.ErrUnprocessed) && time.Since(due) < client.CallTimeout {
+		if first && errors.Is(err, client.ErrUnprocessed) {
 			s.inFlight--
-			s.sendOnce(method, request, reply, due, done)
+			s.offerWrite(method, request, reply, due, false, done)
 			return
 		}
 		s.finish(record.Write, due, err)
-		if err != nil && status.Code(err) != codes.ResourceExhausted && !slices.Contains(s.excused, l.endpoint) {
+		if err != nil && status.Code(err) != codes.ResourceExhausted && !s.failure.struck(l.endpoint) {
 			s.record.Observe(record.Unknown, due, time.Now(), nil)
 		}
 		if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
