@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/http"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
@@ -124,8 +126,18 @@ func TestAnHTTPOnlyListenerAnswersWhileClientsHoldEveryConnection(t *testing.T) 
 }
 
 func TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting(t *testing.T) {
+	if err := buildBesideAnUnreadReply(t, t.TempDir()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUnreadReplyThatGetsNoFileKeepsNoOtherWaiting(t *testing.T) {
+	knownbug.Fails(t, buildBesideAnUnreadReply(t, ""))
+}
+
+func buildBesideAnUnreadReply(t *testing.T, spillDir string) error {
 	pool := memory.NewPool(bystandersPool)
-	f := start(t, setup{Options: Options{Memory: pool, SpillDir: t.TempDir()}, service: service{unary: buildsOversize}})
+	f := start(t, setup{Options: Options{Memory: pool, SpillDir: spillDir}, service: service{unary: buildsOversize}})
 	slow := f.raw(noWindow)
 	slow.call(unaryPath, asking(bystandersPool/2))
 	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
@@ -133,8 +145,9 @@ func TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting(t *testing.T) {
 	other := pool.NewAccount().Claim()
 	defer other.Release()
 	if !other.TryGrow(bystandersPool) {
-		t.Error("another large reply cannot be built until that one has been read")
+		return errors.New("another large reply cannot be built until that one has been read")
 	}
+	return nil
 }
 
 func TestAReplyTooLargeForThePoolArrivesWholeAndLeavesNoFile(t *testing.T) {

@@ -4,8 +4,10 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/trouble"
 )
 
@@ -102,6 +105,33 @@ func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The sender never applies the entry, and its peers keep no reply that is so large.
+func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
+	s := start(t, 5, shortLog...)
+	leader, followers := s.roles()
+	victim := followers[0]
+	s.fill(leader, "k/", fileBytes>>16, 1<<16)
+	s.put(leader, "large", strings.Repeat("v", 1<<20))
+	s.beginTransfer(victim)
+	s.put(victim, "before", "")
+	s.SetLinks(followers, []*node{victim}, cluster.Link{BytesPerSecond: 1 << 20}) // the file outlasts the write
+	s.SetLink(leader, victim, cluster.Link{Cut: cluster.BlackHole})
+	var write errgroup.Group
+	ctx := s.within(patience)
+	write.Go(func() error {
+		_, err := pb.NewKVClient(victim.Conn()).Put(ctx, &pb.PutRequest{Key: []byte("large"), Value: []byte("new"), PrevKv: true})
+		return err
+	})
+	s.eventually("the write is applied", func() error {
+		if got, err := s.tryGet(leader, "large", false); got != "new" {
+			return errors.Join(err, errors.New("not yet"))
+		}
+		return nil
+	})
+	leader.Kill()
+	knownbug.FailsAtTimes(t, write.Wait())
 }
 
 func TestNoWriteEndsUnknownWhenTheLeadersDiskOrApplierHangs(t *testing.T) {

@@ -116,23 +116,28 @@ func TestFirstVoterThatTrimmedItsLogGivesWayToTheThirdRelease(t *testing.T) {
 // Those peers greet it exactly as the members of a false history would greet a sound cluster. So its side stops, and keeps its disks for an operator.
 func TestRevertedVoterThatWasGivenMembersGivesWayToTheThirdRelease(t *testing.T) {
 	for name, flags := range bothVersions {
-		t.Run(name, func(t *testing.T) {
-			m, first, peers := outgrowThirdRelease(t, flags...)
-			side := []*node{first, m.nextNode(), m.nextNode()}
-			m.Partition(cluster.Reset, side...)
-			for _, added := range side[1:] {
-				m.builds.Store(added.Index, m.current)
-				m.must(m.tryToGrow(added))
-			}
-			m.Heal()
-			m.awaitMetric(first, forkSeen, 1)
-			for _, n := range side {
-				m.awaitLog(n, standoff)
-			}
-			m.serveNothing(side...)
-			m.expect("saved", "together", peers...)
-			m.neverDoubted(peers...)
-		})
+		for _, added := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, ", given ", added), func(t *testing.T) {
+				m, first, peers := outgrowThirdRelease(t, flags...)
+				side := []*node{first}
+				for range added {
+					side = append(side, m.nextNode())
+				}
+				m.Partition(cluster.Reset, side...)
+				for _, n := range side[1:] {
+					m.builds.Store(n.Index, m.current)
+					m.must(m.tryToGrow(n))
+				}
+				m.Heal()
+				m.awaitMetric(first, forkSeen, 1)
+				for _, n := range side {
+					m.awaitLog(n, standoff)
+				}
+				m.serveNothing(side...)
+				m.expect("saved", "together", peers...)
+				m.neverDoubted(peers...)
+			})
+		}
 	}
 }
 

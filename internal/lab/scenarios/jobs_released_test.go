@@ -98,6 +98,21 @@ func TestLoginPassesALongWriteUnderALeaderOfTheThirdRelease(t *testing.T) {
 	}
 }
 
+// Only a member of the third release has sessions to lend.
+func TestLoginPassesALongWriteThatAnUpgradedLeaderInherits(t *testing.T) {
+	s, upgraded, old, _ := startHalfUpgraded(t)
+	s.lead(old)
+	s.fillCrowd(old, 50_000, 0)
+	long := s.longWrite(old, 3*holderTTL) // the test does not wait for its end
+	s.admitHolders(old)
+	admin := s.holderAt(old, "root")
+	go func() { _, _ = clientv3.RetryKVClient(admin.Client).Txn(t.Context(), long) }()
+	time.Sleep(holderTTL / 4)
+	old.Kill()
+	_, fault := s.logInHolder(upgraded)
+	knownbug.FailsAtTimes(t, fault)
+}
+
 func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testing.T) {
 	s, upgraded, old, _ := startHalfUpgraded(t)
 	s.lead(old)

@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"runtime"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -95,4 +97,12 @@ func TestSlowListsDoNotKeepTheirTurns(t *testing.T) {
 	if waited := waitBehind(t, 500); waited > 200*time.Millisecond {
 		t.Errorf("a list waited %v for its turn", waited)
 	}
+}
+
+func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
+	var fault error
+	if waited := waitBehind(t, 4000); waited > 500*time.Millisecond {
+		fault = fmt.Errorf("a list waited %v for its turn", waited)
+	}
+	knownbug.Fails(t, fault)
 }

@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
@@ -79,29 +81,44 @@ func TestThousandsOfNewWatchesShareCallsToADistantHelper(t *testing.T) {
 	})
 }
 
+// listPastHaltingPeers has every helper taken for silent and then heard. It times a list for which so many are silent again.
+func listPastHaltingPeers(t *testing.T, list func(context.Context, *Reader) error, silent int) (took time.Duration, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		r, c := leftBehind(t, time.Millisecond, 0)
+		silence := func(n int) {
+			for i := range c.helpers {
+				c.helpers[i].silent.Store(i < n)
+			}
+		}
+		silence(MaxHops)
+		_ = list(t.Context(), r) // each is taken for silent
+		silence(0)
+		time.Sleep(time.Second)
+		for i := range c.helpers {
+			storetest.Equal(t, "a helper is halting", r.network.Halting(c.helpers[i].address), true)
+		}
+		silence(silent)
+		began := time.Now()
+		err = list(t.Context(), r)
+		took = time.Since(began)
+	})
+	return took, err
+}
+
 func TestHaltingPeersThatGoSilentDelayNoListByOver500ms(t *testing.T) {
 	for name, list := range lists {
-		synctest.Test(t, func(t *testing.T) {
-			r, c := leftBehind(t, time.Millisecond, 0)
-			silence := func(n int) {
-				for i := range c.helpers {
-					c.helpers[i].silent.Store(i < n)
-				}
-			}
-			silence(MaxHops)
-			_ = list(t.Context(), r) // each is taken for silent
-			silence(0)
-			time.Sleep(time.Second)
-			for i := range c.helpers {
-				storetest.Equal(t, "a helper is halting", r.network.Halting(c.helpers[i].address), true)
-			}
-			silence(MaxHops - 1)
-			began := time.Now()
-			if err := list(t.Context(), r); err != nil || time.Since(began) > 500*time.Millisecond {
-				t.Errorf("%s ended after %v, with %v", name, time.Since(began), err)
-			}
-		})
+		if took, err := listPastHaltingPeers(t, list, MaxHops-1); err != nil || took > 500*time.Millisecond {
+			t.Errorf("%s ended after %v, with %v", name, took, err)
+		}
 	}
+}
+
+func TestAScanIsRefusedIn500msIfEveryHaltingPeerIsSilent(t *testing.T) {
+	var fault error
+	if took, err := listPastHaltingPeers(t, lists["a scan"], MaxHops); took > 500*time.Millisecond {
+		fault = fmt.Errorf("it ended after %v, with %w", took, err)
+	}
+	knownbug.Fails(t, fault)
 }
 
 func TestAListThatComesAfterTheDrainIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -24,11 +25,12 @@ const jobTime = 20 * time.Second
 
 // A file takes a revocation's work to be its lease's ID.
 type file struct {
-	full   atomic.Bool
-	rounds atomic.Int64
+	version compat.Version
+	full    atomic.Bool
+	rounds  atomic.Int64
 }
 
-func (*file) Version() compat.Version                  { return compat.Fourth }
+func (f *file) Version() compat.Version                { return cmp.Or(f.version, compat.Fourth) }
 func (*file) Weigh(command state.Command) (int, error) { return len(command), nil }
 func (*file) TooLong(state.Command) bool               { return false }
 func (*file) LastLong() time.Time                      { return time.Time{} }

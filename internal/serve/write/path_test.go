@@ -17,6 +17,8 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/state"
@@ -136,21 +138,28 @@ func asClient(t *testing.T, connection *memory.Account) context.Context {
 	return memory.WithClaim(t.Context(), &claim)
 }
 
-// writeBehind stalls a flood of one command, on a connection to the leader and to each of some followers, until it has
-// spent its share of memory. It returns the errors of some small writes that another client then makes at each.
-func writeBehind(t *testing.T, flood state.Command, followers int) (refusals error) {
+// A flood repeats one command at the leader and at each of some followers.
+type flood struct {
+	command   state.Command
+	followers int
+	scattered bool // each write has a connection of its own
+	version   compat.Version
+}
+
+// writeBehind stalls a flood until it has spent its share of memory. It returns the errors of some small writes that other clients then make.
+func writeBehind(t *testing.T, f flood) (refusals error) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
 			stalled = make(chan struct{})
 			clients sync.WaitGroup
 			refused atomic.Bool
 		)
-		replicas := []*Path{unshown((&hop{propose: func(state.Command) state.Result {
+		replicas := []*Path{unshown((&hop{file: file{version: f.version}, propose: func(state.Command) state.Result {
 			<-stalled
 			return state.Result{}
 		}}).path(t))}
-		for range followers {
-			replicas = append(replicas, unshown((&hop{next: replicas[0]}).path(t)))
+		for range f.followers {
+			replicas = append(replicas, unshown((&hop{file: file{version: f.version}, next: replicas[0]}).path(t)))
 		}
 		write := func(p *Path, connection *memory.Account, command state.Command, done func(error)) {
 			clients.Go(func() { done(p.Commit(asClient(t, connection), command).Err) })
@@ -160,7 +169,10 @@ func writeBehind(t *testing.T, flood state.Command, followers int) (refusals err
 			connection := p.opts.Memory.NewAccount()
 			refused.Store(false)
 			for range poolBytes / overhead {
-				write(p, connection, flood, func(err error) { refused.Store(errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)) })
+				if f.scattered {
+					connection = p.opts.Memory.NewAccount()
+				}
+				write(p, connection, f.command, func(err error) { refused.Store(errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)) })
 			}
 			time.Sleep(50 * time.Millisecond)
 			storetest.Equal(t, "the flood is refused", refused.Load(), true)
@@ -188,12 +200,18 @@ func putOf(t *testing.T, bytes int) state.Command {
 }
 
 func TestLargeWaitingWritesGetNoSmallOneRefused(t *testing.T) {
-	storetest.Must(t, writeBehind(t, putOf(t, 16<<10), 0))
+	for _, scattered := range []bool{false, true} {
+		storetest.Must(t, writeBehind(t, flood{command: putOf(t, 16<<10), scattered: scattered}))
+	}
 }
 
 func TestAFloodOfSmallWritesGetsNoOtherClientsRefused(t *testing.T) {
 	for _, followers := range []int{0, 4} {
-		storetest.Must(t, writeBehind(t, storetest.Put(1), followers))
-		storetest.Must(t, writeBehind(t, putOf(t, 6<<10), followers))
+		storetest.Must(t, writeBehind(t, flood{command: storetest.Put(1), followers: followers}))
+		storetest.Must(t, writeBehind(t, flood{command: putOf(t, 6<<10), followers: followers}))
 	}
+}
+
+func TestAFloodThroughFollowersGetsNoOtherClientsRefusedDuringAnUpgrade(t *testing.T) {
+	knownbug.Fails(t, writeBehind(t, flood{command: putOf(t, 6<<10), followers: 4, version: compat.Third}))
 }
