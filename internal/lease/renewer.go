@@ -192,13 +192,14 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 	defer r.taken.Add(-room)
 	ctx, cancel := context.WithTimeout(batch.WithPace(r.running, info.Pace), patientTimeout)
 	defer cancel()
+	due := r.due(renewals) // before watch may change them
 	began, watched := time.Now(), make(chan struct{})
 	watcher := time.AfterFunc(leastTry, func() {
 		defer close(watched)
 		defer cancel()
 		r.watch(ctx, began, renewals)
 	})
-	result, err := r.opts.Commit(ctx, all, r.due(renewals))
+	result, err := r.opts.Commit(ctx, all, due)
 	if cancel(); !watcher.Stop() {
 		<-watched
 	}

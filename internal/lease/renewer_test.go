@@ -179,3 +179,27 @@ func TestHolderOfAShortLeaseSitsOutAnElection(t *testing.T) {
 		})
 	}
 }
+
+// This is for the race detector, and in real time: synctest's clock would order the batch and its timer.
+func TestCallerIsSentAwayOnceWhileItsBatchGoesOn(t *testing.T) {
+	var cutOff health.Verdict
+	cutOff.Reason = health.Partitioned
+	answers, sentAway := make(chan error, 2), make(chan struct{})
+	r := NewRenewer(RenewerOptions{
+		Commit: func(context.Context, []state.KeepAlive, time.Time) (state.Result, error) {
+			<-sentAway
+			return state.Result{TTLs: []int64{1}}, nil
+		},
+		Verdict:    func() *health.Verdict { return &cutOff },
+		CommitTime: func() time.Duration { return 0 },
+		Logger:     slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	r.Renew(Caller{}, []state.KeepAlive{{ID: 1}}, func(_ []int64, _ int64, err error) { answers <- err })
+	if err := <-answers; !errors.Is(err, ErrCannotRenew) {
+		t.Errorf("the caller got %v", err)
+	}
+	close(sentAway)
+	if r.batches.Wait(); len(answers) > 0 {
+		t.Error("the caller was answered twice")
+	}
+}
