@@ -33,7 +33,7 @@ Both syncs come first wherever step 5 fails, or might (`mayMarkLater`):
 |---|---|
 | A sole voter | It waits for nobody |
 | A change of members that is not applied, or whose commit is not saved. Any entry from before the start counts as one | The voter may be about to be the only one |
-| `--unproven-wait` | The majority would go on by itself |
+| `--unproven-wait`, on [any voter](review-of-the-log.md) | The majority would go on by itself |
 | Cluster version 3 | The third release counts every voter as proven |
 | A new term or vote, and a swap | They are rare, so they need no argument |
 
