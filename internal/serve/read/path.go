@@ -116,6 +116,13 @@ func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Addr
 	}
 	ctx, cancel = context.WithTimeout(ctx, limit)
 	defer cancel()
+	if !round.cold { // when the machines are busy, the helper may be further behind than this replica
+		go func() {
+			if r.file.await(ctx, round.Index, limit) {
+				cancel()
+			}
+		}()
+	}
 	return offerOnce(ctx, j, round.Index, helper)
 }
 
