@@ -171,7 +171,7 @@ func (b *Batch) Publish() {
 		now.generation.dirty.Raise()
 	}
 	// A compaction may be making room under the quota, which counts only what is flushed.
-	if next.mark.Floor > now.mark.Floor || next.upper.bytes >= min(staggered(now.generation, now.generation.flushBytes()), now.generation.overlayLimit()) {
+	if next.mark.Floor > now.mark.Floor {
 		now.generation.urgent.Raise()
 	}
 }

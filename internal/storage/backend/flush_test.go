@@ -113,3 +113,21 @@ func TestFullOverlayIsFlushedHoweverLateTheFlushWasDrawn(t *testing.T) {
 		receive(t, "room in the overlay", r.Room())
 	}
 }
+
+func TestOverlayIsFlushedOnceItsLimitFallsBelowIt(t *testing.T) {
+	r := newReplica(t, func(l *limits) { l.flushBytes, l.overlayBytes = 100<<10, 200<<10 })
+	g := r.view.Load().generation
+	awaitPause, resume := r.pauseFlusher(func(s *Sweep) bool { return s.Mark().Index == 1 })
+	r.applyTo(1)
+	g.urgent.Raise()
+	awaitPause()
+	select {
+	case <-g.urgent: // the flusher's first round had begun unasked
+	default:
+	}
+	g.growth.added.Store(10 << 20) // which the end of this flush takes back
+	r.applyTo(1000)
+	resume()
+	waittest.Until(t, "the first flush", func() bool { return r.Flushed().Index >= 1 })
+	receive(t, "room in the overlay", r.Room())
+}

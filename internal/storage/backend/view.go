@@ -59,7 +59,12 @@ func (v *View) Expired() <-chan struct{} { return v.base.life.Done() }
 // publish replaces the published view. The caller holds h.mu.
 func (h *Handle) publish(g *generation, l layers) {
 	old := h.view.Swap(newView(g, l))
-	if full := l.upper.bytes >= g.overlayLimit(); full && h.room == alwaysRoom {
+	// The overlay may have grown, or a flush may have lowered its limits.
+	full := l.upper.bytes >= g.overlayLimit()
+	if full || l.upper.bytes > staggered(g, g.flushBytes()) {
+		g.urgent.Raise()
+	}
+	if full && h.room == alwaysRoom {
 		h.room = make(chan struct{})
 	} else if !full && h.room != alwaysRoom {
 		close(h.room)
