@@ -2,11 +2,20 @@ package state
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 )
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
 
 // heapPerToken returns what each new token leaves on the heap when 100 users share a role with 1,000 permissions.
 func heapPerToken(t testing.TB) int64 {
@@ -28,24 +37,37 @@ func heapPerToken(t testing.TB) int64 {
 	n.flush()
 	v := n.Pin()
 	defer v.Release()
-	heap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	before := heap()
+	before := liveHeap()
 	for i, token := range issued {
 		n.check(MayRead(v, Credential{Token: token}, []byte(numbered(i%permissions)), nil))
 	}
-	return (heap() - before) / tokens
+	return (liveHeap() - before) / tokens
 }
 
 func TestTokensShareTheirRolesPermissions(t *testing.T) {
 	size := heapPerToken(t)
 	if t.Log(size, "bytes a token"); size > 2000 {
 		t.Error("that is more than a token and a user need")
+	}
+}
+
+// A caller who does not come back must not keep the role as it was then.
+func TestCallersLeaveNoCopiesOfARoleThatKeepsChanging(t *testing.T) {
+	const callers, roleBytes = 200, 1 << 20
+	n := newUpgradedNode(t)
+	n.enableAuth()
+	n.addUser("ann", readWrite("a", strings.Repeat("z", roleBytes)))
+	n.flush()
+	before := liveHeap()
+	for i := range callers {
+		n.do(&pb.AuthRoleGrantPermissionRequest{Name: "ann", Perm: readWrite(numbered(i), "")})
+		n.check(n.queryError(Credential{Token: n.openSession(n.forge("ann", forSession))}, keys("b", "")))
+		if i%10 == 9 {
+			n.flush()
+		}
+	}
+	if copies := (liveHeap() - before) / roleBytes; copies > callers/2 {
+		t.Errorf("the heap has grown by %d copies of the role", copies)
 	}
 }
 

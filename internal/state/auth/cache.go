@@ -47,6 +47,10 @@ type cacheEntry[V derived] struct {
 	value V
 }
 
+func (e *cacheEntry[V]) holdsIn(later epoch) bool {
+	return e.epoch == later || edits.spare(e.value.sources(), e.epoch, later)
+}
+
 func (c *epochCache[V]) shard(key string) *cacheShard[V] {
 	return &c.shards[maphash.String(cacheSeed, key)%cacheShards]
 }
@@ -56,7 +60,7 @@ func (c *epochCache[V]) get(e epoch, key string) (none V, found bool) {
 	s.mu.RLock()
 	entry, found := s.entries[key]
 	s.mu.RUnlock()
-	if found && (entry.epoch == e || edits.spare(entry.value.sources(), entry.epoch, e)) {
+	if found && entry.holdsIn(e) {
 		return entry.value, true
 	}
 	return none, false
@@ -80,6 +84,17 @@ func (c *epochCache[V]) put(e epoch, key string, value V) {
 		s.remove(other)
 	}
 	s.entries[key] = cacheEntry[V]{e, value}
+}
+
+// prune removes the entries that are of no use in an epoch.
+func (s *cacheShard[V]) prune(e epoch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, entry := range s.entries {
+		if !entry.holdsIn(e) {
+			s.remove(key)
+		}
+	}
 }
 
 func (s *cacheShard[V]) remove(key string) {

@@ -3,11 +3,13 @@ package auth
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -52,6 +54,26 @@ var (
 	claimants  = epochCache[*Principal]{mostBytes: 32 << 20}  // by claim
 	grants     = epochCache[*grant]{mostBytes: 32 << 20}      // by role name
 )
+
+// mostOutdated is about how many bytes of grants the caches may keep after their roles have changed.
+const mostOutdated = 32 << 20
+
+// grantsMade counts the bytes of all grants so far.
+var grantsMade atomic.Int64
+
+// pruneCaches takes the shards in turn, in step with the making of grants. An entry's size leaves out the grants
+// that it shares, so callers who do not come back would otherwise each keep a role as it once was.
+func pruneCaches(e epoch, made *grant) {
+	bytes, step := int64(made.bytes), memory.Budget(mostOutdated)/cacheShards
+	total := grantsMade.Add(bytes)
+	for turn := max((total-bytes)/step, total/step-cacheShards); turn < total/step; turn++ {
+		shard := turn % cacheShards
+		holders.shards[shard].prune(e)
+		principals.shards[shard].prune(e)
+		claimants.shards[shard].prune(e)
+		grants.shards[shard].prune(e)
+	}
+}
 
 // Identify returns the caller's rights in r. It fails for an invalid token.
 func Identify(r backend.Reader, c Credential) (*Principal, error) {
@@ -130,6 +152,7 @@ func (a settings) grant(name string) (*grant, error) {
 		}
 	}
 	grants.put(a.epoch, name, g)
+	pruneCaches(a.epoch, g)
 	return g, nil
 }
 
