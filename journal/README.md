@@ -143,6 +143,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
 | [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness |
 | [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
+| [review-of-watches-and-reads](review-of-watches-and-reads.md) | A model-made review of watch groups, the shelf and the read path |
 | [breaking-jobs](breaking-jobs.md) | A model-run test of jobs and leases on real processes, and what the writes that wait for a job did to other calls |
 | [breaking-identity](breaking-identity.md) | A model-run test of proofs, epochs and the store ID on real processes, and its five finds |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |
