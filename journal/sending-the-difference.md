@@ -62,4 +62,4 @@ The donor compresses up to 128 MiB/s for each of its processors, which is about 
 
 ## Tests
 
-Many tests slow a link to hold a replica in mid-transfer, after filling the store. They now run with `--whole-files`, so their loads and limits are as they were. The simulator, the crash points and torture use the difference.
+Many tests slow a link to hold a replica in mid-transfer, after filling the store. They now run with `--whole-files`, so their loads and limits are as they were. The simulator, the crash points, torture and `TestADifferenceSurvivesInterruption` use the difference.
