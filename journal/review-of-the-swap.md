@@ -9,8 +9,7 @@ It found no lost write and no wrong answer. It found three faults, each with a t
 | A new read replica answered nothing for up to a minute while its zone's donor was busy. Without zones it passes requests on | The wait was a loop of its own beside `attach`. It also kept an earlier search's stand-in, and skipped the check for missed disputes | The search at home is one round of `attach` |
 | A voter with a full disk could keep a second from swapping | Its hold never ends, and may take the room that the second needs for a file. This was found by reading, and the test is of the hold alone | A voter that is fetching holds no log for other voters |
 
-For the last, always leaving room for a file would also spare a defragmentation. But on a disk of twice the file it would bring back the limit of 2 GiB, and the swap that never ends.
-So a defragmentation can still be refused for lack of room while a peer is stuck.
+For the last, every hold could instead leave room for a file. But on a disk of twice the file that would bring back the swap that never ends.
 
 ## Why reuse cannot be wrong
 
@@ -28,3 +27,4 @@ The digest of each extent is the donor's, so a fork, a restore, damage or a swee
 | `swapline drain` by hand, with client certificates: an inner read replica, the leader, and a second voter | The first fault above |
 
 Overtaking on a full disk, and balance with thousands of streams, were read and not run.
+In one of five runs, on two cores, the case in which both defragment took 58 s and not 10 to 15. That is unexplained.
