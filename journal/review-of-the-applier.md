@@ -30,7 +30,7 @@ crowd out its own holders. Checking a few random entries at each insertion would
 | A small Kubernetes fleet through a swap, with the race detector | None wrong of 459,397 answers. That build misses the gates on time |
 | Six new seeds of the simulator | Passed |
 
-In the second, the file reached 294 MB for 100 MB in use, and a defragmentation at the end brought it to 106. The manual still said to allow a third more, and now says what a heavy load needs.
+In the second, the file reached 294 MB for 100 MB in use, and a defragmentation at the end brought it to 106.
 A small cgroup limit and a full disk under a heavy load were read through, and not run.
 
 ## Left
