@@ -83,34 +83,19 @@ func (d *requestDecoder) usual(k kind, body []byte) (_ proto.Message, ok bool) {
 	}
 }
 
-// A field is a field's number, with one of these bits for its type.
-type field int64
-
-const (
-	varintType field = 1 << 32 << iota
-	bytesType
-)
-
-func fieldOf(f *schema.Fields) field {
-	if f.Bytes != nil {
-		return field(f.Number) | bytesType
-	}
-	return field(f.Number) | varintType
-}
-
 func (d *requestDecoder) decodeTxn(body []byte) bool {
 	t := &d.txn
 	t.Compare, t.Success, t.Failure = t.Compare[:0], t.Success[:0], t.Failure[:0]
 	f := schema.Fields{Rest: body}
 	for f.Next() {
 		var ok bool
-		switch fieldOf(&f) {
-		case 1 | bytesType:
+		switch f.Tag() {
+		case 1<<3 | schema.BytesType:
 			c := d.comparisons.next()
 			t.Compare, ok = append(t.Compare, &c.compare), c.decode(f.Bytes)
-		case 2 | bytesType:
+		case 2<<3 | schema.BytesType:
 			t.Success, ok = d.appendOp(t.Success, f.Bytes)
-		case 3 | bytesType:
+		case 3<<3 | schema.BytesType:
 			t.Failure, ok = d.appendOp(t.Failure, f.Bytes)
 		}
 		if !ok || max(len(t.Compare), len(t.Success), len(t.Failure)) > MaxTxnOps {
@@ -125,14 +110,14 @@ func (d *requestDecoder) appendOp(ops []*pb.RequestOp, body []byte) (_ []*pb.Req
 	if !f.Next() || len(f.Rest) > 0 {
 		return ops, false
 	}
-	switch fieldOf(&f) {
-	case 1 | bytesType:
+	switch f.Tag() {
+	case 1<<3 | schema.BytesType:
 		o := d.ranges.next()
 		return append(ops, &o.op), o.decode(f.Bytes)
-	case 2 | bytesType:
+	case 2<<3 | schema.BytesType:
 		o := d.puts.next()
 		return append(ops, &o.op), o.decode(f.Bytes)
-	case 3 | bytesType:
+	case 3<<3 | schema.BytesType:
 		o := d.deletions.next()
 		return append(ops, &o.op), o.decode(f.Bytes)
 	}
@@ -143,24 +128,24 @@ func (c *comparison) decode(body []byte) bool {
 	c.compare = pb.Compare{}
 	m, f := &c.compare, schema.Fields{Rest: body}
 	for f.Next() {
-		switch fieldOf(&f) {
-		case 1 | varintType:
+		switch f.Tag() {
+		case 1<<3 | schema.VarintType:
 			m.Result = pb.Compare_CompareResult(f.Uint)
-		case 2 | varintType:
+		case 2<<3 | schema.VarintType:
 			m.Target = pb.Compare_CompareTarget(f.Uint)
-		case 3 | bytesType:
+		case 3<<3 | schema.BytesType:
 			m.Key = f.Bytes
-		case 4 | varintType:
+		case 4<<3 | schema.VarintType:
 			m.TargetUnion, c.version.Version = &c.version, int64(f.Uint)
-		case 5 | varintType:
+		case 5<<3 | schema.VarintType:
 			m.TargetUnion, c.created.CreateRevision = &c.created, int64(f.Uint)
-		case 6 | varintType:
+		case 6<<3 | schema.VarintType:
 			m.TargetUnion, c.modified.ModRevision = &c.modified, int64(f.Uint)
-		case 7 | bytesType:
+		case 7<<3 | schema.BytesType:
 			m.TargetUnion, c.value.Value = &c.value, f.Bytes
-		case 8 | varintType:
+		case 8<<3 | schema.VarintType:
 			m.TargetUnion, c.lease.Lease = &c.lease, int64(f.Uint)
-		case 64 | bytesType:
+		case 64<<3 | schema.BytesType:
 			m.RangeEnd = f.Bytes
 		default:
 			return false
@@ -173,18 +158,18 @@ func (o *putOperation) decode(body []byte) bool {
 	o.op.Request, o.oneOf.RequestPut, o.request = &o.oneOf, &o.request, pb.PutRequest{}
 	m, f := &o.request, schema.Fields{Rest: body}
 	for f.Next() {
-		switch fieldOf(&f) {
-		case 1 | bytesType:
+		switch f.Tag() {
+		case 1<<3 | schema.BytesType:
 			m.Key = f.Bytes
-		case 2 | bytesType:
+		case 2<<3 | schema.BytesType:
 			m.Value = f.Bytes
-		case 3 | varintType:
+		case 3<<3 | schema.VarintType:
 			m.Lease = int64(f.Uint)
-		case 4 | varintType:
+		case 4<<3 | schema.VarintType:
 			m.PrevKv = protowire.DecodeBool(f.Uint)
-		case 5 | varintType:
+		case 5<<3 | schema.VarintType:
 			m.IgnoreValue = protowire.DecodeBool(f.Uint)
-		case 6 | varintType:
+		case 6<<3 | schema.VarintType:
 			m.IgnoreLease = protowire.DecodeBool(f.Uint)
 		default:
 			return false
@@ -198,10 +183,10 @@ func (o *rangeOperation) decode(body []byte) bool {
 	o.op.Request, o.oneOf.RequestRange, o.request = &o.oneOf, &o.request, pb.RangeRequest{}
 	m, f := &o.request, schema.Fields{Rest: body}
 	for f.Next() {
-		switch fieldOf(&f) {
-		case 1 | bytesType:
+		switch f.Tag() {
+		case 1<<3 | schema.BytesType:
 			m.Key = f.Bytes
-		case 2 | bytesType:
+		case 2<<3 | schema.BytesType:
 			m.RangeEnd = f.Bytes
 		default:
 			return false
@@ -214,12 +199,12 @@ func (o *deleteOperation) decode(body []byte) bool {
 	o.op.Request, o.oneOf.RequestDeleteRange, o.request = &o.oneOf, &o.request, pb.DeleteRangeRequest{}
 	m, f := &o.request, schema.Fields{Rest: body}
 	for f.Next() {
-		switch fieldOf(&f) {
-		case 1 | bytesType:
+		switch f.Tag() {
+		case 1<<3 | schema.BytesType:
 			m.Key = f.Bytes
-		case 2 | bytesType:
+		case 2<<3 | schema.BytesType:
 			m.RangeEnd = f.Bytes
-		case 3 | varintType:
+		case 3<<3 | schema.VarintType:
 			m.PrevKv = protowire.DecodeBool(f.Uint)
 		default:
 			return false

@@ -6,28 +6,31 @@ package raftnode
 
 import (
 	"bytes"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // The tags of the fields of raftpb.Message and raftpb.Entry that are coded here. Each is one byte.
 const (
-	tagType    = 1<<3 | byte(protowire.VarintType)
-	tagTo      = 2<<3 | byte(protowire.VarintType)
-	tagFrom    = 3<<3 | byte(protowire.VarintType)
-	tagTerm    = 4<<3 | byte(protowire.VarintType)
-	tagLogTerm = 5<<3 | byte(protowire.VarintType)
-	tagIndex   = 6<<3 | byte(protowire.VarintType)
-	tagEntry   = 7<<3 | byte(protowire.BytesType)
-	tagCommit  = 8<<3 | byte(protowire.VarintType)
-	tagContext = 12<<3 | byte(protowire.BytesType)
+	tagType    = 1<<3 | schema.VarintType
+	tagTo      = 2<<3 | schema.VarintType
+	tagFrom    = 3<<3 | schema.VarintType
+	tagTerm    = 4<<3 | schema.VarintType
+	tagLogTerm = 5<<3 | schema.VarintType
+	tagIndex   = 6<<3 | schema.VarintType
+	tagEntry   = 7<<3 | schema.BytesType
+	tagCommit  = 8<<3 | schema.VarintType
+	tagContext = 12<<3 | schema.BytesType
 
-	tagEntryType  = 1<<3 | byte(protowire.VarintType)
-	tagEntryTerm  = 2<<3 | byte(protowire.VarintType)
-	tagEntryIndex = 3<<3 | byte(protowire.VarintType)
-	tagEntryData  = 4<<3 | byte(protowire.BytesType)
+	tagEntryType  = 1<<3 | schema.VarintType
+	tagEntryTerm  = 2<<3 | schema.VarintType
+	tagEntryIndex = 3<<3 | schema.VarintType
+	tagEntryData  = 4<<3 | schema.BytesType
 )
 
 type number interface {
@@ -84,22 +87,6 @@ func decodeMessage(b []byte) *raftpb.Message {
 	return m
 }
 
-// nextField takes one field off b, which is not empty. Its tag is zero unless the field
-// is whole, and is a number or bytes under a one-byte tag.
-func nextField(b []byte) (tag byte, value uint64, content, rest []byte) {
-	value, n := protowire.ConsumeVarint(b[1:])
-	if n < 0 || b[0] >= 0x80 {
-		return 0, 0, nil, nil
-	}
-	switch rest = b[1+n:]; {
-	case protowire.Type(b[0]&7) == protowire.VarintType:
-		return b[0], value, nil, rest
-	case protowire.Type(b[0]&7) == protowire.BytesType && value <= uint64(len(rest)):
-		return b[0], 0, rest[:value:value], rest[value:]
-	}
-	return 0, 0, nil, nil
-}
-
 // decodeUsual returns nil if b has a field that is not coded here.
 func decodeUsual(b []byte) *raftpb.Message {
 	d := new(struct {
@@ -107,31 +94,33 @@ func decodeUsual(b []byte) *raftpb.Message {
 		kind                                   raftpb.MessageType
 		to, from, term, logTerm, index, commit uint64
 	})
-	entries := 0
-	for rest := b; len(rest) > 0; {
-		tag, value, content, after := nextField(rest)
-		switch rest = after; tag {
+	entries, f := 0, schema.Fields{Rest: b}
+	for f.Next() {
+		switch f.Tag() {
 		case tagType:
-			d.kind, d.Type = raftpb.MessageType(value), &d.kind
+			d.kind, d.Type = raftpb.MessageType(f.Uint), &d.kind
 		case tagTo:
-			d.to, d.To = value, &d.to
+			d.to, d.To = f.Uint, &d.to
 		case tagFrom:
-			d.from, d.From = value, &d.from
+			d.from, d.From = f.Uint, &d.from
 		case tagTerm:
-			d.term, d.Term = value, &d.term
+			d.term, d.Term = f.Uint, &d.term
 		case tagLogTerm:
-			d.logTerm, d.LogTerm = value, &d.logTerm
+			d.logTerm, d.LogTerm = f.Uint, &d.logTerm
 		case tagIndex:
-			d.index, d.Index = value, &d.index
+			d.index, d.Index = f.Uint, &d.index
 		case tagCommit:
-			d.commit, d.Commit = value, &d.commit
+			d.commit, d.Commit = f.Uint, &d.commit
 		case tagContext:
-			d.Context = bytes.Clone(content)
+			d.Context = bytes.Clone(f.Bytes)
 		case tagEntry:
 			entries++
 		default:
 			return nil
 		}
+	}
+	if f.Bad {
+		return nil
 	}
 	if entries > 0 {
 		if d.Entries = decodeEntries(bytes.Clone(b), entries); d.Entries == nil {
@@ -149,26 +138,27 @@ func decodeEntries(b []byte, count int) []*raftpb.Entry {
 		kind        raftpb.EntryType
 		term, index uint64
 	}, count)
-	for len(b) > 0 {
-		tag, _, fields, rest := nextField(b)
-		if b = rest; tag != tagEntry {
+	for message := (schema.Fields{Rest: b}); message.Next(); {
+		if message.Tag() != tagEntry {
 			continue
 		}
-		e := &room[len(entries)]
-		for len(fields) > 0 {
-			tag, value, content, rest := nextField(fields)
-			switch fields = rest; tag {
+		e, f := &room[len(entries)], schema.Fields{Rest: message.Bytes}
+		for f.Next() {
+			switch f.Tag() {
 			case tagEntryType:
-				e.kind, e.Type = raftpb.EntryType(value), &e.kind
+				e.kind, e.Type = raftpb.EntryType(f.Uint), &e.kind
 			case tagEntryTerm:
-				e.term, e.Term = value, &e.term
+				e.term, e.Term = f.Uint, &e.term
 			case tagEntryIndex:
-				e.index, e.Index = value, &e.index
+				e.index, e.Index = f.Uint, &e.index
 			case tagEntryData:
-				e.Data = content
+				e.Data = slices.Clip(f.Bytes)
 			default:
 				return nil
 			}
+		}
+		if f.Bad {
+			return nil
 		}
 		entries = append(entries, &e.Entry)
 	}

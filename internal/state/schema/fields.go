@@ -45,6 +45,20 @@ func (f *Fields) Next() bool {
 	return true
 }
 
+// A field's tag is its number shifted left by three, with one of these types.
+const (
+	VarintType = 0
+	BytesType  = 2
+)
+
+// Tag returns the tag of the field that Next has found.
+func (f *Fields) Tag() uint64 {
+	if f.Bytes != nil {
+		return uint64(f.Number)<<3 | BytesType
+	}
+	return uint64(f.Number)<<3 | VarintType
+}
+
 // AppendUintField adds a varint to a protobuf message.
 func AppendUintField(b []byte, number protowire.Number, v uint64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(b, number, protowire.VarintType), v)
