@@ -149,6 +149,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [breaking-jobs](breaking-jobs.md) | A model-run test of jobs and leases on real processes, and what the writes that wait for a job did to other calls |
 | [breaking-identity](breaking-identity.md) | A model-run test of proofs, epochs and the store ID on real processes, and its five finds |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |
+| [review-of-changed-tests](review-of-changed-tests.md) | A model-made review of every changed test and gate: what was restored, and what was accepted |
 
 ## Bugs
 
