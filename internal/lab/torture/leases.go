@@ -43,6 +43,7 @@ func (w *Workload) holdLeases(number int, random *rand.Rand) {
 
 // raceExpiries grants many leases at one moment, and renews each once, at moments
 // spread over the second in which they expire. So some renewal meets its expiry in the log.
+// Every other lease is renewed at its start too, so that its end begins with a stamp, which a renewal may meet as well.
 func (w *Workload) raceExpiries(random *rand.Rand) {
 	racers := min(w.load.Rate/8, 200)
 	for sleep(w.clients.ctx, 3*time.Second) {
@@ -52,6 +53,9 @@ func (w *Workload) raceExpiries(random *rand.Rand) {
 			w.clients.Go(func() {
 				if h.ask(r, history.Grant).Outcome != history.OK {
 					return
+				}
+				if i%2 == 1 {
+					h.ask(r, history.Renew)
 				}
 				if sleep(w.clients.ctx, shortestTTL*time.Second+time.Second*time.Duration(i)/time.Duration(racers)) {
 					h.ask(r, history.Renew)
