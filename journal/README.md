@@ -106,6 +106,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [one-route-one-verdict](one-route-one-verdict.md) | Relays for every call, one table of what a replica does with a call, and five ways to lose a short lease |
 | [short-lease-budget](short-lease-budget.md) | Asking a relay and moving a holder by the time that its lease has left |
 | [cheap-keep-alives](cheap-keep-alives.md) | Renewals that write nothing, and why a starved leader lost short leases |
+| [borrowed-timers](borrowed-timers.md) | Why abandoned leases ended a TTL late when the lead returned to a voter, and how it now learns their ages |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watch-groups](watch-groups.md) | Groups of like watchers, a few senders and turns for requests, in place of a sharded hub |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
@@ -146,6 +147,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness |
 | [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
 | [review-of-watches-and-reads](review-of-watches-and-reads.md) | A model-made review of watch groups, the shelf and the read path |
+| [review-of-leases-and-writes](review-of-leases-and-writes.md) | A model-made review of stamps, the fate of writes and the code for upgrades |
 | [breaking-jobs](breaking-jobs.md) | A model-run test of jobs and leases on real processes, and what the writes that wait for a job did to other calls |
 | [breaking-identity](breaking-identity.md) | A model-run test of proofs, epochs and the store ID on real processes, and its five finds |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |

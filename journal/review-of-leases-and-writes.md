@@ -24,3 +24,4 @@ It found no early expiry, no write that applies twice, and no login that skips i
 | `stamp-ignores-renewal` | 25 under all faults, and 2 with slow appliers alone |
 
 Seeds 7001 to 7032 passed, with 18,673 renewals and 2,427 ended leases. So did the rolling upgrade under load, the comparison of both builds' hashes, and the scenarios of lost replies.
+Two runs of torture with the race detector passed too: 87 faults, 49 installs and 409 ended leases, with no race.

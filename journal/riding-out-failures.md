@@ -46,7 +46,7 @@ Each figure is one run, with no wrong answer, no live lease lost and no write un
 - **"No watch falls behind the history" cannot hold after a sudden failure.** A quiet watch resumes from its last event, and 563 of 22,500 clients' were older than the compaction. A drain tells each its revision first, so there the gate stays.
 - **The generator is the slow part when every client dials at once.** In the first dark zone 9,000 did so twice within a second, on two cores, and sent requests up to 0.9 s late. Those dials are now spread over 3 s,
   and the longest read fell from 1.27 s to 665 ms. In `direct`'s power cut the generator is 1.1 s late. Both still fail the gate of 500 ms on reads.
-- **Abandoned leases ended 29 s late** in the dark zone, since the lead returns to a voter that has restarted and counts each TTL again. A hand-over could carry the timers. That is not built.
+- **Abandoned leases ended 29 s late** in the dark zone, since the lead returns to a voter that has restarted and counts each TTL again. Such a voter now [borrows the leader's timers](borrowed-timers.md).
 - **Members and read replicas even out their watches apart.** Clients that list both leave a restarted group under its share. The rolling restart adds no read replica, and judges the voters.
 - **A keep-alive stream with over 12,000 unanswered** leaves a sick endpoint only at the verdict. With 5,000 and 30,000 leases of 3 s and 5 s on one Go client, none was lost when its endpoint was cut off or passed only small packets.
   Each is one run. Leases of over 5 s, as the fleets have, never take the early way, so nothing was changed.

@@ -30,6 +30,8 @@ type clock struct {
 	recent []stretch
 	// owed is what the running outage has yet to give back.
 	owed time.Duration
+	// missed adds up the real time for which the clock has stood still.
+	missed time.Duration
 }
 
 // A stretch is real time in which the clock ran at one speed.
@@ -40,11 +42,13 @@ type stretch struct {
 
 func (c *clock) now() time.Duration {
 	read := time.Now()
-	step := min(read.Sub(c.lastRead), longestStep)
+	gap := read.Sub(c.lastRead)
+	step := min(gap, longestStep)
 	if c.lastRead = read; c.hasLeader() {
+		c.missed += gap - step
 		c.advance(stretch{step, c.slowdown()})
 	} else {
-		c.stoppedAt = read
+		c.stoppedAt, c.missed = read, c.missed+gap
 		c.giveBack(step)
 	}
 	return c.elapsed

@@ -10,6 +10,7 @@ import (
 type timer struct {
 	state.LeaseStamp
 	deadline time.Duration // on the lease clock
+	era      uint32        // in which it started
 }
 
 // A table has a timer for each lease, in no order. Every replica's applier restarts

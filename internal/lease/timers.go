@@ -3,7 +3,7 @@
 //
 // Invariants:
 //
-//  1. A timer starts when this replica applies a grant or a renewal, or later,
+//  1. A timer starts when some replica applies a grant or a renewal, or later,
 //     and runs no faster than real time. It can fire late, never early.
 //  2. An expiry names a stamp that its lease had while the timer was due. The state machine
 //     drops it if there has been a renewal since, so a stale timer is harmless.
@@ -73,6 +73,7 @@ type TimerOptions struct {
 type Timers struct {
 	opts    TimerOptions
 	wake    wait.Signal
+	late    wait.Signal // the timers may be well behind the leader's
 	expired prometheus.Counter
 	applier applierWatch
 	cutoff  *cutoff // nil unless leases are due; it belongs to Run
@@ -81,6 +82,7 @@ type Timers struct {
 	clock   clock
 	running table
 	rebuild *rebuild // nil unless one is under way
+	era     uint32   // counts the loans
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -102,6 +104,7 @@ func NewTimers(opts TimerOptions) *Timers {
 	t := &Timers{
 		opts:    opts,
 		wake:    wait.NewSignal(),
+		late:    wait.NewSignal(),
 		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
 	}
 	t.clock = clock{hasLeader: opts.HasLeader, slowdown: t.slowdown, blindness: opts.Blindness, lastRead: time.Now()}
@@ -184,10 +187,10 @@ func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
 		t.running.remove(change.ID)
 		return
 	}
-	fresh := timer{change.LeaseStamp, deadline(change.TTL, now)}
+	fresh := timer{change.LeaseStamp, deadline(change.TTL, now), t.era}
 	if change.OnlyStamped {
 		if running, ok := t.running.get(change.ID); ok {
-			fresh.deadline = running.deadline
+			fresh.deadline, fresh.era = running.deadline, running.era
 		}
 	}
 	t.running.set(fresh)
@@ -218,6 +221,7 @@ func (t *Timers) finishRebuild() error {
 	defer t.mu.Unlock()
 	if err == nil && t.rebuild == mine {
 		t.rebuild = nil
+		t.late.Raise()
 	}
 	return err
 }
@@ -311,7 +315,12 @@ func (t *Timers) whileWatching(expire func() error) error {
 func (t *Timers) now() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.clock.now()
+	now := t.clock.now()
+	if t.clock.missed >= grace {
+		t.clock.missed = 0
+		t.late.Raise()
+	}
+	return now
 }
 
 // due returns up to so many of the timers that had run out at a time.

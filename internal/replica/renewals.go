@@ -7,7 +7,9 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -60,6 +62,35 @@ func (r renewals) wireMember() {
 	})
 	r.timers.Rebuild()
 	r.heir.replica = r.Replica
+}
+
+// borrowTimers asks only the leader, so that no lease gets less time than it would have had.
+func (r renewals) borrowTimers(ctx context.Context) {
+	r.timers.Borrow(ctx, func(ctx context.Context, request []byte) ([]byte, error) {
+		switch way, valid := r.routes.Get(); {
+		case r.store.Version() < compat.Fourth:
+			return nil, nil
+		case way.Leading: // or it has just woken, and only thinks so
+			select {
+			case <-valid.Done():
+			case <-ctx.Done():
+			}
+			return nil, raftnode.ErrNotLeader
+		case way.Upstream.URL == "":
+			return nil, raftnode.ErrNotLeader
+		default:
+			ctx, cancel := context.WithTimeout(ctx, r.config.ElectionTimeout+r.commitTime())
+			defer cancel()
+			return r.network.Call(ctx, way.Upstream, peer.CallTimers, request)
+		}
+	})
+}
+
+func (r renewals) lendTimers(ctx context.Context, request []byte) ([]byte, error) {
+	if !r.leading() {
+		return nil, raftnode.ErrNotLeader
+	}
+	return r.timers.Lend(ctx, request)
 }
 
 // carry puts a batch of keep-alives into the log. Any replica but the leader hands

@@ -26,6 +26,7 @@ func (r *Replica) servePeers() {
 		peer.CallEndScan:       r.reads.ServeEndScan,
 		peer.CallReply:         r.writes.ServeReply,
 		peer.CallFate:          r.writes.ServeFate,
+		peer.CallTimers:        renewals{r}.lendTimers,
 		peer.CallHoldersQueue:  r.holders.serve,
 		peer.CallBranch:        r.census.ServeBranch,
 		peer.CallCensus:        r.census.Serve,

@@ -32,6 +32,7 @@ const (
 	CallCensus        Method = 141 // the cards of all replicas
 	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here
 	CallFate          Method = 121 // what became of this batch of writes? From cluster version 4
+	CallTimers        Method = 122 // what is left of each lease? From cluster version 4
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

@@ -239,9 +239,6 @@ func (r *run) startTraffic(ctx context.Context) error {
 		r.start = now.Add(wait)
 	}
 	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn()}
-	if r.Fault == DarkZone || r.Fault == RollingRestart {
-		plan.LapseGrace = r.leaseTTL() // the lead goes to a voter that has just restarted, which counts a full TTL again
-	}
 	if r.Profiles != "" {
 		plan.Profile = r.profilePath("worker")
 	}

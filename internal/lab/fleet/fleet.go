@@ -91,10 +91,8 @@ type Plan struct {
 	Pace
 	At      time.Time
 	LapseAt time.Duration // from At
-	// LapseGrace is how much longer than the usual patience those leases may take to end.
-	LapseGrace time.Duration
-	Profile    string // if not empty, the file for a CPU profile of the first worker
-	Victim     string // the endpoint whose reads and events get series of their own
+	Profile string        // if not empty, the file for a CPU profile of the first worker
+	Victim  string        // the endpoint whose reads and events get series of their own
 }
 
 // Placement says which part of the fleet runs here, and in what.

@@ -72,8 +72,8 @@ func (s *shard) followLapse(at time.Time) {
 			s.record.LeasesLost += max(gone-s.countNeglected(true), 0)
 		case reply.Count == 0:
 			s.finish(record.Lapse, at.Add(together), nil)
-		case now.Sub(at) > s.patience()+s.plan.LapseGrace:
-			s.finish(record.Lapse, at.Add(together), fmt.Errorf("their keys are still there after %v", s.patience()+s.plan.LapseGrace))
+		case now.Sub(at) > s.patience():
+			s.finish(record.Lapse, at.Add(together), fmt.Errorf("their keys are still there after %v", s.patience()))
 		default:
 			s.loop.After(max(lapsePoll, at.Sub(now)/2), func() { s.followLapse(at) })
 		}

@@ -40,6 +40,42 @@ func TestAbandonedLeaseEndsWhileLeadersKeepChanging(t *testing.T) {
 	}
 }
 
+func TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway(t *testing.T) {
+	t.Parallel()
+	const id, ttl, away = 1, 600, 12
+	for name, absence := range map[string]struct{ begin, end func(*stage, *node) }{
+		"partition": {func(s *stage, n *node) { s.Partition(cluster.BlackHole, n) }, func(s *stage, _ *node) { s.Heal() }},
+		"pause":     {func(_ *stage, n *node) { n.Pause() }, func(_ *stage, n *node) { n.Resume() }},
+		"kill":      {func(_ *stage, n *node) { n.Kill() }, func(s *stage, n *node) { s.run(n) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := layOut(t, cluster.Options{Size: 3, NodeFlags: func(i int) []string { return []string{fmt.Sprint("--leader-priority=", i/2)} }})
+			s.must(s.StartAll())
+			s.whole(s.Nodes()...)
+			preferred, sent := s.awaitLeaderAmong(s.Node(2)), time.Now()
+			left := func(n *node) (seconds int64) {
+				s.eventually("ask what is left of the lease", func() error {
+					reply, err := pb.NewLeaseClient(n.Conn()).LeaseTimeToLive(s.within(requestTimeout), &pb.LeaseTimeToLiveRequest{ID: id})
+					seconds = reply.GetTTL()
+					return err
+				})
+				return seconds
+			}
+			s.grant(preferred, id, ttl)
+			absence.begin(s, preferred)
+			before := left(s.Node(0))
+			for ; before > ttl-away; before = left(s.Node(0)) {
+				time.Sleep(200 * time.Millisecond)
+			}
+			absence.end(s, preferred)
+			s.awaitLeaderAmong(preferred)
+			if after := left(preferred); after > before+3 || after < ttl-1-int64(time.Since(sent)/time.Second) {
+				t.Errorf("the lease had %d s left, and has %d s under the voter that returned, %v after its grant", before, after, time.Since(sent))
+			}
+		})
+	}
+}
+
 func TestOutageExpiresNoLiveLease(t *testing.T) {
 	t.Parallel()
 	const id, ttl = 1, 3

@@ -1,0 +1,185 @@
+package lease
+
+// A member that has restarted, swapped or been cut off gives leases more time than the leader does. If it came to lead,
+// abandoned ones would end up to a TTL late. So once it has caught up, it shortens its timers to the leader's.
+//
+// That keeps invariant 1. The leader answers only once it has applied all that the borrower had, and
+// a timer that has been restarted since the borrower asked is left alone.
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// loanPage timers hold up either applier for about a millisecond.
+	loanPage = 8192
+	// loanPoll is how often either side looks at an applier that it waits for.
+	loanPoll = 20 * time.Millisecond
+)
+
+var errRebuilding = errors.New("the lease timers are being rebuilt")
+
+// Borrow keeps the timers close to the leader's, until ctx ends. ask has the leader call [Timers.Lend].
+// It returns nothing if there is nothing to borrow.
+func (t *Timers) Borrow(ctx context.Context, ask func(context.Context, []byte) ([]byte, error)) {
+	for {
+		select {
+		case <-t.late:
+		case <-ctx.Done():
+			return
+		}
+		if err := t.borrow(ctx, ask); err != nil {
+			t.late.Raise()
+		}
+		wait.Sleep(ctx, checkInterval)
+	}
+}
+
+func (t *Timers) borrow(ctx context.Context, ask func(context.Context, []byte) ([]byte, error)) error {
+	fetch := func(request loan) (loan, error) {
+		reply, err := ask(ctx, request.encode())
+		if err != nil {
+			return loan{}, err
+		}
+		return decodeLoan(reply)
+	}
+	page, err := fetch(loan{})
+	if err != nil || page.rest == 0 {
+		return err
+	}
+	if err := t.awaitApplied(ctx, page.applied); err != nil { // a backlog restarts timers that are old at the leader
+		return err
+	}
+	era, applied, err := t.beginEra()
+	for err == nil && page.rest > 0 {
+		if page, err = fetch(loan{applied: applied, rest: page.rest}); err == nil {
+			t.shorten(era, page.timers)
+		}
+	}
+	return err
+}
+
+// beginEra sets apart the timers that start from now on. It returns an index that covers the renewals of all the others.
+func (t *Timers) beginEra() (era uint32, applied uint64, _ error) {
+	t.mu.Lock()
+	t.era++
+	era, rebuilding := t.era, t.rebuild != nil
+	t.mu.Unlock()
+	if rebuilding {
+		return 0, 0, errRebuilding
+	}
+	view := t.opts.Pin() // the applier publishes a view before it reports the changes, and its progress after
+	defer view.Release()
+	return era, view.Mark().Index, nil
+}
+
+func (t *Timers) shorten(era uint32, lent []lentTimer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	from := t.clock.now() + t.opts.Blindness // which the leader's clock may yet give back
+	for _, one := range lent {
+		if running, ok := t.running.get(one.id); ok && running.era < era && one.left < running.deadline-from {
+			running.deadline = from + one.left
+			t.running.set(running)
+		}
+	}
+}
+
+// Lend answers a member's [Timers.Borrow].
+func (t *Timers) Lend(ctx context.Context, body []byte) ([]byte, error) {
+	request, err := decodeLoan(body)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.awaitApplied(ctx, request.applied); err != nil {
+		return nil, err
+	}
+	page, err := t.pageBefore(request.rest)
+	page.applied, _ = t.opts.Progress()
+	return page.encode(), err
+}
+
+// pageBefore goes through the table backwards, so that a removal moves no timer out of reach. For a place of zero it only counts.
+func (t *Timers) pageBefore(place uint64) (page loan, _ error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all, now := t.running.timers, t.clock.now()
+	if t.rebuild != nil {
+		return page, errRebuilding
+	} else if place == 0 {
+		return loan{rest: uint64(len(all))}, nil
+	}
+	end := min(place, uint64(len(all)))
+	page.rest = end - min(end, loanPage)
+	page.timers = make([]lentTimer, 0, end-page.rest)
+	for _, running := range all[page.rest:end] {
+		page.timers = append(page.timers, lentTimer{running.ID, max(running.deadline-now, 0)})
+	}
+	return page, nil
+}
+
+func (t *Timers) awaitApplied(ctx context.Context, index uint64) error {
+	for {
+		if applied, _ := t.opts.Progress(); applied >= index {
+			return nil
+		}
+		if !wait.Sleep(ctx, loanPoll) {
+			return ctx.Err()
+		}
+	}
+}
+
+// A loan is a page of timers, or the request for one. It passes between members as a protobuf message.
+type loan struct {
+	applied uint64 // by the sender
+	rest    uint64 // how many timers come before the page
+	timers  []lentTimer
+}
+
+type lentTimer struct {
+	id   int64
+	left time.Duration
+}
+
+// The fields of a loan. Each lease's ID is followed by its nanoseconds.
+const (
+	appliedField = 1 + iota
+	restField
+	idField
+	leftField
+)
+
+func (l loan) encode() []byte {
+	b := schema.AppendUintField(schema.AppendUintField(nil, appliedField, l.applied), restField, l.rest)
+	for _, one := range l.timers {
+		b = schema.AppendUintField(schema.AppendUintField(b, idField, uint64(one.id)), leftField, uint64(one.left))
+	}
+	return b
+}
+
+func decodeLoan(b []byte) (l loan, _ error) {
+	var id int64
+	f := schema.Fields{Rest: b}
+	for f.Next() {
+		switch f.Number {
+		case appliedField:
+			l.applied = f.Uint
+		case restField:
+			l.rest = f.Uint
+		case idField:
+			id = int64(f.Uint)
+		case leftField:
+			l.timers = append(l.timers, lentTimer{id, time.Duration(min(f.Uint, math.MaxInt64))})
+		}
+	}
+	if f.Bad {
+		return loan{}, schema.ErrMalformed
+	}
+	return l, nil
+}
