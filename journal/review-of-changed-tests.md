@@ -42,6 +42,7 @@ Each has a row again, and a test that was seen to show it.
 | Seeds now also draw zones and a backlog limit, and end with two more faults | The earlier draws are the same |
 | Timed failures begin 3 s after the last fault, and fates are judged only for writes that began after theirs | The promises are for one failure. The checker leaves out a write that reaches its client's deadline, but the benchmark and the scenarios count those |
 | A lease that the load generator left for a whole TTL is not "lost" | Such a run fails another gate |
+| Half of torture's racing leases are also renewed at their start | The rest race as before, and `expiry-ignores-renewal` is still found |
 | Node's resend test denies the replica descriptors | It keeps memory short, now that a large reply goes to a file |
 | The promise on a lost last batch has a window of 250 ms | [The design](one-sync.md) allows that only where the rule on proving a disk covers it. The old test is unchanged |
 
@@ -53,3 +54,4 @@ The 82 cases that reproduce earlier bugs were run at 9370245, and 77 passed as t
 Two pass once their revert takes the counter too. One asks a read replica for the voters, which `MemberList` no longer gives there; it passes when it asks a voter, or `swapline status`.
 
 The planted bugs `watchers-skip-swap` and `hub-not-told` were fitted to the new code, and seed 1 finds each.
+The other 33 were found too under the changed seeds, by seed 22 at the latest.
