@@ -46,6 +46,7 @@ type leanConn struct {
 	nextID  uint32
 	headers headerTable
 	decoder *hpack.Decoder
+	noTable bool // the last block that it decoded left it none
 
 	out          []byte
 	flushQueued  bool
@@ -64,6 +65,7 @@ func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *le
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 		inflow: inflow{window: initialWindow},
 	}
+	c.streams.twoWay, c.streams.calls = c.streams.few[:0:2], c.streams.few[2:2]
 	c.decoder = hpack.NewDecoder(headerTableBytes, c.header.add)
 	return c
 }
@@ -78,7 +80,7 @@ func (c *leanConn) begin(greeted func(error)) {
 			c.fail(errors.New("no greeting before the deadline"))
 		}
 	})
-	c.loop.conns[int32(c.socket.fd)] = c
+	c.loop.add(c)
 	if err := c.loop.poll(unix.EPOLL_CTL_ADD, c.socket.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
 		c.fail(err)
 		return
@@ -138,7 +140,7 @@ func (c *leanConn) open(method string, s *leanStream) bool {
 
 // recycle empties a buffer, and lets it go if it is over the connection's share.
 func (c *leanConn) recycle(buffer []byte) []byte {
-	if cap(buffer)*len(c.loop.conns) > keptBufferBytes {
+	if cap(buffer)*c.loop.open > keptBufferBytes {
 		return nil
 	}
 	return buffer[:0]
@@ -248,8 +250,7 @@ func (c *leanConn) fail(cause error) {
 	}
 	c.err = status.Errorf(codes.Unavailable, "connection to %s: %v", c.origin.Value().host, cause)
 	c.greet(c.err)
-	delete(c.loop.conns, int32(c.socket.fd))
-	_ = c.loop.poll(unix.EPOLL_CTL_DEL, c.socket.fd, 0) // closing is not enough while a forked child shares the socket
+	c.loop.remove(c)
 	c.socket.close()
 	for _, s := range c.streams.all() {
 		s.end(c.err)

@@ -22,8 +22,8 @@ var ErrUnprocessed = status.Error(codes.Unavailable, "the server is going away")
 
 // headerBlock gathers what matters from the header block being decoded.
 type headerBlock struct {
-	endsStream    bool
-	code, message string
+	begun, endsStream bool
+	code, message     string
 }
 
 func (h *headerBlock) add(field hpack.HeaderField) {
@@ -129,16 +129,37 @@ func (c *leanConn) handleData(id uint32, payload []byte) {
 }
 
 func (c *leanConn) handleHeaders(flags http2.Flags, id uint32, payload []byte) error {
-	c.header.endsStream = c.header.endsStream || flags.Has(http2.FlagHeadersEndStream)
-	if _, err := c.decoder.Write(payload); err != nil || !flags.Has(http2.FlagHeadersEndHeaders) {
-		return err
+	alone := !c.header.begun && flags.Has(http2.FlagHeadersEndHeaders) && standsAlone(payload)
+	header, known := c.loop.knownBlocks[string(payload)]
+	ends := c.header.endsStream || flags.Has(http2.FlagHeadersEndStream)
+	if !known || !alone || !c.noTable {
+		c.header.begun, c.header.endsStream = true, ends
+		if _, err := c.decoder.Write(payload); err != nil || !flags.Has(http2.FlagHeadersEndHeaders) {
+			return err
+		}
+		if err := c.decoder.Close(); err != nil {
+			return err
+		}
+		header, c.header, c.noTable = c.header, headerBlock{}, alone
+		if alone && len(c.loop.knownBlocks) < mostKnownBlocks {
+			c.loop.knownBlocks[string(payload)] = header
+		}
 	}
-	header := c.header
-	c.header = headerBlock{}
-	if s := c.streams.find(id); s != nil && header.endsStream {
-		s.end(header.status())
+	if ends {
+		if s := c.streams.find(id); s != nil {
+			s.end(header.status())
+		}
 	}
-	return c.decoder.Close()
+	return nil
+}
+
+const mostKnownBlocks = 64
+
+// standsAlone reports whether a block sets the table's size to zero, and leaves it so.
+// It then means the same on any connection, and need be decoded only once.
+func standsAlone(block []byte) bool {
+	const sizeUpdate, kindBits = 0x20, 0xe0
+	return len(block) > 1 && block[0] == sizeUpdate && block[1]&kindBits != sizeUpdate
 }
 
 func (c *leanConn) handleSettings(payload []byte) {

@@ -31,7 +31,8 @@ type Loop struct {
 	OnLap func(replies bool, began, ended time.Time)
 
 	epoll, wakeup int
-	conns         map[int32]*leanConn
+	conns         []*leanConn // by descriptor
+	open          int         // how many of those are not nil
 	unflushed     []*leanConn
 	calls         list.List // of *leanStream, in order of deadline
 	timers        timers
@@ -40,6 +41,7 @@ type Loop struct {
 	woken         bool
 	fields        fieldSet
 	callFields    map[callKind]*callFields
+	knownBlocks   map[string]headerBlock // see standsAlone
 	readBuffer    []byte
 	decoder       decoder
 	spareOutput   [][]byte // empty buffers; the last was used most recently
@@ -56,7 +58,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{epoll: epoll, conns: map[int32]*leanConn{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch)}
+	l := &Loop{epoll: epoll, knownBlocks: map[string]headerBlock{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch)}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
@@ -145,6 +147,20 @@ func (l *Loop) flush() {
 	l.unflushed = l.unflushed[:0]
 }
 
+func (l *Loop) add(conn *leanConn) {
+	if missing := conn.socket.fd + 1 - len(l.conns); missing > 0 {
+		l.conns = append(l.conns, make([]*leanConn, missing)...)
+	}
+	l.conns[conn.socket.fd] = conn
+	l.open++
+}
+
+func (l *Loop) remove(conn *leanConn) {
+	l.conns[conn.socket.fd] = nil
+	l.open--
+	_ = l.poll(unix.EPOLL_CTL_DEL, conn.socket.fd, 0) // closing is not enough while a forked child shares the socket
+}
+
 func (l *Loop) poll(operation, fd int, events uint32) error {
 	return unix.EpollCtl(l.epoll, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
@@ -155,7 +171,9 @@ func (l *Loop) close() {
 	l.mu.Unlock()
 	l.runPosted()
 	for _, conn := range l.conns {
-		conn.socket.close()
+		if conn != nil {
+			conn.socket.close()
+		}
 	}
 	_ = unix.Close(l.wakeup)
 	_ = unix.Close(l.epoll)

@@ -37,13 +37,11 @@ func (l *Loop) gather(since time.Time) {
 	for count := len(l.events); count == len(l.events); {
 		count = l.pollNow()
 		for _, event := range l.events[:count] {
-			conn := l.conns[event.Fd]
-			if conn == nil {
-				if event.Fd == int32(l.wakeup) {
-					l.woken = true
-				}
+			if event.Fd == int32(l.wakeup) {
+				l.woken = true
 				continue
 			}
+			conn := l.conns[event.Fd]
 			if event.Events&unix.EPOLLOUT != 0 && len(conn.socket.unsent) > 0 {
 				conn.needsFlush()
 			}

@@ -41,7 +41,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.drained || s.allowance <= 0 {
 		return 0, unix.EAGAIN
 	}
-	n, err := transfer(unix.SYS_READ, s.fd, p)
+	n, err := transfer(unix.SYS_RECVFROM, s.fd, p)
 	s.drained, s.allowance = n < len(p) && (n == 0 || !s.ending), s.allowance-n
 	switch {
 	case err != nil:
@@ -66,7 +66,7 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 func (s *socket) writeSome(p []byte) (rest []byte, err error) {
-	n, err := transfer(unix.SYS_WRITE, s.fd, p)
+	n, err := transfer(unix.SYS_SENDTO, s.fd, p)
 	if errors.Is(err, unix.EAGAIN) {
 		return p, nil
 	}
@@ -76,7 +76,7 @@ func (s *socket) writeSome(p []byte) (rest []byte, err error) {
 // transfer reads or writes without telling Go's scheduler, which would hand
 // the loop to another thread whenever a call took 20 µs.
 func transfer(call uintptr, fd int, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

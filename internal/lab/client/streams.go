@@ -6,8 +6,9 @@ import "slices"
 // IDs rise by two, so a call's ID gives its place.
 type streamTable struct {
 	twoWay  []*leanStream
-	calls   []*leanStream // nil where the ID is not an open call's
-	firstID uint32        // of calls
+	calls   []*leanStream  // nil where the ID is not an open call's
+	firstID uint32         // of calls
+	few     [4]*leanStream // holds both while they are short, which saves a cache miss
 }
 
 func (t *streamTable) add(s *leanStream) {
@@ -45,8 +46,8 @@ func (t *streamTable) remove(s *leanStream) {
 	t.calls[(s.id-t.firstID)/2] = nil
 	open := slices.IndexFunc(t.calls, func(call *leanStream) bool { return call != nil })
 	if open < 0 {
-		t.calls = t.calls[:0]
-	} else {
+		t.calls = t.few[2:2]
+	} else if open > 0 {
 		t.calls, t.firstID = t.calls[open:], t.calls[open].id
 	}
 }
