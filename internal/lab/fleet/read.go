@@ -96,10 +96,14 @@ func (s *shard) refused(r *read, err error) {
 	if r.attempts++; r.attempts%(len(s.Target.Endpoints)/2+1) == 0 {
 		pause = clientBackoff
 	}
+	due := time.Now().Add(pause)
 	if !r.since.IsZero() {
-		r.since = time.Now().Add(pause)
+		r.since = due
 	}
-	s.loop.After(pause, func() { s.attempt(r) })
+	s.loop.After(pause, func() {
+		s.record.Observe(record.Lag, due, time.Now(), nil)
+		s.attempt(r)
+	})
 }
 
 func (s *shard) sendRead(due time.Time) {

@@ -30,6 +30,9 @@ func startWorker(place Placement) (*worker, error) {
 	}
 	cmd := exec.Command(place.Worker[0], place.Worker[1:]...)
 	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), workerGC)
+	if len(place.CPUs) == 1 { // a busy loop never yields, so any other goroutine would get one turn in 10 ms
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	}
 	orders, inErr := cmd.StdinPipe()
 	reports, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {
