@@ -99,6 +99,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator |
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors |
 | [the-return](the-return.md) | Making up a returning replica's missed events: the shelf, and a lender on several cores |
+| [late-reads-after-a-return](late-reads-after-a-return.md) | Why every replica's reads were late in the second after a return, and why missed events now go before the file |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all |
 | [leases](leases.md) | Renewals in the log, and timers on a clock that can stop |
 | [clients-in-the-dark](clients-in-the-dark.md) | Why only a client's own pings save its lease when a zone goes silent |
