@@ -137,6 +137,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [benchmark-method](benchmark-method.md) | A fair, open-loop load that checks every answer |
 | [scenes](scenes.md) | Ten kinds of trouble as flags of one benchmark |
 | [three-fleets](three-fleets.md) | Measuring the machines held, what gives way first in each fleet, and the generator's own limits |
+| [late-generator](late-generator.md) | Why the load generator collapsed once it was late, whose fault a lost lease is, and what a worker costs |
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd |
 | [beside-the-first-release](beside-the-first-release.md) | Every run of the reworked server beside the first release, etcd and ZooKeeper |
 | [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load |
