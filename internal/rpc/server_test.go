@@ -39,10 +39,21 @@ func TestInterop(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
 		ctx, conn := t.Context(), start(t, setup{tls: config}).dial()
 		client := testpb.NewTestServiceClient(conn)
+		// gRPC's own case also closes the stream, and a quick answer to that can beat the cancellation.
+		cancelAfterBegin := func(ctx context.Context, client testpb.TestServiceClient, options ...grpc.CallOption) {
+			ctx, cancel := context.WithCancel(ctx)
+			stream, err := client.StreamingInputCall(ctx, options...)
+			if cancel(); err == nil {
+				err = stream.RecvMsg(new(testpb.StreamingInputCallResponse))
+			}
+			if status.Code(err) != codes.Canceled {
+				t.Errorf("a call that was cancelled after it began ended with %v", err)
+			}
+		}
 		for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor(gzip.Name)}} {
 			for _, run := range []func(context.Context, testpb.TestServiceClient, ...grpc.CallOption){
 				interop.DoEmptyUnaryCall, interop.DoLargeUnaryCall, interop.DoClientStreaming, interop.DoServerStreaming,
-				interop.DoPingPong, interop.DoEmptyStream, interop.DoTimeoutOnSleepingServer, interop.DoCancelAfterBegin,
+				interop.DoPingPong, interop.DoEmptyStream, interop.DoTimeoutOnSleepingServer, cancelAfterBegin,
 				interop.DoCancelAfterFirstResponse, interop.DoCustomMetadata, interop.DoStatusCodeAndMessage, interop.DoSpecialStatusMessage,
 			} {
 				run(ctx, client, options...)

@@ -128,6 +128,18 @@ func (p *peers) restarted(from uint64, hello greeting) bool {
 	return met && last != hello.Boot
 }
 
+// anyIn reports whether a peer other than one has greeted from a zone.
+func (p *peers) anyIn(zone string, except uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, place := range p.places {
+		if id != except && place.Zone == zone {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *peers) placeOf(id uint64) health.Place {
 	p.mu.Lock()
 	defer p.mu.Unlock()
