@@ -9,6 +9,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 |---|---|
 | [status](status.md) | Where the work stands: what is open, and what was last checked |
 | [toward-250000](toward-250000.md) | The three fleets at full size, build by build, and what still gives way |
+| [fleets-on-separate-machines](fleets-on-separate-machines.md) | The three fleets on five voters in three zones, and on small read replicas |
 | [research](research.md) | What public failures, raft's contract and early measurements taught before any code |
 | [known-failures](known-failures.md) | 35 failures of similar systems, each with the test or the reason that rules it out |
 

@@ -80,12 +80,27 @@ func (r *run) failLeader(ctx context.Context) error {
 	return nil
 }
 
-// darkenZone freezes the two voters of the leader's zone, so that neither peers nor clients are told.
-// They come back as after a power cut.
+// darkenZone takes the two voters of the leader's zone away, and waits until they are back and have caught up.
 func (r *run) darkenZone(ctx context.Context) error {
 	if err := r.doom(ctx, r.victims()...); err != nil {
 		return err
 	}
+	darkness := r.ownDarkness
+	if len(r.Endpoints) > 0 {
+		darkness = r.outsideDarkness
+	}
+	if err := darkness(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(r.excuse(ctx, nil), r.fleet.Surge(ctx)); err != nil {
+		return err
+	}
+	r.profile(ctx, "swap", r.Settle)
+	return r.awaitCatchUp(ctx)
+}
+
+// ownDarkness freezes the victims, so that neither peers nor clients are told. They come back as after a power cut.
+func (r *run) ownDarkness(ctx context.Context) error {
 	if err := r.beginOutage(ctx); err != nil {
 		return err
 	}
@@ -99,14 +114,7 @@ func (r *run) darkenZone(ctx context.Context) error {
 	for _, replica := range r.victims() {
 		replica.Node.LoseCounter()
 	}
-	if err := r.bed.Cluster.StartAll(); err != nil {
-		return err
-	}
-	if err := errors.Join(r.excuse(ctx, nil), r.fleet.Surge(ctx)); err != nil {
-		return err
-	}
-	r.profile(ctx, "swap", r.Settle)
-	return r.awaitCatchUp(ctx)
+	return r.bed.Cluster.StartAll()
 }
 
 // rollThrough drains and restarts each replica, the read replicas first, and waits for the watches to spread out.

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/record"
 )
@@ -56,5 +58,43 @@ func TestFleetsRideOutFailures(t *testing.T) {
 				t.Log(r.Report())
 			}
 		})
+	}
+}
+
+func TestADarkZoneOfARunningClusterIsSeenAndJudged(t *testing.T) {
+	t.Parallel()
+	const outage = 8 * time.Second
+	c := clustertest.Start(t, cluster.Options{
+		Size: 5, Flags: []string{"--snapshot-count=300", "--snapshot-catchup-entries=300"},
+		NodeFlags: func(index int) []string {
+			if index%3 == 0 {
+				return []string{"--leader-priority=1"}
+			}
+			return nil
+		},
+	})
+	o := mustParse(t, "--scene direct --size 0.002 --machines 500 --writes 100000 --warmup 0s --steady 1s --settle 1s --compact-every 0 --fault dark-zone --ping 1s")
+	o.Endpoints = c.Endpoints()
+	restarted := make(chan error, 1)
+	o.Notify = func(p Progress) {
+		if p.Phase != Away {
+			return
+		}
+		first, second := c.Nodes()[0], c.Nodes()[3]
+		first.Pause()
+		second.Pause()
+		time.AfterFunc(outage, func() {
+			first.LoseCounter()
+			second.LoseCounter()
+			restarted <- c.StartAll()
+		})
+	}
+	r, err := Run(t.Context(), o)
+	requireRight(t, r, err)
+	if err := <-restarted; err != nil {
+		t.Fatal(err)
+	}
+	if dark := r.Timeline.Returned - r.Timeline.Away; dark < outage-time.Second || r.Summary.WritesResumed == 0 || r.Summary.Installs < 2 || r.Summary.CatchUp == 0 {
+		t.Errorf("dark for %v\n%s", dark, r.Report())
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -26,8 +24,6 @@ const (
 	// By default Swapline's log holds as many bytes as its file, between these two. etcd's holds less.
 	leastDefaultLog = 64 << 20
 	mostDefaultLog  = 512 << 20
-	// awayAfter is how long a replica says nothing before it counts as away.
-	awayAfter = 500 * time.Millisecond
 	// closeBehind is how far behind the leader a replica has caught up.
 	closeBehind = 50 * time.Millisecond
 	// staleSample discards a comparison of two indexes read too far apart.
@@ -188,51 +184,6 @@ func (r *run) writesToMiss(file int64) int64 {
 		missed += bufferedEntries
 	}
 	return missed
-}
-
-// outsideOutage sees the victim leave and return: away means that it is
-// silent or knows no leader.
-func (r *run) outsideOutage(ctx context.Context) error {
-	present := func() error {
-		ctx, cancel := context.WithTimeout(ctx, awayAfter)
-		defer cancel()
-		status, err := r.victim.Status(ctx)
-		if err == nil && status.Leader == 0 {
-			return errors.New("it has no leader")
-		}
-		return err
-	}
-	if r.AwayHook != "" && r.Copy == 0 {
-		err := r.hook(ctx, r.AwayHook)
-		if err == nil {
-			err = r.sleepUntil(ctx, r.now()+r.Outage)
-		}
-		// Bring the replica back even if the run was interrupted.
-		if err := errors.Join(err, r.hook(context.WithoutCancel(ctx), r.ReturnHook)); err != nil {
-			return err
-		}
-		return cluster.Poll(ctx, present)
-	}
-	err := cluster.Poll(ctx, func() error {
-		if present() == nil {
-			return errors.New("it is still there")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return cluster.Poll(ctx, present)
-}
-
-func (r *run) hook(ctx context.Context, command string) error {
-	shell := exec.CommandContext(ctx, "sh", "-c", command)
-	shell.Env = append(os.Environ(), "VICTIM="+r.victim.Endpoint)
-	shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
-	if err := shell.Run(); err != nil {
-		return fmt.Errorf("hook: %w", err)
-	}
-	return nil
 }
 
 // awaitCatchUp waits until the victims have applied what the leader had a

@@ -145,9 +145,9 @@ func (o Options) check() error {
 		return nil
 	case o.Copies > 1 && o.StartAt == 0:
 		return errors.New("--copies needs --start-at, the same for every copy")
-	case running && o.Fault != Outside && o.Fault != NoFault && o.Fault != Reconnect:
-		return errors.New("with --endpoints, use --fault outside, reconnect or none")
-	case o.Fault == DarkZone && o.Replicas != fullSet:
+	case running && o.Fault != Outside && o.Fault != DarkZone && o.Fault != NoFault && o.Fault != Reconnect:
+		return errors.New("with --endpoints, use --fault outside, dark-zone, reconnect or none")
+	case o.Fault == DarkZone && (o.Replicas != fullSet || running && len(o.Monitored()) < fullSet):
 		return errors.New("--fault dark-zone needs five replicas")
 	case !running && (o.Fault.hitsReplica() || o.Fault == RollingRestart) && o.Replicas < 3:
 		return errors.New("a fault needs at least three replicas; use --fault none")

@@ -41,6 +41,14 @@ func (o Options) System() string {
 	return "Swapline"
 }
 
+// Monitored lists the replicas of a running cluster that are followed.
+func (o Options) Monitored() []string {
+	if len(o.Monitor) > 0 {
+		return o.Monitor
+	}
+	return o.Endpoints
+}
+
 // Bytes is a size that reads and prints as "1.5 GB".
 type Bytes int64
 

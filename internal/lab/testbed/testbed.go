@@ -151,11 +151,7 @@ func (t *Testbed) find(ctx context.Context) error {
 		}
 		t.Target.Token, t.adminToken = token, token
 	}
-	monitored := t.options.Monitor
-	if len(monitored) == 0 {
-		monitored = t.Target.Endpoints
-	}
-	if err := t.connect(monitored); err != nil {
+	if err := t.connect(t.options.Monitored()); err != nil {
 		return err
 	}
 	for _, r := range t.Replicas {
