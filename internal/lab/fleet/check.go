@@ -23,14 +23,6 @@ type write struct {
 	serial   uint64 // zero if not known
 }
 
-// right records a wrong answer, and reports whether there was none.
-func (s *shard) right(problem error) bool {
-	if problem != nil {
-		s.record.WrongAnswer(problem)
-	}
-	return problem == nil
-}
-
 // learn notes a committed write. Two writes cannot share a revision.
 func (k *keyState) learn(name []byte, w write) error {
 	if w.revision == k.latest.revision && k.latest.serial != 0 && w.serial != k.latest.serial {
@@ -61,7 +53,7 @@ func (k *keyState) checkRead(before write, kv *mvccpb.KeyValue, at int64) error 
 }
 
 // checkKey makes sure that a key is the one asked for, and no newer than the reply that holds it.
-func (s *shard) checkKey(id int, kv *mvccpb.KeyValue, at int64) error {
+func (s *keyspace) checkKey(id int, kv *mvccpb.KeyValue, at int64) error {
 	switch {
 	case !s.isNamed(id, kv.Key):
 		return fmt.Errorf("got %s in place of %s", kv.Key, s.name(id))
@@ -83,7 +75,7 @@ func checkValue(id int, kv *mvccpb.KeyValue) (dataset.Stamp, error) {
 	return stamp, nil
 }
 
-func (s *shard) checkPair(id int, kv *mvccpb.KeyValue, at int64) error {
+func (s *keyspace) checkPair(id int, kv *mvccpb.KeyValue, at int64) error {
 	_, err := checkValue(id, kv)
 	return cmp.Or(s.checkKey(id, kv, at), err)
 }
@@ -98,10 +90,45 @@ func checkCount(all, wanted int, reply *pb.RangeResponse) error {
 
 // checkFresh holds a linearizable read or a write against the newest revision
 // known when it was sent.
-func (s *shard) checkFresh(what string, least, got int64) error {
+func (s *keyspace) checkFresh(what string, least, got int64) error {
 	s.newest = max(s.newest, got)
 	if got < least {
 		return fmt.Errorf("a %s was answered at revision %d, but could not be older than %d", what, got, least)
+	}
+	return nil
+}
+
+func (s *keyspace) checkOneKey(id int, before write, reply *pb.RangeResponse) error {
+	at := reply.Header.GetRevision()
+	if len(reply.Kvs) != 1 {
+		return fmt.Errorf("%s read at revision %d returned %d keys", s.data.Key(id), at, len(reply.Kvs))
+	}
+	kv, key := reply.Kvs[0], s.key(id)
+	stamp, err := checkValue(id, kv)
+	if err = cmp.Or(s.checkKey(id, kv, at), err, key.checkRead(before, kv, at)); err != nil {
+		return err
+	}
+	return key.learn(kv.Key, write{kv.ModRevision, stamp.Serial})
+}
+
+// checkSpan makes sure that a reply has exactly the span's keys.
+func (s *keyspace) checkSpan(keys span, reply *pb.RangeResponse) error {
+	err := checkCount(keys.count, keys.count, reply)
+	for i := 0; i < keys.count && err == nil; i++ {
+		err = s.checkPair(keys.first+i, reply.Kvs[i], reply.Header.GetRevision())
+	}
+	return err
+}
+
+// checkOneRevision makes sure that none of this shard's keys in a scan is
+// older than the scan's revision. checkSpan has seen that none is newer.
+func (s *keyspace) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
+	for i, kv := range reply.Kvs {
+		if key := s.key(firstID + i); key != nil {
+			if err := key.checkRead(write{}, kv, reply.Header.GetRevision()); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

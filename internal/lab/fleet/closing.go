@@ -62,7 +62,7 @@ func (s *shard) listEach(spans []span) {
 	if len(spans) == 0 {
 		return
 	}
-	s.list(&listing{span: spans[0], agent: s.agents[0], page: bulkPage, keysOnly: true, kind: record.Page, due: time.Now(), done: func(l *listing, err error) {
+	s.reader.list(&listing{span: spans[0], agent: s.agents[0], page: bulkPage, keysOnly: true, kind: record.Page, due: time.Now(), done: func(l *listing, err error) {
 		if err != nil {
 			l.agent.retry(err, func() { s.listEach(spans) })
 			return

@@ -74,7 +74,7 @@ func (a *agent) react(stamp dataset.Stamp, now time.Time) {
 		s.record.Observe(record.Broadcast, stamp.Due, now, nil)
 		for range s.plan.Herd {
 			own := a.watchers[0]
-			s.readOneKey(a, own.first+rand.IntN(own.count), record.Read, now, nil)
+			s.reader.readOneKey(a, own.first+rand.IntN(own.count), record.Read, now, nil)
 		}
 		return
 	}

@@ -34,7 +34,7 @@ type listing struct {
 }
 
 // list asks for the next page.
-func (s *shard) list(l *listing) {
+func (s *reader) list(l *listing) {
 	request := &pb.RangeRequest{Limit: int64(l.page), Revision: l.revision, KeysOnly: l.keysOnly && l.count > 1}
 	if request.Key, request.RangeEnd = s.bounds(l.span); len(l.found) > 0 {
 		request.Key = append(s.name(l.first+len(l.found)-1), 0)
@@ -60,7 +60,7 @@ func (s *shard) list(l *listing) {
 }
 
 // takePage makes sure that a page has exactly the next keys, each as it was at the list's revision.
-func (s *shard) takePage(l *listing, keysOnly bool, reply *pb.RangeResponse) error {
+func (s *keyspace) takePage(l *listing, keysOnly bool, reply *pb.RangeResponse) error {
 	if l.found == nil {
 		l.found = make([]sighting, 0, l.count)
 	}
@@ -91,7 +91,7 @@ func (s *shard) takePage(l *listing, keysOnly bool, reply *pb.RangeResponse) err
 }
 
 // sendPagedScan lists many groups, as an API server does.
-func (s *shard) sendPagedScan(due time.Time) {
+func (s *reader) sendPagedScan(due time.Time) {
 	groups := s.groupsWith(s.plan.ScanKeys)
 	s.inFlight++
 	s.list(&listing{

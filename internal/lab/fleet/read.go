@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"cmp"
-	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,6 +17,13 @@ const clientBackoff = 25 * time.Millisecond
 
 var errNoConnection = status.Error(codes.Unavailable, "no connection is up")
 
+// reader makes a shard's reads and lists, over its agents' connections.
+type reader struct {
+	*shard
+	stranded []*read // that wait for a connection, the oldest first
+	atVictim []*agent
+}
+
 // read is one range request, over all its attempts.
 type read struct {
 	request *pb.RangeRequest
@@ -33,20 +38,20 @@ type read struct {
 }
 
 // read sends a read, and takes a refusal to another endpoint as clientv3 does.
-func (s *shard) read(r *read) {
+func (s *reader) read(r *read) {
 	if s.inFlight++; r.kind != record.Page {
 		r.since = r.due
 	}
 	s.attempt(r)
 }
 
-func (s *shard) conclude(r *read, reply *pb.RangeResponse, now time.Time, err error) {
+func (s *reader) conclude(r *read, reply *pb.RangeResponse, now time.Time, err error) {
 	s.inFlight--
 	s.record.ObserveRetried(r.kind, r.due, now, r.attempts, err)
 	r.done(reply, err)
 }
 
-func (s *shard) attempt(r *read) {
+func (s *reader) attempt(r *read) {
 	l := s.route(r.agent, r.refusedBy)
 	if l == nil {
 		if s.stranded = append(s.stranded, r); len(s.stranded) == 1 {
@@ -74,7 +79,7 @@ func (s *shard) attempt(r *read) {
 
 // retryStranded lets reads go on that have a connection again, or are overdue. They wait
 // together, as in grpc-go: each one's own tries would soon take all of the loop's time.
-func (s *shard) retryStranded() {
+func (s *reader) retryStranded() {
 	for ; len(s.stranded) > 0; s.stranded = s.stranded[1:] {
 		r := s.stranded[0]
 		if time.Since(r.due) <= client.CallTimeout && s.route(r.agent, r.refusedBy) == nil {
@@ -86,7 +91,7 @@ func (s *shard) retryStranded() {
 	s.stranded = nil
 }
 
-func (s *shard) refused(r *read, err error) {
+func (s *reader) refused(r *read, err error) {
 	if now := time.Now(); now.Sub(r.due) > client.CallTimeout {
 		s.conclude(r, nil, now, err)
 		return
@@ -106,7 +111,7 @@ func (s *shard) refused(r *read, err error) {
 	})
 }
 
-func (s *shard) sendRead(due time.Time) {
+func (s *reader) sendRead(due time.Time) {
 	if s.plan.PrefixReads == 0 || s.random.Float64() >= s.plan.PrefixReads {
 		s.readAnyKey(s.agents, due, nil)
 		return
@@ -116,7 +121,7 @@ func (s *shard) sendRead(due time.Time) {
 }
 
 // keepReading is one closed-loop reader: it reads again on each reply.
-func (s *shard) keepReading() {
+func (s *reader) keepReading() {
 	from := s.agents
 	if s.plan.AimReaders && len(s.atVictim) > 0 {
 		from = s.atVictim
@@ -127,7 +132,7 @@ func (s *shard) keepReading() {
 }
 
 // readAnyKey draws a key, a consistency and one of the agents.
-func (s *shard) readAnyKey(from []*agent, due time.Time, then func()) {
+func (s *reader) readAnyKey(from []*agent, due time.Time, then func()) {
 	id, kind := s.pickKey(), record.Read
 	if s.random.Float64() < s.plan.Serializable {
 		kind = record.Serializable
@@ -135,7 +140,7 @@ func (s *shard) readAnyKey(from []*agent, due time.Time, then func()) {
 	s.readOneKey(from[s.random.IntN(len(from))], id, kind, due, then)
 }
 
-func (s *shard) readOneKey(a *agent, id int, kind record.Kind, due time.Time, then func()) {
+func (s *reader) readOneKey(a *agent, id int, kind record.Kind, due time.Time, then func()) {
 	before, newest := s.key(id).latest, s.newest
 	s.read(&read{
 		request: &pb.RangeRequest{Key: s.Data.Key(id), Serializable: kind == record.Serializable},
@@ -149,22 +154,4 @@ func (s *shard) readOneKey(a *agent, id int, kind record.Kind, due time.Time, th
 			}
 		},
 	})
-}
-
-func (s *shard) checkOneKey(id int, before write, reply *pb.RangeResponse) error {
-	at := reply.Header.GetRevision()
-	if len(reply.Kvs) != 1 {
-		return fmt.Errorf("%s read at revision %d returned %d keys", s.Data.Key(id), at, len(reply.Kvs))
-	}
-	kv, key := reply.Kvs[0], s.key(id)
-	stamp, err := checkValue(id, kv)
-	if err = cmp.Or(s.checkKey(id, kv, at), err, key.checkRead(before, kv, at)); err != nil {
-		return err
-	}
-	return key.learn(kv.Key, write{kv.ModRevision, stamp.Serial})
-}
-
-func (s *shard) finish(kind record.Kind, due time.Time, err error) {
-	s.inFlight--
-	s.record.Observe(kind, due, time.Now(), err)
 }

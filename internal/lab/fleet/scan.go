@@ -16,9 +16,15 @@ import (
 // scanTimeout is long, because a scan may take as long as its size needs.
 const scanTimeout = time.Minute
 
+// scanner makes a shard's large scans, each on a goroutine and a connection of its own.
+type scanner struct {
+	*shard
+	scans int // so far
+}
+
 // sendScan reads the keys of many groups in one linearizable request. The
 // reply runs to many megabytes, so it is fetched and checked away from the loop.
-func (s *shard) sendScan(due time.Time) {
+func (s *scanner) sendScan(due time.Time) {
 	groups := s.groupsWith(s.plan.ScanKeys)
 	keys, newest := s.groups(s.random.IntN(s.Data.Groups-groups+1), groups), s.newest
 	endpoints := s.scanOrder()
@@ -43,14 +49,9 @@ func (s *shard) sendScan(due time.Time) {
 	})
 }
 
-// groupsWith is how many groups have about that many keys.
-func (s *shard) groupsWith(keys int) int {
-	return min(max(keys/s.Data.KeysPerGroup, 1), s.Data.Groups)
-}
-
 // scanOrder lists the endpoints to try. Scans take them in turn, and leave out
 // the avoided one if there is another.
-func (s *shard) scanOrder() []string {
+func (s *scanner) scanOrder() []string {
 	all := s.Target.Endpoints
 	turn := (s.index + s.scans*s.count) % len(all)
 	s.scans++
@@ -60,7 +61,7 @@ func (s *shard) scanOrder() []string {
 }
 
 // scan makes a stock connection for the occasion, as a reporting job would.
-func (s *shard) scan(endpoint string, keys span) (*pb.RangeResponse, error) {
+func (s *scanner) scan(endpoint string, keys span) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, scanTimeout)
 	defer cancel()
 	stock, err := s.Target.Only(endpoint).Client()
@@ -71,26 +72,4 @@ func (s *shard) scan(endpoint string, keys span) (*pb.RangeResponse, error) {
 	request := &pb.RangeRequest{}
 	request.Key, request.RangeEnd = s.bounds(keys)
 	return pb.NewKVClient(stock.ActiveConnection()).Range(ctx, request, client.AnySize)
-}
-
-// checkSpan makes sure that a reply has exactly the span's keys.
-func (s *shard) checkSpan(keys span, reply *pb.RangeResponse) error {
-	err := checkCount(keys.count, keys.count, reply)
-	for i := 0; i < keys.count && err == nil; i++ {
-		err = s.checkPair(keys.first+i, reply.Kvs[i], reply.Header.GetRevision())
-	}
-	return err
-}
-
-// checkOneRevision makes sure that none of this shard's keys in a scan is
-// older than the scan's revision. checkSpan has seen that none is newer.
-func (s *shard) checkOneRevision(firstID int, reply *pb.RangeResponse) error {
-	for i, kv := range reply.Kvs {
-		if key := s.key(firstID + i); key != nil {
-			if err := key.checkRead(write{}, kv, reply.Header.GetRevision()); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

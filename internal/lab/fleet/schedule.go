@@ -29,18 +29,18 @@ func (s *shard) start(plan Plan) {
 	// A time that came through a pipe has no monotonic reading; give it one.
 	now := time.Now()
 	at := now.Add(plan.At.Sub(now))
-	s.plan, s.record.Start, s.atVictim = plan, at, s.agentsAt(plan.Victim)
+	s.plan, s.record.Start, s.reader.atVictim = plan, at, s.agentsAt(plan.Victim)
 	share := float64(len(s.agents)) / float64(s.Connections)
 	s.waveAt = at.Add(firstWave)
-	s.addPoisson(at, share*plan.Reads, s.sendRead)
+	s.addPoisson(at, share*plan.Reads, s.reader.sendRead)
 	s.addPoisson(at, share*(plan.Writes-plan.SmallWrites), s.sendWrite)
 	s.addPoisson(at, share*plan.SmallWrites, s.sendSmallWrite)
 	s.addPoisson(at, share*plan.WaveWrites, s.sendWaveWrite)
 	s.addPoisson(at, share*plan.LeaseChurn, s.sendShortLease)
 	if s.Page > 0 {
-		s.addInTurns(at, plan.Scans, s.sendPagedScan)
+		s.addInTurns(at, plan.Scans, s.reader.sendPagedScan)
 	} else {
-		s.addInTurns(at, plan.Scans, s.sendScan)
+		s.addInTurns(at, plan.Scans, s.scanner.sendScan)
 	}
 	if len(s.doomed) > 0 {
 		s.planLapse(at.Add(plan.LapseAt))
@@ -49,9 +49,9 @@ func (s *shard) start(plan Plan) {
 	s.loop.After(at.Sub(now), func() {
 		s.cpuAtStart = processCPU()
 		for range int(math.Round(share * float64(plan.Readers))) {
-			s.keepReading()
+			s.reader.keepReading()
 		}
-		s.startStreams()
+		s.scanner.startStreams()
 	})
 }
 

@@ -32,21 +32,20 @@ const (
 // belong to the loop.
 type shard struct {
 	Config
-	index, count int
-	ctx          context.Context
-	cancel       context.CancelFunc
-	workers      sync.WaitGroup
-	loop         *client.Loop
-	dialer       client.Dialer
+	keyspace
+	roster
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	loop    *client.Loop
+	dialer  client.Dialer
 
-	agents   []*agent
-	everyone []*agent   // the agents, and then the observers
-	keys     []keyState // of its groups, in order
+	reader   reader
+	scanner  scanner
 	leases   []lease
 	doomed   []*lease
 	started  int // agents that have begun to join
 	joined   int
-	linked   int // agents that are connected
 	leased   int
 	obstacle error // the latest reason why one could not join
 	hopeless error // why none ever will
@@ -55,19 +54,14 @@ type shard struct {
 	cpuAtStart  time.Duration
 	sources     []*source
 	renewals    []*source  // which go on before and after the traffic
-	stranded    []*read    // that wait for a connection, the oldest first
 	waveAt      time.Time  // when a wave began, or the first will
 	smallWrites int        // so far
 	random      *rand.Rand // decides the workload, and nothing that depends on replies
 	inFlight    int
-	scans       int
-	churned     int // short leases so far
-	atVictim    []*agent
+	churned     int         // short leases so far
 	ending      atomic.Bool // the traffic is over, so slow readers hurry
-	avoided     string      // the endpoint that gets no requests
 	failure     Failure
 
-	newest     int64               // the highest revision known to be committed
 	lastWrites map[span][]sighting // of watched spans that others write to, once the traffic has ended
 	record     *record.Record
 }
@@ -78,11 +72,12 @@ func newShard(config Config, index, count int) (*shard, error) {
 		return nil, err
 	}
 	s := &shard{
-		Config: config, index: index, count: count, loop: loop,
+		Config: config, keyspace: keyspace{data: config.Data, index: index, count: count}, loop: loop,
 		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, Pings: config.Pings, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(),
 	}
+	s.reader.shard, s.scanner.shard = s, s
 	endpoints := config.Target.Endpoints
 	for i := range s.portion(config.Connections) {
 		s.agents = append(s.agents, &agent{shard: s, number: i*count + index, home: endpoints[(i+index)%len(endpoints)]})
@@ -190,37 +185,15 @@ func (s *shard) reconnect() error {
 	return nil
 }
 
-func (s *shard) disconnected() (count int) {
-	for _, a := range s.everyone {
-		if !a.lostAt.IsZero() {
-			count++
-		}
+// right records a wrong answer, and reports whether there was none.
+func (s *shard) right(problem error) bool {
+	if problem != nil {
+		s.record.WrongAnswer(problem)
 	}
-	return count
+	return problem == nil
 }
 
-// agentsAt lists the agents whose home is the endpoint.
-func (s *shard) agentsAt(endpoint string) []*agent {
-	return slices.DeleteFunc(slices.Clone(s.agents), func(a *agent) bool { return a.home != endpoint })
-}
-
-// portion is this shard's part of a count that the whole fleet shares.
-func (s *shard) portion(count int) int { return (count + s.count - 1 - s.index) / s.count }
-
-// route picks the connection for an agent's request: its own if that will
-// do, or else another agent's, as a client with every endpoint would. It
-// returns nil if none will do.
-func (s *shard) route(a *agent, refusedBy string) *link {
-	const tries = 64
-	if s.linked == 0 {
-		return nil
-	}
-	for try := range tries {
-		l := a.link
-		if l != nil && l.endpoint != s.avoided && (l.endpoint != refusedBy || try > tries/2) && !l.Retired() {
-			return l
-		}
-		a = s.agents[rand.IntN(len(s.agents))]
-	}
-	return nil
+func (s *shard) finish(kind record.Kind, due time.Time, err error) {
+	s.inFlight--
+	s.record.Observe(kind, due, time.Now(), err)
 }

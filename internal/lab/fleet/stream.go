@@ -32,7 +32,7 @@ type streamedScan struct {
 }
 
 // startStreams starts the shard's slow readers, staggered so that the fleet's do not all end together.
-func (s *shard) startStreams() {
+func (s *scanner) startStreams() {
 	var length time.Duration
 	if s.plan.StreamRate > 0 {
 		length = min(seconds(float64(s.plan.StreamBytes)/float64(s.plan.StreamRate)), scanTimeout/6)
@@ -44,7 +44,7 @@ func (s *shard) startStreams() {
 
 // keepStreaming is one slow reader. It stays with the victim, and starts no scan while that is away.
 // A scan that is refused before its first piece goes to another endpoint.
-func (s *shard) keepStreaming() {
+func (s *scanner) keepStreaming() {
 	if s.plan.Streams == 0 {
 		return
 	}
@@ -73,7 +73,7 @@ func (s *shard) keepStreaming() {
 	})
 }
 
-func (s *shard) stream(endpoint string, scan *streamedScan) error {
+func (s *scanner) stream(endpoint string, scan *streamedScan) error {
 	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout)
 	defer cancel()
 	stock, err := s.Target.Only(endpoint).Client()
@@ -115,7 +115,7 @@ func (s *shard) stream(endpoint string, scan *streamedScan) error {
 }
 
 // dawdle takes as long as that many bytes need at the rate, unless the traffic is over.
-func (s *shard) dawdle(ctx context.Context, size int, rate int64) {
+func (s *scanner) dawdle(ctx context.Context, size int, rate int64) {
 	if rate == 0 {
 		return
 	}

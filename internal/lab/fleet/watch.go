@@ -86,7 +86,7 @@ func (a *agent) listFor(w *watcher, then func()) {
 			s.loop.After(a.listPause/2+rand.N(a.listPause), then)
 		}
 	}
-	s.list(l)
+	s.reader.list(l)
 }
 
 func (a *agent) openWatches(endedOn string) bool {
