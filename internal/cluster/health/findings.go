@@ -14,6 +14,8 @@ type findings struct {
 	// clusterHeard is when bytes last came from a leader that has a majority, or from most of the voters.
 	clusterHeard     time.Time
 	at, quorateSince time.Time
+	// lastSync is how long this replica's last sync took, or the running one if that is longer.
+	lastSync time.Duration
 }
 
 // fresh returns the last findings, or ones that vouch for nothing if the reviews have stopped.
@@ -56,6 +58,9 @@ func (j *Judge) Quorate() bool { return j.fresh().quorate }
 // SyncTime returns how long a majority of the voters has lately needed to sync its
 // logs. It is zero below an Interval, and grows for as long as a majority hangs.
 func (j *Judge) SyncTime() time.Duration { return j.Summary().SyncTime }
+
+// LastingSyncTime is SyncTime, but forgets a stall as soon as this replica's own syncs are quick again.
+func (j *Judge) LastingSyncTime() time.Duration { return min(j.SyncTime(), j.findings.Load().lastSync) }
 
 // Late returns how far a delay has spread among the voters.
 func (j *Judge) Late(d Delay) Extent { return j.Summary().Late[d] }

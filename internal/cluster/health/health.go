@@ -159,6 +159,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 		served = 0
 	}
 	j.measure(work, elapsed, served)
+	v.lastSync = max(j.meters[Log].latest, j.meters[Log].stall)
 	// Time out of touch leaves no marks, so a replica that returns is held to the first news that it gets.
 	if s.InTouch {
 		j.trail.note(v.at, max(j.newest, work.Applied))

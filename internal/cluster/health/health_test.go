@@ -278,6 +278,20 @@ func TestAPauseOfTheProcessIsNoStallAndVouchesForNothing(t *testing.T) {
 	})
 }
 
+func TestAStallOfAllDisksIsNoLastingSyncTime(t *testing.T) {
+	play(t, 3, func(w *world) {
+		for _, step := range []time.Duration{time.Second, 0} {
+			for _, m := range w.members {
+				m.step[Log] = step
+			}
+			w.run(2 * time.Second)
+			if m := w.members[0]; m.SyncTime() < time.Second-2*tick || (m.LastingSyncTime()-step).Abs() > 2*tick {
+				t.Errorf("with syncs of %v the sync time is %v, of which %v lasts", step, m.SyncTime(), m.LastingSyncTime())
+			}
+		}
+	})
+}
+
 func TestTheSyncTimeIsAMajoritysAndOutlastsIdleness(t *testing.T) {
 	play(t, 5, func(w *world) {
 		for i, step := range []time.Duration{0, 0, time.Second, 2 * time.Second, hung} {

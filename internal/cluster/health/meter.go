@@ -14,8 +14,8 @@ const paceMemory = 5 * time.Second
 // between two looks take no time, so a healthy replica's report does not change.
 type meter struct {
 	last wait.Progress
-	// stall is how long the running step has taken.
-	stall time.Duration
+	// stall is how long the running step has taken, and latest how long the last one took.
+	stall, latest time.Duration
 	// longest is the longest finished step of this period and of the last. A period
 	// ends only with a step, so an idle part is taken to be as slow as it last was.
 	longest [2]time.Duration
@@ -32,7 +32,7 @@ func (m *meter) look(p wait.Progress, elapsed time.Duration) {
 		if m.period > paceMemory {
 			m.longest, m.period = [2]time.Duration{0, m.longest[0]}, 0
 		}
-		m.longest[0], m.stall = max(m.longest[0], m.stall), 0
+		m.longest[0], m.latest, m.stall = max(m.longest[0], m.stall), m.stall, 0
 	}
 	m.last = p
 }

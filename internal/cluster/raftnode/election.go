@@ -22,6 +22,8 @@ const (
 	campaignRounds  = 3
 	// splitDelay lets a vote that has two candidates finish, if it can.
 	splitDelay = 2 * campaignStagger
+	// A voter reports a slow sync within so many heartbeats of its start.
+	syncNewsBeats = 3
 )
 
 // peerHungUp starts an election early if the leader's process has ended. If it
@@ -46,7 +48,7 @@ func (n *Node) voteRefused(term uint64) {
 	if term == n.raft.BasicStatus().GetTerm() && term > n.refusedTerm && ElectionsBetween(n.ledTerm, term) <= campaignRounds {
 		n.refusedTerm = term
 		// On slow disks a refusal comes a whole sync before the votes, and before the news that they are being synced.
-		n.hurryElection(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), n.ElectionTimeout))
+		n.hurryElection(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), syncNewsBeats*n.HeartbeatInterval))
 	}
 }
 
@@ -72,7 +74,9 @@ func (n *Node) hurryElection(gone uint64, delay time.Duration) {
 	stagger := campaignStagger + 2*n.Routes.Distance()
 	n.tasks.Go(func() {
 		pause, leaderless := delay+time.Duration(rank)*stagger, true
-		for round := 0; round < campaignRounds && leaderless && wait.Sleep(n.ctx, pause); round++ {
+		// Others may give the leader up later, and only this voter's log may be able to win.
+		until := time.Now().Add(n.ElectionTimeout)
+		for round := 0; (round < campaignRounds || gone != raft.None && time.Now().Before(until)) && leaderless && wait.Sleep(n.ctx, pause); round++ {
 			n.drive(func() {
 				status := n.raft.BasicStatus()
 				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless && n.votesAwaitDisks(status) {

@@ -114,10 +114,11 @@ func (s *silence) lately() time.Duration {
 // there is less to gain by starting it early, and more to lose by a mistake.
 func (s *silence) patience() time.Duration {
 	n := s.node
-	// The most leaves time to replace it within the election timeout. A new leader gets that, since its rhythm is not yet known.
-	allowed := n.ElectionTimeout * 3 / 4
+	// With the heartbeat's own interval, the most leaves half of the election timeout for the election, and for the writes that have piled up.
+	// A new leader gets that, since its rhythm is not yet known.
+	allowed := n.ElectionTimeout * 2 / 5
 	if time.Since(s.ledSince.last()) >= n.ElectionTimeout {
 		allowed = min(allowed, latenessFactor*s.lately())
 	}
-	return max(leastSilence, allowed) + 4*n.Routes.Distance() + 2*n.Health.SyncTime()
+	return max(leastSilence, allowed) + 4*n.Routes.Distance() + 2*n.Health.LastingSyncTime()
 }

@@ -16,7 +16,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 	r.drive(func() {
 		s := &r.silence
 		r.Routes.SetDistance(0)
-		storetest.Equal(t, "with a new leader", s.patience(), r.ElectionTimeout*3/4)
+		storetest.Equal(t, "with a new leader", s.patience(), r.ElectionTimeout*2/5)
 		s.ledSince.beat(s.ledSince.last().Add(-r.ElectionTimeout))
 		s.note(50 * time.Millisecond)
 		storetest.Equal(t, "with a punctual one", s.patience(), 200*time.Millisecond)
@@ -24,7 +24,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 		s.note(100 * time.Millisecond)
 		storetest.Equal(t, "with one that has been late", s.patience(), 450*time.Millisecond)
 		s.note(r.ElectionTimeout)
-		storetest.Equal(t, "with one that has been very late", s.patience(), r.ElectionTimeout*3/4)
+		storetest.Equal(t, "with one that has been very late", s.patience(), r.ElectionTimeout*2/5)
 		s.worstAt = s.worstAt.Add(-2 * latenessMemory)
 		r.Routes.SetDistance(100 * time.Millisecond)
 		storetest.Equal(t, "with a distant one that was late long ago", s.patience(), 600*time.Millisecond)
