@@ -124,8 +124,6 @@ type witnesses struct{ *Replica }
 
 func (w witnesses) Committed() uint64 { return max(w.store.Applier.Applied(), w.health.Newest()) }
 
-func (w witnesses) Following() bool { return w.health.Following() }
-
 func (w witnesses) Trusted() bool { return w.Verdict().TrustsFile() }
 
 func (w witnesses) AskFate(ctx context.Context, witness peer.Address, question []byte) ([]byte, error) {

@@ -92,7 +92,7 @@ func FuzzCommand(f *testing.F) {
 		}
 		checkRoundTrip(t, result)
 		if plain := Command(cmd); plain.Check(compat.Newest) == nil && !plain.Stamped() {
-			stamp := Stamp{Batch: 1 << 60, Place: 300, Scope: Scope{Term: 1, After: 1 << 40}, Witnessed: true}
+			stamp := Stamp{Batch: 1 << 60, Place: 300, Scope: Scope{Term: 1, After: 1 << 40}, Heavy: true}
 			cmd = plain.AppendStamped(nil, stamp)
 			got, _ := Command(cmd).WithoutTokens(compat.Newest).Stamp()
 			if _, stampedHash := apply(true); got != stamp || stampedHash != hash {

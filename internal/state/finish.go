@@ -39,6 +39,16 @@ func (r Result) Unfinished() bool { return r.job != nil || r.unread != nil }
 // BeganJob reports whether the outcome comes only with the last step of a job.
 func (r Result) BeganJob() bool { return r.job != nil }
 
+// JobEnded reports whether the job that r began has its outcome.
+func (r Result) JobEnded() bool {
+	select {
+	case <-r.job.ended:
+		return true
+	default:
+		return false
+	}
+}
+
 // AwaitJob returns the result of the job that r began, whose reply may be unread, or else r.
 // If ctx ends first, or a swap passes the job's end, the outcome is unknown.
 func (r Result) AwaitJob(ctx context.Context) Result {

@@ -17,9 +17,8 @@ const (
 	// MaxStampBytes is the most that a Stamp adds to a command.
 	MaxStampBytes = 8 + binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
 
-	// A stamp ends in one byte: its own length, and these bits.
-	stampHeavy     = 1 << 6
-	stampWitnessed = 1 << 7
+	// A stamp ends in one byte: its own length, and this bit above that.
+	stampHeavy = 1 << 6
 )
 
 // A Scope is the part of the log in which a command may be proposed: in one term, after an index.
@@ -32,8 +31,6 @@ type Stamp struct {
 	Batch uint64
 	Place uint32
 	Scope
-	// Witnessed asks every replica to keep the reply for a while, since the sender may get a file in place of the entry.
-	Witnessed bool
 	// Heavy says that the command's client has very many writes waiting, so a hop that is short of memory refuses it first.
 	Heavy bool
 }
@@ -46,7 +43,7 @@ func (c Command) stampBytes() int {
 	if !c.Stamped() {
 		return 0
 	}
-	if size := int(c[len(c)-1] &^ (stampHeavy | stampWitnessed)); size > 8 && size <= len(c)-commandPrefix {
+	if size := int(c[len(c)-1] % stampHeavy); size > 8 && size <= len(c)-commandPrefix {
 		return size
 	}
 	return 0
@@ -61,7 +58,7 @@ func (c Command) Stamp() (s Stamp, ok bool) {
 	end := c[len(c)-size:]
 	d := schema.Decoder{Rest: end[8 : size-1]}
 	s = Stamp{Batch: binary.BigEndian.Uint64(end), Place: uint32(d.Uint()), Scope: Scope{d.Uint(), d.Uint()}}
-	s.Witnessed, s.Heavy = end[size-1]&stampWitnessed != 0, end[size-1]&stampHeavy != 0
+	s.Heavy = end[size-1]&stampHeavy != 0
 	return s, !d.Bad
 }
 
@@ -74,9 +71,6 @@ func (c Command) AppendStamped(b []byte, s Stamp) []byte {
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, s.Batch), uint64(s.Place))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, s.Term), s.After)
 	last := byte(len(b) - start + 1)
-	if s.Witnessed {
-		last |= stampWitnessed
-	}
 	if s.Heavy {
 		last |= stampHeavy
 	}

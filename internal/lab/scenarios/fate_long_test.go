@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/trouble"
 )
 
@@ -107,13 +106,14 @@ func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
 	}
 }
 
-// The sender never applies the entry, and its peers keep no reply that is so large.
+// The sender never applies the entry, so a peer has to read the reply from its history.
 func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
 	s := start(t, 5, shortLog...)
 	leader, followers := s.roles()
 	victim := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)
-	s.put(leader, "large", strings.Repeat("v", 1<<20))
+	large := strings.Repeat("v", 1<<20)
+	s.put(leader, "large", large)
 	s.beginTransfer(victim)
 	s.put(victim, "before", "")
 	s.SetLinks(followers, []*node{victim}, cluster.Link{BytesPerSecond: 1 << 20}) // the file outlasts the write
@@ -121,7 +121,10 @@ func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
 	var write errgroup.Group
 	ctx := s.within(patience)
 	write.Go(func() error {
-		_, err := pb.NewKVClient(victim.Conn()).Put(ctx, &pb.PutRequest{Key: []byte("large"), Value: []byte("new"), PrevKv: true})
+		reply, err := pb.NewKVClient(victim.Conn()).Put(ctx, &pb.PutRequest{Key: []byte("large"), Value: []byte("new"), PrevKv: true})
+		if before := reply.GetPrevKv().GetValue(); err == nil && string(before) != large {
+			return fmt.Errorf("the previous value is %.20q, of %d bytes", before, len(before))
+		}
 		return err
 	})
 	s.eventually("the write is applied", func() error {
@@ -131,7 +134,7 @@ func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
 		return nil
 	})
 	leader.Kill()
-	knownbug.FailsAtTimes(t, write.Wait())
+	s.must(write.Wait())
 }
 
 func TestNoWriteEndsUnknownWhenTheLeadersDiskOrApplierHangs(t *testing.T) {

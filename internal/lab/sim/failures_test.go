@@ -2,16 +2,13 @@
 
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
-)
-
-// A seed fixes the faults but not the order of goroutines, so these do not fail every time.
+// In the first seed all disks stall shortly before the leader fails. In the second, files pass the ends of jobs.
 func TestAFailedLeaderCostsASecondAndNoWriteItsOutcome(t *testing.T) {
 	for _, seed := range []uint64{30932, 30933} {
-		_, err := runSeed(t.Context(), seed, "")
-		knownbug.FailsAtTimes(t, err)
+		if _, err := runSeed(t.Context(), seed, ""); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }

@@ -19,8 +19,6 @@ import (
 type Witnesses interface {
 	// Committed returns a recent index that is known to be committed.
 	Committed() uint64
-	// Following reports whether this replica has caught up, and so expects to apply what it forwards.
-	Following() bool
 	// Trusted reports whether anything may be answered from this replica's state.
 	Trusted() bool
 	// AskFate has a peer call [Path.ServeFate].
@@ -69,11 +67,14 @@ func (p *Path) question(ctx context.Context, attempt *ledger.Attempt) {
 	for wait.Sleep(ctx, fatePoll) && !p.endScope(ctx, attempt.Scope) {
 	}
 	routes := p.opts.Courier.Routes
-	for try := 0; wait.Sleep(ctx, askPause); try++ {
+	for wait.Sleep(ctx, askPause) {
 		if peers := routes.Peers(); len(peers) > 0 {
 			call, cancel := context.WithTimeout(ctx, askLimit+routes.Distance())
-			if reply, err := p.opts.Witnesses.AskFate(call, peers[try%len(peers)], attempt.Encode()); err == nil {
-				attempt.Learn(ledger.DecodeFindings(reply))
+			witness := peers[attempt.NextTurn()%len(peers)]
+			if reply, err := p.opts.Witnesses.AskFate(call, witness, attempt.Encode()); err == nil {
+				found := ledger.DecodeFindings(reply)
+				found.From = witness
+				attempt.Learn(found)
 			}
 			cancel()
 		}

@@ -101,7 +101,7 @@ func (d *delivery) forwardStamped(ctx, valid context.Context, to peer.Address, s
 		d.writes[place].place = int32(place)
 	}
 	call, end := d.untilFound(ctx, valid, attempt, attempt.Decided)
-	results, err := d.call(call, to, &state.Stamp{Batch: attempt.Batch, Scope: scope, Witnessed: !d.opts.Witnesses.Following()})
+	results, err := d.call(call, to, &state.Stamp{Batch: attempt.Batch, Scope: scope})
 	switch end(); {
 	case errors.Is(err, peer.ErrNotSent), route.Refused(err):
 		return err

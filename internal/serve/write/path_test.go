@@ -62,7 +62,6 @@ func (h *hop) FetchReply(ctx context.Context, _ peer.Address, body []byte) ([]by
 func (*hop) Undecided() bool { return false }
 
 func (*hop) Committed() uint64 { return 0 }
-func (*hop) Following() bool   { return true }
 func (*hop) Trusted() bool     { return true }
 
 func (*hop) AskFate(context.Context, peer.Address, []byte) ([]byte, error) {

@@ -94,37 +94,43 @@ func (p *Path) complete(ctx context.Context, o outcome) state.Result {
 	case o.remote == nil:
 		return o.Finish(ctx)
 	case o.remote.attempt == nil:
-		return p.fetch(ctx, *o.remote.holder, o.Index)
+		return p.fetch(ctx, *o.remote.holder, 0, o.Index)
 	}
 	defer o.discard()
 	return p.recover(ctx, o.remote, o.Index)
 }
 
-// recover gets a result from its holder or, if that fails, from an applier that has met the write.
+// recover gets a result from its holder or, if that fails, from any replica whose applier has met the write.
 func (p *Path) recover(ctx context.Context, r *remoteReply, index uint64) state.Result {
-	found := func() bool { return r.attempt.HasResult(r.place) }
-	if r.holder != nil {
-		_, valid := p.opts.Courier.Routes.Get()
-		call, end := p.untilFound(ctx, valid, r.attempt, found)
-		result := p.fetch(call, *r.holder, index)
-		if end(); !unknown(result) {
-			return result
+	for from := r.holder; ; {
+		if from != nil {
+			first := from == r.holder // a slow fetch gives way to another only once
+			_, valid := p.opts.Courier.Routes.Get()
+			call, end := p.untilFound(ctx, valid, r.attempt, func() bool { return r.attempt.HasResult(r.place, first) })
+			result := p.fetch(call, *from, r.attempt.Batch, index)
+			if end(); !unknown(result) {
+				return result
+			}
 		}
+		if ctx.Err() != nil || !p.investigate(ctx, r.attempt, func() bool { return r.attempt.HasResult(r.place, true) }) {
+			return state.Result{Err: route.ErrUnknown}
+		}
+		if result, ok := r.attempt.Take(r.place); ok {
+			return result.Finish(ctx)
+		}
+		keeper, _ := r.attempt.TakeKeeper(r.place)
+		from = &keeper
 	}
-	if !p.investigate(ctx, r.attempt, found) {
-		return state.Result{Err: route.ErrUnknown}
-	}
-	result, _ := r.attempt.Take(r.place)
-	return result.Finish(ctx)
 }
 
 // A replyRequest is the body of [peer.CallReply]. The answer is the encoded result if that
 // has at most Room bytes. Otherwise it is a zero, which begins no result, and the size in 8 bytes.
-type replyRequest struct{ Index, Room uint64 }
+// With the Batch of the write's stamp, any replica that has applied it can answer.
+type replyRequest struct{ Index, Room, Batch uint64 }
 
-func (p *Path) fetch(ctx context.Context, holder peer.Address, index uint64) (result state.Result) {
+func (p *Path) fetch(ctx context.Context, holder peer.Address, batch, index uint64) (result state.Result) {
 	lost := state.Result{Err: route.ErrUnknown}
-	for ask := (replyRequest{index, smallReplyBytes}); ; {
+	for ask := (replyRequest{index, smallReplyBytes, batch}); ; {
 		body, _ := binary.Append(nil, binary.BigEndian, ask) // it has a fixed size
 		answer, err := p.opts.Upstream.FetchReply(ctx, holder, body)
 		if err != nil {
@@ -162,6 +168,10 @@ type heldReplies struct {
 func (h *heldReplies) put(index uint64, reply *heldReply, idle time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if earlier := h.byIndex[index]; earlier != nil {
+		earlier.idle.Stop()
+		earlier.drop()
+	}
 	h.byIndex[index] = reply
 	reply.idle = time.AfterFunc(idle, func() {
 		if h.take(index) != nil {
@@ -258,6 +268,11 @@ func (p *Path) ServeReply(call context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := p.held.take(ask.Index)
+	if reply == nil && p.opts.Witnesses.Trusted() {
+		if result, ok := p.opts.Ledger.Recall(ask.Batch, ask.Index); ok {
+			reply = p.prepare(outcome{Result: result}, p.opts.Memory.NewAccount())
+		}
+	}
 	if reply == nil {
 		return nil, route.ErrUnknown
 	}

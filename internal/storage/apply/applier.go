@@ -94,7 +94,7 @@ type Applier struct {
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle, noteVersion func(backend.Reader) error) *Applier {
 	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.CatchUp}}
-	a.ahead.backend = b
+	a.ahead.backend, a.recorder.Pin = b, b.Pin
 	a.skipTo(a.mark())
 	return a
 }
@@ -318,6 +318,9 @@ func (a *Applier) publish(ctx context.Context, b *backend.Batch, t *task, out *o
 		if err := a.noteVersion(b); err != nil {
 			return err
 		}
+	}
+	if entries[0].Command.Compacts() {
+		a.recorder.Compacting(b.Mark().Floor)
 	}
 	if err := b.Commit(); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -13,12 +14,14 @@ type Attempt struct {
 	ledger *Ledger
 
 	// The rest is guarded by ledger.mu.
-	holders int
+	holders, turns int
 	// found has a note for each place, with no index until that is met.
 	found   []note
 	missing int
 	// results has those that are not plain, until they are taken.
 	results map[uint32]state.Result
+	// keepers are peers from which the others can be fetched, until they are taken.
+	keepers map[uint32]peer.Address
 	// blind is set if this replica's applier may miss some of the batch.
 	blind, complete bool
 }
@@ -75,12 +78,13 @@ func (a *Attempt) Index(place int) uint64 {
 	return a.found[place].index
 }
 
-// HasResult reports whether Take would succeed.
-func (a *Attempt) HasResult(place int) bool {
+// HasResult reports whether Take would succeed or, with orKeeper, TakeKeeper.
+func (a *Attempt) HasResult(place int, orKeeper bool) bool {
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
 	_, ok := a.results[uint32(place)]
-	return ok || a.found[place].plain != 0
+	_, kept := a.keepers[uint32(place)]
+	return ok || kept && orKeeper || a.found[place].plain != 0
 }
 
 // Take returns a command's result, if that is known. The caller must finish or discard it.
@@ -95,6 +99,23 @@ func (a *Attempt) Take(place int) (_ state.Result, ok bool) {
 	return result, ok
 }
 
+// TakeKeeper returns a peer that has said, since the last call, that it holds a command's result.
+func (a *Attempt) TakeKeeper(place int) (_ peer.Address, ok bool) {
+	a.ledger.mu.Lock()
+	defer a.ledger.mu.Unlock()
+	keeper, ok := a.keepers[uint32(place)]
+	delete(a.keepers, uint32(place))
+	return keeper, ok
+}
+
+// NextTurn counts the questions to peers, so that each is asked in turn.
+func (a *Attempt) NextTurn() int {
+	a.ledger.mu.Lock()
+	defer a.ledger.mu.Unlock()
+	a.turns++
+	return a.turns - 1
+}
+
 // Learn takes a peer's findings.
 func (a *Attempt) Learn(found Findings) {
 	a.ledger.mu.Lock()
@@ -103,6 +124,11 @@ func (a *Attempt) Learn(found Findings) {
 		a.meet(note{index: f.Index, place: f.Place})
 		if result := new(state.Result); result.UnmarshalBinary(f.Result) == nil {
 			a.setResult(f.Place, *result)
+		} else if f.Held {
+			if a.keepers == nil {
+				a.keepers = map[uint32]peer.Address{}
+			}
+			a.keepers[f.Place] = found.From
 		}
 	}
 	a.complete = a.complete || found.Complete

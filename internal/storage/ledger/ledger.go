@@ -13,6 +13,7 @@ package ledger
 import (
 	"sync"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -25,12 +26,16 @@ type Question struct {
 
 // A Ledger is what one replica knows of stamped commands. Its zero value needs [Ledger.SkipTo].
 type Ledger struct {
+	// Pin returns the published view.
+	Pin func() *backend.View
+
 	mu sync.Mutex
 	// index and term are those of the last published entry, and closed is the latest scope that a marker has ended.
 	index, term uint64
 	closed      state.Scope
 	attempts    map[uint64]*Attempt // by batch
 	notes       notes
+	replies     replies
 }
 
 // over reports whether no entry of the scope is still to be published.
@@ -47,10 +52,13 @@ func (l *Ledger) SkipTo(mark backend.Mark) {
 		a.blind = a.blind || mark.Index > a.After || mark.Index < l.index // the second follows a rollback
 	}
 	l.index, l.term, l.closed, l.notes = mark.Index, mark.Term, state.Scope{}, notes{after: mark.Index}
+	l.replies = replies{}
 }
 
 // Findings are what one replica knows of a batch.
 type Findings struct {
+	// From is set by the replica that asked.
+	From    peer.Address
 	Applied []Finding
 	// Complete says that no other command of the batch has been applied, or ever will be.
 	Complete bool
@@ -60,9 +68,13 @@ type Findings struct {
 type Finding struct {
 	Place uint32
 	Index uint64
-	// Result is encoded. It is nil if it was not kept, or is still being read.
+	// Result is encoded. If Held is set, [Ledger.Recall] has it instead. A job that is still running has neither.
 	Result []byte
+	Held   bool
 }
+
+// shortResultBytes is the most that a Finding's result has.
+const shortResultBytes = 1 << 10
 
 // Answer returns what this replica has seen of another's batch.
 func (l *Ledger) Answer(q Question) Findings {
@@ -72,28 +84,22 @@ func (l *Ledger) Answer(q Question) Findings {
 	for _, chunk := range chunks { // a note never changes, so the applier need not wait for this
 		for i := range chunk {
 			if n := &chunk[i]; n.batch == q.Batch {
-				found.Applied = append(found.Applied, Finding{n.place, n.index, l.resultOf(n)})
+				found.Applied = append(found.Applied, l.findingOf(n))
 			}
 		}
 	}
 	return found
 }
 
-func (l *Ledger) resultOf(n *note) []byte {
+func (l *Ledger) findingOf(n *note) Finding {
+	f := Finding{Place: n.place, Index: n.index}
 	if n.plain != 0 {
 		result := n.result()
-		return result.AppendPlain(nil)
+		f.Result = result.AppendPlain(nil)
+	} else if r := l.findReply(n.batch, n.index); r.recipe != nil || len(r.encoded) > shortResultBytes {
+		f.Held = true
+	} else {
+		f.Result = r.encoded
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.notes.results[n.index]
-}
-
-// keep stores the result of a command that is not plain, for whoever asks.
-func (l *Ledger) keep(index uint64, result state.Result) {
-	if encoded, err := result.AppendBinary(nil); err == nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.notes.keep(index, encoded)
-	}
+	return f
 }

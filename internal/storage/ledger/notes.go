@@ -8,15 +8,10 @@ import (
 )
 
 const (
-	// notesBytes holds a quarter of a million notes, and resultsBytes some 30,000 short results. A memory limit makes both less.
-	notesBytes   = 8 << 20
-	resultsBytes = 4 << 20
-	// largestResultShare is the part of resultsBytes that one reply may take.
-	largestResultShare = 8
-
-	noteBytes      = 32
-	resultOverhead = 96
-	chunkNotes     = 2048
+	// notesBytes holds a quarter of a million notes. A memory limit makes it less.
+	notesBytes = 8 << 20
+	noteBytes  = 32
+	chunkNotes = 2048
 )
 
 // A note is one stamped command that was applied. It has no pointer, so the collector never reads one.
@@ -35,11 +30,6 @@ func (n *note) result() state.Result {
 type notes struct {
 	after  uint64
 	chunks [][]note
-
-	// results has the latest of those that are not plain, by index, and kept their order.
-	results     map[uint64][]byte
-	kept        []uint64
-	resultBytes int64
 }
 
 func (n *notes) add(more []note) {
@@ -68,15 +58,4 @@ func (n *notes) since(index uint64) [][]note {
 		first--
 	}
 	return slices.Clone(n.chunks[first:])
-}
-
-func (n *notes) keep(index uint64, encoded []byte) {
-	if n.results == nil {
-		n.results = map[uint64][]byte{}
-	}
-	n.results[index], n.kept = encoded, append(n.kept, index)
-	for n.resultBytes += int64(cap(encoded)) + resultOverhead; n.resultBytes > memory.Budget(resultsBytes); n.kept = n.kept[1:] {
-		n.resultBytes -= int64(cap(n.results[n.kept[0]])) + resultOverhead
-		delete(n.results, n.kept[0])
-	}
 }

@@ -3,14 +3,11 @@ package ledger
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"slices"
+	"time"
 
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
-
-// mostReading bounds the groups of witnessed replies that are being read, since each pins a view.
-const mostReading = 64
 
 // A Recorder is the applier's side of a Ledger. For each entry the applier calls Expect, and then
 // Record. What it gathers reaches the ledger with the view that shows it. One goroutine may use it at a time.
@@ -22,24 +19,27 @@ type Recorder struct {
 	stamped, own bool
 	closes       bool
 
-	page    []note
-	others  []other
-	marker  state.Scope // the last in the page
-	reading atomic.Int32
+	page   []note
+	others []other
+	marker state.Scope // the last in the page
+	// job is the stamped command whose job is running, if any.
+	job   *other
+	fresh []reply
 }
 
 // An other is a result that is not plain.
 type other struct {
 	note
 	result state.Result
-	// own results go to their attempt, and the rest are kept for peers.
-	own bool
+	// An own result goes to its attempt, and a shared one to its proposal.
+	own, shared bool
 }
 
 // Begin forgets a batch of entries that was not published.
 func (r *Recorder) Begin() {
 	clear(r.others)
-	r.page, r.others, r.marker = r.page[:0], r.others[:0], state.Scope{}
+	clear(r.fresh)
+	r.page, r.others, r.fresh, r.marker = r.page[:0], r.others[:0], r.fresh[:0], state.Scope{}
 }
 
 // Expect is shown each command before it is applied, and reports whether the ledger wants its reply.
@@ -53,7 +53,7 @@ func (r *Recorder) Expect(command state.Command) (wanted bool) {
 		r.own = r.attempts[r.stamp.Batch] != nil
 		r.mu.Unlock()
 	}
-	return r.own || r.stamp.Witnessed
+	return true
 }
 
 // Record takes that command's result. If another has a use for it too, it is theirs to finish.
@@ -71,16 +71,16 @@ func (r *Recorder) Record(result *state.Result, shared bool) {
 	}
 	n := note{result.Index, r.stamp.Batch, result.Revision, r.stamp.Place, result.Plain}
 	r.page = append(r.page, n)
-	if n.plain == 0 && (r.own || r.stamp.Witnessed || result.Err != nil) && (!shared || !result.Unfinished()) {
-		r.others = append(r.others, other{n, *result, r.own && !shared})
+	if n.plain == 0 {
+		r.others = append(r.others, other{n, *result, r.own && !shared, shared})
 	}
 }
 
 // AppendUnfinished adds the results that need a [state.Handover], before Publish.
 func (r *Recorder) AppendUnfinished(results []state.Result) []state.Result {
 	for i := range r.others {
-		if result := &r.others[i].result; result.Unfinished() {
-			results = append(results, *result)
+		if o := &r.others[i]; o.own && o.result.Unfinished() || !o.shared && o.result.BeganJob() {
+			results = append(results, o.result)
 		}
 	}
 	return results
@@ -88,26 +88,47 @@ func (r *Recorder) AppendUnfinished(results []state.Result) []state.Result {
 
 // Publish ends a batch of entries, whose last has this index and term. It must come before anybody else gets their results.
 func (r *Recorder) Publish(ctx context.Context, index, term uint64) {
-	r.enter(index, term)
-	var unread []other
+	r.followJob(ctx)
+	now := time.Now()
 	for _, o := range r.others {
-		switch {
-		case o.own:
-		case o.result.BeganJob():
-			r.read(ctx, []other{o})
-		case o.result.Unfinished():
-			unread = append(unread, o)
-		default:
-			r.keep(o.index, o.result)
+		if r.keep(o.note, o.result, now); !o.own && !o.shared {
+			o.result.Discard()
 		}
 	}
-	if len(unread) > 0 {
-		r.read(ctx, unread)
-	}
+	r.enter(index, term, now)
 	r.Begin()
 }
 
-func (r *Recorder) enter(index, term uint64) {
+// followJob holds back the result that begins a job, and puts in its outcome when that comes.
+// If a file passes the job's end there is none, and an attempt has to ask a peer.
+func (r *Recorder) followJob(ctx context.Context) {
+	if i := slices.IndexFunc(r.others, func(o other) bool { return o.result.BeganJob() }); i >= 0 {
+		r.job = new(r.others[i])
+		r.others = slices.Delete(r.others, i, i+1)
+	}
+	if job := r.job; job != nil && job.result.JobEnded() {
+		if r.job, job.result = nil, job.result.AwaitJob(context.WithoutCancel(ctx)); job.result.Index != 0 {
+			r.others = append(r.others, *job)
+		}
+	}
+}
+
+// keep copies what a peer may need of a result.
+func (r *Recorder) keep(n note, result state.Result, now time.Time) {
+	kept := reply{index: n.index, batch: n.batch, at: now, recipe: result.Recipe()}
+	if kept.recipe == nil {
+		var err error
+		if kept.encoded, err = result.AppendBinary(make([]byte, 0, usualResultBytes)); err != nil {
+			return
+		}
+	}
+	r.fresh = append(r.fresh, kept)
+}
+
+// usualResultBytes hold the result of a grant or a deletion.
+const usualResultBytes = 48
+
+func (r *Recorder) enter(index, term uint64, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.index, r.term = index, term
@@ -115,6 +136,10 @@ func (r *Recorder) enter(index, term uint64) {
 		r.closed = m
 	}
 	r.notes.add(r.page)
+	for _, reply := range r.fresh {
+		r.replies.add(reply)
+	}
+	r.replies.trim(now)
 	var a *Attempt
 	for i, n := range r.page {
 		if i == 0 || n.batch != r.page[i-1].batch {
@@ -131,24 +156,4 @@ func (r *Recorder) enter(index, term uint64) {
 			o.result.Discard()
 		}
 	}
-}
-
-// read finishes witnessed results away from the applier, and keeps those that are not too large.
-func (r *Recorder) read(ctx context.Context, unfinished []other) {
-	if r.reading.Add(1) > mostReading {
-		r.reading.Add(-1)
-		for _, o := range unfinished {
-			o.result.Discard()
-		}
-		return
-	}
-	go func() {
-		defer r.reading.Add(-1)
-		for _, o := range unfinished {
-			result := o.result.AwaitJob(ctx).FinishWithin(ctx, int(memory.Budget(resultsBytes)/largestResultShare))
-			if result.Discard(); result.Index != 0 {
-				r.keep(o.index, result)
-			}
-		}
-	}()
 }

@@ -24,6 +24,7 @@ const (
 	placeField = 1 + iota
 	indexField
 	resultField
+	heldField
 )
 
 // Encode returns the question as a peer gets it.
@@ -56,6 +57,9 @@ func (found Findings) Encode() (b []byte) {
 	for _, f := range found.Applied {
 		one = schema.AppendUintField(schema.AppendUintField(one[:0], placeField, uint64(f.Place)), indexField, f.Index)
 		one = schema.AppendBytesField(one, resultField, f.Result)
+		if f.Held {
+			one = schema.AppendUintField(one, heldField, 1)
+		}
 		b = schema.AppendBytesField(b, appliedField, one)
 	}
 	if found.Complete {
@@ -93,6 +97,8 @@ func decodeFinding(b []byte) (f Finding) {
 			f.Index = one.Uint
 		case resultField:
 			f.Result = one.Bytes
+		case heldField:
+			f.Held = one.Uint != 0
 		}
 	}
 	if one.Bad {
