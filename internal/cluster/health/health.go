@@ -93,6 +93,8 @@ type Judge struct {
 	sickUntil time.Time
 	peers     []*record // in order of ID
 	donor     uint64
+	// places outlast the reports.
+	places map[uint64]Place
 	// newest is how far the cluster has applied.
 	newest        uint64
 	trail         trail
@@ -102,7 +104,7 @@ type Judge struct {
 
 // New returns a Judge that finds nobody fit until it has reviewed them.
 func New(o Options) *Judge {
-	j := &Judge{Options: o, troubled: wait.NewSignal()}
+	j := &Judge{Options: o, troubled: wait.NewSignal(), places: map[uint64]Place{}}
 	j.findings.Store(&findings{Report: Report{Vitals: Vitals{Measured: true}}, at: time.Now()})
 	declare := metric.In(o.Metrics)
 	declare.GaugeFunc("swapline_fit", "1 while this replica has caught up and nothing in it has stalled.",

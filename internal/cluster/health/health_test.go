@@ -278,6 +278,29 @@ func TestAPauseOfTheProcessIsNoStallAndVouchesForNothing(t *testing.T) {
 	})
 }
 
+func TestAHelperElsewhereWillDoOnlyIfThisZoneHasNoFollower(t *testing.T) {
+	m := newMember(5)
+	m.Place.Zone = "here"
+	report := func(id uint64) {
+		m.Hear(peer.Address{URL: "url", Member: id}, 0, Report{Fit: true, Vitals: Vitals{Following: true}, Place: m.PlaceOf(id)})
+	}
+	for _, step := range []struct {
+		what  string
+		do    func()
+		lacks bool
+	}{
+		{"only the leader has reported", func() { m.Meet(1, m.Place); report(1) }, true},
+		{"a follower elsewhere has", func() { m.Meet(2, Place{Zone: "there"}); report(2) }, false},
+		{"one here has greeted", func() { m.Meet(3, m.Place) }, true},
+		{"it was removed", func() { m.Remove(3) }, false},
+		{"another here has reported", func() { m.Meet(4, m.Place); report(4) }, false},
+	} {
+		if step.do(); m.LacksHelper() != step.lacks {
+			t.Errorf("when %s, it lacks a helper: %v", step.what, !step.lacks)
+		}
+	}
+}
+
 func TestAStallOfAllDisksIsNoLastingSyncTime(t *testing.T) {
 	play(t, 3, func(w *world) {
 		for _, step := range []time.Duration{time.Second, 0} {

@@ -15,6 +15,27 @@ type Place struct {
 	Priority uint16 `json:",omitempty"`
 }
 
+// Meet notes the place of a member that has greeted this one.
+func (j *Judge) Meet(id uint64, place Place) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.places[id] = place
+}
+
+// Remove drops the place of a former member.
+func (j *Judge) Remove(id uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	delete(j.places, id)
+}
+
+// PlaceOf returns what Meet was last told of another member.
+func (j *Judge) PlaceOf(id uint64) Place {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.places[id]
+}
+
 // SetLeaving says whether this replica is about to stop. The others then choose it for nothing.
 func (j *Judge) SetLeaving(leaving bool) { j.leaving.Store(leaving) }
 
@@ -56,4 +77,20 @@ func (j *Judge) Helpers(turn uint64) []peer.Address {
 	}
 	n, f := turn%uint64(cmp.Or(len(near), 1)), turn%uint64(cmp.Or(len(far), 1))
 	return slices.Concat(near[n:], near[:n], far[f:], far[:f])
+}
+
+// LacksHelper reports whether there is no helper, or none in this zone though a follower is known to be there.
+func (j *Judge) LacksHelper() bool {
+	helpers, leader, zone := j.Helpers(0), j.Leader(), j.Place.Zone
+	if len(helpers) == 0 || zone == "" {
+		return len(helpers) == 0
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for id, place := range j.places {
+		if id != leader && place.Zone == zone {
+			return j.places[helpers[0].Member].Zone != zone
+		}
+	}
+	return false
 }

@@ -60,7 +60,7 @@ func (n *Node) hurryElection(gone uint64, delay time.Duration) {
 		if id == n.id {
 			return n.Health.Place.Priority
 		}
-		return n.peers.placeOf(id).Priority
+		return n.Health.PlaceOf(id).Priority
 	}
 	slices.SortFunc(voters, func(a, b uint64) int { return cmp.Or(cmp.Compare(priority(b), priority(a)), cmp.Compare(a, b)) })
 	rank, term := slices.Index(voters, n.id), n.raft.BasicStatus().GetTerm()

@@ -59,6 +59,7 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 		_ = ins.listen(in) // the leader sees the close
 		return
 	}
+	n.Health.Meet(from, hello.Place)
 	in.restarted = n.peers.restarted(from, hello)
 	ins.add(in)
 	if in.restarted {

@@ -85,8 +85,7 @@ type peers struct {
 
 	mu      sync.Mutex
 	reports map[uint64]heardReport
-	boots   map[uint64]uint64       // from each peer's last greeting
-	places  map[uint64]health.Place // likewise
+	boots   map[uint64]uint64 // from each peer's last greeting
 }
 
 type heardReport struct {
@@ -103,7 +102,7 @@ func (r heardReport) holds(now time.Time) bool {
 }
 
 func newPeers() *peers {
-	p := &peers{reports: map[uint64]heardReport{}, boots: map[uint64]uint64{}, places: map[uint64]health.Place{}}
+	p := &peers{reports: map[uint64]heardReport{}, boots: map[uint64]uint64{}}
 	p.ballot.Store(new(Ballot))
 	return p
 }
@@ -124,26 +123,8 @@ func (p *peers) restarted(from uint64, hello greeting) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last, met := p.boots[from]
-	p.boots[from], p.places[from] = hello.Boot, hello.Place
+	p.boots[from] = hello.Boot
 	return met && last != hello.Boot
-}
-
-// anyIn reports whether a peer other than one has greeted from a zone.
-func (p *peers) anyIn(zone string, except uint64) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for id, place := range p.places {
-		if id != except && place.Zone == zone {
-			return true
-		}
-	}
-	return false
-}
-
-func (p *peers) placeOf(id uint64) health.Place {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.places[id]
 }
 
 // sumOfBoots stands for the runs of these peers that have last greeted.
@@ -172,7 +153,6 @@ func (p *peers) forget(id uint64) {
 	defer p.mu.Unlock()
 	delete(p.reports, id)
 	delete(p.boots, id)
-	delete(p.places, id)
 }
 
 // recent returns the reports heard within the last age.
@@ -227,7 +207,7 @@ func (n *Node) hearReport(from uint64, r report) {
 	address, _ := n.links.address(from)
 	address.Member = from
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
-		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Place: n.peers.placeOf(from),
+		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Place: n.Health.PlaceOf(from),
 	})
 	n.prover.hear(from, r)
 	n.learnCommit(from, r)

@@ -61,6 +61,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	for _, old := range n.members {
 		if _, stays := findMember(members, old.ID); !stays {
 			n.peers.forget(old.ID)
+			n.Health.Remove(old.ID)
 			n.witness.Forget(old.ID)
 			delete(n.lastHeard, old.ID)
 			delete(n.polls.heard, old.ID)

@@ -181,15 +181,9 @@ func (n *Node) fetch(ctx context.Context, needs uint64) *fetchedFile {
 // awaitHelper pauses a few times for a follower to report, and for one in this zone if there is any.
 // After a partition, the leader's link may be back a few redials before the followers'.
 func (n *Node) awaitHelper(pause func() bool) {
-	for pauses := 0; pauses < helperPauses && n.lacksHelper() && pause(); {
+	for pauses := 0; pauses < helperPauses && n.Health.LacksHelper() && pause(); {
 		pauses++
 	}
-}
-
-func (n *Node) lacksHelper() bool {
-	helpers, zone := n.Health.Helpers(0), n.Health.Place.Zone
-	way, _ := n.Routes.Get()
-	return len(helpers) == 0 || zone != "" && n.peers.placeOf(helpers[0].Member).Zone != zone && n.peers.anyIn(zone, way.Leader)
 }
 
 // pickDonor goes through the followers that are fit, and then the
