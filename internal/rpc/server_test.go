@@ -41,12 +41,12 @@ func TestInterop(t *testing.T) {
 		client := testpb.NewTestServiceClient(conn)
 		// gRPC's own case also closes the stream, and a quick answer to that can beat the cancellation.
 		cancelAfterBegin := func(ctx context.Context, client testpb.TestServiceClient, options ...grpc.CallOption) {
-			ctx, cancel := context.WithCancel(ctx)
+			ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "key1", "value1", "key2", "value2"))
 			stream, err := client.StreamingInputCall(ctx, options...)
-			if cancel(); err == nil {
-				err = stream.RecvMsg(new(testpb.StreamingInputCallResponse))
+			if cancel(); err != nil {
+				t.Fatalf("the call did not begin: %v", err)
 			}
-			if status.Code(err) != codes.Canceled {
+			if err := stream.RecvMsg(new(testpb.StreamingInputCallResponse)); status.Code(err) != codes.Canceled {
 				t.Errorf("a call that was cancelled after it began ended with %v", err)
 			}
 		}
