@@ -215,6 +215,16 @@ func (n *Node) Crashed() error {
 	return fmt.Errorf("%s exited by itself (%w); from its log:\n%s", n.Name, cmp.Or(p.err, errCleanExit), n.lastWords())
 }
 
+// Raced returns the race detector's first report in any of the node's runs, or nil.
+func (n *Node) Raced() error {
+	_, race, found := strings.Cut(n.Log(), "WARNING: DATA RACE")
+	if !found {
+		return nil
+	}
+	report, _, _ := strings.Cut(race, "==================")
+	return fmt.Errorf("data race in %s:%s", n.Name, report)
+}
+
 // lastWords is the end of the log or, after a panic, the start of its report.
 func (n *Node) lastWords() string {
 	log := n.Log()

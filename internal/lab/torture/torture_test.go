@@ -19,6 +19,16 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	})
 }
 
+func TestARaceInAReplicasLogFailsTheRun(t *testing.T) {
+	report, err := torture.Run(t.Context(), torture.Options{
+		Command: []string{"sh", "-c", `echo "WARNING: DATA RACE" >&2; exec "$0" serve "$@"`, clustertest.Binary(t)},
+		Dir:     t.TempDir(), Voters: 1, Load: torture.Load{Rate: 100},
+	})
+	if must(t, err); report.Passed() || report.Broken[history.NoRace] == nil {
+		t.Errorf("the report is:\n%v", report)
+	}
+}
+
 // holds is holdsExcept for faults that restart replicas. A read can then wait for its connection, which
 // passes for a freeze. TestNoReplicaFreezesInASwap judges that.
 func holds(t *testing.T, options torture.Options) { holdsExcept(t, options, history.NoFreeze) }

@@ -4,7 +4,6 @@ package clustertest
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +36,8 @@ func New(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Cleanup(func() {
 		c.Close()
 		for _, n := range c.Nodes() {
-			if _, race, found := strings.Cut(n.Log(), "WARNING: DATA RACE"); found {
-				report, _, _ := strings.Cut(race, "==================")
-				t.Errorf("data race in %s:%s", n.Name, report)
+			if err := n.Raced(); err != nil {
+				t.Error(err)
 			}
 			if t.Failed() {
 				t.Logf("log of %s:\n%s", n.Name, n.LogTail(failureLogLines))
