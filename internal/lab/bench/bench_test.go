@@ -49,6 +49,35 @@ func TestPauseForcesAnInstallWithTLSAuthAndAReadReplica(t *testing.T) {
 	}
 }
 
+func TestClientsThatReconnectOverTLSLogInBesideABystander(t *testing.T) {
+	for _, kind := range []string{"lean", "clientv3"} {
+		o := tiny(t, Reconnect)
+		if o.Client, o.Replicas, o.TLS, o.Auth, o.Users = kind, 1, true, true, 3; kind == "lean" {
+			o.Machines = leastCrowd
+		}
+		r, err := Run(t.Context(), o)
+		requireRight(t, r, err)
+		during := r.Summary.During.Latency
+		if during[record.Login].Count != o.Machines || during[record.Reconnect].Count != o.Machines || (during[record.Bystander].Count > 0) != (kind == "lean") {
+			t.Error(r.Report())
+		}
+	}
+}
+
+func TestAnOverloadMultipliesTheRatesForAWhile(t *testing.T) {
+	t.Parallel()
+	o := tiny(t, Overload)
+	o.Replicas, o.Overload, o.Outage, o.Settle = 1, 5, time.Second, 0
+	r, err := Run(t.Context(), o)
+	requireRight(t, r, err)
+	extra := (o.Overload - 1) * (r.Timeline.Returned - r.Timeline.Away).Seconds()
+	for kind, rate := range map[record.Kind]float64{record.Write: o.Writes, record.KeepAlive: o.KeepAlives} {
+		if sent, due := float64(r.Record.Sum(record.Whole, kind).Count), rate*(r.Timeline.End.Seconds()+extra); sent < 0.8*due || sent > 1.3*due {
+			t.Errorf("%s: %.0f were sent, where %.0f were due", kind, sent, due)
+		}
+	}
+}
+
 func TestKilledLeaderIsTimedUntilWritesResume(t *testing.T) {
 	o := tiny(t, KillLeader)
 	o.Settle = 4 * time.Second

@@ -47,7 +47,7 @@ func (r *Result) leaderBlow() (blow, bool) {
 // ridesOut reports whether the run's fault is judged by failureGates, and not by the latencies throughout.
 func (r *Result) ridesOut() bool {
 	_, atLeader := r.leaderBlow()
-	return atLeader || r.Fault == DarkZone || r.Fault == RollingRestart || r.Fault == PowerCut
+	return atLeader || r.Fault == DarkZone || r.Fault == RollingRestart || r.Fault == PowerCut || r.Fault == Overload
 }
 
 func failureGates(r *Result, s Summary) []Gate {
@@ -65,6 +65,8 @@ func failureGates(r *Result, s Summary) []Gate {
 			{"no request fails", all.Failed == 0, fmt.Sprintf("%s of %s, in restarts that took %s", Count(all.Failed), Count(all.Count), Short(t.Returned-t.Away))},
 			{"clients end up spread within 20%", t.CaughtUp > 0, fmt.Sprintf("watch streams %v after %s", r.WatchStreams, Short(t.End-t.Returned))},
 		}
+	case r.Fault == Overload:
+		return overloadGates(r)
 	case r.Fault == PowerCut:
 		written := r.Record.Sum(record.Window{From: t.Away + record.SlotLength, To: t.End}, record.Write).FirstDone - t.Returned
 		return []Gate{{

@@ -33,6 +33,9 @@ func TestWhatRidingOutAFailureTakes(t *testing.T) {
 		{fault: RollingRestart},
 		{fault: RollingRestart, change: note(record.Page, returned, 0, errors.New("refused")), fails: "no request fails"},
 		{fault: RollingRestart, change: func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 }, fails: "clients end up spread within 20%"},
+		{fault: Overload, from: away, until: away + 6*time.Second, change: note(record.Read, returned+4*time.Second, time.Second, nil)},
+		{fault: Overload, from: away, until: away + 7*time.Second, fails: "overload: write keeps 80% of its rate"},
+		{fault: Overload, change: note(record.Read, returned+5*time.Second, time.Second, nil), fails: "recovered within 5s"},
 		{fault: PowerCut, from: away, until: returned + time.Second},
 		{fault: PowerCut, from: away, until: end, fails: "serving within 10s"},
 	} {

@@ -84,6 +84,8 @@ func (r *run) inject(ctx context.Context) error {
 	case Reconnect:
 		r.result.Timeline.Away = r.now()
 		return r.fleet.Reconnect(ctx)
+	case Overload:
+		return r.overload(ctx)
 	default:
 		return r.forceSwap(ctx)
 	}

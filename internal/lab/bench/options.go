@@ -31,6 +31,7 @@ const (
 	Restart        Fault = "restart"         // kill a follower and start it again at once
 	PowerCut       Fault = "power-cut"       // kill every replica, and start them all with cold files
 	Reconnect      Fault = "reconnect"       // every client drops its connection at once
+	Overload       Fault = "overload"        // the rates are multiplied for a while
 	NoFault        Fault = "none"
 )
 
@@ -39,7 +40,7 @@ func (f Fault) Swaps() bool { return f == Pause || f == Partition || f == Outsid
 
 // hitsReplica reports whether the fault has a victim.
 func (f Fault) hitsReplica() bool {
-	return f != NoFault && f != Reconnect && f != PowerCut && f != RollingRestart
+	return f != NoFault && f != Reconnect && f != Overload && f != PowerCut && f != RollingRestart
 }
 
 func (f Fault) hitsLeader() bool {
@@ -49,7 +50,7 @@ func (f Fault) hitsLeader() bool {
 
 // Script is the course of a run.
 type Script struct {
-	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,silence-leader,hang-leader,dark-zone,restart,rolling-restart,power-cut,reconnect,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
+	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,silence-leader,hang-leader,dark-zone,restart,rolling-restart,power-cut,reconnect,overload,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
 	Warmup     time.Duration `group:"Course" default:"3s" help:"Traffic before anything is measured."`
 	Steady     time.Duration `group:"Course" default:"20s" help:"Measured traffic before the fault."`
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that. Zero leaves the log to the server's defaults."`
@@ -64,7 +65,8 @@ type Script struct {
 	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor,hang-leader" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
 	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that takes the replica at $VICTIM away."`
 	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that brings it back."`
-	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark."`
+	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark or an overload lasts."`
+	Overload   float64       `group:"Course" default:"2" help:"For --fault overload: what the reads, writes and keep-alives are multiplied by."`
 	DrainOver  time.Duration `group:"Course" default:"10s" help:"For --fault rolling-restart: the time over which each replica moves its clients."`
 }
 
@@ -131,6 +133,10 @@ func (o Options) check() error {
 		return errors.New("rates and counts cannot be negative, and --serializable is a fraction")
 	case min(o.Age, o.LeaseChurn) < 0 || min(o.Audience, o.Herd, o.Streams, o.Watches) < 0 || min(o.History, o.Retain, o.RoundTrip, o.Ping, o.PingTimeout, o.DrainOver) < 0:
 		return errors.New("rates, counts and times cannot be negative")
+	case !(o.Overload >= 1) || math.IsInf(o.Overload, 0):
+		return errors.New("--overload must be a number from 1 up")
+	case o.Users < 0 || o.Users > 0 && (!o.Auth || running):
+		return errors.New("--users is a count, and needs --auth on a cluster that the benchmark starts")
 	case (o.Audience > 0 || o.Herd > 0) && o.Broadcasts <= 0:
 		return errors.New("--audience and --herd need --broadcasts")
 	case running && (o.Memory > 0 || o.RoundTrip > 0 || o.Mishap.happens()):
@@ -145,8 +151,8 @@ func (o Options) check() error {
 		return nil
 	case o.Copies > 1 && o.StartAt == 0:
 		return errors.New("--copies needs --start-at, the same for every copy")
-	case running && o.Fault != Outside && o.Fault != DarkZone && o.Fault != NoFault && o.Fault != Reconnect:
-		return errors.New("with --endpoints, use --fault outside, dark-zone, reconnect or none")
+	case running && o.Fault != Outside && o.Fault != DarkZone && o.Fault != NoFault && o.Fault != Reconnect && o.Fault != Overload:
+		return errors.New("with --endpoints, use --fault outside, dark-zone, reconnect, overload or none")
 	case o.Fault == DarkZone && (o.Replicas != fullSet || running && len(o.Monitored()) < fullSet):
 		return errors.New("--fault dark-zone needs five replicas")
 	case !running && (o.Fault.hitsReplica() || o.Fault == RollingRestart) && o.Replicas < 3:
@@ -194,6 +200,9 @@ func (o Options) placement() fleet.Placement {
 		connections = float64(files.Max) * 2 / 3
 	}
 	wanted := max((o.pace().Reads+o.pace().Writes+o.keepAlives())/workerRate, float64(o.Readers)/workerBurst)
+	if o.Fault == Overload {
+		wanted *= o.Overload
+	}
 	if o.Broadcasts > 0 || o.Fault == Reconnect {
 		wanted = max(wanted, float64(o.connections())/workerBurst)
 	}

@@ -30,6 +30,8 @@ const (
 	// after loading, so that their memory shows the traffic and not the load.
 	// In a scene they always do.
 	freshStartAbove = 200_000_000
+	// leastCrowd is the clients from which a bystander is added. Its reads would show in a smaller load.
+	leastCrowd = 1000
 	// quotaSlack, on top of four times the data, keeps the quota out of the way.
 	quotaSlack = 8 << 30
 )
@@ -46,6 +48,7 @@ const (
 	Joining    Phase = "connecting the fleet"
 	Steady     Phase = "steady traffic"
 	Away       Phase = "one replica is away"
+	Overloaded Phase = "the load is multiplied"
 	CatchingUp Phase = "the replica is back and catching up"
 	Settling   Phase = "settling"
 	Checking   Phase = "making the closing checks"
@@ -171,7 +174,7 @@ func (r *run) join(ctx context.Context) (err error) {
 	r.enter(Joining)
 	began := time.Now()
 	config := r.config()
-	config.Target = r.bed.Target
+	config.Target, config.Users = r.bed.Target, r.bed.Users
 	r.fleet, err = fleet.Join(ctx, config, r.placement())
 	r.result.Setup.Join = time.Since(began)
 	return err
@@ -238,7 +241,7 @@ func (r *run) startTraffic(ctx context.Context) error {
 		}
 		r.start = now.Add(wait)
 	}
-	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn()}
+	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn(), Bystander: r.Copy == 0 && max(r.connections(), r.Readers) >= leastCrowd}
 	if r.Profiles != "" {
 		plan.Profile = r.profilePath("worker")
 	}

@@ -32,12 +32,14 @@ const CallTimeout = 5 * time.Second
 // Conn is one connection to one server.
 type Conn interface {
 	// Call sends a request, fills in the reply and calls done. Errors are gRPC
-	// statuses; a broken connection gives Unavailable.
+	// statuses; a broken connection gives Unavailable. The keys and values of a range last only until done returns.
 	Call(method string, request, reply proto.Message, done func(error))
 	// Open starts a two-way stream. It calls receive with each message, which
 	// has the type of like, and a last time with the error that ended it.
 	// A message lasts only until receive returns.
 	Open(method string, like proto.Message, receive func(proto.Message, error)) Stream
+	// UseToken gives a token to the later calls and streams of a connection that was dialled with none.
+	UseToken(token string)
 	// Poll takes in what has arrived, out of turn. A timer calls it before it concludes that an answer has not come.
 	Poll()
 	// Retired reports whether the server has told the client to go away. What is in progress goes on.
@@ -103,4 +105,16 @@ func parseEndpoint(endpoint string) (*url.URL, error) {
 		return nil, fmt.Errorf("endpoint %q is not a URL like http://host:2379", endpoint)
 	}
 	return address, nil
+}
+
+// Users are accounts that clients log in to, each with a password of its own.
+type Users struct {
+	Count  int
+	Secret string
+}
+
+// Login returns the name and password of the user with that number.
+func (u Users) Login(number int) (name, password string) {
+	name = fmt.Sprint("machine-", number)
+	return name, u.Secret + name
 }

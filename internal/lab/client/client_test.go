@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -59,7 +60,13 @@ func dial(t *testing.T, target client.Target, stock bool) caller {
 
 func (c caller) call(method string, request, reply proto.Message) error {
 	done := make(chan error)
-	c.loop.Post(func() { c.conn.Call(method, request, reply, func(err error) { done <- err }) })
+	c.loop.Post(func() {
+		lent := reply.ProtoReflect().New().Interface()
+		c.conn.Call(method, request, lent, func(err error) {
+			proto.Merge(reply, lent)
+			done <- err
+		})
+	})
 	return <-done
 }
 
@@ -222,5 +229,63 @@ func TestOverdueTimersLeaveTurnsForTheRest(t *testing.T) {
 	})
 	if ran == timers {
 		t.Error("one turn ran the whole backlog of timers")
+	}
+}
+
+func TestABacklogLeavesTurnsForCalls(t *testing.T) {
+	loop, err := client.NewLoop()
+	if err != nil {
+		t.Fatal(err)
+	}
+	const pieces = 20
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for range pieces {
+		loop.Defer(func() { time.Sleep(time.Millisecond) })
+	}
+	loop.Defer(stop)
+	turns := 0
+	loop.Run(ctx, func(time.Time) time.Duration {
+		turns++
+		return time.Hour
+	})
+	if turns < pieces {
+		t.Errorf("the backlog was done in %d turns", turns)
+	}
+}
+
+func TestAReplyOutlastsOtherInputUntilItsCallEnds(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	replied, ending := make(chan struct{}), make(chan struct{})
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
+		var request pb.RangeRequest
+		err := errors.Join(call.RecvMsg(&request), call.SendMsg(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: request.Key}}}))
+		if request.Serializable {
+			close(replied)
+			<-ending
+		}
+		return err
+	}))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+
+	c := dial(t, client.Target{Endpoints: []string{"http://" + listener.Addr().String()}}, false)
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() {
+		defer close(ending)
+		<-replied
+		for range 3 {
+			if err := c.call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: make([]byte, 1000)}, &pb.RangeResponse{}); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	var reply pb.RangeResponse
+	if err := c.call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("mine"), Serializable: true}, &reply); err != nil || string(reply.Kvs[0].Key) != "mine" {
+		t.Errorf("got %v, %v", &reply, err)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -34,13 +35,15 @@ const (
 // leanConn is the sending half of a lean connection; frames.go has the other.
 type leanConn struct {
 	loop   *Loop
-	socket *socket
+	socket socket
 	origin unique.Handle[origin]
 	err    error // set once the connection is broken
 	// greeted is called once: with nil at the server's first settings, or else with err.
-	greeted func(error)
-	retired bool
-	heard   time.Time // when input last came
+	greeted   func(error)
+	handshake *handshake // until it is over
+	token     *field     // from UseToken
+	retired   bool
+	heard     time.Time // when input last came
 
 	streams streamTable
 	nextID  uint32
@@ -59,9 +62,9 @@ type leanConn struct {
 	header  headerBlock
 }
 
-func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *leanConn {
+func newLeanConn(loop *Loop, fd int, address *url.URL, token string) *leanConn {
 	c := &leanConn{
-		loop: loop, socket: socket, origin: unique.Make(origin{address.Scheme, address.Host, token}),
+		loop: loop, socket: socket{fd: fd}, origin: unique.Make(origin{address.Scheme, address.Host, token}),
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 		inflow: inflow{window: initialWindow},
 	}
@@ -70,7 +73,7 @@ func newLeanConn(loop *Loop, socket *socket, address *url.URL, token string) *le
 	return c
 }
 
-func (c *leanConn) begin(greeted func(error)) {
+func (c *leanConn) begin(secure *tls.Config, greeted func(error)) {
 	c.greeted = greeted
 	c.loop.After(CallTimeout, func() {
 		if c.greeted != nil {
@@ -85,11 +88,16 @@ func (c *leanConn) begin(greeted func(error)) {
 		c.fail(err)
 		return
 	}
+	if secure != nil {
+		c.beginHandshake(secure)
+	} else {
+		c.writePreface()
+	}
+}
+
+func (c *leanConn) writePreface() {
 	c.writeFrame(http2.FrameSettings, 0, 0, nil)
 	c.out = slices.Insert(c.out, 0, []byte(http2.ClientPreface)...)
-	if c.socket.tls != nil {
-		c.read(time.Now()) // the handshake may have read past its own end
-	}
 }
 
 func (c *leanConn) greet(err error) {
@@ -113,6 +121,12 @@ func (c *leanConn) Open(method string, like proto.Message, receive func(proto.Me
 	s := &leanStream{conn: c, reply: like, receive: receive, done: func(err error) { receive(nil, err) }}
 	c.open(method, s)
 	return s
+}
+
+// UseToken implements Conn.
+func (c *leanConn) UseToken(token string) {
+	c.token = c.loop.fields.private(rpctypes.TokenFieldNameGRPC, token)
+	c.headers.forget(c.token)
 }
 
 // Poll implements Conn.
@@ -154,6 +168,9 @@ func (c *leanConn) writeHeaders(method string, s *leanStream) {
 	c.writeFields(fields.before...)
 	if s.unary() {
 		c.writeFields(fields.deadlines[rand.IntN(len(fields.deadlines))])
+	}
+	if c.token != nil {
+		c.writeFields(c.token)
 	}
 	c.writeFields(fields.after...)
 	putLength(c.out[start:], len(c.out)-start-frameHeaderBytes)
@@ -249,6 +266,9 @@ func (c *leanConn) fail(cause error) {
 		return
 	}
 	c.err = status.Errorf(codes.Unavailable, "connection to %s: %v", c.origin.Value().host, cause)
+	if c.handshake != nil {
+		c.handshake.stop()
+	}
 	c.greet(c.err)
 	c.loop.remove(c)
 	c.socket.close()

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -38,9 +37,9 @@ func (d *decoder) message(encoded []byte, like proto.Message) (proto.Message, er
 	return message, proto.Unmarshal(encoded, message)
 }
 
-// decodeReply fills in the reply to a call, which may be kept.
+// decodeReply fills in the reply to a call, which may then point into encoded.
 func decodeReply(encoded []byte, reply proto.Message) error {
-	if keys, ok := reply.(*pb.RangeResponse); ok && decodeRange(bytes.Clone(encoded), keys) == nil {
+	if keys, ok := reply.(*pb.RangeResponse); ok && decodeRange(encoded, keys) == nil {
 		return nil
 	}
 	return proto.Unmarshal(encoded, reply)

@@ -28,13 +28,17 @@ type Dialer struct {
 // the server has taken the connection up. That lasts until it is closed or the context ends.
 func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error)) {
 	address, err := parseEndpoint(endpoint)
-	begin := func(s *socket, err error) {
+	var secure *tls.Config
+	if err == nil {
+		secure, err = d.tlsConfig(address)
+	}
+	begin := func(fd int, err error) {
 		if err != nil {
 			d.Loop.After(0, func() { done(nil, err) })
 			return
 		}
-		conn := newLeanConn(d.Loop, s, address, d.Target.Token)
-		conn.begin(func(err error) {
+		conn := newLeanConn(d.Loop, fd, address, d.Target.Token)
+		conn.begin(secure, func(err error) {
 			if d.Pings.After > 0 {
 				conn.pingWhenQuiet(d.Pings)
 			}
@@ -42,10 +46,10 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 		})
 	}
 	if err != nil {
-		begin(nil, err)
+		begin(0, err)
 		return
 	}
-	if to, _ := netip.ParseAddrPort(address.Host); !d.Stock && address.Scheme == "http" && to.Addr().Is4() {
+	if to, _ := netip.ParseAddrPort(address.Host); !d.Stock && to.Addr().Is4() {
 		begin(d.startConnecting(to))
 		return
 	}
@@ -53,18 +57,18 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 		if d.Stock {
 			conn, err := d.dialStock(ctx, address)
 			d.Loop.Post(func() { done(conn, err) })
-		} else if s, err := d.dialSocket(ctx, address); !d.Loop.Post(func() { begin(s, err) }) && err == nil {
-			s.close()
+		} else if fd, err := d.dialSocket(ctx, address); !d.Loop.Post(func() { begin(fd, err) }) && err == nil {
+			_ = unix.Close(fd)
 		}
 	}()
 }
 
 // startConnecting needs no goroutine, and none of package net's other system calls, which a crowd that reconnects
 // cannot afford. What is written waits until the connection is made, and a failure shows in the first read.
-func (d Dialer) startConnecting(to netip.AddrPort) (*socket, error) {
+func (d Dialer) startConnecting(to netip.AddrPort) (int, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 	if err == nil && d.Loopback != nil && to.Addr().IsLoopback() {
@@ -75,9 +79,9 @@ func (d Dialer) startConnecting(to netip.AddrPort) (*socket, error) {
 		err = unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
 	}
 	if err != nil && !errors.Is(err, unix.EINPROGRESS) {
-		return nil, errors.Join(err, unix.Close(fd))
+		return 0, errors.Join(err, unix.Close(fd))
 	}
-	return &socket{fd: fd}, nil
+	return fd, nil
 }
 
 // deferPort keeps binding from searching for a port that no destination uses.
@@ -85,27 +89,22 @@ func deferPort(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
 
-func (d Dialer) dialSocket(ctx context.Context, address *url.URL) (*socket, error) {
+// dialSocket returns a descriptor that Go's poller does not watch.
+func (d Dialer) dialSocket(ctx context.Context, address *url.URL) (fd int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	conn, err := d.dialTCP(ctx, address.Host)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	defer conn.Close() // the socket lives on in a duplicate that Go's poller does not watch
-	s := &socket{Conn: conn, fd: -1}
-	if address.Scheme == "https" {
-		config, err := d.Target.TLS()
-		if err != nil {
-			return nil, err
-		}
-		config.ServerName, config.NextProtos = address.Hostname(), []string{"h2"}
-		s.tls = tls.Client(s, config)
-		if err := s.tls.HandshakeContext(ctx); err != nil {
-			return nil, err
-		}
+	defer conn.Close()
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return 0, err
 	}
-	return s, s.detach()
+	var dupErr error
+	err = raw.Control(func(old uintptr) { fd, dupErr = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(err, dupErr)
 }
 
 func (d Dialer) dialTCP(ctx context.Context, hostPort string) (net.Conn, error) {

@@ -50,11 +50,15 @@ func (h *headerBlock) status() error {
 // read takes in one visit's worth of input, and puts the connection in line again if there is more.
 func (c *leanConn) read(since time.Time) {
 	c.socket.drained, c.socket.allowance = false, readBytes
+	if c.handshake != nil && !c.shakeHands() {
+		return
+	}
 	for buffer := c.loop.readBuffer; c.err == nil; {
 		n, err := c.socket.receive(buffer[len(c.partial):])
 		if n > 0 {
 			c.heard = since
 			err = cmp.Or(c.consume(buffer[:copy(buffer, c.partial)+n]), err)
+			c.loop.reclaimBuffer()
 		}
 		if err == unix.EAGAIN { //nolint:errorlint // neither the socket nor crypto/tls wraps it
 			if !c.socket.drained {

@@ -29,13 +29,23 @@ func (set fieldSet) get(name, value string) *field {
 	header := hpack.HeaderField{Name: name, Value: value}
 	f := set[header]
 	if f == nil {
-		var literal appendWriter
-		_ = hpack.NewEncoder(&literal).WriteField(header) // appendWriter cannot fail
-		f = &field{number: len(set), literal: literal}
-		if len(literal) > 1 {
-			f.size = header.Size()
-		}
+		f = newField(len(set), header)
 		set[header] = f
+	}
+	return f
+}
+
+// private returns a field for one connection. All of one name share a number.
+func (set fieldSet) private(name, value string) *field {
+	return newField(set.get(name, "").number, hpack.HeaderField{Name: name, Value: value})
+}
+
+func newField(number int, header hpack.HeaderField) *field {
+	var literal appendWriter
+	_ = hpack.NewEncoder(&literal).WriteField(header) // appendWriter cannot fail
+	f := &field{number: number, literal: literal}
+	if len(literal) > 1 {
+		f.size = header.Size()
 	}
 	return f
 }
@@ -61,6 +71,13 @@ type tablePlace struct{ entries, bytes uint32 }
 func (t *headerTable) shrink(limit uint32) {
 	if limit < t.limit {
 		t.limit, t.shrunk = limit, true
+	}
+}
+
+// forget has the next field of that number sent in full.
+func (t *headerTable) forget(f *field) {
+	if f.number < len(t.places) {
+		t.places[f.number] = tablePlace{}
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"sync"
@@ -36,13 +37,16 @@ type Loop struct {
 	unflushed     []*leanConn
 	calls         list.List // of *leanStream, in order of deadline
 	timers        timers
+	backlog       backlog
 	events        []unix.EpollEvent
 	ready         [lines][]visit
 	woken         bool
 	fields        fieldSet
 	callFields    map[callKind]*callFields
 	knownBlocks   map[string]headerBlock // see standsAlone
+	tlsConfigs    map[tlsTarget]*tls.Config
 	readBuffer    []byte
+	lent          []lentReply
 	decoder       decoder
 	spareOutput   [][]byte // empty buffers; the last was used most recently
 	scratch       []byte
@@ -58,7 +62,10 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{epoll: epoll, knownBlocks: map[string]headerBlock{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch)}
+	l := &Loop{
+		epoll: epoll, knownBlocks: map[string]headerBlock{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, tlsConfigs: map[tlsTarget]*tls.Config{},
+		readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch),
+	}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
@@ -95,7 +102,7 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 		l.flush()
 		wait = l.untilTimer(now, wait)
 		begun := l.calls.Len() - before
-		if len(l.ready[awaited])+len(l.ready[unasked]) == 0 && wait > 0 {
+		if len(l.ready[awaited])+len(l.ready[unasked])+len(l.backlog.work) == 0 && wait > 0 {
 			l.sleep(wait)
 			polled = time.Now()
 		}
@@ -105,7 +112,7 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 			l.runPosted()
 		}
 		l.serve(awaited, begun) // or a loop that is behind would begin calls faster than it ends them
-		l.serve(unasked, 0)
+		l.serveRest()
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 
 const (
 	// A line is served for this long between two looks at the timers. The second has
-	// the short turn, unless its first socket has waited for longWait.
+	// the short turn, unless its first socket has waited for longWait or a backlog waits behind it.
 	fullTurn  = time.Millisecond
 	shortTurn = 100 * time.Microsecond
 	longWait  = 250 * time.Millisecond
@@ -72,7 +72,7 @@ func (l *Loop) serve(line, least int) {
 		return
 	}
 	since, now, turn := l.ready[line][0].since, time.Now(), fullTurn
-	if line == unasked && now.Sub(since) < longWait {
+	if line == unasked && now.Sub(since) < longWait && len(l.backlog.work) == 0 {
 		turn = shortTurn
 	}
 	for until := now.Add(turn); len(l.ready[line]) > 0 && (least > 0 || now.Before(until)); now = time.Now() {

@@ -10,34 +10,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socket is a TCP connection, with or without TLS, that never blocks once it
-// is detached. Its Read and Write are the layer under TLS.
+// socket is a TCP connection, with or without TLS, that never blocks.
+// Its Read and Write are the layer under TLS.
 type socket struct {
-	net.Conn  // if any, serves the TLS handshake, and is closed after detach
-	fd        int
-	tls       *tls.Conn
-	unsent    []byte
-	drained   bool // the last read emptied the kernel's buffer
-	allowance int  // what may still be read in this visit
-	ending    bool // the end follows whatever is left to read
-}
-
-func (s *socket) detach() error {
-	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return err
-	}
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return errors.Join(err, dupErr)
+	net.Conn // nil: crypto/tls only reads and writes
+	fd       int
+	tls      *tls.Conn
+	// awaitInput is set during the handshake. It reports false if no more will come.
+	awaitInput func() bool
+	unsent     []byte
+	drained    bool // the last read emptied the kernel's buffer
+	allowance  int  // what may still be read in this visit
+	ending     bool // the end follows whatever is left to read
 }
 
 // Read returns EAGAIN when there is nothing to read. That counts as temporary,
 // so crypto/tls keeps its partial record and can be asked again.
 func (s *socket) Read(p []byte) (int, error) {
-	if s.fd < 0 {
-		return s.Conn.Read(p)
+	for {
+		n, err := s.readSome(p)
+		if s.awaitInput == nil || !errors.Is(err, unix.EAGAIN) || !s.awaitInput() {
+			return n, err
+		}
 	}
+}
+
+func (s *socket) readSome(p []byte) (int, error) {
 	if s.drained || s.allowance <= 0 {
 		return 0, unix.EAGAIN
 	}
@@ -54,9 +52,6 @@ func (s *socket) Read(p []byte) (int, error) {
 
 // Write keeps what the kernel does not take at once.
 func (s *socket) Write(p []byte) (int, error) {
-	if s.fd < 0 {
-		return s.Conn.Write(p)
-	}
 	rest, err := p, error(nil)
 	if len(s.unsent) == 0 {
 		rest, err = s.writeSome(p)

@@ -7,10 +7,12 @@ import (
 	"net/url"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -25,6 +27,7 @@ type stockConn struct {
 	grpc   *grpc.ClientConn
 	ctx    context.Context
 	cancel context.CancelFunc
+	calls  context.Context // ctx, with any token. It belongs to the loop
 }
 
 func (d Dialer) dialStock(ctx context.Context, address *url.URL) (Conn, error) {
@@ -38,6 +41,7 @@ func (d Dialer) dialStock(ctx context.Context, address *url.URL) (Conn, error) {
 	}
 	c := &stockConn{loop: d.Loop, grpc: stock.ActiveConnection()}
 	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.calls = c.ctx
 	context.AfterFunc(c.ctx, func() { _ = stock.Close() })
 
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
@@ -54,8 +58,8 @@ func (d Dialer) dialStock(ctx context.Context, address *url.URL) (Conn, error) {
 
 // Call implements Conn.
 func (c *stockConn) Call(method string, request, reply proto.Message, done func(error)) {
+	ctx, cancel := context.WithTimeout(c.calls, CallTimeout)
 	go func() {
-		ctx, cancel := context.WithTimeout(c.ctx, CallTimeout)
 		defer cancel()
 		err := c.explain(c.grpc.Invoke(ctx, method, request, reply, AnySize))
 		c.loop.Post(func() { done(err) })
@@ -64,8 +68,9 @@ func (c *stockConn) Call(method string, request, reply proto.Message, done func(
 
 // Open implements Conn.
 func (c *stockConn) Open(method string, like proto.Message, receive func(proto.Message, error)) Stream {
+	ctx := c.calls
 	s := &stockStream{open: sync.OnceValues(func() (grpc.ClientStream, error) {
-		return c.grpc.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, AnySize)
+		return c.grpc.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, AnySize)
 	})}
 	go func() {
 		stream, err := s.open()
@@ -78,6 +83,11 @@ func (c *stockConn) Open(method string, like proto.Message, receive func(proto.M
 		c.loop.Post(func() { receive(nil, c.explain(err)) })
 	}()
 	return s
+}
+
+// UseToken implements Conn.
+func (c *stockConn) UseToken(token string) {
+	c.calls = metadata.AppendToOutgoingContext(c.ctx, rpctypes.TokenFieldNameGRPC, token)
 }
 
 // Poll implements Conn. The connection's own goroutines read it.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"container/list"
 	"encoding/binary"
 	"io"
@@ -81,7 +82,9 @@ func (s *leanStream) handleData(data []byte) {
 	}
 	for len(data) > 0 && !s.ended {
 		if size := messageBytes(data); len(s.partial) == 0 && size <= len(data) {
-			s.deliver(data[messageHeaderBytes:size])
+			if s.deliver(data[messageHeaderBytes:size]); s.unary() {
+				s.conn.loop.lent = append(s.conn.loop.lent, lentReply{s, data[messageHeaderBytes:size]})
+			}
 			data = data[size:]
 			continue
 		}
@@ -118,6 +121,22 @@ func (s *leanStream) deliver(encoded []byte) {
 	if s.replied = true; !s.unary() {
 		s.receive(message, nil)
 	}
+}
+
+// A lentReply points into the loop's read buffer. Its call nearly always ends within the same input.
+type lentReply struct {
+	call    *leanStream
+	encoded []byte
+}
+
+// reclaimBuffer gives copies to the calls that have yet to end.
+func (l *Loop) reclaimBuffer() {
+	for _, r := range l.lent {
+		if !r.call.ended {
+			_ = decodeReply(bytes.Clone(r.encoded), r.call.reply) // it has been decoded before
+		}
+	}
+	l.lent = l.lent[:0]
 }
 
 func (s *leanStream) expire() {

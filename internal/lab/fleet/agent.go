@@ -26,12 +26,13 @@ const (
 // connection borrows another agent's, which stands for a client that is
 // connected to every endpoint.
 type agent struct {
-	shard    *shard
-	number   int
-	home     string
-	link     *link // nil while it is not connected
-	dialling bool  // its home
-	joined   bool  // it has had all its watches once
+	shard        *shard
+	number       int
+	home         string
+	link         *link // nil while it is not connected
+	dialling     bool  // its home
+	hasConnected bool
+	joined       bool // it has had all its watches once
 
 	watchers  []*watcher
 	resumed   int           // how many of them are known to be in place
@@ -72,25 +73,36 @@ func (l *link) leave() {
 func (a *agent) connect(pause time.Duration) {
 	if !a.dialling {
 		a.dialling = true
-		a.dial(pause)
+		a.shard.whenFree(func() { a.dial(pause) })
 	}
 }
 
 // dial goes on until it gets through, pausing longer each time.
 func (a *agent) dial(pause time.Duration) {
 	s, began, failure := a.shard, time.Now(), a.shard.failure
-	s.dialer.Dial(s.ctx, a.home, func(conn client.Conn, err error) {
+	a.dialer().Dial(s.ctx, a.home, func(conn client.Conn, err error) {
 		frozen := failure.froze(a.home) || s.failure.froze(a.home)
 		if now := time.Now(); !frozen && (err == nil || now.Sub(began) >= client.CallTimeout) { // a refusal says nothing of a running server
 			s.record.Observe(record.Connect, began, now, err)
 		}
 		if err == nil {
-			a.dialling = false
-			a.connected(&link{Conn: conn, endpoint: a.home})
-			return
+			a.logIn(conn, func(err error) { a.dialled(conn, pause, err) })
+		} else {
+			a.dialled(nil, pause, err)
 		}
-		s.obstacle = err
-		s.loop.After(pause/2+rand.N(pause), func() { a.dial(min(2*pause, longestRedial)) })
+	})
+}
+
+func (a *agent) dialled(conn client.Conn, pause time.Duration, err error) {
+	if err == nil {
+		a.dialling, a.hasConnected = false, true
+		a.connected(&link{Conn: conn, endpoint: a.home})
+		return
+	}
+	s := a.shard
+	s.obstacle = err
+	s.loop.After(pause/2+rand.N(pause), func() {
+		s.whenFree(func() { a.dial(min(2*pause, longestRedial)) })
 	})
 }
 
@@ -156,15 +168,16 @@ func (a *agent) lose(l *link, err error) {
 	s.loop.After(pause, func() { a.connect(resendAfter) })
 }
 
-// drop gives up the agent's watches and dials again at once. It returns the connection for closing, or nil if there was none.
-func (a *agent) drop() *link {
+// drop gives up the agent's watches, ends its connection and dials again. It reports false if there was none.
+func (a *agent) drop(end func(*link)) bool {
 	old := a.link
 	if old != nil {
 		a.setLink(nil)
 		a.watches, a.resumed, a.lostAt = nil, 0, time.Now()
+		a.shard.loop.Defer(func() { end(old) })
 		a.connect(retryPause)
 	}
-	return old
+	return old != nil
 }
 
 // call sends one request over whichever connection will do.

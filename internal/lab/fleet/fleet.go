@@ -42,6 +42,7 @@ var ErrStalled = errors.New("the fleet could not start")
 // Config describes the whole fleet, however many copies of the load share it.
 type Config struct {
 	Target      client.Target
+	Users       client.Users // if there are any, an agent that connects again logs in as one
 	Data        dataset.Dataset
 	Seed        uint64
 	Stock       bool // connect with clientv3
@@ -93,6 +94,8 @@ type Plan struct {
 	LapseAt time.Duration // from At
 	Profile string        // if not empty, the file for a CPU profile of the first worker
 	Victim  string        // the endpoint whose reads and events get series of their own
+	// Bystander adds a client in this process, which reads one key from each endpoint now and then.
+	Bystander bool
 }
 
 // Placement says which part of the fleet runs here, and in what.
@@ -107,7 +110,10 @@ type Placement struct {
 }
 
 // Fleet is this copy's shards.
-type Fleet struct{ workers []*worker }
+type Fleet struct {
+	workers   []*worker
+	bystander *bystander
+}
 
 // Join starts the agents, and returns once each has its leases and its watches.
 // From then until Close they keep their leases alive.
@@ -116,7 +122,7 @@ func Join(ctx context.Context, config Config, place Placement) (*Fleet, error) {
 	if config.Connections < count || (config.Data.SmallGroups > 0 && config.Data.SmallGroups < count) {
 		return nil, fmt.Errorf("there are too few connections or groups for %d workers", count)
 	}
-	f := &Fleet{}
+	f := &Fleet{bystander: newBystander(config)}
 	for range place.Shards {
 		w, err := startWorker(place)
 		if err != nil {
@@ -126,7 +132,7 @@ func Join(ctx context.Context, config Config, place Placement) (*Fleet, error) {
 		f.workers = append(f.workers, w)
 	}
 	err := f.each(func(i int, w *worker) error {
-		return w.call(ctx, "Join", Assignment{config, i*place.Copies + place.Copy, count}, nil)
+		return w.call(ctx, "Join", Assignment{config, i*place.Copies + place.Copy, count, len(place.Worker) > 0}, nil)
 	})
 	if err != nil {
 		f.Close()
@@ -145,12 +151,23 @@ func (f *Fleet) AddWatches(ctx context.Context, endpoint string, count int) erro
 }
 
 // Start schedules the traffic.
-func (f *Fleet) Start(ctx context.Context, plan Plan) error { return f.tell(ctx, "Start", plan) }
+func (f *Fleet) Start(ctx context.Context, plan Plan) error {
+	if plan.Bystander {
+		if err := f.bystander.start(plan.At); err != nil {
+			return err
+		}
+	}
+	return f.tell(ctx, "Start", plan)
+}
+
+// Scale multiplies the planned rates of reads, writes and keep-alives from now on.
+func (f *Fleet) Scale(ctx context.Context, factor float64) error { return f.tell(ctx, "Scale", factor) }
 
 // Avoid sends one endpoint's requests and keep-alives to the others, as a
 // load balancer would while a replica is down. Its watchers stay where they
 // are. An empty endpoint ends this.
 func (f *Fleet) Avoid(ctx context.Context, endpoint string) error {
+	f.bystander.avoid(endpoint)
 	return f.tell(ctx, "Avoid", endpoint)
 }
 
@@ -167,6 +184,7 @@ func (f Failure) froze(endpoint string) bool  { return f.Frozen && f.struck(endp
 
 // Excuse tells the record of a failure that is about to strike. Agents are not told, and go on using its endpoints.
 func (f *Fleet) Excuse(ctx context.Context, failure Failure) error {
+	f.bystander.excuse(failure)
 	return f.tell(ctx, "Excuse", failure)
 }
 
@@ -185,6 +203,7 @@ func (f *Fleet) Stop(ctx context.Context) (*record.Record, error) { return f.col
 
 // Close ends the shards. Their leases are left to expire.
 func (f *Fleet) Close() {
+	f.bystander.stop()
 	_ = f.each(func(_ int, w *worker) error {
 		w.close()
 		return nil
@@ -196,7 +215,7 @@ func (f *Fleet) collect(ctx context.Context, method string) (*record.Record, err
 	if err := f.each(func(i int, w *worker) error { return w.call(ctx, method, true, &parts[i]) }); err != nil {
 		return nil, err
 	}
-	whole := record.New()
+	whole := f.bystander.soFar()
 	for i := range parts {
 		whole.Merge(&parts[i])
 	}

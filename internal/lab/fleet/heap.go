@@ -1,12 +1,17 @@
 package fleet
 
 import (
+	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/lab/dataset"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -36,4 +41,19 @@ func warmHeap(keys int) {
 		fresh[i] = 1
 	}
 	runtime.GC()
+}
+
+// stayInWarmHeap has the collector run before the heap outgrows what was warmed, until ctx ends.
+// In a virtual machine, first touches of memory can hold the loop up for far longer than a collection does.
+func stayInWarmHeap(ctx context.Context, keys int) {
+	const (
+		leastBytes  = 256 << 20
+		leastGrowth = 4
+		period      = 100 * time.Millisecond
+	)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for wait.Sleep(ctx, period) {
+		metrics.Read(live)
+		debug.SetMemoryLimit(max(int64(warmBytes(keys)), leastBytes, leastGrowth*int64(live[0].Value.Uint64())))
+	}
 }

@@ -89,7 +89,7 @@ func (s *shard) takeLeases(i int) {
 func (s *shard) renewalSource() *source {
 	gap := seconds(float64(s.Leases) / s.KeepAlives / float64(len(s.leases)))
 	turn := 0
-	return &source{due: time.Now(), gap: func() time.Duration { return gap }, send: func(due time.Time) {
+	return &source{due: time.Now(), gap: func() time.Duration { return seconds(gap.Seconds() / s.scale) }, send: func(due time.Time) {
 		l := &s.leases[s.scatter(turn, len(s.leases))]
 		if turn++; l.held && !l.dropped && l.renewDue.IsZero() {
 			l.renewDue = due

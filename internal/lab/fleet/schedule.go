@@ -57,7 +57,7 @@ func (s *shard) start(plan Plan) {
 
 func (s *shard) addPoisson(at time.Time, rate float64, send func(time.Time)) {
 	if rate > 0 {
-		gap := func() time.Duration { return seconds(s.random.ExpFloat64() / rate) }
+		gap := func() time.Duration { return seconds(s.random.ExpFloat64() / (rate * s.scale)) }
 		s.sources = append(s.sources, &source{due: at.Add(gap()), gap: gap, send: send})
 	}
 }

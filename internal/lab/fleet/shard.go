@@ -51,6 +51,7 @@ type shard struct {
 	hopeless error // why none ever will
 
 	plan        Plan
+	scale       float64 // of its rates, for the moment
 	cpuAtStart  time.Duration
 	sources     []*source
 	renewals    []*source  // which go on before and after the traffic
@@ -75,7 +76,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 		Config: config, keyspace: keyspace{data: config.Data, index: index, count: count}, loop: loop,
 		dialer: client.Dialer{Loop: loop, Target: config.Target, Stock: config.Stock, Pings: config.Pings, Loopback: net.IPv4(127, 0, 0, byte(2+index%250))},
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
-		record: record.New(),
+		record: record.New(), scale: 1,
 	}
 	s.reader.shard, s.scanner.shard = s, s
 	endpoints := config.Target.Endpoints
@@ -114,6 +115,15 @@ func (s *shard) do(run func()) {
 	if s.loop.Post(func() { run(); close(done) }) {
 		<-done
 	}
+}
+
+// whenFree leaves work to the time that the traffic does not need, and records its wait.
+func (s *shard) whenFree(run func()) {
+	due := time.Now()
+	s.loop.Defer(func() {
+		s.record.Observe(record.Backlog, due, time.Now(), nil)
+		run()
+	})
 }
 
 // await waits for a count on the loop to reach zero, for as long as it keeps
@@ -174,9 +184,7 @@ func (s *shard) joinNext() {
 func (s *shard) reconnect() error {
 	s.do(func() {
 		for _, a := range s.everyone {
-			if old := a.drop(); old != nil {
-				old.Close()
-			}
+			a.drop((*link).Close)
 		}
 	})
 	if left := s.await(s.disconnected); left > 0 {

@@ -31,8 +31,7 @@ func (s *shard) surge() {
 		s.loop.After(time.Until(due), func() {
 			s.inFlight--
 			s.record.Observe(record.Lag, due, time.Now(), nil)
-			if old := a.drop(); old != nil {
-				old.leave()
+			if a.drop((*link).leave) {
 				for _, w := range a.watchers {
 					w.heard = nil
 				}

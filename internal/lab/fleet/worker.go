@@ -80,6 +80,7 @@ func Work(orders io.Reader, reports io.WriteCloser) error {
 type Assignment struct {
 	Config
 	Index, Count int
+	Alone        bool // in its process
 }
 
 // shardService is a shard in the shape that net/rpc needs: each method takes
@@ -104,8 +105,13 @@ func (s *shardService) Join(a Assignment, _ *bool) (err error) {
 	if err != nil {
 		return err
 	}
-	defer warmHeap(keys)
-	return s.shard.join()
+	if err := s.shard.join(); err != nil {
+		return err
+	}
+	if warmHeap(keys); a.Alone {
+		go stayInWarmHeap(s.shard.ctx, keys)
+	}
+	return nil
 }
 
 // MoreWatches is the argument of AddWatches. It is exported only for net/rpc.
@@ -131,6 +137,11 @@ func (s *shardService) Start(plan Plan, _ *bool) (err error) {
 
 func (s *shardService) Avoid(endpoint string, _ *bool) error {
 	s.shard.do(func() { s.shard.avoided = endpoint })
+	return nil
+}
+
+func (s *shardService) Scale(factor float64, _ *bool) error {
+	s.shard.do(func() { s.shard.scale = factor })
 	return nil
 }
 

@@ -23,6 +23,7 @@ type Options struct {
 	RoundTrip    time.Duration `group:"Own cluster" help:"Put the replicas in three sites this far apart, by delaying peer traffic in proxies."`
 	TLS          bool          `group:"Own cluster" help:"Use TLS for clients and mutual TLS between replicas."`
 	Auth         bool          `group:"Own cluster" help:"Turn authentication on, with a role for the benchmark's keys."`
+	Users        int           `group:"Own cluster" help:"With --auth: a client that connects again logs in, as one of this many users. By default all share one token."`
 
 	Endpoints []string `group:"Running cluster" placeholder:"URL" help:"Drive these client URLs instead of starting a cluster. Writes under /bench/ and compacts the store's history."`
 	Monitor   []string `group:"Running cluster" placeholder:"URL" help:"The replicas whose leader, installs, CPU and memory to follow. The default is the endpoints."`

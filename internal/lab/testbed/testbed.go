@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -45,6 +47,7 @@ type Testbed struct {
 	Cluster  *cluster.Cluster // nil if the servers were already running
 	Dir      string           // of the cluster
 	Target   client.Target    // for the load
+	Users    client.Users
 	Admin    *clientv3.Client // for everything else
 	Replicas []*Replica
 
@@ -258,11 +261,29 @@ func (t *Testbed) enableAuth(ctx context.Context) error {
 		}
 	}
 	_, permitErr := t.Admin.RoleGrantPermission(ctx, machine, dataset.Prefix, clientv3.GetPrefixRangeEnd(dataset.Prefix), clientv3.PermissionType(clientv3.PermReadWrite))
+	if err := t.addUsers(ctx, machine); err != nil {
+		return err
+	}
 	_, enableErr := t.Admin.AuthEnable(ctx)
 	var rootErr, machineErr error
 	t.adminToken, rootErr = t.logIn(ctx, root, password)
 	t.Target.Token, machineErr = t.logIn(ctx, machine, password)
 	return errors.Join(permitErr, enableErr, rootErr, machineErr)
+}
+
+func (t *Testbed) addUsers(ctx context.Context, role string) error {
+	t.Users = client.Users{Count: t.options.Users, Secret: rand.Text()}
+	var adding errgroup.Group
+	adding.SetLimit(runtime.NumCPU()) // each is a hash
+	for number := range t.Users.Count {
+		adding.Go(func() error {
+			name, password := t.Users.Login(number)
+			_, addErr := t.Admin.UserAdd(ctx, name, password)
+			_, grantErr := t.Admin.UserGrantRole(ctx, name, role)
+			return errors.Join(addErr, grantErr)
+		})
+	}
+	return adding.Wait()
 }
 
 // logIn gets one token for all connections: checking a password for each

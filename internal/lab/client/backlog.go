@@ -1,0 +1,32 @@
+package client
+
+import "time"
+
+// backlogPatience is how long the backlog may stand still for input that never ends.
+const backlogPatience = 2 * time.Millisecond
+
+// backlog is work that thousands of real clients would do at once, and one thread cannot.
+type backlog struct {
+	work  []func() // the oldest first
+	moved time.Time
+}
+
+// Defer runs a function on the loop, in the time that calls and input leave over. So a crowd
+// that connects does so as fast as the loop can, and is not in the latency of those that are connected.
+func (l *Loop) Defer(run func()) { l.backlog.work = append(l.backlog.work, run) }
+
+// serveRest gives one turn to input that no call awaits, and what is left of it to the backlog.
+func (l *Loop) serveRest() {
+	b := &l.backlog
+	if len(b.work) == 0 {
+		l.serve(unasked, 0)
+		return
+	}
+	until, most := time.Now().Add(fullTurn), len(l.unflushed)+turnWrites
+	l.serve(unasked, 0)
+	for now := time.Now(); len(b.work) > 0 && (now.Before(until) && len(l.unflushed) < most || now.Sub(b.moved) > backlogPatience); now = time.Now() {
+		run := b.work[0]
+		b.work[0], b.work, b.moved = nil, b.work[1:], now
+		run()
+	}
+}
