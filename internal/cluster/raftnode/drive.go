@@ -47,7 +47,7 @@ func (n *Node) halt() {
 func (n *Node) settle() {
 	n.prover.review()
 	for n.raft.HasReady() {
-		n.chooseTerm()
+		n.elections.chooseTerm()
 		n.storage.applying = true
 		ready := n.raft.Ready()
 		n.storage.applying = false
@@ -70,10 +70,10 @@ func (n *Node) handle(ready raft.Ready) {
 		case raftpb.MsgStorageApply:
 			n.apply(m)
 		case raftpb.MsgPreVote:
-			m.Term = new(n.termInPlaceOf(m.GetTerm()))
+			m.Term = new(n.elections.termInPlaceOf(m.GetTerm()))
 			n.send(m)
 		case raftpb.MsgVote:
-			if m.GetTerm() == n.chosenTerm {
+			if m.GetTerm() == n.elections.chosenTerm {
 				voteRequests = append(voteRequests, m)
 			}
 		case raftpb.MsgApp:
@@ -184,7 +184,7 @@ func (n *Node) receive(m *raftpb.Message) {
 		n.needlessAck = false
 	case m.GetType() == raftpb.MsgVoteResp && m.GetReject():
 		n.step(m)
-		n.voteRefused(m.GetTerm())
+		n.elections.voteRefused(m.GetTerm())
 	case m.GetType() == raftpb.MsgHeartbeat:
 		n.step(m)
 		if n.raft.BasicStatus().Lead == m.GetFrom() {
@@ -223,8 +223,8 @@ func (n *Node) publishRoute() {
 		n.Barrier.liftTo(n.Barrier.released)
 		clear(n.offers)
 	}
-	if now.Leader != raft.None && now.Term != n.ledTerm {
-		n.ledTerm = now.Term
+	if now.Leader != raft.None && now.Term != n.elections.ledTerm {
+		n.elections.ledTerm = now.Term
 		n.silence.ledSince.beat(time.Now())
 		n.metrics.leaderChanges.Inc()
 		n.Logger.Info("a leader is elected", "leader", hexID(now.Leader), "term", now.Term, "self", now.Leading)

@@ -64,7 +64,7 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 	ins.add(in)
 	if in.restarted {
 		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
-		n.drive(func() { n.peerHungUp(from) })
+		n.drive(func() { n.elections.peerHungUp(from) })
 	}
 
 	err := ins.listen(in)
@@ -74,7 +74,7 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		n.links.redial(from)
 	default:
-		n.drive(func() { n.peerHungUp(from) })
+		n.drive(func() { n.elections.peerHungUp(from) })
 	}
 }
 

@@ -84,7 +84,7 @@ func (c *changes) commit(ctx context.Context, command state.Command) (state.Resu
 	}
 	if changesVoters && change.ID == n.id {
 		// A leader that had removed itself would hear of no later commit, so its successor does it.
-		_ = n.HandOver(ctx) // if that fails, the change comes here again
+		_ = n.Succession.HandOver(ctx) // if that fails, the change comes here again
 		return state.Result{}, ErrNotLeader
 	}
 	results, err := n.propose(ctx, []*raftpb.Entry{entry}, func(status raft.BasicStatus) error {

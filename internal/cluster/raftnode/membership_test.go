@@ -32,7 +32,7 @@ func (r *rig) inheritChange(commit uint64) {
 	must(r.t, r.Store.NoteVersion(compat.Third))
 	r.hearChange(memberChange(state.MemberPublish, 1), commit)
 	r.drive(func() {
-		r.chosenTerm = 3
+		r.elections.chosenTerm = 3
 		_ = r.raft.Campaign()
 	})
 	r.hear(raftpb.MsgPreVoteResp, 3, 3, &raftpb.Message{})

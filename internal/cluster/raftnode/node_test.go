@@ -128,7 +128,7 @@ func TestAVoteDuringASwapWaitsForItsOwnSync(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.showStaged(20, 2, 2, r.trio...)
-	r.drive(func() { r.peerHungUp(2) })
+	r.drive(func() { r.elections.peerHungUp(2) })
 	r.hear(raftpb.MsgVote, 3, 3, &raftpb.Message{Index: new(uint64(20)), LogTerm: new(uint64(2))})
 	r.sync()
 	r.expectSent(3, raftpb.MsgVoteResp)

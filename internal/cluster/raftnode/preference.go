@@ -26,7 +26,7 @@ func (p *preference) review(status raft.BasicStatus) {
 	n, now := p.node, time.Now()
 	next := raft.None
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
-		next, _ = n.successor()
+		next, _ = n.Succession.successor()
 	}
 	switch priority, eligible := n.Health.Claim(next); {
 	case !eligible || priority <= n.Health.Place.Priority && !n.Health.Leaving() || !n.Health.CanElect():

@@ -144,7 +144,7 @@ func (r *rig) expectSent(to uint64, kind raftpb.MessageType, want ...string) {
 
 // stand makes the node a candidate in term 2.
 func (r *rig) stand() {
-	r.drive(func() { r.chosenTerm = 2 })
+	r.drive(func() { r.elections.chosenTerm = 2 })
 	r.winPreVote()
 }
 

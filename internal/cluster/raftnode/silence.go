@@ -85,7 +85,7 @@ func (s *silence) watch(in *inlet, leader, term uint64) {
 				pause = min(pause, left)
 			} else if gaveUp = !spoke(); gaveUp {
 				n.Logger.Warn("the leader has gone silent", "leader", hexID(leader), "for", time.Since(heard).Round(time.Millisecond).String())
-				n.leaderGone(leader)
+				n.elections.leaderGone(leader)
 			}
 		})
 		if !wait.Sleep(n.ctx, pause) {

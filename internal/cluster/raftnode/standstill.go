@@ -112,7 +112,7 @@ func (s *standstill) attend(ctx context.Context) {
 		n.Logger.Warn("going on without the absent voters: if a running voter's disk was reverted, acknowledged writes may be lost", "because", because)
 		waiving = n.drive(func() {
 			s.waiver = next
-			n.hurryElection(raft.None, campaignDelay)
+			n.elections.hurry(raft.None, campaignDelay)
 		})
 	}
 	for wait.Sleep(ctx, standstillPoll) {

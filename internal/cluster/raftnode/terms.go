@@ -22,7 +22,8 @@ func ElectionsBetween(from, to uint64) uint64 {
 }
 
 // termInPlaceOf returns the term that this node takes where raft would take this one.
-func (n *Node) termInPlaceOf(term uint64) uint64 {
+func (e *elections) termInPlaceOf(term uint64) uint64 {
+	n := e.node
 	if n.Store.Version() >= state.EpochsSince {
 		return term
 	}
@@ -32,12 +33,13 @@ func (n *Node) termInPlaceOf(term uint64) uint64 {
 
 // chooseTerm has a new candidate stand in that term, in place of raft's choice, which
 // must not yet have been saved or sent. It has won its pre-vote, so it needs no other.
-func (n *Node) chooseTerm() {
+func (e *elections) chooseTerm() {
+	n := e.node
 	status := n.raft.BasicStatus()
-	if status.RaftState != raft.StateCandidate || status.GetTerm() == n.chosenTerm {
+	if status.RaftState != raft.StateCandidate || status.GetTerm() == e.chosenTerm {
 		return
 	}
-	if n.chosenTerm = n.termInPlaceOf(status.GetTerm()); n.chosenTerm != status.GetTerm() {
-		n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &n.id, Term: new(n.chosenTerm - 1)})
+	if e.chosenTerm = e.termInPlaceOf(status.GetTerm()); e.chosenTerm != status.GetTerm() {
+		n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &n.id, Term: new(e.chosenTerm - 1)})
 	}
 }

@@ -58,7 +58,7 @@ func (n *Node) tickClocks() {
 	case status.Lead != raft.None && unheard(status.Lead):
 		n.send(alive(n.id, status.Lead))
 		return
-	case status.Lead == raft.None && n.votesAwaitDisks(status):
+	case status.Lead == raft.None && n.elections.votesAwaitDisks(status):
 		return
 	}
 	n.silence.suspect(status)
@@ -76,7 +76,7 @@ func (n *Node) upkeep() {
 		n.expireOffers()
 		n.changes.payMarker()
 		n.changes.promoteLearners()
-		n.handOverIfStalled(status)
+		n.Succession.handOverIfStalled(status)
 	}
 	n.preference.review(status)
 	n.steerTransfer(status)
