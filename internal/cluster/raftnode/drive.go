@@ -54,8 +54,8 @@ func (n *Node) settle() {
 		n.handle(ready)
 		n.prover.review()
 	}
-	if n.refillsDue {
-		n.steerRefills()
+	if n.refills.due {
+		n.refills.steer()
 	}
 }
 
@@ -81,7 +81,7 @@ func (n *Node) handle(ready raft.Ready) {
 			n.send(m)
 		case raftpb.MsgSnap:
 			nameHistory(m, own, ready.Entries)
-			n.offerFile(m)
+			n.offers.send(m)
 		default:
 			n.send(m)
 		}
@@ -105,7 +105,7 @@ func (n *Node) append(m *raftpb.Message) {
 		n.deferred = append(n.deferred, m)
 		return
 	case m.GetSnapshot() != nil:
-		n.beginSwap(m)
+		n.transfer.beginSwap(m)
 		return
 	}
 	n.writer.append(m.GetEntries(), hardState(m))
@@ -174,7 +174,7 @@ func (n *Node) receive(m *raftpb.Message) {
 	}
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
-		n.takeOffer(m)
+		n.transfer.takeOffer(m)
 	case m.GetType() == raftpb.MsgApp && n.transfer.swapping:
 		// It would pile up behind a slow disk. The leader sends it again.
 	case n.onlyCommits(m):
@@ -193,7 +193,7 @@ func (n *Node) receive(m *raftpb.Message) {
 	default:
 		skipCommitted(m, n.raft.BasicStatus().GetCommit())
 		n.step(m)
-		n.refillsDue = n.refillsDue || n.refills[m.GetFrom()] != nil
+		n.refills.due = n.refills.due || n.refills.running[m.GetFrom()] != nil
 	}
 }
 
@@ -221,7 +221,7 @@ func (n *Node) publishRoute() {
 	if now.Leading != before.Leading || now.Term != before.Term {
 		n.termStart = n.Store.LastIndex()
 		n.Barrier.liftTo(n.Barrier.released)
-		clear(n.offers)
+		clear(n.offers.open)
 	}
 	if now.Leader != raft.None && now.Term != n.elections.ledTerm {
 		n.elections.ledTerm = now.Term

@@ -45,7 +45,7 @@ func TestAVoterThatFetchesAFileHoldsNoLogForAnother(t *testing.T) {
 	r.peers.record(2, report{NeedsLogAfter: 1})
 	r.drive(func() {
 		storetest.Equal(t, "the hold", r.logHold(), 1)
-		r.startFetch(9)
+		r.transfer.startFetch(9)
 		storetest.Equal(t, "the hold during a fetch", r.logHold(), store.NoHold)
 	})
 }

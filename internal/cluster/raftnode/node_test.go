@@ -143,7 +143,7 @@ func TestAFileIsNotShownToALeaderOlderThanItsDonor(t *testing.T) {
 	r.sync()
 	r.expectSent(2, raftpb.MsgAppResp)
 	r.hear(raftpb.MsgHeartbeat, 3, 3, &raftpb.Message{})
-	r.drive(func() { r.steerTransfer(r.raft.BasicStatus()) })
+	r.drive(func() { r.transfer.steer(r.raft.BasicStatus()) })
 	r.sync()
 	r.expectSent(3, raftpb.MsgAppResp, "term 3, index 20")
 }

@@ -21,7 +21,7 @@ func (o overtaker) consider(status raft.BasicStatus) {
 	if needs := min(status.GetCommit(), n.Health.Newest()); o.allowed(status) && n.Store.OutweighsFile(needs) {
 		n.Logger.Warn("the unapplied log outweighs a file, as this replica applies too slowly: fetching a file", "have", n.Store.Applier.Applied(), "need", needs)
 		n.transfer.unasked = true
-		n.startFetch(needs)
+		n.transfer.startFetch(needs)
 	}
 }
 
@@ -37,7 +37,7 @@ func (o overtaker) steer(status raft.BasicStatus) {
 		t.cancel()
 	case t.staged == nil:
 	case !wanted:
-		n.dropStaged()
+		n.transfer.dropStaged()
 	case status.GetCommit() >= t.staged.Mark().Index:
 		o.begin()
 	}

@@ -17,10 +17,10 @@ func TestAFileOvertakesOnlyEntriesThatAreKnownToBeCommitted(t *testing.T) {
 	r.drive(func() {
 		storetest.Equal(t, "the file waits", r.transfer.staged != nil, true)
 		storetest.Equal(t, "commit index", r.raft.BasicStatus().GetCommit(), 1)
-		storetest.Equal(t, "the log that peers hold", r.needsLogAfter(), 30)
+		storetest.Equal(t, "the log that peers hold", r.transfer.needsLogAfter(), 30)
 
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), To: &r.id, Term: new(uint64(2)), Commit: new(uint64(30))})
-		r.steerTransfer(r.raft.BasicStatus())
+		r.transfer.steer(r.raft.BasicStatus())
 		storetest.Equal(t, "voters before raft hears that anything is applied", r.raft.Status().Config.Voters.String(), "(1 2)")
 	})
 	r.await(func() bool { return r.raft.BasicStatus().Applied == 30 && !r.transfer.busy() })
@@ -33,5 +33,5 @@ func TestAnUnaskedFileIsDroppedOnceTheApplierHasCaughtUp(t *testing.T) {
 	r.await(func() bool { return r.raft.BasicStatus().Applied == 15 })
 	r.drive(func() { r.transfer.unasked, r.transfer.needs = true, 15 })
 	r.showStaged(20, 2, 2, r.trio...)
-	r.drive(func() { storetest.Equal(t, "the log that peers hold", r.needsLogAfter(), 0) })
+	r.drive(func() { storetest.Equal(t, "the log that peers hold", r.transfer.needsLogAfter(), 0) })
 }

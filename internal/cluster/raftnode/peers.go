@@ -180,7 +180,7 @@ func (p *peers) hold() uint64 {
 func (n *Node) report() report {
 	own, status := n.Health.Report(), n.raft.BasicStatus()
 	return report{
-		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.needsLogAfter(),
+		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.transfer.needsLogAfter(),
 		Fit: own.Fit && !n.Health.Leaving(), Late: own.Late, Vitals: own.Vitals, CanElect: n.Health.CanElect(),
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: n.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
@@ -193,7 +193,7 @@ func (n *Node) report() report {
 func (n *Node) announce() {
 	p := n.peers
 	age := time.Since(p.sentAt)
-	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.needsLogAfter() == 0) && p.sent.Ballot == *p.ballot.Load() {
+	if age < reportAtMostEvery && (p.sent.NeedsLogAfter != 0 || n.transfer.needsLogAfter() == 0) && p.sent.Ballot == *p.ballot.Load() {
 		return
 	}
 	if r := n.report(); r != p.sent || n.Health.PeerAdrift() || age > reportAtLeastEvery-n.HeartbeatInterval {
@@ -227,7 +227,7 @@ func (n *Node) reviewHealth(status raft.BasicStatus) {
 	// A member in dispute serves no better than one that is cut off: nobody asks it for help, and under its lead no lease ages.
 	inTouch = inTouch && !n.Store.Disputed()
 	n.Health.Review(health.Situation{
-		InTouch: inTouch, Fetching: n.needsLogAfter() != 0, Self: n.id, Voters: n.voters,
+		InTouch: inTouch, Fetching: n.transfer.needsLogAfter() != 0, Self: n.id, Voters: n.voters,
 		LeaderHeard: n.inlets.heardAt(status.Lead), MajorityHeard: n.inlets.majorityHeardAt(n.voters),
 	})
 }

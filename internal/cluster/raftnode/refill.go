@@ -46,9 +46,18 @@ type refill struct {
 	cancel context.CancelFunc
 }
 
-// steerRefills keeps a refill running for each follower that raft has nothing more to send to.
-func (n *Node) steerRefills() {
-	n.refillsDue = false
+// refills serves the followers that need old entries. Its fields are used inside drive.
+type refills struct {
+	node    *Node
+	running map[uint64]*refill // by follower
+	// due is set when a follower's need may have changed.
+	due bool
+}
+
+// steer keeps a refill running for each follower that raft has nothing more to send to.
+func (rs *refills) steer() {
+	n := rs.node
+	rs.due = false
 	status, starved := n.raft.BasicStatus(), map[uint64]uint64{}
 	if status.RaftState == raft.StateLeader {
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -57,30 +66,31 @@ func (n *Node) steerRefills() {
 			}
 		})
 	}
-	for id, r := range n.refills {
+	for id, r := range rs.running {
 		if _, still := starved[id]; !still || r.term != status.GetTerm() {
 			r.cancel()
-			delete(n.refills, id)
+			delete(rs.running, id)
 		}
 	}
 	for id, match := range starved {
-		if r := n.refills[id]; r == nil {
-			n.startRefill(id, status.GetTerm(), match)
+		if r := rs.running[id]; r == nil {
+			rs.start(id, status.GetTerm(), match)
 		} else if r.match.Swap(match) != match {
 			r.moved.Raise()
 		}
 	}
 }
 
-func (n *Node) startRefill(to, term, match uint64) {
+func (rs *refills) start(to, term, match uint64) {
+	n := rs.node
 	ctx, cancel := context.WithCancel(n.ctx)
 	r := &refill{to: to, term: term, moved: wait.NewSignal(), cancel: cancel}
 	r.match.Store(match)
-	n.refills[to] = r
+	rs.running[to] = r
 	n.tasks.Go(func() {
 		defer cancel()
 		for ctx.Err() == nil {
-			if err := n.connectRefill(ctx, r); err != nil && ctx.Err() == nil { // a former leader's log may be gone
+			if err := rs.connect(ctx, r); err != nil && ctx.Err() == nil { // a former leader's log may be gone
 				n.stop(fmt.Errorf("read the log: %w", err))
 			}
 			wait.Sleep(ctx, redialPause)
@@ -88,9 +98,10 @@ func (n *Node) startRefill(to, term, match uint64) {
 	})
 }
 
-// connectRefill runs a refill for the life of one connection. A follower that takes
+// connect runs a refill for the life of one connection. A follower that takes
 // no new connection, perhaps for want of descriptors, is refilled on its link.
-func (n *Node) connectRefill(ctx context.Context, r *refill) error {
+func (rs *refills) connect(ctx context.Context, r *refill) error {
+	n := rs.node
 	address, ok := n.links.address(r.to)
 	if !ok {
 		return nil
@@ -99,17 +110,18 @@ func (n *Node) connectRefill(ctx context.Context, r *refill) error {
 	hello.Refill = true
 	conn, err := n.greet(ctx, address, hello)
 	if err != nil {
-		return n.runRefill(ctx, r, n.links.sendMessage)
+		return rs.run(ctx, r, n.links.sendMessage)
 	}
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
 	n.tasks.Go(conn.AwaitClose)
 	var encoded encoder
-	return n.runRefill(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).unpacks()) })
+	return rs.run(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).unpacks()) })
 }
 
-// runRefill sends appends until one is refused or ctx ends. Its error is the disk's.
-func (n *Node) runRefill(ctx context.Context, r *refill, send func(*raftpb.Message) bool) error {
+// run sends appends until one is refused or ctx ends. Its error is the disk's.
+func (rs *refills) run(ctx context.Context, r *refill, send func(*raftpb.Message) bool) error {
+	n := rs.node
 	var (
 		sent     uint64   // the last index that is on its way
 		inFlight []uint64 // where each unacknowledged append ends
@@ -132,7 +144,7 @@ func (n *Node) runRefill(ctx context.Context, r *refill, send func(*raftpb.Messa
 		} else if err != nil {
 			return err
 		}
-		if m := n.refillAppend(r, sent, entries); m == nil || !send(m) {
+		if m := rs.appendOf(r, sent, entries); m == nil || !send(m) {
 			return nil
 		}
 		if len(entries) > 0 {
@@ -154,9 +166,10 @@ func (r *refill) awaitMove(ctx context.Context) bool {
 	return true
 }
 
-// refillAppend returns the append of the entries that follow prev, or nil if the
+// appendOf returns the append of the entries that follow prev, or nil if the
 // log may have changed since the refill began.
-func (n *Node) refillAppend(r *refill, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
+func (rs *refills) appendOf(r *refill, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
+	n := rs.node
 	n.drive(func() {
 		status := n.raft.BasicStatus()
 		prevTerm, err := n.Store.Log.Term(prev)

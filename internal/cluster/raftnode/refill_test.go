@@ -65,16 +65,16 @@ func TestOldEntriesTravelApartAndWithinAWindow(t *testing.T) {
 
 	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(backlogEnd - 1))})
 	r.expectSent(3, raftpb.MsgApp, "term 2, index 60")
-	r.drive(func() { storetest.Equal(t, "refills once raft can send", len(r.refills), 0) })
+	r.drive(func() { storetest.Equal(t, "refills once raft can send", len(r.refills.running), 0) })
 }
 
 func TestADeposedLeaderRefillsNothing(t *testing.T) {
 	r := newRig(t)
 	r.leadWithBacklog()
 	var f *refill
-	r.drive(func() { f = r.refills[3] })
+	r.drive(func() { f = r.refills.running[3] })
 	r.hear(raftpb.MsgHeartbeat, 2, 3, &raftpb.Message{})
-	storetest.Equal(t, "an append after the term has moved", r.refillAppend(f, 1, nil), nil)
+	storetest.Equal(t, "an append after the term has moved", r.refills.appendOf(f, 1, nil), nil)
 }
 
 func TestTheApplierReadsItsBacklogAhead(t *testing.T) {

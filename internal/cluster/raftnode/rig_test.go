@@ -194,6 +194,6 @@ func (r *rig) showStaged(index, term, donorTerm uint64, members ...state.Member)
 	file.Staged, file.DonorTerm = r.disk.Stage(r.t, index, term, members...), donorTerm
 	r.drive(func() {
 		r.transfer.staged = file
-		r.steerTransfer(r.raft.BasicStatus())
+		r.transfer.steer(r.raft.BasicStatus())
 	})
 }

@@ -33,7 +33,7 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	case s.applying:
 		return s.forApplier(lo, hi)
 	case n.raft.BasicStatus().RaftState == raft.StateLeader:
-		n.refillsDue = true
+		n.refills.due = true
 		return nil, nil
 	}
 	return s.read(lo, hi, maxSize) // a node that is told to campaign looks for membership changes

@@ -68,18 +68,18 @@ func (n *Node) tickClocks() {
 // upkeep is the work that is due about once a heartbeat.
 func (n *Node) upkeep() {
 	n.lastUpkeep = time.Now()
-	n.refillsDue = n.refillsDue || len(n.refills) > 0
+	n.refills.due = n.refills.due || len(n.refills.running) > 0
 	n.settle()
 	status := n.raft.BasicStatus()
 	n.reviewHealth(status)
 	if status.RaftState == raft.StateLeader {
-		n.expireOffers()
+		n.offers.expire()
 		n.changes.payMarker()
 		n.changes.promoteLearners()
 		n.Succession.handOverIfStalled(status)
 	}
 	n.preference.review(status)
-	n.steerTransfer(status)
+	n.transfer.steer(status)
 	n.trim()
 	n.publishRoute()
 	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
@@ -101,7 +101,7 @@ func (n *Node) logHold() uint64 {
 	if n.transfer.cancel == nil { // else its own file may need the room, and it is too far behind to feed a peer
 		hold = min(hold, n.peers.hold())
 	}
-	for _, o := range n.offers {
+	for _, o := range n.offers.open {
 		hold = min(hold, o.index)
 	}
 	return hold

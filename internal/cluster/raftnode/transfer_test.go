@@ -17,9 +17,9 @@ func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers(0)), 2)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	for start := range 2 {
-		first, _ := r.pickDonor(start, 0)
+		first, _ := r.fetcher.pickDonor(start, 0)
 		storetest.Equal(t, "first donor", first.Member, 3)
-		second, _ := r.pickDonor(start, 1)
+		second, _ := r.fetcher.pickDonor(start, 1)
 		storetest.Equal(t, "second donor", second.Member, 2)
 	}
 }
@@ -29,7 +29,7 @@ func TestAFetchWaitsForAFollowerToReport(t *testing.T) {
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.hearReport(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	pauses := 0
-	r.awaitHelper(func() bool {
+	r.fetcher.awaitHelper(func() bool {
 		if pauses++; pauses == 2 {
 			r.hearReport(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
 		}
@@ -42,9 +42,9 @@ func TestAFetchSettlesForTheLeader(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	pauses := 0
-	r.awaitHelper(func() bool { pauses++; return true })
+	r.fetcher.awaitHelper(func() bool { pauses++; return true })
 	storetest.Equal(t, "pauses", pauses, helperPauses)
-	donor, _ := r.pickDonor(0, 0)
+	donor, _ := r.fetcher.pickDonor(0, 0)
 	storetest.Equal(t, "donor", donor.Member, 2)
 }
 

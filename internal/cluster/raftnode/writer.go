@@ -203,7 +203,7 @@ func (w *writer) sync() error {
 		n.announce()
 		w.release(covered)
 		if file != nil {
-			n.endSwap(file)
+			n.transfer.endSwap(file)
 		}
 	})
 	return nil

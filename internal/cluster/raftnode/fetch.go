@@ -1,0 +1,97 @@
+package raftnode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A failed fetch is tried again after a pause that grows between these.
+	minFetchPause = 50 * time.Millisecond
+	maxFetchPause = 2 * time.Second
+	// helperPauses is how many redials a fetch waits before it settles for the leader.
+	helperPauses = 6
+)
+
+// A fetcher finds a donor and stages its file, outside drive.
+type fetcher struct{ node *Node }
+
+// fetch tries one donor after another. It returns nil only if ctx ends.
+func (f *fetcher) fetch(ctx context.Context, needs uint64) *fetchedFile {
+	f.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
+	start := rand.IntN(1 << 16)
+	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
+		if donor, ok := f.pickDonor(start, attempt); ok {
+			file, err := f.fetchFrom(ctx, donor, needs)
+			if err == nil {
+				return file
+			}
+			if ctx.Err() == nil {
+				f.node.Logger.Warn("fetching a file failed; trying again", "donor", donor.URL, "error", err)
+			}
+			if errors.Is(err, health.ErrDonorUnfit) {
+				attempt = -1 // it has left the list of followers, so begin that again
+			}
+		}
+		if !wait.Sleep(ctx, pause) {
+			return nil
+		}
+	}
+}
+
+// awaitHelper pauses a few times for a follower to report, and for one in this zone if there is any.
+// After a partition, the leader's link may be back a few redials before the followers'.
+func (f *fetcher) awaitHelper(pause func() bool) {
+	for pauses := 0; pauses < helperPauses && f.node.Health.LacksHelper() && pause(); {
+		pauses++
+	}
+}
+
+// pickDonor goes through the followers that are fit, and then the
+// leader, whose disk and link every write depends on. Before them all comes
+// one that has sent part of a file, unless the trouble was at its end.
+func (f *fetcher) pickDonor(start, attempt int) (peer.Address, bool) {
+	n := f.node
+	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
+		return donor, true
+	}
+	followers := n.Health.Helpers(uint64(start))
+	if i := attempt % (len(followers) + 1); i < len(followers) {
+		return followers[i], true
+	}
+	way, _ := n.Routes.Get()
+	return way.Upstream, way.Upstream.URL != ""
+}
+
+func (f *fetcher) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
+	n := f.node
+	n.Health.SetDonor(donor.Member)
+	defer n.Health.SetDonor(raft.None)
+	ctx, stop := health.WatchDonor(ctx, n.Store.Receiver.Progress, func() bool { return n.Health.HasBetterThan(donor.Member) })
+	defer stop()
+	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
+	if way, _ := n.Routes.Get(); errors.Is(err, epoch.ErrForked) && donor.Member == way.Leader { // a follower may be the one that has forked
+		n.stop(err)
+	}
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	members, err := state.Members(file.View())
+	history, historyErr := state.Epochs(file.View())
+	if err = errors.Join(err, historyErr); err != nil {
+		file.Discard()
+		return nil, err
+	}
+	return &fetchedFile{File: file, members: members, history: history, origin: n.peers.originOf(donor.Member)}, nil
+}
