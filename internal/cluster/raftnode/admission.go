@@ -65,7 +65,7 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err != nil {
 		return nil, err
 	}
-	if index < applicant.Victor.Last || n.forksFrom(applicant.Victor) {
+	if index < applicant.Victor.Last || n.historian.forksFrom(applicant.Victor) {
 		return nil, errOtherHistory
 	}
 	place, err := a.placeOf(ctx, applicant, members)

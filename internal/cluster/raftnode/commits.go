@@ -17,7 +17,8 @@ import (
 type position struct{ Index, Term uint64 }
 
 // positionOf returns an entry's position, which is zero if the log lacks it.
-func (n *Node) positionOf(index uint64) position {
+func (rp *reporter) positionOf(index uint64) position {
+	n := rp.node
 	term, err := n.Store.Log.Term(index)
 	if err != nil || n.transfer.swapping { // the log is then the old one
 		return position{}
@@ -26,15 +27,16 @@ func (n *Node) positionOf(index uint64) position {
 }
 
 // learnCommit takes a peer's word that a change of members is committed.
-func (n *Node) learnCommit(from uint64, r report) {
+func (rp *reporter) learnCommit(from uint64, r report) {
+	n := rp.node
 	// An earlier entry of the same epoch is from the same leader's log.
 	known := position{min(r.Committed.Index, n.Store.LastIndex()), r.Committed.Term}
-	if way, _ := n.Routes.Get(); way.Leader != raft.None || !n.holdsChange(n.Store.Log.HardState().GetCommit(), known.Index) {
+	if way, _ := n.Routes.Get(); way.Leader != raft.None || !rp.holdsChange(n.Store.Log.HardState().GetCommit(), known.Index) {
 		return
 	}
 	n.drive(func() {
 		status := n.raft.BasicStatus()
-		if status.Lead != raft.None || status.GetCommit() >= known.Index || n.positionOf(known.Index) != known || n.Store.History().At(known.Index).ID != r.Epoch {
+		if status.Lead != raft.None || status.GetCommit() >= known.Index || rp.positionOf(known.Index) != known || n.Store.History().At(known.Index).ID != r.Epoch {
 			return
 		}
 		// Raft has no call for this, but an empty append does just that. The peer's
@@ -52,9 +54,9 @@ func (n *Node) learnCommit(from uint64, r report) {
 }
 
 // holdsChange reports whether the entries after one index, up to another, include a change of members.
-func (n *Node) holdsChange(after, last uint64) bool {
+func (rp *reporter) holdsChange(after, last uint64) bool {
 	for after < last {
-		entries, _ := n.Store.Log.Entries(after+1, last+1, searchBytes) // raft reads them too, and reports a failure
+		entries, _ := rp.node.Store.Log.Entries(after+1, last+1, searchBytes) // raft reads them too, and reports a failure
 		if len(entries) == 0 {
 			break
 		}

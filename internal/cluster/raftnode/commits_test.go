@@ -19,9 +19,9 @@ func TestAMemberWithNoLeaderLearnsOfACommittedChangeFromAnyPeer(t *testing.T) {
 	r.expectSent(2, raftpb.MsgAppResp, "term 2, index 2")
 	r.drive(func() { _ = r.raft.ForgetLeader() })
 
-	r.hearReport(3, report{Committed: position{3, 3}, Term: 3})
+	r.reporter.hear(3, report{Committed: position{3, 3}, Term: 3})
 	storetest.Equal(t, "committed on the word of a log that may differ", r.Status().Committed, 1)
-	r.hearReport(2, report{Committed: position{3, 2}, Term: 4})
+	r.reporter.hear(2, report{Committed: position{3, 2}, Term: 4})
 	r.await(func() bool { return len(r.voters) == 2 })
 	r.drive(func() {
 		storetest.Equal(t, "leader", r.raft.BasicStatus().Lead, raft.None)
@@ -38,7 +38,7 @@ func TestARemovedMemberStaysAndReportsItsRemoval(t *testing.T) {
 		t.Fatal("it stopped before any peer had saved its removal")
 	case <-time.After(1500 * time.Millisecond):
 	}
-	r.drive(func() { storetest.Equal(t, "reported", r.report().Committed, position{2, 2}) })
+	r.drive(func() { storetest.Equal(t, "reported", r.reporter.report().Committed, position{2, 2}) })
 }
 
 func TestAMemberIsToldOfItsRemovalOnlyOnceThatIsSaved(t *testing.T) {

@@ -60,7 +60,7 @@ func (n *Node) settle() {
 }
 
 func (n *Node) handle(ready raft.Ready) {
-	n.openEpoch(ready)
+	n.historian.openEpoch(ready)
 	own := datadir.Extend(n.Store.History(), ready.Entries) // appends leave before the log has their entries
 	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {
@@ -167,7 +167,7 @@ func (n *Node) receive(m *raftpb.Message) {
 			n.stop(&store.Doubt{Reason: fmt.Sprintf("the leader knows that this replica saved index %d, but its log ends at %d", m.GetCommit(), last)})
 			return
 		}
-		if err := n.checkLeader(m); err != nil {
+		if err := n.historian.checkLeader(m); err != nil {
 			n.stop(err)
 			return
 		}
@@ -188,7 +188,7 @@ func (n *Node) receive(m *raftpb.Message) {
 	case m.GetType() == raftpb.MsgHeartbeat:
 		n.step(m)
 		if n.raft.BasicStatus().Lead == m.GetFrom() {
-			n.tickWithLeader()
+			n.ticker.followLeader()
 		}
 	default:
 		skipCommitted(m, n.raft.BasicStatus().GetCommit())

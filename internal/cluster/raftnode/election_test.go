@@ -17,7 +17,7 @@ func (r *rig) timeOut() (role raft.StateType) {
 	r.drive(func() {
 		clear(r.lastHeard)
 		for range 3 * r.ElectionTimeout / r.HeartbeatInterval {
-			r.tickClocks()
+			r.ticker.tickClocks()
 		}
 		role = r.raft.BasicStatus().RaftState
 	})
@@ -36,7 +36,7 @@ func TestAFollowerThatIsBehindWithItsLeadersMessagesDoesNotCampaign(t *testing.T
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.expectSent(2, raftpb.MsgHeartbeatResp, "term 2, index 0")
 	r.fallBehindWith(2)
-	r.drive(func() { clear(r.lastHeard); r.tickClocks() })
+	r.drive(func() { clear(r.lastHeard); r.ticker.tickClocks() })
 	r.expectSent(2, raftpb.MsgHeartbeatResp, "term 2, index 0")
 	storetest.Equal(t, "role while behind with the leader", r.timeOut(), raft.StateFollower)
 

@@ -20,9 +20,13 @@ import (
 	"github.com/swapline/swapline/internal/storage/store"
 )
 
+// A historian opens this node's epochs, and compares its history with the leader's.
+type historian struct{ node *Node }
+
 // openEpoch fills the empty entry with which raft begins a leader's term, before that is saved or sent.
 // Raft lets go of the entry once this Ready has been handled, and then reads it from the log.
-func (n *Node) openEpoch(ready raft.Ready) {
+func (h *historian) openEpoch(ready raft.Ready) {
+	n := h.node
 	if ready.SoftState == nil || ready.RaftState != raft.StateLeader || n.Store.Version() < state.EpochsSince {
 		return
 	}
@@ -53,19 +57,19 @@ func nameHistory(m *raftpb.Message, own epoch.History, unsaved []*raftpb.Entry) 
 }
 
 // checkLeader returns a doubt if an append or an offer shows that its leader has another history.
-func (n *Node) checkLeader(m *raftpb.Message) error {
+func (h *historian) checkLeader(m *raftpb.Message) error {
 	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgSnap {
 		return nil
 	}
 	var forked bool
 	if leader, err := epoch.Decode(m.GetContext()); err == nil {
-		forked = n.forksFrom(leader.Leading())
-		if repeated := n.repeatedBy(m); len(repeated) > 0 && !forked {
+		forked = h.forksFrom(leader.Leading())
+		if repeated := h.repeatedBy(m); len(repeated) > 0 && !forked {
 			leader.Digests = datadir.Digest(leader.Digests, repeated)
-			forked = n.forksFrom(leader.Leading())
+			forked = h.forksFrom(leader.Leading())
 		}
 	} else {
-		forked = slices.ContainsFunc(landmarksOf(m), func(l epoch.Landmark) bool { return n.forksFrom(epoch.Entry(l.Index, l.Term, 0)) })
+		forked = slices.ContainsFunc(landmarksOf(m), func(l epoch.Landmark) bool { return h.forksFrom(epoch.Entry(l.Index, l.Term, 0)) })
 	}
 	if !forked {
 		return nil
@@ -75,16 +79,16 @@ func (n *Node) checkLeader(m *raftpb.Message) error {
 }
 
 // repeatedBy returns the entries of an append that raft would pass over, as the log has their indexes and terms.
-func (n *Node) repeatedBy(m *raftpb.Message) []*raftpb.Entry {
-	own, entries := n.Store.History(), m.GetEntries()
+func (h *historian) repeatedBy(m *raftpb.Message) []*raftpb.Entry {
+	own, entries := h.node.Store.History(), m.GetEntries()
 	if i := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return own.At(e.GetIndex()).Term != e.GetTerm() }); i >= 0 {
 		return entries[:i]
 	}
 	return entries
 }
 
-func (n *Node) forksFrom(other epoch.History) bool {
-	return epoch.Compare(n.Store.History(), other) == epoch.Forked
+func (h *historian) forksFrom(other epoch.History) bool {
+	return epoch.Compare(h.node.Store.History(), other) == epoch.Forked
 }
 
 // landmarksOf returns the entries that end or begin a term in an append or an offer. A leader of the third release names no more.
@@ -107,9 +111,10 @@ func landmarksOf(m *raftpb.Message) []epoch.Landmark {
 // sharesHistory reports whether an answer to a poll may confirm a read from this file. It can come before any append.
 // A leader's read index is in its own epoch, unless it has the third release and is applying a long command. Then the file must
 // not be past the index, and some of that leader's entries must be committed here.
-func (n *Node) sharesHistory(t testimony) bool {
+func (h *historian) sharesHistory(t testimony) bool {
+	n := h.node
 	leader := epoch.Entry(t.Commit, t.Term, t.Epoch)
-	if leader.Digests = t.digest; !n.forksFrom(leader) {
+	if leader.Digests = t.digest; !h.forksFrom(leader) {
 		return true
 	}
 	own := n.Store.History()

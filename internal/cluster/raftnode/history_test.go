@@ -180,6 +180,6 @@ func TestABlankMemberKeepsToTheHistoryThatAdmittedIt(t *testing.T) {
 	for id, want := range map[uint64]bool{72: false, 99: true} {
 		probe := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(9))}
 		nameHistory(probe, epoch.Entry(5, 2, id), nil)
-		storetest.Equal(t, "forked", errors.Is((&Node{Options: Options{Store: disk.Store}}).checkLeader(probe), epoch.ErrForked), want)
+		storetest.Equal(t, "forked", errors.Is((&historian{&Node{Options: Options{Store: disk.Store}}}).checkLeader(probe), epoch.ErrForked), want)
 	}
 }

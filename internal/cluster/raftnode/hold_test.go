@@ -44,8 +44,8 @@ func TestAVoterThatFetchesAFileHoldsNoLogForAnother(t *testing.T) {
 	r := newRig(t)
 	r.peers.record(2, report{NeedsLogAfter: 1})
 	r.drive(func() {
-		storetest.Equal(t, "the hold", r.logHold(), 1)
+		storetest.Equal(t, "the hold", r.ticker.logHold(), 1)
 		r.transfer.startFetch(9)
-		storetest.Equal(t, "the hold during a fetch", r.logHold(), store.NoHold)
+		storetest.Equal(t, "the hold during a fetch", r.ticker.logHold(), store.NoHold)
 	})
 }

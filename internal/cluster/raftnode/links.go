@@ -113,7 +113,7 @@ func (ls *links) checkOwnURLs(listed []string) {
 func (ls *links) introduce(s peer.Sighting) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if s.Member == ls.node.id || ls.node.listed(s.Member, greeting{Since: s.Since}) != verdictWelcome {
+	if s.Member == ls.node.id || ls.node.greeter.listed(s.Member, greeting{Since: s.Since}) != verdictWelcome {
 		return
 	}
 	ls.update(s.Member, func(l *link) { l.advertised, l.since = s.PeerURLs, s.Since })
@@ -233,7 +233,7 @@ func (ls *links) maintain(ctx context.Context, l *link) {
 	var complained time.Time
 	for {
 		began := time.Now()
-		conn, err := n.greet(ctx, peer.Address{Member: l.id}, n.greeting())
+		conn, err := n.greeter.greet(ctx, peer.Address{Member: l.id}, n.greeter.greeting())
 		if err == nil {
 			if !complained.IsZero() {
 				n.Logger.Info("reached a peer", "peer", hexID(l.id), "address", conn.RemoteAddr().String())
@@ -305,7 +305,7 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 
 // welcome brings a newly connected peer up to date without waiting for a tick.
 func (n *Node) welcome(l *link) {
-	l.send(n.report().frame())
+	l.send(n.reporter.report().frame())
 	if len(n.polls.waiting) > 0 {
 		n.ask(true)
 	}

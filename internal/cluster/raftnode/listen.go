@@ -50,7 +50,7 @@ func (n *Node) inlet(from uint64) *inlet {
 // serve listens to one peer.
 func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 	n, from := ins.node, conn.Remote.Member
-	hello, ok := n.hearGreeting(ctx, conn)
+	hello, ok := n.greeter.answer(ctx, conn)
 	if !ok {
 		return
 	}
@@ -159,8 +159,8 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 		return err
 	case m == nil:
 		n.witness.Record(from, in.hello.Boot, r.Counter)
-		n.hearReport(from, r)
-		if n.listed(from, in.hello) != verdictWelcome {
+		n.reporter.hear(from, r)
+		if n.greeter.listed(from, in.hello) != verdictWelcome {
 			return errUnlisted
 		}
 	case m.GetFrom() == from && m.GetTo() == n.id: // raft checks neither

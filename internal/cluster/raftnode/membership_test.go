@@ -114,7 +114,7 @@ func TestAMarkerThatAFailedHandOverDroppedIsAppendedAfterIt(t *testing.T) {
 		r.raft.Tick()
 		return r.raft.BasicStatus().LeadTransferee == raft.None
 	})
-	r.drive(r.upkeep)
+	r.drive(r.ticker.upkeep)
 	if last := r.Store.LastIndex(); last != 5 {
 		t.Fatalf("after the hand-over the log ends at %d, with no marker", last)
 	}

@@ -167,7 +167,7 @@ func TestAFileOverrulesWhatWasKnownOfMembersBeforeIt(t *testing.T) {
 func TestAFollowerThatIsBeingFedLeavesItsPollToTheLeader(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 2, 3))
-	r.hearReport(3, report{Applied: 9})
+	r.reporter.hear(3, report{Applied: 9})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err := r.ReadIndex(ctx)

@@ -24,7 +24,7 @@ type Ballot struct {
 // member that has been heard from lately, this one too, and the voters.
 func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) {
 	if *n.peers.ballot.Swap(&own) != own {
-		n.drive(n.announce) // ahead of any change of members that a dispute over it lets in
+		n.drive(n.reporter.announce) // ahead of any change of members that a dispute over it lets in
 	}
 	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
 	for id, r := range n.peers.recent(health.ReportLifetime) {

@@ -258,7 +258,7 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 			t.voters = numbers[4:]
 		}
 		n.drive(func() {
-			if n.sharesHistory(t) {
+			if n.historian.sharesHistory(t) {
 				n.hearAnswer(from, t)
 			}
 		})

@@ -143,7 +143,7 @@ func (p *prover) follow(leader, term uint64) bool {
 		p.askedTerm = term
 		n.ask(false)
 	}
-	last := n.positionOf(n.Store.LastIndex())
+	last := n.reporter.positionOf(n.Store.LastIndex())
 	return p.confirmed && p.recovery.CaughtUp(leader, term, last.Index, last.Term)
 }
 

@@ -106,9 +106,9 @@ func (rs *refills) connect(ctx context.Context, r *refill) error {
 	if !ok {
 		return nil
 	}
-	hello := n.greeting()
+	hello := n.greeter.greeting()
 	hello.Refill = true
-	conn, err := n.greet(ctx, address, hello)
+	conn, err := n.greeter.greet(ctx, address, hello)
 	if err != nil {
 		return rs.run(ctx, r, n.links.sendMessage)
 	}

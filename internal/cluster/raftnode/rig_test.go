@@ -67,7 +67,7 @@ func startRigAt(t *testing.T, version compat.Version, proven bool) *rig {
 		r.finish()
 	})
 	must(t, r.prover.start(proven))
-	must(t, r.awaitVetting())
+	must(t, r.greeter.awaitVetting())
 	must(t, r.startRaft())
 	r.await(func() bool { return r.links.get(2).outbox.Load() != nil && r.links.get(3).outbox.Load() != nil })
 	return r

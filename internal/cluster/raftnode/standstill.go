@@ -62,7 +62,9 @@ func (s *standstill) waived() bool {
 }
 
 // ownTerm returns the term in which this voter's log ends. It is called inside drive.
-func (s *standstill) ownTerm() uint64 { return s.node.positionOf(s.node.Store.LastIndex()).Term }
+func (s *standstill) ownTerm() uint64 {
+	return s.node.reporter.positionOf(s.node.Store.LastIndex()).Term
+}
 
 // latestTerm returns the latest term in which the log of this voter or a connected peer ends.
 func (s *standstill) latestTerm() (term uint64) {

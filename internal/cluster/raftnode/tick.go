@@ -7,18 +7,26 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// keepTime ticks until the node stops. The ticks that a paused process missed
+// A ticker moves raft's clocks, and does the work that is due at each heartbeat. But for run, it is used inside drive.
+type ticker struct {
+	node       *Node
+	next       *time.Timer
+	lastUpkeep time.Time
+}
+
+// run ticks until the node stops. The ticks that a paused process missed
 // are not made up for, so a pause does not end in an election.
-func (n *Node) keepTime() {
-	n.nextTick.Reset(n.HeartbeatInterval)
-	defer n.nextTick.Stop()
+func (t *ticker) run() {
+	n := t.node
+	t.next.Reset(n.HeartbeatInterval)
+	defer t.next.Stop()
 	for {
 		select {
-		case <-n.nextTick.C:
-			n.nextTick.Reset(n.HeartbeatInterval)
+		case <-t.next.C:
+			t.next.Reset(n.HeartbeatInterval)
 			n.drive(func() {
-				n.tickClocks()
-				n.upkeep()
+				t.tickClocks()
+				t.upkeep()
 			})
 		case <-n.ctx.Done():
 			return
@@ -26,12 +34,13 @@ func (n *Node) keepTime() {
 	}
 }
 
-// tickWithLeader lets a heartbeat stand in for a follower's tick, which halves
+// followLeader lets a heartbeat stand in for a follower's tick, which halves
 // its wake-ups while it is idle.
-func (n *Node) tickWithLeader() {
-	n.nextTick.Reset(n.HeartbeatInterval * 3 / 2)
-	if time.Since(n.lastUpkeep) > n.HeartbeatInterval/2 {
-		n.upkeep()
+func (t *ticker) followLeader() {
+	n := t.node
+	t.next.Reset(n.HeartbeatInterval * 3 / 2)
+	if time.Since(t.lastUpkeep) > n.HeartbeatInterval/2 {
+		t.upkeep()
 	}
 }
 
@@ -39,7 +48,8 @@ func (n *Node) tickWithLeader() {
 // this node's own. In a process that is short of processors, timers fire on
 // time while the goroutines that read sockets wait behind thousands of others.
 // Nor does an election time out while its votes are being synced.
-func (n *Node) tickClocks() {
+func (t *ticker) tickClocks() {
+	n := t.node
 	status := n.raft.BasicStatus()
 	unheard := func(id uint64) bool {
 		return time.Since(n.lastHeard[id]) > 2*n.HeartbeatInterval && n.inlet(id).backlogged()
@@ -66,12 +76,13 @@ func (n *Node) tickClocks() {
 }
 
 // upkeep is the work that is due about once a heartbeat.
-func (n *Node) upkeep() {
-	n.lastUpkeep = time.Now()
+func (t *ticker) upkeep() {
+	n := t.node
+	t.lastUpkeep = time.Now()
 	n.refills.due = n.refills.due || len(n.refills.running) > 0
 	n.settle()
 	status := n.raft.BasicStatus()
-	n.reviewHealth(status)
+	n.reporter.reviewHealth(status)
 	if status.RaftState == raft.StateLeader {
 		n.offers.expire()
 		n.changes.payMarker()
@@ -80,23 +91,25 @@ func (n *Node) upkeep() {
 	}
 	n.preference.review(status)
 	n.transfer.steer(status)
-	n.trim()
+	t.trim()
 	n.publishRoute()
 	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
-	n.announce()
-	n.saveEvidence()
+	n.reporter.announce()
+	n.greeter.saveEvidence()
 	n.metrics.observe(status, n.proposals.entries(), n.isLearner())
 }
 
-func (n *Node) trim() {
+func (t *ticker) trim() {
+	n := t.node
 	if n.transfer.swapping {
 		return
 	}
-	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), n.logHold())
+	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), t.logHold())
 }
 
 // logHold returns the index after which others need this node's log.
-func (n *Node) logHold() uint64 {
+func (t *ticker) logHold() uint64 {
+	n := t.node
 	hold := n.Hold()
 	if n.transfer.cancel == nil { // else its own file may need the room, and it is too far behind to feed a peer
 		hold = min(hold, n.peers.hold())

@@ -140,7 +140,7 @@ func (t *transfer) startFetch(needs uint64) {
 	n := t.node
 	ctx, cancel := context.WithCancel(n.ctx)
 	t.needs, t.cancel = needs, cancel
-	n.announce()
+	n.reporter.announce()
 	n.tasks.Go(func() {
 		defer cancel()
 		file := n.fetcher.fetch(ctx, needs)

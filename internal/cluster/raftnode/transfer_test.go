@@ -12,8 +12,8 @@ import (
 // After a partition, a peer's report can arrive before the news that it leads.
 func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 	r := newRig(t)
-	r.hearReport(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
-	r.hearReport(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
+	r.reporter.hear(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
+	r.reporter.hear(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers(0)), 2)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	for start := range 2 {
@@ -27,11 +27,11 @@ func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 func TestAFetchWaitsForAFollowerToReport(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
-	r.hearReport(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
+	r.reporter.hear(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	pauses := 0
 	r.fetcher.awaitHelper(func() bool {
 		if pauses++; pauses == 2 {
-			r.hearReport(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
+			r.reporter.hear(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
 		}
 		return true
 	})
@@ -50,10 +50,10 @@ func TestAFetchSettlesForTheLeader(t *testing.T) {
 
 func TestTheDonorIsAHelperOnlyIfThereIsNoOther(t *testing.T) {
 	r := newRig(t)
-	r.hearReport(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
+	r.reporter.hear(2, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	r.Health.SetDonor(2)
 	storetest.Equal(t, "the only helper", r.Health.Helpers(0)[0].Member, 2)
-	r.hearReport(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
+	r.reporter.hear(3, report{Fit: true, Vitals: health.Vitals{Following: true}})
 	storetest.Equal(t, "helpers", len(r.Health.Helpers(0)), 1)
 	storetest.Equal(t, "the other helper", r.Health.Helpers(0)[0].Member, 3)
 	r.Health.SetDonor(0)

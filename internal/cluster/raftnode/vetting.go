@@ -79,12 +79,17 @@ func membership(members []state.Member, id uint64, peerURLs []string) verdict {
 	return verdictRemoved
 }
 
-func (n *Node) greeting() greeting {
+// A greeter opens links and answers those of its peers. Each end vets the other's disk.
+type greeter struct{ node *Node }
+
+func (g *greeter) greeting() greeting {
+	n := g.node
 	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true, Place: n.Health.Place}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
-func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
+func (g *greeter) greet(ctx context.Context, to peer.Address, hello greeting) (*peer.Conn, error) {
+	n := g.node
 	conn, err := n.Network.Dial(ctx, to, peer.Raft)
 	if err != nil {
 		return nil, err
@@ -107,7 +112,7 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 	}
 	if err == nil {
 		if err = answer.err(conn.Remote.Member); err != nil {
-			n.yield(err)
+			g.yield(err)
 		}
 	}
 	if err != nil {
@@ -121,7 +126,8 @@ func (n *Node) greet(ctx context.Context, to peer.Address, hello greeting) (*pee
 
 // yield stops the node on a peer's word. A sole voter commits by itself, so its disk
 // may hold writes that it has acknowledged and nobody else has.
-func (n *Node) yield(why error) {
+func (g *greeter) yield(why error) {
+	n := g.node
 	if doubt, ok := errors.AsType[*store.Doubt](why); ok {
 		doubt.Keep = doubt.Keep || n.joiner.Alone()
 	}
@@ -129,13 +135,14 @@ func (n *Node) yield(why error) {
 }
 
 // consult greets those who may know that this disk is out of date, only to hear their verdicts.
-func (n *Node) consult() {
-	urls, hello := slices.DeleteFunc(n.joiner.Informants(), func(url string) bool { return !n.trusts(url) }), n.greeting()
+func (g *greeter) consult() {
+	n := g.node
+	urls, hello := slices.DeleteFunc(n.joiner.Informants(), func(url string) bool { return !n.trusts(url) }), g.greeting()
 	hello.Refill = true
 	var greetings sync.WaitGroup
 	for _, url := range urls {
 		greetings.Go(func() {
-			if conn, err := n.greet(n.ctx, peer.Address{URL: url}, hello); err == nil {
+			if conn, err := g.greet(n.ctx, peer.Address{URL: url}, hello); err == nil {
 				_ = conn.Close()
 			}
 		})
@@ -143,8 +150,9 @@ func (n *Node) consult() {
 	greetings.Wait()
 }
 
-// hearGreeting answers a greeting, and reports whether its sender is welcome.
-func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, bool) {
+// answer answers a greeting, and reports whether its sender is welcome.
+func (g *greeter) answer(ctx context.Context, conn *peer.Conn) (greeting, bool) {
+	n := g.node
 	select {
 	case <-n.joined:
 	default:
@@ -165,10 +173,10 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 	third := hello.History.Last == 0
 	barred := third && (conn.OutdatedStranger() || n.forks.InStandoff())
 	if err := n.witness.Check(from, hello.Testimony); err != nil && !barred {
-		n.yield(err)
+		g.yield(err)
 		return greeting{}, false
 	}
-	answer := n.listed(from, hello)
+	answer := g.listed(from, hello)
 	switch {
 	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
 		return greeting{}, false // it would leave, and a crash could make this node need it again
@@ -189,8 +197,8 @@ func (n *Node) hearGreeting(ctx context.Context, conn *peer.Conn) (greeting, boo
 }
 
 // listed checks a peer against the applied membership, if that is new enough to tell.
-func (n *Node) listed(id uint64, hello greeting) verdict {
-	known := n.peers.membership.Load()
+func (g *greeter) listed(id uint64, hello greeting) verdict {
+	known := g.node.peers.membership.Load()
 	if known == nil || known.index < hello.Since {
 		return verdictWelcome
 	}
@@ -198,10 +206,11 @@ func (n *Node) listed(id uint64, hello greeting) verdict {
 }
 
 // awaitVetting opens the links, and returns once enough peers have welcomed them.
-func (n *Node) awaitVetting() error {
+func (g *greeter) awaitVetting() error {
+	n := g.node
 	n.tasks.Go(func() {
 		for wait.Beat(n.ctx, consultInterval) {
-			n.consult()
+			g.consult()
 		}
 	})
 	err := n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
@@ -213,12 +222,13 @@ func (n *Node) awaitVetting() error {
 	if err != nil {
 		return err
 	}
-	n.consult()
+	g.consult()
 	return context.Cause(n.ctx)
 }
 
 // saveEvidence hands the log what has been heard of the peers' disks.
-func (n *Node) saveEvidence() {
+func (g *greeter) saveEvidence() {
+	n := g.node
 	isMember := func(id uint64) bool {
 		_, listed := findMember(n.members, id)
 		return listed

@@ -200,7 +200,7 @@ func (w *writer) sync() error {
 	n.drive(func() {
 		covered := w.covered
 		w.syncing, w.covered = false, nil
-		n.announce()
+		n.reporter.announce()
 		w.release(covered)
 		if file != nil {
 			n.transfer.endSwap(file)

@@ -1,0 +1,122 @@
+package raftnode
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+)
+
+const (
+	// A report goes out when something in it has changed, within these bounds.
+	reportAtMostEvery  = 50 * time.Millisecond
+	reportAtLeastEvery = time.Second
+)
+
+// report is what each member tells all the others, outside raft.
+type report struct {
+	// Counter is the log's, which only grows and is synced before it is told.
+	Counter uint64
+	Applied uint64
+	// NeedsLogAfter, if not zero, asks peers not to trim past it.
+	NeedsLogAfter uint64
+	Fit           bool
+	_             [17]byte // unused
+	Late          health.Delays
+	Vitals        health.Vitals
+	Ballot        Ballot
+	// Origin is that of the file as it is now, which may not be the one that was hashed.
+	Origin uint64
+	// Committed is the last entry that it knows to be committed, in Term.
+	Committed position
+	Term      uint64
+	// Disputed is set while its state waits for an audit's verdict.
+	Disputed bool
+	// Cleared is the index of the last dispute that its state has come through.
+	Cleared uint64
+	// Last is the index at which its log ends, synced or not, and LastTerm that entry's term.
+	Last, LastTerm uint64
+	// Unproven is set until its disk is proven.
+	Unproven bool
+	Waiver   waiver
+	// Epoch is the ID of the epoch of the entry Committed.
+	Epoch uint64
+	// CanElect is set while it hears a majority of the voters.
+	CanElect bool
+	// TimedWait is set if it would give a waiver by itself, after UnprovenWait.
+	TimedWait bool
+}
+
+func (r report) frame() []byte {
+	frame, _ := binary.Append([]byte{frameReport}, binary.BigEndian, r) // fixed-size fields cannot fail
+	return frame
+}
+
+func decodeReport(data []byte) (r report, err error) {
+	_, err = binary.Decode(slices.Concat(data, make([]byte, binary.Size(r))), binary.BigEndian, &r)
+	return r, err
+}
+
+// A reporter sends this node's reports and takes its peers', and keeps the judge informed.
+type reporter struct {
+	node *Node
+	// sent is this node's last report. It is used inside drive.
+	sent   report
+	sentAt time.Time
+}
+
+func (rp *reporter) report() report {
+	n := rp.node
+	own, status := n.Health.Report(), n.raft.BasicStatus()
+	return report{
+		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.transfer.needsLogAfter(),
+		Fit: own.Fit && !n.Health.Leaving(), Late: own.Late, Vitals: own.Vitals, CanElect: n.Health.CanElect(),
+		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
+		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
+		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
+		TimedWait: n.UnprovenWait > 0,
+	}
+}
+
+// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new ballot.
+func (rp *reporter) announce() {
+	n := rp.node
+	age := time.Since(rp.sentAt)
+	if age < reportAtMostEvery && (rp.sent.NeedsLogAfter != 0 || n.transfer.needsLogAfter() == 0) && rp.sent.Ballot == *n.peers.ballot.Load() {
+		return
+	}
+	if r := rp.report(); r != rp.sent || n.Health.PeerAdrift() || age > reportAtLeastEvery-n.HeartbeatInterval {
+		rp.sent, rp.sentAt = r, time.Now()
+		n.links.broadcast(r.frame())
+	}
+}
+
+func (rp *reporter) hear(from uint64, r report) {
+	n := rp.node
+	n.peers.record(from, r)
+	address, _ := n.links.address(from)
+	address.Member = from
+	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
+		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Place: n.Health.PlaceOf(from),
+	})
+	n.prover.hear(from, r)
+	rp.learnCommit(from, r)
+}
+
+// reviewHealth tells the judge what only raft knows.
+func (rp *reporter) reviewHealth(status raft.BasicStatus) {
+	n := rp.node
+	inTouch := status.Lead != raft.None && n.justHeard(status.Lead)
+	if status.RaftState == raft.StateLeader {
+		inTouch = hasMajority(n.voters, n.justHeard)
+	}
+	// A member in dispute serves no better than one that is cut off: nobody asks it for help, and under its lead no lease ages.
+	inTouch = inTouch && !n.Store.Disputed()
+	n.Health.Review(health.Situation{
+		InTouch: inTouch, Fetching: n.transfer.needsLogAfter() != 0, Self: n.id, Voters: n.voters,
+		LeaderHeard: n.inlets.heardAt(status.Lead), MajorityHeard: n.inlets.majorityHeardAt(n.voters),
+	})
+}
