@@ -100,7 +100,9 @@ func (a *agent) dialled(conn client.Conn, pause time.Duration, err error) {
 		return
 	}
 	s := a.shard
-	s.obstacle = err
+	if s.obstacle = err; a.joined && a.watches == nil && !a.lostAt.IsZero() {
+		a.resume(a.home) // its home may have died since it gave up its watches
+	}
 	s.loop.After(pause/2+rand.N(pause), func() {
 		s.whenFree(func() { a.dial(min(2*pause, longestRedial)) })
 	})
