@@ -48,16 +48,17 @@ func (l tortureLoad) load() torture.Load {
 type tortureRun struct {
 	tortureLoad
 	tortureOutput
-	Voters       int           `default:"5" enum:"3,5,7" help:"Voters in each cluster: 3, 5 or 7."`
-	ReadReplicas int           `help:"Read replicas in each cluster."`
-	Secure       bool          `help:"Use TLS for clients and peers, and turn authentication on."`
-	Faults       []string      `help:"Kinds of fault to use. Default: all that this build has. An unknown name lists them."`
-	Rest         time.Duration `help:"Pause up to this much longer between faults, so that replicas also reach a steady state."`
-	Runs         int           `default:"1" help:"How many clusters to run, each with the next seed."`
-	Parallel     int           `default:"1" help:"How many of them run at once."`
-	Server       []string      `sep:" " help:"The server's command, such as 'etcd'. Default: this program's serve."`
-	Dir          string        `type:"existingdir" help:"Where to make each run's directory. Default: the temporary directory."`
-	Keep         bool          `help:"Keep the history, logs and data of runs that pass, too."`
+	Voters          int           `default:"5" enum:"3,5,7" help:"Voters in each cluster: 3, 5 or 7."`
+	ReadReplicas    int           `help:"Read replicas in each cluster."`
+	PartialReplicas int           `help:"Further read replicas in each cluster, which hold only some prefixes."`
+	Secure          bool          `help:"Use TLS for clients and peers, and turn authentication on."`
+	Faults          []string      `help:"Kinds of fault to use. Default: all that this build has. An unknown name lists them."`
+	Rest            time.Duration `help:"Pause up to this much longer between faults, so that replicas also reach a steady state."`
+	Runs            int           `default:"1" help:"How many clusters to run, each with the next seed."`
+	Parallel        int           `default:"1" help:"How many of them run at once."`
+	Server          []string      `sep:" " help:"The server's command, such as 'etcd'. Default: this program's serve."`
+	Dir             string        `type:"existingdir" help:"Where to make each run's directory. Default: the temporary directory."`
+	Keep            bool          `help:"Keep the history, logs and data of runs that pass, too."`
 }
 
 func (c *tortureRun) Run(ctx context.Context) error {
@@ -65,6 +66,7 @@ func (c *tortureRun) Run(ctx context.Context) error {
 		Load: c.load(), Command: c.Server, Voters: c.Voters, ReadReplicas: c.ReadReplicas,
 		Secure: c.Secure, Faults: c.Faults, Duration: c.Duration, Rest: c.Rest,
 	}
+	options.PartialReplicas = max(c.PartialReplicas, 0)
 	if len(c.Server) == 0 {
 		self, err := os.Executable()
 		if err != nil {

@@ -9,5 +9,5 @@ import (
 
 // ownDisks returns the disks on which a run puts this program's servers.
 func ownDisks(options torture.Options) (torture.Disks, error) {
-	return simulated.NewDisks(options.Dir, options.Voters+options.ReadReplicas)
+	return simulated.NewDisks(options.Dir, options.Voters+options.ReadReplicas+options.PartialReplicas)
 }

@@ -74,6 +74,9 @@ func hashLocal[R response](ctx context.Context, s *server, request proto.Message
 	if err := s.authorizeRoot(ctx); err != nil {
 		return none, err
 	}
+	if s.replica.Partial() {
+		return none, replica.ErrPartial
+	}
 	reply, err := s.reads.Inspect(ctx, request)
 	return signed[R](s, reply, err)
 }

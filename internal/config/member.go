@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -40,14 +41,15 @@ type Member struct {
 type Membership struct {
 	StoreID state.StoreID `placeholder:"ID" help:"The store that it belongs to, from swapline init. An empty disk then joins only that store, and founds none."`
 
-	InitialCluster      string `placeholder:"NAME=URL,..." help:"Every voter's name and peer URL (default: this replica alone)."`
-	InitialClusterState string `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
-	InitialClusterToken string `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
-	Follow              URLs   `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
-	FanOut              uint8  `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
-	LeaderPriority      uint16 `placeholder:"N" help:"The fit voter with the highest priority leads (default: 0)."`
-	HeartbeatInterval   uint32 `default:"100" help:"Milliseconds between a leader's heartbeats."`
-	ElectionTimeout     uint32 `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
+	InitialCluster      string   `placeholder:"NAME=URL,..." help:"Every voter's name and peer URL (default: this replica alone)."`
+	InitialClusterState string   `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
+	InitialClusterToken string   `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
+	Follow              URLs     `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
+	FollowPrefix        []string `placeholder:"PREFIX" help:"Have this read replica hold only the keys under these prefixes, and pass other requests up."`
+	FanOut              uint8    `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
+	LeaderPriority      uint16   `placeholder:"N" help:"The fit voter with the highest priority leads (default: 0)."`
+	HeartbeatInterval   uint32   `default:"100" help:"Milliseconds between a leader's heartbeats."`
+	ElectionTimeout     uint32   `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
 
 	UnprovenWait time.Duration `placeholder:"TIME" help:"How long a bare majority waits for another voter after a reboot. If it goes on and a volume was reverted, writes can be lost (default: until 'swapline resume')."`
 
@@ -115,6 +117,9 @@ func (c *Membership) complete(m *Member) error {
 	if len(c.Follow) > 0 && c.LeaderPriority != 0 {
 		return errors.New("--follow and --leader-priority are both set: a read replica never leads")
 	}
+	if err := c.checkPrefixes(); err != nil {
+		return err
+	}
 	voters, err := parseVoters(c.InitialCluster)
 	if err != nil {
 		return fmt.Errorf("--initial-cluster: %w", err)
@@ -173,5 +178,21 @@ func parseVoters(entries string) (map[string]URLs, error) {
 // AfterApply is kong's hook. It sees the flags that were given, on the command line or elsewhere.
 func (c *Membership) AfterApply(command *kong.Context) error {
 	c.ElectionTimeoutGiven = slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "election-timeout" })
+	return nil
+}
+
+// mostPrefixBytes bounds --follow-prefix in all, since it travels with every request for a feed and every census.
+const mostPrefixBytes = 4096
+
+func (c *Membership) checkPrefixes() error {
+	switch all := strings.Join(c.FollowPrefix, ","); {
+	case len(c.FollowPrefix) == 0:
+	case len(c.Follow) == 0:
+		return errors.New("--follow-prefix is set without --follow: only a read replica can hold part of the keys")
+	case slices.Contains(c.FollowPrefix, ""):
+		return errors.New("--follow-prefix has an empty prefix: to hold every key, drop the flag")
+	case len(all) > mostPrefixBytes || !utf8.ValidString(all):
+		return fmt.Errorf("--follow-prefix must be UTF-8, of at most %d bytes in all", mostPrefixBytes)
+	}
 	return nil
 }

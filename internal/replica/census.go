@@ -23,7 +23,7 @@ func (t censusTaker) card() census.Card {
 	}
 	return census.Card{
 		ID: t.store.Identity().Member, Name: c.Name, Zone: c.Place.Zone, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, ReadReplica: t.follower != nil,
-		Fit: fit && t.reads.CaughtUp() && !t.health.Leaving(), Watches: int(t.ResumableWatches.Load()),
+		Prefixes: c.Prefixes, Fit: fit && t.reads.CaughtUp() && !t.health.Leaving(), Watches: int(t.ResumableWatches.Load()),
 	}
 }
 

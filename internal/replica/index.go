@@ -50,7 +50,11 @@ func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (ui
 // askIndex is refused by any other run of that replica, unless run is zero.
 func (u upstream) askIndex(ctx context.Context, to peer.Address, run uint64, header []byte) (index uint64, err error) {
 	own := u.store.History()
-	reply, err := u.callUp(ctx, to, peer.CallReadIndex, binary.BigEndian.AppendUint64(header, run))
+	body := binary.BigEndian.AppendUint64(header, run)
+	if u.Partial() {
+		body = binary.BigEndian.AppendUint64(body, u.store.Identity().Member)
+	}
+	reply, err := u.callUp(ctx, to, peer.CallReadIndex, body)
 	if err == nil {
 		_, err = binary.Decode(reply, binary.BigEndian, &index)
 	}

@@ -39,6 +39,9 @@ func (r *Replica) Defragment(ctx context.Context, c state.Credential) error {
 // Checkpoint pins a whole file, for a backup. It has every write acknowledged
 // before the call: a replica that is cut off would hand out old ones unnoticed.
 func (r *Replica) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
+	if r.Partial() {
+		return nil, ErrPartial
+	}
 	index, err := r.reads.AwaitIndex(batch.Prompt)
 	if err != nil || !r.Verdict().TrustsFile() {
 		return nil, errNoBackup

@@ -24,6 +24,7 @@ func (r *Replica) servePeers() {
 		peer.CallReadKeys:      r.reads.ServeKeyReads,
 		peer.CallScan:          r.reads.ServeScan,
 		peer.CallEndScan:       r.reads.ServeEndScan,
+		peer.CallOutside:       r.lendOutside,
 		peer.CallReply:         r.writes.ServeReply,
 		peer.CallFate:          r.writes.ServeFate,
 		peer.CallTimers:        renewals{r}.lendTimers,
@@ -39,9 +40,15 @@ func (r *Replica) servePeers() {
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
 		peer.CallChangeMembers: r.forLeader(r.settling(r.serveChangeMembers)),
 	} {
+		if r.Partial() && method != peer.CallReport { // it must never pass for a replica with a whole file
+			continue
+		}
 		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
 			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
 				return nil, raftnode.ErrNotLeader
+			}
+			if method != peer.CallReadIndex {
+				defer r.sifter.Answered(from.Member)
 			}
 			return handler(ctx, body)
 		})
@@ -50,6 +57,9 @@ func (r *Replica) servePeers() {
 		Backend: r.store.Backend, Ready: r.mayDonate, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		Term: func() uint64 { return r.store.Log.HardState().GetTerm() },
 	})
+	if r.Partial() {
+		return
+	}
 	r.network.Handle(peer.Events, r.lendEvents)
 	r.network.Handle(peer.Snapshot, func(ctx context.Context, conn *peer.Conn) {
 		_ = r.donor.Serve(ctx, conn) // both ends have logged it
@@ -77,13 +87,16 @@ func (r *Replica) forLeader(handler callHandler) callHandler {
 }
 
 // serveReadIndex refuses a read replica that compared its history with an earlier run's, since
-// a rollback may have given the index another meaning. Earlier releases name no run.
+// a rollback may have given the index another meaning. Earlier releases name no run. A partial replica adds its ID.
 func (r *Replica) serveReadIndex(ctx context.Context, body []byte) ([]byte, error) {
 	var run uint64
 	if _, err := binary.Decode(body, binary.BigEndian, &run); err == nil && run != 0 && run != r.feeds.Run {
 		return nil, raftnode.ErrNotLeader
 	}
 	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
+	if len(body) >= 16 && err == nil {
+		index, err = r.milestoneFor(ctx, binary.BigEndian.Uint64(body[8:]), index)
+	}
 	return r.store.History().Recent().DigestedAt(index).Append(binary.BigEndian.AppendUint64(nil, index)), err
 }
 

@@ -48,7 +48,7 @@ func (s *shortcut) rest(now time.Time) {
 // tryShortcut finds the index for a round of so many reads, if that may ask the voter and it answers.
 func (u upstream) tryShortcut(ctx context.Context, reads int, pace batch.Pace) (uint64, bool) {
 	way, _ := u.routes.Get()
-	if way.Voter.URL == "" || reads < shortcutCrowd {
+	if way.Voter.URL == "" || reads < shortcutCrowd || u.Partial() { // only its upstream can send a partial replica the index as a milestone
 		return 0, false
 	}
 	limit := max(shortcutLimit, u.Distance())

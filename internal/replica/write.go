@@ -34,11 +34,11 @@ func (r *Replica) wireWrites() {
 func (r *Replica) noteJob() {
 	view := r.PinLocal()
 	defer view.Release()
-	id, err := state.JobIn(view)
+	now, err := state.MilestoneOf(view)
 	if err != nil {
 		r.stop(err)
 	}
-	r.writes.NoteJob(id)
+	r.writes.NoteJob(now.Job)
 }
 
 // lingers are the spacings of relaxed batches, as multiples of [cores.Linger]: none at

@@ -25,6 +25,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // heapShare is the part of a container's memory at which Go starts to collect
@@ -158,6 +159,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Unlisted:              set.InitialCluster == "",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
+		Prefixes:              state.NewPrefixes(set.FollowPrefix...),
 		WholeFiles:            set.WholeFiles,
 		FanOut:                int(set.FanOut),
 		Place:                 health.Place{Zone: set.Zone, Priority: set.LeaderPriority},

@@ -18,7 +18,11 @@ import (
 type Effects struct {
 	Events []Event
 	// EventsOmitted is set if they were too many to keep. [History] has them.
-	EventsOmitted  bool
+	EventsOmitted bool
+	// EventsFrom is set for a partial file, where a revision may have no event. It is the first that Events cover.
+	EventsFrom int64
+	// Common is what the applier has found with [CommonChanges].
+	Common         []CommonEntry
 	Leases         []LeaseChange
 	MembersChanged bool
 	AuthChanged    bool

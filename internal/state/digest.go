@@ -40,6 +40,10 @@ func (p digestPage) at(index uint64) epoch.Digests {
 	return epoch.DigestAt(index, epoch.Digest(binary.BigEndian.Uint32(p.sums[(index-p.first())*sumSize:])))
 }
 
+func appendSum(sums []byte, sum epoch.Digest) []byte {
+	return binary.BigEndian.AppendUint32(sums, uint32(sum))
+}
+
 func (p digestPage) store(b *backend.Batch, key []byte) {
 	stored := make([]byte, 0, pageHeader+len(p.sums))
 	for _, field := range [...]uint64{p.last, uint64(p.revision), p.revisedAt} {
@@ -95,20 +99,13 @@ func DigestedFor(r backend.Reader, own, other epoch.History) (epoch.History, err
 	return own, err
 }
 
-// LacksRevisions reports whether a newer file has not gone on from the older one's last revision.
-// It cannot tell if it is compacted past that revision, and then no watcher goes on from there.
+// LacksRevisions is [Milestone.LackedBy] for an older file.
 func LacksRevisions(newer, older backend.Reader) (bool, error) {
-	open, err := loadPage(older, schema.DigestKey)
-	if open.revisedAt == 0 || open.revisedAt > newer.Mark().Index {
-		return false, err
-	}
-	want, err := DigestAt(older, open.revisedAt)
+	last, err := MilestoneOf(older)
 	if err != nil {
 		return false, err
 	}
-	got, err := DigestAt(newer, open.revisedAt)
-	compacted := len(got.Sums) == 0 && open.compactedIn(newer)
-	return err == nil && !compacted && !slices.Equal(got.Sums, want.Sums), err
+	return last.LackedBy(newer)
 }
 
 // compactedIn reports whether the file refuses a watcher that has had all of the page's revisions.
@@ -143,7 +140,7 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 			open.revision, open.revisedAt = entry.Revision, open.last
 		}
 		sum += entry.Sum
-		open.sums = binary.BigEndian.AppendUint32(open.sums, uint32(sum))
+		open.sums = appendSum(open.sums, sum)
 	}
 	if open.store(b, schema.DigestKey); closed == 0 {
 		return nil

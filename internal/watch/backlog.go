@@ -21,7 +21,7 @@ const (
 // so one goroutine would be slower than a client. Several each read a stretch of revisions, of about one excerpt.
 type backlog struct {
 	view    *backend.View
-	prevKV  bool
+	want    Want
 	length  int64 // of the next stretch
 	stopped chan struct{}
 }
@@ -41,7 +41,7 @@ type reading struct {
 
 // eachExcerpt lends visit every excerpt from a Want up to the view's revision, in order.
 func eachExcerpt(view *backend.View, want Want, visit func(excerpt []byte) error) error {
-	b := backlog{view: view, prevKV: want.PrevKV}
+	b := backlog{view: view, want: want}
 	first := b.read(want.From, math.MaxInt64, largestExcerpt)
 	if err := b.use(first, visit); err != nil || first.next == 0 { // as when the borrower is level
 		return err
@@ -86,8 +86,9 @@ func (b *backlog) useAll(s stretch, visit func([]byte) error) error {
 }
 
 func (b *backlog) read(from, end int64, most int) (r reading) {
-	r.from = from
-	r.excerpt, r.next, r.err = appendExcerpt(peer.Borrow(excerptBytes), b.view, Want{From: from, PrevKV: b.prevKV}, end, most)
+	want := b.want
+	r.from, want.From = from, from
+	r.excerpt, r.next, r.err = appendExcerpt(peer.Borrow(excerptBytes), b.view, want, end, most)
 	return r
 }
 

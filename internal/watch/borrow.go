@@ -87,7 +87,7 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	var wanted bool
 	h.await(func() {
 		if asked.Want.From, wanted = choose(); wanted {
-			h.promised = append(h.promised, asked.Want.From)
+			h.promised, asked.Want.Within = append(h.promised, asked.Want.From), h.opts.Held
 			asked.Want.PrevKV, asked.Want.AuthRevision, asked.Claims = h.wantPrevKV > 0, h.checked.AuthRevision, h.claims()
 		}
 	})

@@ -23,16 +23,27 @@ const (
 
 // place puts a watcher in the cohort of its cursor.
 func (h *Hub) place(w *watcher) {
-	if w.next > h.head() {
+	switch {
+	case w.outside:
+		h.outside.arriving.add(w)
+		h.outside.hurry()
+	case w.next > h.head():
 		h.current.add(w)
-	} else {
+	default:
 		h.late.at(w.next).add(w)
 	}
 }
 
+func (h *Hub) cohortsOf(w *watcher) *cohorts {
+	if w.outside {
+		return &h.outside.cohorts
+	}
+	return &h.late
+}
+
 // stall takes a watcher out of its cohort, to wait at a revision: for room in its outbox, or for its rights to be checked.
 func (h *Hub) stall(w *watcher, next int64) {
-	h.late.remove(w)
+	h.cohortsOf(w).remove(w)
 	if w.next = next; w.stream.stalled == nil {
 		w.stream.stalled = map[*watcher]struct{}{}
 	}
@@ -41,7 +52,7 @@ func (h *Hub) stall(w *watcher, next int64) {
 
 // resume follows a stall.
 func (h *Hub) resume(s *Stream) {
-	if s.doubted() {
+	if s.doubted() || h.outside.pauses[s] != nil {
 		return
 	}
 	for w := range s.stalled {
@@ -135,19 +146,25 @@ func (h *Hub) passOverExcerpt(x *excerpt, from int64) (end int64) {
 // reaches leave as one, so they share every later pass. replay offers
 // the events, and returns the first revision that it left out.
 func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery) int64) {
-	first, past := h.late.between(from, end)
-	if first == past {
+	if _, some := h.late.lowest(from, end); !some {
 		return
 	}
-	d := delivery{hub: h, encoder: encoder{reader: reader}, cohort: &cohort{}, ahead: h.late[first:past]}
+	if passed, end := h.late.pass(h, reader, from, end, replay); end > h.head() {
+		h.current = h.current.merge(passed)
+	} else if len(passed.members) > 0 {
+		h.late.put(passed)
+	}
+}
+
+// pass takes out the cohorts that it reaches, and returns them as one, with their cursor.
+func (cs *cohorts) pass(h *Hub, reader backend.Reader, from, end int64, replay func(*delivery) int64) (*cohort, int64) {
+	first, past := cs.between(from, end)
+	d := delivery{hub: h, encoder: encoder{reader: reader}, cohort: &cohort{}, ahead: (*cs)[first:past]}
 	end = replay(&d)
 	d.gather(end, end)
-	h.late = slices.Delete(h.late, first, past-len(d.ahead))
-	if d.finish(end); end > h.head() {
-		h.current = h.current.merge(d.cohort)
-	} else if len(d.cohort.members) > 0 {
-		h.late.put(d.cohort)
-	}
+	*cs = slices.Delete(*cs, first, past-len(d.ahead))
+	d.finish(end)
+	return d.cohort, end
 }
 
 // readRevisions lends the events of [from, end) to visit. It stops between two revisions
@@ -169,23 +186,35 @@ func readRevisions(r backend.Reader, from, end int64, budget int, enough func(re
 
 // cancelCompacted ends the cohorts whose cursors lie in [from, gone). Their clients start
 // again at the floor that they are told, so that is the file's if the file has compacted more.
-func (h *Hub) cancelCompacted(from, gone int64) {
-	first, past := h.late.between(from, gone)
+func (h *Hub) cancelCompacted(from, gone int64) { h.cancelCohorts(&h.late, from, gone, gone) }
+
+func (h *Hub) cancelCohorts(among *cohorts, from, end, floor int64) {
+	first, past := among.between(from, end)
 	if first == past {
 		return
 	}
-	view := h.opts.Pin()
-	floor := max(gone, view.Mark().Floor)
-	view.Release()
+	floor = max(floor, h.floor())
 	var ending []*watcher
-	for _, c := range h.late[first:past] {
+	for _, c := range (*among)[first:past] {
 		ending = append(ending, c.members...)
 	}
-	h.late = slices.Delete(h.late, first, past)
+	*among = slices.Delete(*among, first, past)
 	for _, w := range ending {
-		response := newResponse(w.id, h.head())
-		response.CompactRevision = floor
-		w.cancel(response)
-		h.metrics.compacted.Inc()
+		w.endCompacted(floor)
 	}
+}
+
+func (w *watcher) endCompacted(floor int64) {
+	h := w.stream.hub
+	response := newResponse(w.id, h.head())
+	response.CompactRevision = floor
+	w.cancel(response)
+	h.metrics.compacted.Inc()
+}
+
+// floor is the file's.
+func (h *Hub) floor() int64 {
+	view := h.opts.Pin()
+	defer view.Release()
+	return view.Mark().Floor
 }

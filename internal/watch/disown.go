@@ -39,8 +39,4 @@ func (w *watcher) resumesLostHistory(now int64) bool {
 }
 
 // hasCompacted reports whether a watcher from a revision ends as compacted anyway, and is then told the floor.
-func (h *Hub) hasCompacted(revision int64) bool {
-	view := h.opts.Pin()
-	defer view.Release()
-	return revision < view.Mark().Floor
-}
+func (h *Hub) hasCompacted(revision int64) bool { return revision < h.floor() }

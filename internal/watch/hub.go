@@ -37,6 +37,7 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -61,6 +62,8 @@ var errUnreadable = status.Error(codes.Unavailable, "swapline: this replica cann
 // Options connects a Hub to its replica.
 type Options struct {
 	Pin func() *backend.View
+	// Held, unless it is nil, has the only keys whose events are in the file. [Hub.ServeOutside] must then run.
+	Held schema.SpanSet
 	// Ready is false while nothing may be served from the file. Streams are refused meanwhile, unless a peer lends their events.
 	Ready func() bool
 	// Revision is the newest that the replica holds or has shown. A watch "from now" starts after it.
@@ -96,12 +99,14 @@ type Hub struct {
 	watcherPool *memory.Pool
 
 	changes changeLog
+	grace   grace
 
 	// Owned by Run.
 	current  *cohort // the watchers that are not behind
 	streams  map[*Stream]struct{}
 	watchers int
 	late     cohorts // the watchers that are behind, and not known to lack room
+	outside  outsiders
 	shelf    shelf
 	promised []int64 // where each request to a peer that is under way began
 	sweep    int64   // where the next pass over history looks for cursors
@@ -124,6 +129,7 @@ func NewHub(opts Options) *Hub {
 		streams:     map[*Stream]struct{}{},
 		doubted:     map[*Stream]struct{}{},
 		dependents:  dependents{},
+		outside:     outsiders{pauses: map[*Stream]*pause{}, reached: wait.NewSignal()},
 		watcherPool: memory.NewPool(memory.Budget(allWatcherBytes)),
 	}
 	h.ledger.account = opts.Memory.NewAccount()
@@ -140,10 +146,13 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 	if fx.AuthChanged {
 		h.changes.note(authRevision(view), fx.Recheck)
 	}
-	if !h.listening.Load() || len(fx.Events) == 0 && !fx.AuthChanged {
+	if !h.listening.Load() || len(fx.Events) == 0 && !fx.AuthChanged && fx.EventsFrom == 0 {
 		return
 	}
 	published := batch{view: view, events: slices.Clone(fx.Events), authChanged: fx.AuthChanged, recheck: slices.Clone(fx.Recheck)}
+	if published.from = fx.EventsFrom; published.from == 0 && len(fx.Events) > 0 {
+		published.from = fx.Events[0].Kv.ModRevision
+	}
 	h.inbox.put(func(w *work) { w.add(published) })
 }
 
@@ -194,6 +203,7 @@ func (h *Hub) do(w work, limit time.Duration) (done bool) {
 	}
 	if w.jumped || len(w.batches) > 0 || h.unsettled {
 		h.settleDoubts()
+		h.outside.reached.Raise()
 	}
 	began := time.Now()
 	for i, task := range w.tasks {
@@ -208,7 +218,7 @@ func (h *Hub) do(w work, limit time.Duration) (done bool) {
 // head is the revision up to which the current watchers have had everything.
 func (h *Hub) head() int64 { return h.current.next - 1 }
 
-func (h *Hub) countBehind() int { return h.watchers - len(h.current.members) }
+func (h *Hub) countBehind() int { return h.watchers - len(h.current.members) - h.outside.count }
 
 func (h *Hub) stop(cause error) {
 	h.inbox.close()
@@ -222,6 +232,7 @@ func (h *Hub) stop(cause error) {
 	}
 	h.tails.pins.Close()
 	h.shelf.clear()
+	h.grace.end()
 }
 
 // advance takes the applier's batches. They make one delivery, so a hub that is late sends fewer responses.
@@ -237,7 +248,7 @@ func (h *Hub) advance(batches []batch) {
 		}
 		switch revision := b.view.Mark().Revision; {
 		case revision < next:
-		case len(b.events) > 0 && b.events[0].Kv.ModRevision <= next:
+		case b.from != 0 && b.from <= next:
 			d.reader = b.view
 			d.offerAll(b.events, next)
 			next = revision + 1
@@ -277,15 +288,6 @@ func (h *Hub) skipTo(revision int64) {
 	}
 	if len(left.members) > 0 {
 		h.late.put(left)
-	}
-}
-
-func (h *Hub) reportProgress() {
-	for w := range h.all {
-		if w.wantsProgress && !w.heard && w.current() && w.stream.out.length() < maxUnsent {
-			w.stream.reply(newResponse(w.id, h.head()))
-		}
-		w.heard = false
 	}
 }
 
@@ -338,6 +340,9 @@ func (h *Hub) add(w *watcher) {
 	if w.prevKV {
 		h.wantPrevKV++
 	}
+	if w.outside {
+		h.outside.count++
+	}
 	if w.stream.creates++; w.stream.doubted() {
 		h.stall(w, w.next)
 	} else {
@@ -346,7 +351,9 @@ func (h *Hub) add(w *watcher) {
 }
 
 func (h *Hub) remove(w *watcher) {
-	h.late.remove(w)
+	if h.cohortsOf(w).remove(w); w.outside {
+		h.outside.count, h.outside.spans = h.outside.count-1, nil
+	}
 	delete(w.stream.stalled, w)
 	if delete(w.stream.watchers, w.id); len(w.stream.watchers) == 0 {
 		delete(h.doubted, w.stream)

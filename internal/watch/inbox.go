@@ -23,6 +23,7 @@ const (
 type batch struct {
 	view        *backend.View // retained
 	events      []state.Event
+	from        int64 // the first revision that the events cover, or zero
 	authChanged bool
 	recheck     []auth.Subject
 }

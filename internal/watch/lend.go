@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -28,6 +29,8 @@ const (
 type Want struct {
 	From   int64
 	PrevKV bool
+	// Within, unless it is nil, has the only keys that the borrower needs.
+	Within schema.SpanSet
 	// AuthRevision names the permissions that the hub's watchers were checked against.
 	AuthRevision uint64
 }
@@ -36,6 +39,15 @@ var (
 	errHugeRevision = errors.New("a revision is too large to lend")
 	errNotLending   = errors.New("this replica is behind too")
 )
+
+// A hugeRevision is errHugeRevision, with the event for which there was no more room.
+type hugeRevision struct {
+	revision int64
+	key      string
+}
+
+func (hugeRevision) Error() string { return errHugeRevision.Error() }
+func (hugeRevision) Unwrap() error { return errHugeRevision }
 
 // appendExcerpt answers a Want with whole revisions before end, as an encoded WatchResponse. Its header
 // says through which, Fragment that there are more, and CompactRevision that From is gone.
@@ -52,9 +64,11 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes i
 		end, err := readRevisions(r, want.From, min(end, want.From+passEvents, mark.Revision+1), passEvents,
 			func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
 			func(event state.Event) {
-				if len(b) > mostBytes {
-					e.fail(errHugeRevision)
-				} else {
+				switch {
+				case e.err != nil, want.Within != nil && !want.Within.Holds(event.Kv.Key):
+				case len(b) > mostBytes:
+					e.fail(hugeRevision{event.Kv.ModRevision, string(event.Kv.Key)})
+				default:
 					b = e.append(b, event, want.PrevKV)
 				}
 			})

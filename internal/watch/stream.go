@@ -68,6 +68,7 @@ type watcher struct {
 	next                               int64
 	heard                              bool // has had events since the last periodic progress
 	oneKey, mayFragment, wantsProgress bool
+	outside                            bool // the file lacks some of its keys
 
 	selection
 	cohort     *cohort // nil while it is stalled
@@ -123,6 +124,8 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 	s.reply(response)
 	if s.hub.add(w); w.resumesLostHistory(now) && !s.hub.hasCompacted(w.next) {
 		w.disown()
+	} else if w.outside && s.hub.hasCompacted(w.next) { // the upstream may have the revision for a little longer
+		w.endCompacted(s.hub.floor())
 	} else if !sure {
 		s.hub.doubt(s)
 	}
@@ -141,6 +144,9 @@ func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher 
 		stream:    s, id: request.WatchId,
 		next: request.StartRevision, firstProgress: request.StartRevision,
 		oneKey: len(request.RangeEnd) == 0, mayFragment: request.Fragment, wantsProgress: request.ProgressNotify,
+	}
+	if held := s.hub.opts.Held; held != nil {
+		w.outside = !held.Covers(keyOf(request), request.RangeEnd)
 	}
 	if request.StartRevision == 0 {
 		w.next, w.firstProgress = now+1, now
@@ -177,18 +183,6 @@ func (s *Stream) freeID() int64 {
 	}
 	s.nextID++
 	return s.nextID - 1
-}
-
-// reportProgress speaks for every watcher of the stream, or stays silent; the client asks again.
-func (s *Stream) reportProgress() {
-	for _, w := range s.watchers {
-		if !w.current() {
-			return
-		}
-	}
-	if len(s.watchers) > 0 {
-		s.reply(newResponse(noWatchID, s.hub.head()))
-	}
 }
 
 func (w *watcher) bytes() int64 { return int64(watcherBytes + len(w.start) + len(w.end)) }

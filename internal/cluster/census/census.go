@@ -33,6 +33,8 @@ type Card struct {
 	Zone                 string `json:",omitempty"`
 	PeerURLs, ClientURLs []string
 	ReadReplica          bool `json:",omitempty"`
+	// Prefixes are those of a partial replica.
+	Prefixes []string `json:",omitempty"`
 	// Fit is set if clients should come to it.
 	Fit bool `json:",omitempty"`
 	// Watches counts the streams whose clients would resume them elsewhere.
@@ -45,10 +47,12 @@ func (c Card) Outdates(earlier Card) bool {
 	return c.ID != earlier.ID || c.Fit != earlier.Fit || slack*max(c.Watches-earlier.Watches, earlier.Watches-c.Watches) > earlier.Watches
 }
 
-// sharesClients reports whether both are members, or read replicas of one zone.
+// sharesClients reports whether both are members, or read replicas of one zone that hold the same keys.
 func (c Card) sharesClients(other Card) bool {
-	return c.ReadReplica == other.ReadReplica && (!c.ReadReplica || c.Zone == other.Zone)
+	return c.ReadReplica == other.ReadReplica && (!c.ReadReplica || c.Zone == other.Zone) && c.holdsSame(other)
 }
+
+func (c Card) holdsSame(other Card) bool { return slices.Equal(c.Prefixes, other.Prefixes) }
 
 // Options connects a Census to its replica.
 type Options struct {

@@ -12,7 +12,7 @@ import (
 // mostEndpoints bounds what one client is told, since etcd's keeps a connection to each endpoint.
 const mostEndpoints = 16
 
-// Endpoints returns the replicas that a client of this read replica should use: the fit read replicas of its
+// Endpoints returns the replicas that a client of this read replica should use: the fit read replicas with the same keys of its
 // zone, or else of any zone, or else this one. Of very many, a host always gets the same ones, and hosts differ.
 func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 	all, err := c.All(ctx)
@@ -20,7 +20,7 @@ func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 		return nil, err
 	}
 	own := all[0]
-	chosen := slices.DeleteFunc(all, func(card Card) bool { return !card.Fit || !card.ReadReplica })
+	chosen := slices.DeleteFunc(all, func(card Card) bool { return !card.Fit || !card.ReadReplica || !own.holdsSame(card) })
 	if slices.ContainsFunc(chosen, own.sharesClients) {
 		chosen = slices.DeleteFunc(chosen, func(card Card) bool { return !own.sharesClients(card) })
 	} else if len(chosen) == 0 {

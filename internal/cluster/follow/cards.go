@@ -10,7 +10,7 @@ import (
 func (s *Server) Cards() (cards []census.Card) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, d := range s.below {
+	for _, d := range slices.Concat(s.below, s.partial) {
 		cards = append(cards, d.cards...)
 	}
 	return cards
@@ -20,7 +20,7 @@ func (s *Server) Cards() (cards []census.Card) {
 func (s *Server) Downstreams() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.below)
+	return len(s.below) + len(s.partial)
 }
 
 // changedCards returns the cards of this replica's branch, unless the upstream has them.

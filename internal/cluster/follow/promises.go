@@ -28,14 +28,22 @@ type promise struct {
 	sum   epoch.Digest
 }
 
+// appendPromise forgets the oldest if there are too many.
+func appendPromise(all []promise, p promise) []promise {
+	return append(all[max(len(all)-maxPromises, 0):], p)
+}
+
 // Promise reports whether a read index that came with this history holds. If so, no entry that contradicts it is taken from the feed.
 func (f *Follower) Promise(theirs epoch.History) bool {
+	if f.Store.Partial() {
+		return f.milestones.promise(theirs.Digests) && epoch.Compare(f.Store.History(), theirs) != epoch.Forked
+	}
 	p := &f.promises
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	own := f.Store.History()
 	if index, sum := theirs.Digests.Last(); index > own.Last {
-		p.pending = append(p.pending[max(len(p.pending)-maxPromises, 0):], promise{index, sum})
+		p.pending = appendPromise(p.pending, promise{index, sum})
 	}
 	return epoch.Compare(own, theirs) != epoch.Forked
 }

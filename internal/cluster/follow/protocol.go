@@ -72,12 +72,16 @@ type request struct {
 	// Zone is the replica's own. Within, if set, is the zone that the upstream must be in, and Before an inlet that the upstream's must come before.
 	Zone, Within string `json:",omitempty"`
 	Before       Inlet  `json:",omitzero"`
+	// Part is set by a partial replica.
+	Part *part `json:",omitempty"`
 }
 
 // answer accepts a request, or says where else to ask.
 type answer struct {
 	Accepted bool
 	Store    state.StoreID `json:",omitempty"`
+	// Sifts says that the answerer can feed a partial replica. Any other may have taken it for a whole one.
+	Sifts bool `json:",omitempty"`
 	// NeedsFile, if not zero, is the index of the oldest file that would do. The
 	// entries then start once an ack has said which file was swapped in.
 	NeedsFile uint64
@@ -155,6 +159,7 @@ const (
 	frameEntries byte = iota + 1
 	frameBeat
 	framePacked // a zero follows, and then the packed entries
+	frameDelta
 )
 
 var errBadFrame = errors.New("malformed frame in a feed")
@@ -198,6 +203,8 @@ type feed struct {
 	conn    *peer.Conn
 	address peer.Address
 	answer  answer
+	// part is that of the request.
+	part *part
 	// took is how long the handshake did.
 	took time.Duration
 }

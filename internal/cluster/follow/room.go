@@ -12,6 +12,10 @@ const (
 	mostFanOut       = 8
 	mostPackedFanOut = 16
 
+	// A partial replica costs its upstream little beyond the requests that it passes up.
+	partialPerCore = 64
+	mostPartial    = 256
+
 	// strainRest keeps others from climbing back into the places that a slow replica has just lost.
 	strainRest = time.Minute
 

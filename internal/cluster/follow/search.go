@@ -161,6 +161,12 @@ func (s *search) settles(o outcome) bool {
 		return false
 	}
 	a := o.feed.answer
+	if s.request.Part != nil && !a.Sifts {
+		_ = o.feed.conn.Close()
+		s.answered = true
+		s.noteFailure(errNoSifting)
+		return false
+	}
 	s.disputed, s.cleared = max(s.disputed, a.Beat.Disputed), max(s.cleared, a.Beat.Cleared)
 	if a.Accepted && s.request.suits(a.Beat) && (s.maxPath == 0 || len(a.Beat.Path) <= s.maxPath) {
 		return true
@@ -220,7 +226,7 @@ func (s *search) ask(ctx context.Context, url string) (*feed, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	f := &feed{conn: conn, address: peer.Address{URL: url, Member: conn.Remote.Member}}
+	f := &feed{conn: conn, part: s.request.Part, address: peer.Address{URL: url, Member: conn.Remote.Member}}
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(handshakeTimeout, 2)))
 	if err = peer.WriteJSON(conn, s.request); err == nil {
 		f.answer, err = peer.ReadJSON[answer](conn)

@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/cluster/sift"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/epoch"
@@ -30,6 +31,8 @@ type ServerOptions struct {
 	Position func() Position
 	Health   *health.Judge
 	Donor    *snapshot.Donor
+	// Sifter feeds partial replicas. Optional.
+	Sifter *sift.Sifter
 	// FanOut is the most downstreams to take. Zero goes by the cores.
 	FanOut  int
 	Metrics prometheus.Registerer
@@ -43,8 +46,9 @@ type Server struct {
 	// started times the beats, so that one wake-up serves every downstream.
 	started time.Time
 
-	mu    sync.Mutex
-	below []*downstream
+	mu sync.Mutex
+	// below have whole files.
+	below, partial []*downstream
 	// strained is when this replica last lagged while it fed others.
 	strained     time.Time
 	appointments appointments
@@ -58,6 +62,7 @@ type Server struct {
 type downstream struct {
 	id      uint64
 	url     string
+	partial bool
 	unpacks bool
 	newest  compat.Version
 	// ahead is its history, if this replica had yet to apply all of that when it accepted it. Only its feed's sender uses it.
@@ -79,11 +84,13 @@ type downstream struct {
 // slow to sync, so it keeps its feed and leaves its place to others.
 func (d *downstream) idle() bool { return d.fetching && time.Since(d.moved) > fetchSilence }
 
-// NewServer registers the feed service with the network.
+// NewServer registers the feed service with the network, unless the replica is partial.
 func NewServer(o ServerOptions) *Server {
 	s := &Server{ServerOptions: o, Run: rand.Uint64() | 1, started: time.Now(), framer: framer{store: o.Store}}
-	o.Network.Handle(peer.Feed, s.serve)
-	o.Network.HandleCall(peer.CallBeat, s.serveBeat)
+	if !o.Store.Partial() {
+		o.Network.Handle(peer.Feed, s.serve)
+		o.Network.HandleCall(peer.CallBeat, s.serveBeat)
+	}
 	metric.In(o.Metrics).GaugeFunc("swapline_downstream_replicas", "Read replicas that this replica feeds.",
 		func() float64 { return float64(s.Downstreams()) })
 	return s
@@ -179,8 +186,12 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	}
 	var sending sync.WaitGroup
 	sending.Go(func() {
-		defer cancel()
-		_ = s.send(ctx, conn, d, resume) // whatever went wrong, the downstream looks for an upstream again
+		defer cancel() // whatever went wrong, the downstream looks for an upstream again
+		if d.partial {
+			_ = s.sendPart(ctx, conn, d, req)
+		} else {
+			_ = s.send(ctx, conn, d, resume)
+		}
 	})
 	s.hearAcks(conn, d, resume)
 	cancel()
@@ -201,7 +212,7 @@ func turnAwayOutdated(conn *peer.Conn) {
 
 // consider answers a request, and returns the new downstream if it is accepted.
 func (s *Server) consider(id uint64, req request) (*downstream, answer) {
-	reply := answer{Store: s.Store.StoreID(), Beat: s.beat()}
+	reply := answer{Store: s.Store.StoreID(), Beat: s.beat(), Sifts: req.Part != nil && s.sifts()}
 	voter := !s.Store.Identity().ReadReplica
 	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, packs: req.Unpacks}.fanOut())
 	if voter {
@@ -212,7 +223,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	}
 	theirs := req.history()
 	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
-	if reply.Forked = s.forksFrom(theirs); reply.Forked {
+	if reply.Forked = s.forksFrom(theirs) || s.lacksPart(req); reply.Forked {
 		s.Store.ReportFork(req.URL)
 		return nil, reply
 	}
@@ -227,6 +238,9 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 			reply.Below = append(reply.Below, d.url)
 		}
 	}
+	if req.Part != nil {
+		return s.considerPartial(id, req, reply)
+	}
 	oldest := s.Store.FirstIndex() - 1
 	reply.TooOld = req.After < oldest
 	reply.Busy = reply.TooOld && sendingFile
@@ -235,10 +249,7 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		reply.Busy = slices.ContainsFunc(s.below, func(d *downstream) bool { return d.fetching && !d.idle() && d.id != id && d.zone == req.Within })
 		return nil, reply
 	}
-	path := reply.Beat.Path
-	spared := reply.Beat.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
-	if spared && !req.Desperate || !reply.Beat.Current || reply.Beat.Leaving || s.placesTaken() >= room || len(path) >= maxDepth || slices.Contains(path, id) ||
-		reply.Busy || reply.TooOld && !req.TakesFile {
+	if s.placesTaken() >= room || slices.Contains(reply.Beat.Path, id) || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
 			reply.Appointment = s.appointments.next(time.Now())
 		}
@@ -256,6 +267,13 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	return d, reply
 }
 
+// declines reports whether a request must be declined, even if there is room. It needs mu.
+func (s *Server) declines(req request, reply answer) bool {
+	b := reply.Beat
+	spared := b.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
+	return spared && !req.Desperate || !b.Current || b.Leaving || len(b.Path) >= maxDepth || reply.Busy || reply.TooOld && !req.TakesFile
+}
+
 // placesTaken needs mu.
 func (s *Server) placesTaken() (count int) {
 	for _, d := range s.below {
@@ -269,7 +287,8 @@ func (s *Server) placesTaken() (count int) {
 func (s *Server) drop(d *downstream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.below = slices.DeleteFunc(s.below, func(other *downstream) bool { return other == d })
+	same := func(other *downstream) bool { return other == d }
+	s.below, s.partial = slices.DeleteFunc(s.below, same), slices.DeleteFunc(s.partial, same)
 }
 
 // hearAcks returns when the downstream has gone.
@@ -316,6 +335,9 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 		}
 		if err := s.recompare(d); err != nil {
 			return err
+		}
+		if d.partial {
+			s.Sifter.Land(d.id)
 		}
 		frame, err := b.frame()
 		if err == nil {

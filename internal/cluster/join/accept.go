@@ -54,6 +54,9 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 		return Accepted{}, err
 	}
 	live := dir.Live()
+	if err := live.RequireWhole(); err != nil {
+		return Accepted{}, err
+	}
 	if id, _ := live.Identity(); id.ReadReplica {
 		return completeReadReplica(ctx, dir, id, logger)
 	}

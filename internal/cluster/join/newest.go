@@ -68,6 +68,8 @@ func candidates(dir *datadir.Dir, logger *slog.Logger) (all []candidate, err err
 			logger.Warn("a disk's storage file is damaged, so it is not used", "disk", disk, "error", err)
 		case err != nil:
 			return err
+		case disk.RequireWhole() != nil:
+			logger.Warn("a disk has only some prefixes, so it is not used", "disk", disk)
 		case id.Keep && disk != dir.Live():
 			logger.Warn("a disk differed from the majority of its cluster, so it is not used: to go on from it, put it in the place of "+string(dir.Live()), "disk", disk)
 		case history.Last > 0:

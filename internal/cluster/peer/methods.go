@@ -33,6 +33,7 @@ const (
 	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here
 	CallFate          Method = 121 // what became of this batch of writes? From cluster version 4
 	CallTimers        Method = 122 // what is left of each lease? From cluster version 4
+	CallOutside       Method = 173 // the events of these keys, for a partial replica
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

@@ -203,6 +203,15 @@ func (c *Cluster) AddReadReplica(upstreams ...*Node) (*Node, error) {
 	if len(upstreams) == 0 {
 		upstreams = c.Voters()
 	}
+	return c.addReadReplica(upstreams)
+}
+
+// AddPartialReplica starts a read replica that holds only these prefixes.
+func (c *Cluster) AddPartialReplica(prefixes ...string) (*Node, error) {
+	return c.addReadReplica(c.Voters(), "--follow-prefix="+strings.Join(prefixes, ","))
+}
+
+func (c *Cluster) addReadReplica(upstreams []*Node, flags ...string) (*Node, error) {
 	n, err := c.addNode(true)
 	if err != nil {
 		return nil, err
@@ -211,7 +220,7 @@ func (c *Cluster) AddReadReplica(upstreams ...*Node) (*Node, error) {
 	for _, upstream := range upstreams {
 		urls = append(urls, upstream.PeerURL)
 	}
-	n.setJoinFlags([]string{"--follow=" + strings.Join(urls, ",")})
+	n.setJoinFlags(append(flags, "--follow="+strings.Join(urls, ",")))
 	return n, n.Start()
 }
 

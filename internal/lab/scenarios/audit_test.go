@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -29,13 +30,18 @@ const (
 // tamper stops a replica, and changes a key as a bug might: with good checksums, and at the same index.
 func (s *stage) tamper(n *node, key, value string) {
 	s.t.Helper()
+	s.tamperWith(n, &pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+}
+
+func (s *stage) tamperWith(n *node, request proto.Message) {
+	s.t.Helper()
 	s.must(n.Terminate(s.within(patience)))
 	file, err := backend.Open(backend.Options{
 		Dir: liveDisk(n).State(), Quota: 1 << 30, Sweep: state.Sweep, Fail: func(err error) { s.t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	s.must(err)
-	command, err := state.Internal(&pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+	command, err := state.Internal(request)
 	s.must(err)
 	batch := file.Begin()
 	_, err = state.Apply(batch, batch.Mark().Index, batch.Mark().Term, command, false, new(state.Effects))

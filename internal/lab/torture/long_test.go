@@ -78,6 +78,14 @@ func TestRecordingToleratesFaultsThatItCannotSee(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWithPartialReplicasTLSAndAuth(t *testing.T) {
+	t.Parallel()
+	holds(t, torture.Options{
+		Load: torture.Load{PartialReplicas: 2}, Command: []string{clustertest.Binary(t), "serve"}, Dir: t.ArtifactDir(),
+		Voters: 3, Secure: true, Duration: 30 * time.Second,
+	})
+}
+
 func TestPromisesHoldWithReadReplicasTLSAndAuth(t *testing.T) {
 	t.Parallel()
 	holds(t, torture.Options{

@@ -89,7 +89,7 @@ func (w *Workload) compact(random *rand.Rand) {
 func (w *Workload) compareKeyHashes() {
 	for sleep(w.clients.ctx, w.chorePause(30*time.Second)) {
 		revision := w.witnessed.Load()
-		w.everywhere(func(r *replica) { w.hashKeys(r, revision, w.chorePause(30*time.Second)) })
+		w.atWholeReplicas(func(r *replica) { w.hashKeys(r, revision, w.chorePause(30*time.Second)) })
 	}
 }
 
@@ -99,6 +99,15 @@ func (w *Workload) hashKeys(r *replica, revision int64, timeout time.Duration) *
 		reply, err := r.HashKV(ctx, &pb.HashKVRequest{Revision: revision})
 		hash.Floor, hash.Sum = reply.GetCompactRevision(), reply.GetHash()
 		return reply.GetHeader(), err
+	})
+}
+
+// atWholeReplicas is everywhere, but for the partial replicas.
+func (w *Workload) atWholeReplicas(job func(*replica)) {
+	w.everywhere(func(r *replica) {
+		if !w.isPartial(r) {
+			job(r)
+		}
 	})
 }
 

@@ -35,7 +35,7 @@ func (w *Workload) settle(ctx context.Context) {
 		w.await(ctx, history.Recorder, "list the ballast", wait, w.listBallast)
 	}
 	revision := w.newest.Load()
-	w.everywhere(func(r *replica) {
+	w.atWholeReplicas(func(r *replica) {
 		w.await(ctx, r.index, "hash its keys", wait, func(context.Context) error {
 			return failure(w.hashKeys(r, max(revision, w.witnessed.Load()), wait))
 		})
@@ -105,7 +105,7 @@ func (w *Workload) hashWholeState(ctx context.Context) error {
 		return err
 	}
 	sums, errs := make([]uint32, len(w.replicas)), make([]error, len(w.replicas))
-	w.everywhere(func(r *replica) {
+	w.atWholeReplicas(func(r *replica) {
 		reply, err := r.Hash(ctx, &pb.HashRequest{})
 		sums[r.index], errs[r.index] = reply.GetHash(), err
 	})
@@ -115,7 +115,7 @@ func (w *Workload) hashWholeState(ctx context.Context) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	for node, sum := range sums {
+	for node, sum := range sums[:len(sums)-w.load.PartialReplicas] {
 		w.log.Note(&history.Record{Node: node, Hash: &history.Hash{Index: index, Sum: sum}})
 	}
 	return nil

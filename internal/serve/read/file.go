@@ -5,7 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
 )
@@ -14,6 +18,8 @@ import (
 type file struct {
 	store   *store.Store
 	verdict func() *health.Verdict
+	// held is nil unless the file is partial.
+	held schema.SpanSet
 	// missed is the last index that the applier did not reach in time.
 	missed atomic.Uint64
 }
@@ -25,6 +31,21 @@ func (f *file) mark() backend.Mark {
 	defer view.Release()
 	return view.Mark()
 }
+
+// lacks reports whether a request reaches outside a partial file.
+func (f *file) lacks(req proto.Message) bool { return f.held != nil && !state.Within(f.held, req) }
+
+// lacksKeys is lacks for a KeyRead.
+func (f *file) lacksKeys(read KeyRead) bool {
+	if f.held == nil {
+		return false
+	}
+	_, req := read.Request()
+	return f.lacks(req)
+}
+
+// answers reports whether every view pinned from now on may answer a round's reads.
+func (f *file) answers(round Round) bool { return !round.outside && f.holds(round.Index) }
 
 // cold reports whether a lookup would probably wait for the disk.
 func (f *file) cold() bool { return f.store.Backend.DiskBound() }

@@ -33,8 +33,8 @@ type KeyRead interface {
 
 // ReadKey is Read for a KeyRead. It never blocks.
 func (r *Reader) ReadKey(pace batch.Pace, consistency Consistency, read KeyRead) {
-	if consistency == Linearizable {
-		r.rounds.Add(pace, waiter{key: read})
+	if outside := r.file.lacksKeys(read); outside || consistency == Linearizable {
+		r.rounds.Add(pace, waiter{key: read, outside: outside})
 	} else {
 		r.local.Add(pace, read)
 	}
@@ -50,7 +50,7 @@ func (r *Reader) AnswerNow(read KeyRead) bool {
 	view, holds := r.pinPresent()
 	s := sitAt(view)
 	defer s.end()
-	if !holds {
+	if !holds || r.file.lacksKeys(read) {
 		return false
 	}
 	c, request := read.Request()

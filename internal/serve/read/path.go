@@ -36,7 +36,7 @@ type job interface {
 // finish answers reads whose round is over: from the file if it has the round's
 // index, or else through a helper. If neither works in time, it refuses them.
 func (r *Reader) finish(ctx context.Context, round Round, j job) {
-	if round.Err == nil && (round.cold || !round.Here && !r.soonReaches(ctx, round, j)) {
+	if round.Err == nil && (round.cold || round.outside || !round.Here && !r.soonReaches(ctx, round, j)) {
 		r.forward(ctx, round, j)
 	}
 	r.conclude(ctx, round, j)
@@ -44,7 +44,7 @@ func (r *Reader) finish(ctx context.Context, round Round, j job) {
 
 // conclude is finish without helpers.
 func (r *Reader) conclude(ctx context.Context, round Round, j job) {
-	if round.Err == nil && j.unanswered() > 0 && r.file.holds(round.Index) {
+	if round.Err == nil && j.unanswered() > 0 && r.file.answers(round) {
 		j.lookUp(ctx, round.deadline())
 	}
 	if j.unanswered() > 0 {
@@ -88,10 +88,10 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 		// When all have failed, perhaps all are behind, as just after a large
 		// write. Or the connections to them are only now coming back.
 		exhausted := hop%MaxHops == MaxHops-1
-		if (exhausted || !round.cold) && r.file.holds(round.Index) {
+		if (exhausted || !round.cold) && r.file.answers(round) {
 			return
 		}
-		if exhausted && wait.Sleep(ctx, helperPause) && r.file.holds(round.Index) {
+		if exhausted && wait.Sleep(ctx, helperPause) && r.file.answers(round) {
 			return
 		}
 	}
@@ -116,7 +116,7 @@ func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Addr
 	}
 	ctx, cancel = context.WithTimeout(ctx, limit)
 	defer cancel()
-	if !round.cold { // when the machines are busy, the helper may be further behind than this replica
+	if !round.cold && !round.outside { // when the machines are busy, the helper may be further behind than this replica
 		go func() {
 			if r.file.await(ctx, round.Index, limit) {
 				cancel()

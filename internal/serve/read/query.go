@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
@@ -26,7 +25,7 @@ func (r *Reader) Read(ctx context.Context, c state.Credential, req proto.Message
 }
 
 func (r *Reader) run(ctx context.Context, q *query, consistency Consistency) (proto.Message, error) {
-	if arrived := time.Now(); consistency == Serializable && r.holdsPresent() {
+	if arrived := time.Now(); consistency == Serializable && !r.file.lacks(q.request) && r.holdsPresent() {
 		if q.lookUp(ctx, arrived.Add(answerLimit)); q.answered && !Provisional(q.result.Err) {
 			return q.result.Reply, q.result.Err
 		}
@@ -35,13 +34,14 @@ func (r *Reader) run(ctx context.Context, q *query, consistency Consistency) (pr
 			return nil, q.result.Err
 		}
 	}
-	r.finish(ctx, r.AwaitRound(batch.Prompt), q)
+	r.finish(ctx, r.roundFor(q.request), q)
 	return q.result.Reply, q.result.Err
 }
 
 // ReadAfter finishes a linearizable read whose round is over.
 func (r *Reader) ReadAfter(ctx context.Context, round Round, c state.Credential, req proto.Message) (proto.Message, error) {
 	q := &query{reader: r, credential: c, request: req, isSmall: IsOneKey(req)}
+	round.outside = r.file.lacks(req)
 	r.finish(ctx, round, q)
 	return q.result.Reply, q.result.Err
 }

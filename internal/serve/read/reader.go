@@ -9,6 +9,7 @@
 //     shown any client. While the file is older, such a call is made linearizable.
 //  4. After a start, the file decides nothing until a read index has found it up to date.
 //  5. A denial comes only from a linearizable read, since clients take it as final.
+//  6. A partial file decides nothing that reaches outside it. Such a call is linearizable, and a peer answers it.
 package read
 
 import (
@@ -27,6 +28,7 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
@@ -80,6 +82,8 @@ type Load interface {
 // Options connects a Reader to its replica.
 type Options struct {
 	Store *store.Store
+	// Held, unless it is nil, has the only keys that are in the file.
+	Held schema.SpanSet
 	// Verdict says whether anything may be answered from the file, however new it is.
 	Verdict  func() *health.Verdict
 	Network  *peer.Network
@@ -135,7 +139,7 @@ type Reader struct {
 func New(life context.Context, o Options) *Reader {
 	declare := metric.In(o.Metrics)
 	r := &Reader{
-		life: life, file: file{store: o.Store, verdict: o.Verdict},
+		life: life, file: file{store: o.Store, held: o.Held, verdict: o.Verdict},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
 		listers:    make(crowd, crowdWidth),

@@ -43,10 +43,10 @@ type List interface {
 
 // ReadList takes a list through its round, if it needs one. It never blocks.
 func (r *Reader) ReadList(pace batch.Pace, consistency Consistency, list List) {
-	if consistency == Serializable && r.holdsPresent() {
+	if outside := r.file.lacksKeys(list); !outside && consistency == Serializable && r.holdsPresent() {
 		list.Proceed(Serializable)
 	} else {
-		r.rounds.Add(pace, waiter{rider: listRider{list}})
+		r.rounds.Add(pace, waiter{rider: listRider{list}, outside: outside})
 	}
 }
 
@@ -56,7 +56,7 @@ func (r *Reader) AnswerSmall(list KeyRead) bool {
 	view, holds := r.pinPresent()
 	s := sitAt(view)
 	defer s.end()
-	if !holds {
+	if !holds || r.file.lacksKeys(list) {
 		return false
 	}
 	c, request := list.Request()
@@ -103,7 +103,7 @@ func (q queryRider) settle(result state.Result) {
 // ride answers a linearizable query whose reply is known to be small.
 func (r *Reader) ride(ctx context.Context, q *query) {
 	rider := queryRider{q, make(chan Consistency, 1)}
-	r.rounds.Add(batch.Prompt, waiter{rider: rider})
+	r.rounds.Add(batch.Prompt, waiter{rider: rider, outside: r.file.lacks(q.request)})
 	if consistency, alone := <-rider.over; alone {
 		_, _ = r.run(ctx, q, consistency) // q has the outcome
 	}

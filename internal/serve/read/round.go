@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/swapline/swapline/internal/batch"
 )
 
@@ -18,6 +20,8 @@ type Round struct {
 	Err  error
 	// cold is set if the file is not in memory, so that a peer would be quicker.
 	cold bool
+	// outside is set for reads that a partial file cannot answer.
+	outside bool
 	// opened is when the round's first read was taken from its socket, and arrived when it may have got there.
 	opened, arrived time.Time
 	limits          limits
@@ -33,25 +37,35 @@ type waiter struct {
 	key     KeyRead
 	rider   rider
 	outcome chan<- Round
+	// outside is set if the file cannot answer the waiter's read, however new it is.
+	outside bool
 	// indexOnly spares the goroutine the wait for this replica to reach the index.
 	indexOnly bool
 }
 
 func (w waiter) wantsOnlyIndex() bool { return w.indexOnly }
 
+func (w waiter) isOutside() bool { return w.outside }
+
 // AwaitRound returns the outcome of a round that starts after this call. It
 // needs no context, since a round always ends in time.
-func (r *Reader) AwaitRound(pace batch.Pace) Round { return r.await(pace, false) }
+func (r *Reader) AwaitRound(pace batch.Pace) Round { return r.await(pace, waiter{}) }
+
+// roundFor is AwaitRound for one request.
+func (r *Reader) roundFor(req proto.Message) Round {
+	return r.await(batch.Prompt, waiter{outside: r.file.lacks(req)})
+}
 
 // AwaitIndex is AwaitRound for a caller that wants only the index.
 func (r *Reader) AwaitIndex(pace batch.Pace) (uint64, error) {
-	round := r.await(pace, true)
+	round := r.await(pace, waiter{indexOnly: true})
 	return round.Index, round.Err
 }
 
-func (r *Reader) await(pace batch.Pace, indexOnly bool) Round {
+func (r *Reader) await(pace batch.Pace, w waiter) Round {
 	outcome := make(chan Round, 1)
-	r.rounds.Add(pace, waiter{outcome: outcome, indexOnly: indexOnly})
+	w.outcome = outcome
+	r.rounds.Add(pace, w)
 	return <-outcome
 }
 
@@ -74,6 +88,18 @@ func (r *Reader) runRound(waiters []waiter, info batch.Info) {
 // answerRound is for waiters that may have spent that long in their sockets.
 func (r *Reader) answerRound(waiters []waiter, info batch.Info, waited time.Duration) {
 	round := r.findIndex(len(waiters), info, waited)
+	if r.file.held != nil && slices.ContainsFunc(waiters, waiter.isOutside) {
+		elsewhere, outside := round, slices.DeleteFunc(slices.Clone(waiters), func(w waiter) bool { return !w.outside })
+		elsewhere.outside = true
+		var apart sync.WaitGroup
+		defer apart.Wait()
+		apart.Go(func() { r.answerWaiters(elsewhere, outside) })
+		waiters = slices.DeleteFunc(waiters, waiter.isOutside)
+	}
+	r.answerWaiters(round, waiters)
+}
+
+func (r *Reader) answerWaiters(round Round, waiters []waiter) {
 	keys, waiting := make([]KeyRead, 0, len(waiters)), waiters[:0]
 	var riders []rider
 	for _, w := range waiters {
@@ -94,7 +120,7 @@ func (r *Reader) answerRound(waiters []waiter, info batch.Info, waited time.Dura
 	r.awaitFeed(round)
 	indexed := time.Now()
 	patience := round.limits.applyPatience(indexed.Sub(round.opened))
-	if round.Here = round.Err == nil && r.file.reach(r.life, round.Index, patience); round.Here {
+	if round.Here = round.Err == nil && !round.outside && r.file.reach(r.life, round.Index, patience); round.Here {
 		r.present.found.Store(true)
 		round.cold = r.file.cold()
 	}
@@ -150,7 +176,7 @@ func (r *Reader) readIndex(ctx context.Context, reads int, pace batch.Pace) (uin
 // follows closely. Its only helper is its upstream, and a feed is usually late
 // because that is busy. Passing reads up would then make it later still.
 func (r *Reader) awaitFeed(round Round) {
-	if r.readReplica && round.Err == nil && !r.file.holds(round.Index) && !r.file.lagging() && r.upstream.Following() {
+	if r.readReplica && round.Err == nil && !round.outside && !r.file.holds(round.Index) && !r.file.lagging() && r.upstream.Following() {
 		r.file.await(r.life, round.Index, round.limits.index-time.Since(round.opened))
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
@@ -154,7 +153,7 @@ func (s *scan) readPiece(ctx context.Context) {
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
 		s.reader.offerPatiently(ctx, s, s.index, s.helper)
-	case s.Diverted != nil, s.Consistency == Serializable && s.reader.holdsPresent():
+	case s.Diverted != nil, s.Consistency == Serializable && !s.reader.file.lacks(s.Request) && s.reader.holdsPresent():
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
 	}
@@ -173,13 +172,13 @@ func (s *scan) readPiece(ctx context.Context) {
 func (s *scan) findSource(ctx context.Context, holder peer.Address) {
 	held := holder.URL != ""
 	for began := time.Now(); ; {
-		if held && s.reader.file.holds(s.index) { // the scan's revision is fixed, so it needs no round
+		if held && s.reader.file.holds(s.index) && !s.reader.file.lacks(s.Request) { // the scan's revision is fixed, so it needs no round
 			if s.lookUp(ctx, time.Time{}); s.err == nil {
 				return
 			}
 		}
 		s.answered, s.refused = false, false
-		s.reader.finish(ctx, s.reader.AwaitRound(batch.Prompt), s)
+		s.reader.finish(ctx, s.reader.roundFor(s.Request), s)
 		again := s.refused || held && errors.Is(s.err, state.ErrScanLost)
 		if !again || !s.begun || time.Since(began) > resumePatience || !wait.Sleep(ctx, helperPause) {
 			return

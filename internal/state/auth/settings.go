@@ -54,6 +54,9 @@ func loadSettings(r backend.Reader) (settings, error) {
 	return a, nil
 }
 
+// IsSettings reports whether key is that of the entry in the meta bucket which every change of users or roles writes.
+func IsSettings(key []byte) bool { return string(key) == string(settingsKey) }
+
 // Enabled reports whether requests need a credential.
 func Enabled(r backend.Reader) (bool, error) {
 	a, err := loadSettings(r)

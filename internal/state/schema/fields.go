@@ -68,3 +68,13 @@ func AppendUintField(b []byte, number protowire.Number, v uint64) []byte {
 func AppendBytesField(b []byte, number protowire.Number, v []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(b, number, protowire.BytesType), v)
 }
+
+// AppendUintFields adds each varint that is not zero, with its place as its field's number.
+func AppendUintFields(b []byte, fields []uint64) []byte {
+	for number, v := range fields {
+		if v != 0 {
+			b = AppendUintField(b, protowire.Number(number), v)
+		}
+	}
+	return b
+}

@@ -42,7 +42,9 @@ var (
 	JobKey            = []byte("job")       // these three are present while there is a job
 	JobCursorKey      = []byte("jobcursor")
 	JobTalliesKey     = []byte("jobtallies")
-	SweepKey          = []byte("sweep") // belongs to one file; not replicated
+	SweepKey          = []byte("sweep")    // belongs to one file; not replicated
+	PrefixesKey       = []byte("prefixes") // these two are present in a partial file
+	MilestoneKey      = []byte("milestone")
 )
 
 // ClosedDigests are the keys of MetaBucket that hold the digests before those in DigestKey.

@@ -86,6 +86,9 @@ func (set SpanSet) Holds(key []byte) bool {
 	return ok
 }
 
+// Covers reports whether the set holds all of a range in etcd's notation.
+func (set SpanSet) Covers(key, end []byte) bool { return SpanUnion{set}.Covers(key, end) }
+
 // A SpanUnion is the keys of several sets, which it shares with their owners.
 type SpanUnion []SpanSet
 

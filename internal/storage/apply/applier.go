@@ -40,6 +40,8 @@ type Entry struct {
 type Observer interface {
 	Applied(view *backend.View, effects state.Effects)
 	Swapped()
+	// Compacting is called while the published view is the last before a compaction.
+	Compacting()
 	// Audited is given the view at exactly the index of an audit marker.
 	Audited(view *backend.View)
 	// BeginsLong is called as the applier turns to a long command at cluster version 3.
@@ -48,9 +50,10 @@ type Observer interface {
 	MayPublish(context.Context, Long) error
 }
 
-// task is a run of consecutive entries.
+// task is a run of consecutive entries, or else a delta.
 type task struct {
 	entries []Entry
+	delta   *state.Delta
 	// done gets the new membership, or nil if the entries left it alone.
 	done func(members []state.Member)
 
@@ -112,8 +115,12 @@ func (a *Applier) skipTo(mark backend.Mark) {
 // blocks. done is called on the applier, also if a swap made them needless.
 func (a *Applier) Enqueue(entries []Entry, done func(members []state.Member)) {
 	a.ahead.add(entries)
+	a.push(&task{entries: entries, done: done})
+}
+
+func (a *Applier) push(t *task) {
 	a.mu.Lock()
-	a.queue = append(a.queue, &task{entries: entries, done: done})
+	a.queue = append(a.queue, t)
 	a.mu.Unlock()
 	a.wake.Raise()
 }
@@ -206,6 +213,11 @@ func (a *Applier) applyNext(ctx context.Context, observer Observer) error {
 	if t == nil {
 		return nil
 	}
+	if t.delta != nil {
+		if err := a.applyDelta(t.delta, observer); err != nil {
+			return err
+		}
+	}
 	if t.entries = a.skipInstalled(t.entries); len(t.entries) > 0 {
 		if err := a.apply(ctx, t, observer); err != nil {
 			return err
@@ -241,6 +253,9 @@ func (a *Applier) apply(ctx context.Context, t *task, observer Observer) error {
 		panic(fmt.Sprintf("entry %d does not follow applied index %d", first, a.Applied()))
 	case first == t.long:
 		return a.applyLong(ctx, t, observer)
+	}
+	if t.entries[0].Command.Compacts() {
+		observer.Compacting()
 	}
 	b, out := a.backend.Begin(), a.newOutcome()
 	var previewed uint64
@@ -311,6 +326,7 @@ func (o *outcome) add(b *backend.Batch, e *Entry, apply applyFunc) error {
 func (a *Applier) publish(ctx context.Context, b *backend.Batch, t *task, out *outcome, observer Observer) (err error) {
 	entries, effects, results := t.entries[:out.entries], out.effects, out.results
 	t.entries = t.entries[len(entries):]
+	effects.Common = state.CommonChanges(b)
 	if err := extendDigest(b, entries); err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ type Unobserved struct{}
 
 func (Unobserved) Applied(*backend.View, state.Effects) {}
 func (Unobserved) Swapped()                             {}
+func (Unobserved) Compacting()                          {}
 func (Unobserved) Audited(*backend.View)                {}
 
 func (Unobserved) BeginsLong(Long)                        {}

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/swapline/swapline/internal/memory"
 )
@@ -142,6 +143,20 @@ func (b *Batch) write(bucket Bucket, c change) {
 
 // Written returns about how much memory the batch's writes hold, those that later ones replaced too.
 func (b *Batch) Written() int { return b.written }
+
+// Writes yields what a batch that has not spilled has written to a bucket other than Records. A deletion has a nil value.
+func (b *Batch) Writes(bucket Bucket) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if b.upper.series == nil {
+			return
+		}
+		for _, n := range b.upper.series.touched[bucket] {
+			if !yield(n.key, n.newest.Load().value) {
+				return
+			}
+		}
+	}
+}
 
 // SetMark records which state the batch now holds.
 func (b *Batch) SetMark(m Mark) { b.mark = m }

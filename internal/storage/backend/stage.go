@@ -117,20 +117,28 @@ func (s *Staging) Finish(ctx context.Context) (*Staged, error) {
 	if err != nil {
 		return nil, fmt.Errorf("verify the snapshot: %w", err)
 	}
-	staged := &Staged{handle: h, base: b, event: Event{
-		Kind: Installed, Index: b.mark.Index, Bytes: b.usage.File, Build: received.Sub(s.began), Verify: time.Since(received),
-	}}
-	h.mu.Lock()
-	h.staged[staged] = struct{}{}
-	err = h.err
-	h.mu.Unlock()
+	staged, err := h.offer(b, Event{Build: received.Sub(s.began), Verify: time.Since(received)})
 	if err != nil {
-		staged.Discard()
 		return nil, err
 	}
 	h.opts.Logger.Info("swap: stage", "index", staged.event.Index, "bytes", staged.event.Bytes,
 		"duration", time.Since(s.began), "verify", staged.event.Verify,
 		"writing", s.spent.writing, "write_back", s.spent.writeBack, "paced", s.spent.paced)
+	return staged, nil
+}
+
+// offer makes a whole and synced file ready for a swap.
+func (h *Handle) offer(b *base, event Event) (*Staged, error) {
+	event.Kind, event.Index, event.Bytes = Installed, b.mark.Index, b.usage.File
+	staged := &Staged{handle: h, base: b, event: event}
+	h.mu.Lock()
+	h.staged[staged] = struct{}{}
+	err := h.err
+	h.mu.Unlock()
+	if err != nil {
+		staged.Discard()
+		return nil, err
+	}
 	return staged, nil
 }
 

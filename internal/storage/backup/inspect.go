@@ -66,6 +66,9 @@ func (s *Status) readBackup(ctx context.Context, path string) (err error) {
 	if err := image.Verify(ctx); err != nil {
 		return err
 	}
+	if err := state.RequireWhole(image); err != nil {
+		return err
+	}
 	all, err := state.Query(ctx, image, state.Server, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
 	if err != nil {
 		return err

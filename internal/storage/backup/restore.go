@@ -196,6 +196,9 @@ func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) e
 		return err
 	}
 	defer staged.Discard()
+	if err := state.RequireWhole(staged.View()); err != nil {
+		return err
+	}
 	if err := staged.Commit(); err != nil {
 		return err
 	}

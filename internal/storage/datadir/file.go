@@ -25,6 +25,14 @@ func (d Disk) Origin() (cluster uint64, mark backend.Mark, err error) {
 	return cluster, mark, err
 }
 
+// RequireWhole returns an error that matches [state.ErrPartial] if the storage file is known to be partial.
+func (d Disk) RequireWhole() error {
+	if err := d.readFile(func(image *backend.Image) error { return state.RequireWhole(image) }); errors.Is(err, state.ErrPartial) {
+		return err
+	}
+	return nil
+}
+
 // blank reports whether the disk has no data, and has been in no cluster.
 func (d Disk) blank() bool {
 	id, _ := d.Identity()

@@ -1,0 +1,83 @@
+package follow
+
+// The upstream's side of a feed to a partial replica. Those need no log and feed nobody, so they have room of their own.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/sift"
+	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// sifts goes by the file, since a partial replica's milestones are made of its digests.
+func (s *Server) sifts() bool {
+	view := s.Store.Backend.Pin()
+	defer view.Release()
+	version, _ := state.ClusterVersion(view) // the store is told of a failed read
+	return s.Sifter != nil && version >= state.EpochsSince
+}
+
+// considerPartial is the end of consider for a partial replica. It needs mu.
+func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstream, answer) {
+	if !reply.Sifts || !req.suits(reply.Beat) {
+		return nil, reply
+	}
+	reply.TooOld = req.Part.Afresh || !s.Sifter.Reaches(req.Part.Have)
+	reply.Busy = reply.TooOld && s.Sifter.Busy()
+	full := len(s.partial) >= min(partialPerCore*cores.Most(), mostPartial) && !slices.ContainsFunc(s.partial, func(d *downstream) bool { return d.id == id })
+	if full || s.declines(req, reply) {
+		if reply.TooOld && req.TakesFile {
+			reply.Appointment = s.appointments.next(time.Now())
+		}
+		return nil, reply
+	}
+	d := &downstream{id: id, partial: true, newest: req.Newest}
+	s.partial, reply.Accepted = append(s.partial, d), true
+	return d, reply
+}
+
+// lacksPart reports whether this replica has not gone on from a partial one, by more than their histories show.
+// A replica with a whole file finds that out by itself, from the file that it is sent.
+func (s *Server) lacksPart(req request) bool {
+	if req.Part == nil {
+		return false
+	}
+	view := s.Store.Backend.Pin()
+	defer view.Release()
+	have, own := req.Part.Have, view.Mark()
+	lacks, _ := have.LackedBy(view) // the store is told of a failed read
+	return lacks || own.Index >= have.Index && (own.Revision < have.Revision || epoch.Compare(s.Store.History(), req.History) == epoch.Unknown)
+}
+
+// sendPart streams beats and deltas.
+func (s *Server) sendPart(ctx context.Context, conn *peer.Conn, d *downstream, req request) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	tasks.Go(func() error { return s.send(ctx, conn, d, nil) })
+	tasks.Go(func() error {
+		if err := s.Store.Applier.Await(ctx, req.Part.Have.Index); err != nil {
+			return err
+		}
+		if s.forksFrom(req.History) || s.lacksPart(req) { // it may have been ahead until now
+			return errForked
+		}
+		feed := sift.Feed{Replica: d.id, Prefixes: req.Part.Prefixes, Tag: frameDelta, Write: func(frames ...[]byte) error {
+			if d.newest < s.Store.Version() {
+				return peer.ErrVersion
+			}
+			return conn.WriteFrames(frames...)
+		}}
+		if !req.Part.Afresh {
+			feed.Have = req.Part.Have
+		}
+		return s.Sifter.Send(ctx, feed)
+	})
+	return tasks.Wait()
+}

@@ -1,0 +1,157 @@
+package sift
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A Feed describes one partial replica, and the way to it.
+type Feed struct {
+	Replica  uint64
+	Prefixes state.Prefixes
+	// Have is where its file is, which this replica must have applied. With the zero milestone it gets a new file.
+	Have state.Milestone
+	// Write sends frames, each of which is the byte Tag and a delta. Two goroutines may call it at once.
+	Tag   byte
+	Write func(frames ...[]byte) error
+}
+
+// Send feeds a replica until ctx ends or the feed fails.
+func (s *Sifter) Send(ctx context.Context, feed Feed) error {
+	sub := s.subscribe(feed.Replica, state.NewPrefixes(feed.Prefixes...))
+	defer sub.close()
+	out := &sender{Feed: feed, sifter: s, held: sub.prefixes.Spans()}
+	defer out.hashes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-sub.wake:
+		}
+		parcels, err := sub.take()
+		for i := 0; err == nil && i < len(parcels); i++ {
+			err = out.send(ctx, parcels[i])
+		}
+		if release(parcels); err == nil {
+			err = out.flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// A sender turns one subscription's parcels into frames. It keeps Have up to date.
+type sender struct {
+	Feed
+	sifter *Sifter
+	held   schema.SpanSet
+	frames [][]byte
+	// hashing is set while a hash is owed, so that a slow one does not have views pile up.
+	hashing atomic.Bool
+	hashes  sync.WaitGroup
+}
+
+func (o *sender) send(ctx context.Context, p parcel) error {
+	if p.Kind == state.DeltaLeap {
+		if replaced, err := o.leap(ctx, p.view); err != nil || replaced || !p.Audited {
+			return err
+		}
+	}
+	p.Audited = p.Audited && !o.hashing.Swap(true)
+	frame := p.Append([]byte{o.Tag})
+	for _, entry := range p.common {
+		frame = entry.AppendToDelta(frame)
+	}
+	for _, event := range p.events {
+		frame = event.AppendToDelta(frame)
+	}
+	if o.frames, o.Have = append(o.frames, frame), p.Milestone; !p.Audited {
+		return nil
+	}
+	err := o.flush()
+	p.view.Retain()
+	o.hashes.Go(func() { o.sendHash(ctx, p) })
+	return err
+}
+
+func (o *sender) flush() error {
+	frames := o.frames
+	if o.frames = nil; len(frames) == 0 {
+		return nil
+	}
+	for _, frame := range frames {
+		o.sifter.sentBytes.Add(float64(len(frame)))
+	}
+	return o.Write(frames...)
+}
+
+// leap brings the replica to a view, and reports whether that took a new file.
+func (o *sender) leap(ctx context.Context, view *backend.View) (replaced bool, _ error) {
+	if err := o.sifter.store.Applier.Await(ctx, view.Mark().Index); err != nil { // by then it has been sifted
+		return false, err
+	}
+	extract := state.Extract{View: view, Held: o.held, Send: o.sendWithCommon, MayEndAt: o.sifter.knowsCommonAt}
+	if o.sifter.Reaches(o.Have) {
+		if err := extract.Since(ctx, o.Have); !errors.Is(err, state.ErrNeedsFile) {
+			return false, err
+		}
+	}
+	o.sifter.files.Add(1)
+	defer o.sifter.files.Add(-1)
+	extract.Send = o.sendWhole
+	return true, extract.File(ctx)
+}
+
+func (s *Sifter) knowsCommonAt(index uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.recent.straddles(index)
+}
+
+func (o *sender) sendWithCommon(head state.DeltaHead, body []byte) error {
+	o.sifter.mu.Lock()
+	recent := &o.sifter.recent
+	reaches, batches := recent.reaches(o.Have.Index), slices.Clone(recent.between(o.Have.Index, head.Index))
+	if o.sifter.mu.Unlock(); !reaches {
+		return state.ErrNeedsFile
+	}
+	head.Floor = o.Have.Floor
+	for _, batch := range batches {
+		head.Floor = batch.floor
+		for _, entry := range batch.common {
+			body = entry.AppendToDelta(body)
+		}
+	}
+	return o.sendWhole(head, body)
+}
+
+func (o *sender) sendWhole(head state.DeltaHead, body []byte) error {
+	o.frames, o.Have = append(o.frames, append(head.Append([]byte{o.Tag}), body...)), head.Milestone
+	return o.flush()
+}
+
+// sendHash releases the parcel's view. If it fails, the replica goes without that audit.
+func (o *sender) sendHash(ctx context.Context, p parcel) {
+	defer o.hashing.Store(false)
+	defer p.view.Release()
+	select {
+	case o.sifter.hashing <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	hash, err := state.HashWithin(ctx, p.view, o.held)
+	if <-o.sifter.hashing; err == nil {
+		head := state.DeltaHead{Milestone: p.Milestone, Kind: state.DeltaHash, Hash: hash}
+		_ = o.Write(head.Append([]byte{o.Tag}))
+	}
+}

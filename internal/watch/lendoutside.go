@@ -1,0 +1,193 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A request that finds no event is held for outsideHold, and looks for one every outsideLook while there are writes.
+	outsideHold = 500 * time.Millisecond
+	outsideLook = 5 * time.Millisecond
+	// outsideSkip is the most revisions that one request passes over.
+	outsideSkip = 16 * passEvents
+	// graceTime is how long the view from before a compaction is kept, and mostGrace how many are.
+	graceTime = 3 * time.Second
+	mostGrace = 64
+)
+
+// An outsideWant asks for one excerpt, which ends at Through or before. If that is zero, it waits for an event.
+type outsideWant struct {
+	Want
+	Through int64
+}
+
+// The fields of its protobuf message, in which each span's end follows its start. And those of the reply.
+const (
+	wantFrom, wantThrough, wantPrevKV, wantStart, wantEnd = 1, 2, 3, 4, 5
+
+	replyExcerpt, replyHugeAt = 1, 2
+)
+
+var errBadWant = errors.New("malformed request for events")
+
+func (w outsideWant) encode() []byte {
+	b := schema.AppendUintFields(nil, []uint64{wantFrom: uint64(w.From), wantThrough: uint64(w.Through), wantPrevKV: uint64(formOf(w.PrevKV))})
+	for _, s := range w.Within {
+		if b = schema.AppendBytesField(b, wantStart, s.From); s.To != nil {
+			b = schema.AppendBytesField(b, wantEnd, s.To)
+		}
+	}
+	return b
+}
+
+func (w *outsideWant) decode(encoded []byte) error {
+	f := schema.Fields{Rest: encoded}
+	for f.Next() {
+		switch f.Number {
+		case wantFrom:
+			w.From = int64(f.Uint)
+		case wantThrough:
+			w.Through = int64(f.Uint)
+		case wantPrevKV:
+			w.PrevKV = f.Uint != 0
+		case wantStart:
+			w.Within = append(w.Within, schema.Span{From: f.Bytes})
+		case wantEnd:
+			if len(w.Within) > 0 {
+				w.Within[len(w.Within)-1].To = f.Bytes
+			}
+		}
+	}
+	if f.Bad || w.From <= 0 || w.Within == nil {
+		return errBadWant
+	}
+	return nil
+}
+
+// parseOutside returns a reply's excerpt, or else a key of the first revision, which is too large.
+func parseOutside(reply []byte, want outsideWant) (x *excerpt, hugeAt []byte, err error) {
+	switch f := (schema.Fields{Rest: reply}); {
+	case !f.Next():
+	case f.Number == replyHugeAt && f.Bytes != nil:
+		return nil, f.Bytes, nil
+	case f.Number == replyExcerpt:
+		if x, err = parseExcerpt(f.Bytes, want.Want); err == nil {
+			x.frame().pooled = false
+		}
+		return x, nil, err
+	}
+	return nil, nil, errBadExcerpt
+}
+
+// LendOutside answers a partial replica's request for the events of some keys. applied returns once the file has an index, or ctx has ended.
+func (h *Hub) LendOutside(ctx context.Context, request []byte, applied func(ctx context.Context, index uint64) error) ([]byte, error) {
+	var want outsideWant
+	if err := want.decode(request); err != nil {
+		return nil, err
+	}
+	hold, cancel := context.WithTimeout(ctx, outsideHold)
+	defer cancel()
+	for asked := want.From; ; {
+		view := h.grace.pin(want.From, h.opts.Pin)
+		mark := view.Mark()
+		reply, err := want.answer(view, asked, hold.Err() == nil)
+		switch view.Release(); {
+		case !h.opts.Ready(): // asked last, as reading may have found damage
+			return nil, errNotLending
+		case reply != nil || err != nil:
+			return reply, err
+		case wait.Sleep(hold, outsideLook):
+			_ = applied(hold, mark.Index+1)
+		}
+	}
+}
+
+// answer moves From over the revisions that have no event for the borrower, who asked from an earlier one.
+// It returns nil if there has been none, and the request may wait.
+func (w *outsideWant) answer(view *backend.View, asked int64, mayWait bool) ([]byte, error) {
+	mark, end := view.Mark(), int64(math.MaxInt64)
+	if w.Through != 0 {
+		end = w.Through + 1
+	}
+	if first := min(end, mark.Revision+1, w.From+outsideSkip); w.From >= mark.Floor && w.From < first {
+		err := state.History(view, w.From, first, func(e state.Event) bool {
+			found := w.Within.Holds(e.Kv.Key)
+			if found {
+				first = e.Kv.ModRevision
+			}
+			return !found
+		})
+		if w.From = first; err != nil {
+			return nil, err
+		}
+	}
+	if mayWait && w.From > mark.Revision && w.From < end {
+		return nil, nil
+	}
+	excerpt, _, err := appendExcerpt(nil, view, w.Want, end, largestExcerpt)
+	if huge, ok := errors.AsType[hugeRevision](err); ok && huge.revision == asked {
+		return schema.AppendBytesField(nil, replyHugeAt, []byte(huge.key)), nil
+	} else if ok {
+		excerpt, _, err = appendExcerpt(nil, view, w.Want, huge.revision, largestExcerpt)
+	}
+	return schema.AppendBytesField(nil, replyExcerpt, excerpt), err
+}
+
+// grace keeps the views from just before the latest compactions. A partial replica's outside watchers
+// are always a moment behind, and a compaction at the newest revision would otherwise cancel them.
+type grace struct {
+	mu    sync.Mutex
+	views []*backend.View // oldest first
+	ended bool
+}
+
+// Compacting is called while the published view is the last before a compaction, if partial replicas are being fed.
+func (h *Hub) Compacting() {
+	g := &h.grace
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.ended && len(g.views) < mostGrace {
+		g.views = append(g.views, h.opts.Pin())
+		time.AfterFunc(graceTime, func() { g.drop(1) })
+	}
+}
+
+func (g *grace) drop(count int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	count = min(count, len(g.views))
+	for _, view := range g.views[:count] {
+		view.Release()
+	}
+	g.views = slices.Delete(g.views, 0, count)
+}
+
+func (g *grace) end() {
+	g.mu.Lock()
+	g.ended = true
+	g.mu.Unlock()
+	g.drop(mostGrace)
+}
+
+// pin returns the oldest view that has a revision, or else the newest.
+func (g *grace) pin(revision int64, newest func() *backend.View) *backend.View {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, view := range g.views {
+		if view.Mark().Floor <= revision && revision <= view.Mark().Revision {
+			view.Retain()
+			return view
+		}
+	}
+	return newest()
+}

@@ -1,0 +1,99 @@
+package watch
+
+// Progress for a whole stream names one revision, which none of its watchers may have passed. A stream with
+// outside watchers therefore pauses its others at the head, until the upstream has brought those that far.
+
+import "time"
+
+// longestProgress is when a pause ends with no answer.
+const longestProgress = 250 * time.Millisecond
+
+type pause struct {
+	at int64
+	// later counts the requests that have come meanwhile.
+	later int
+	limit *time.Timer
+}
+
+// reportProgress speaks for every watcher of the stream, or stays silent; the client asks again.
+func (s *Stream) reportProgress() {
+	h, outside := s.hub, false
+	if p := h.outside.pauses[s]; p != nil {
+		p.later++
+		return
+	}
+	for _, w := range s.watchers {
+		if w.outside && w.cohort != nil && w.firstProgress <= h.head() {
+			outside = outside || w.cursor() <= h.head()
+		} else if !w.current() {
+			return
+		}
+	}
+	switch {
+	case outside:
+		s.pause()
+	case len(s.watchers) > 0:
+		s.reply(newResponse(noWatchID, h.head()))
+	}
+}
+
+func (s *Stream) pause() {
+	h := s.hub
+	p := &pause{at: h.head()}
+	p.limit = time.AfterFunc(longestProgress, func() { h.inbox.post(func() { s.endPause(p) }) })
+	h.outside.pauses[s] = p
+	for _, w := range s.watchers {
+		if !w.outside {
+			h.stall(w, w.cursor())
+		}
+	}
+	h.outside.hurry()
+}
+
+func (s *Stream) endPause(p *pause) {
+	h := s.hub
+	if h.outside.pauses[s] != p {
+		return
+	}
+	p.limit.Stop()
+	delete(h.outside.pauses, s)
+	h.outside.reached.Raise()
+	if h.resume(s); p.later > 0 {
+		h.inbox.post(s.reportProgress) // by then its watchers have caught up
+	}
+}
+
+// answerPauses ends those whose watchers are all there.
+func (h *Hub) answerPauses() {
+	for s, p := range h.outside.pauses {
+		there := len(s.watchers) > 0
+		for _, w := range s.watchers {
+			there = there && w.cursor() == p.at+1 && w.firstProgress <= p.at
+		}
+		if there {
+			s.reply(newResponse(noWatchID, p.at))
+			s.endPause(p)
+		}
+	}
+}
+
+// outsideLimit is the last revision that outside watchers may be given now.
+func (h *Hub) outsideLimit() int64 {
+	limit := h.head()
+	for _, p := range h.outside.pauses {
+		limit = min(limit, p.at)
+	}
+	return limit
+}
+
+// reportProgress is the periodic one, for each watcher that has asked and is idle.
+func (h *Hub) reportProgress() {
+	for w := range h.all {
+		reached := min(w.cursor()-1, h.head())
+		level := w.current() || w.outside && w.cohort != nil && w.firstProgress <= reached
+		if w.wantsProgress && !w.heard && level && w.stream.out.length() < maxUnsent {
+			w.stream.reply(newResponse(w.id, reached))
+		}
+		w.heard = false
+	}
+}
