@@ -12,6 +12,11 @@ import (
 
 // Alarms returns the raised alarms, oldest first.
 func Alarms(r backend.Reader) ([]*pb.AlarmMember, error) {
+	alarms, err := storedAlarms(r)
+	return slices.DeleteFunc(alarms, isMirrorAlarm), err
+}
+
+func storedAlarms(r backend.Reader) ([]*pb.AlarmMember, error) {
 	stored, err := r.Get(schema.MetaBucket, schema.AlarmsKey)
 	var alarms []*pb.AlarmMember
 	d := schema.Decoder{Rest: stored}
@@ -40,12 +45,15 @@ func storeAlarms(b *backend.Batch, alarms []*pb.AlarmMember) {
 // keys or leases but renewal; NOSPACE stops those that need room.
 func checkAlarms(r backend.Reader, k kind, grows bool) error {
 	switch k {
-	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindSpendRevision, kindLeaseGrant, kindLeaseRevoke, kindExpire:
+	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindSpendRevision, kindLeaseGrant, kindLeaseRevoke, kindExpire, kindMirrorChanges:
 	default:
 		return nil
 	}
-	alarms, err := Alarms(r)
+	alarms, err := storedAlarms(r)
 	for _, a := range alarms {
+		if isMirrorAlarm(a) && k != kindCompact && k != kindMirrorChanges {
+			return ErrMirror
+		}
 		if a.Alarm == pb.AlarmType_CORRUPT {
 			return rpctypes.ErrGRPCCorrupt
 		}
@@ -71,14 +79,14 @@ func (u *update) alarm(req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if req.Action != pb.AlarmRequest_ACTIVATE && req.Action != pb.AlarmRequest_DEACTIVATE {
 		return u.listAlarms(req)
 	}
-	alarms, err := Alarms(u.r)
+	alarms, err := storedAlarms(u.r)
 	if err != nil {
 		return nil, err
 	}
 	alarm := &pb.AlarmMember{MemberID: req.MemberID, Alarm: req.Alarm}
 	i := slices.IndexFunc(alarms, func(a *pb.AlarmMember) bool { return a.MemberID == req.MemberID && a.Alarm == req.Alarm })
 	switch raise := req.Action == pb.AlarmRequest_ACTIVATE; {
-	case req.Alarm == pb.AlarmType_NONE, !raise && i < 0:
+	case req.Alarm == pb.AlarmType_NONE, isMirrorAlarm(alarm), !raise && i < 0:
 		return &pb.AlarmResponse{Header: u.header()}, nil
 	case !raise:
 		storeAlarms(u.batch, slices.Delete(alarms, i, i+1))

@@ -32,6 +32,8 @@ type Effects struct {
 	Version compat.Version
 	// JobChanged is set if a job began or ended.
 	JobChanged bool
+	// MigrationChanged is set if the [Migration] was replaced.
+	MigrationChanged bool
 	// Work is what the commands have counted, in the units of [LongWork].
 	Work int64
 
@@ -165,6 +167,10 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.nameStore(e.body)
 	case kindEnrol:
 		err = u.enrol(e.body)
+	case kindMigrate:
+		err = u.migrate(e.body)
+	case kindMirrorChanges, kindMirrorLeases, kindMirrorAccounts:
+		err = u.mirror(e)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
 	default:

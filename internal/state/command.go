@@ -129,6 +129,10 @@ func Request(c Credential, req proto.Message) (Command, error) {
 	if err != nil {
 		return nil, err
 	}
+	return e.sealWith(req)
+}
+
+func (e envelope) sealWith(req proto.Message) (Command, error) {
 	cmd, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(e.seal(proto.Size(req)), req)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

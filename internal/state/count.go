@@ -70,7 +70,11 @@ func (m *listMemory) remember(l list) {
 // count counts the keys of a span that existed at a revision.
 func (q *query) count(rest schema.Span, revision int64) (int64, error) {
 	if counter, ok := q.r.(backend.Counter); ok && revision == q.revision && !rest.Empty() {
-		return q.countNewest(counter, rest)
+		if _, hidden, err := NextMirrored(q.r); err != nil {
+			return 0, err
+		} else if !hidden {
+			return q.countNewest(counter, rest)
+		}
 	}
 	if q.lists == nil {
 		return q.countEach(rest, revision, nil)

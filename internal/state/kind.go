@@ -49,6 +49,11 @@ const (
 	kindStampLeases kind = 67
 	kindOpenEpoch   kind = 61
 	kindClose       kind = 72
+
+	kindMigrate        kind = 85
+	kindMirrorChanges  kind = 86
+	kindMirrorLeases   kind = 87
+	kindMirrorAccounts kind = 88
 )
 
 // since returns the cluster version that brought the kind.
@@ -110,6 +115,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindStampLeases:    {},
 	kindOpenEpoch:      {},
 	kindClose:          {},
+	kindMirrorAccounts: {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

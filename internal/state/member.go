@@ -104,6 +104,9 @@ func Found(b *backend.Batch, clusterID uint64, members []Member) error {
 			return err
 		}
 	}
+	if err := dropMigration(b); err != nil {
+		return err
+	}
 	b.Put(schema.MetaBucket, schema.ClusterKey, binary.BigEndian.AppendUint64(nil, clusterID))
 	storeMembers(b, slices.Clone(members))
 	storeAlarms(b, nil)

@@ -81,9 +81,11 @@ func (e envelope) evidentWork() int64 {
 	case kindKeepAlives:
 		k, _ := decodeKeepAlives(e.body)
 		writes = len(k.asks)
-	case kindStampLeases:
+	case kindStampLeases, kindMirrorLeases:
 		named, _ := decodeStamps(e.body)
 		writes = len(named)
+	case kindMirrorChanges:
+		writes = mirroredCount(e.body)
 	case kindExtendSessions:
 		writes, visits = auth.ReportWork(e.body)
 	case kindTxn: // each field is a comparison or an operation

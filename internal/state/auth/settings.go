@@ -97,10 +97,16 @@ func Apply(b *backend.Batch, req proto.Message, c Command) (changed bool, rechec
 	if _, enables := req.(*pb.AuthEnableRequest); !enables { // as etcd counts
 		a.revision++
 	}
-	a.epoch = sha256.Sum256(schema.AppendBytes(schema.AppendBytes(append(a.epoch[:], c.Kind), c.Secret), c.Body))
-	a.store(b)
-	edits.add(before.epoch, a.epoch, slices.Concat(a.recheck, a.widened))
+	a.commit(c)
 	return true, a.recheck, nil
+}
+
+// commit begins the epoch that follows the edit's command.
+func (a *edit) commit(c Command) {
+	before := a.epoch
+	a.epoch = sha256.Sum256(schema.AppendBytes(schema.AppendBytes(append(a.epoch[:], c.Kind), c.Secret), c.Body))
+	a.store(a.batch)
+	edits.add(before, a.epoch, slices.Concat(a.recheck, a.widened))
 }
 
 func (a *edit) perform(req proto.Message, secret []byte) error {

@@ -113,27 +113,41 @@ func (f etcdFile) floor() int64 {
 	return max(int64(f.number("meta", "scheduledCompactRev")), int64(f.number("meta", "finishedCompactRev")), 0)
 }
 
-// each decodes every entry of a bucket into a new M.
-func each[M any, P interface {
+type message[M any] interface {
 	*M
 	proto.Message
-}](f etcdFile, bucket string, visit func(key []byte, m P) error) error {
+}
+
+// each decodes every entry of a bucket into a new M.
+func each[M any, P message[M]](f etcdFile, bucket string, visit func(key []byte, m P) error) error {
+	return eachFrom(f, bucket, nil, visit)
+}
+
+func eachFrom[M any, P message[M]](f etcdFile, bucket string, first []byte, visit func(key []byte, m P) error) error {
 	b := f.tx.Bucket([]byte(bucket))
 	if b == nil {
 		return nil
 	}
-	return b.ForEach(func(key, value []byte) error {
+	cursor := b.Cursor()
+	for key, value := cursor.Seek(first); key != nil; key, value = cursor.Next() {
 		m := P(new(M))
 		if proto.Unmarshal(value, m) != nil {
 			return fmt.Errorf("%w: a malformed entry in etcd's %s bucket", vfs.ErrDamaged, bucket)
 		}
-		return visit(key, m)
-	})
+		if err := visit(key, m); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // changes visits etcd's history in order. A deletion has a Version of 0.
 func (f etcdFile) changes(visit func(kv *mvccpb.KeyValue, sub uint32) error) error {
-	return each(f, "key", func(key []byte, kv *mvccpb.KeyValue) error {
+	return f.changesFrom(nil, visit)
+}
+
+func (f etcdFile) changesFrom(first []byte, visit func(kv *mvccpb.KeyValue, sub uint32) error) error {
+	return eachFrom(f, "key", first, func(key []byte, kv *mvccpb.KeyValue) error {
 		if len(key) < etcdRevisionBytes || binary.BigEndian.Uint64(key[9:]) > math.MaxUint32 {
 			return fmt.Errorf("%w: a malformed revision", vfs.ErrDamaged)
 		}

@@ -3,7 +3,6 @@ package backup
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,7 +39,7 @@ func readPosition(path string) (p etcdPosition, err error) {
 		return p, err
 	}
 	err = (&source{file: file, size: info.Size()}).read(
-		func() error { return errors.New("it is not etcd's") },
+		func() error { return errNotEtcds },
 		func(f etcdFile) error { p = f.position(); return nil })
 	if err != nil {
 		err = fmt.Errorf("cannot read %s: %w", path, err)

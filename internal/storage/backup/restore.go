@@ -206,10 +206,10 @@ func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) e
 	return nil
 }
 
-// finishJob applies the rest of a large write that was under way when the backup was taken.
+// finishJob applies the rest of a large write that was under way when the backup was taken. A copy from etcd cannot be finished.
 func finishJob(ctx context.Context, h *backend.Handle) error {
 	b := h.BeginLarge(ctx)
-	if err := state.FinishJob(b); err != nil {
+	if err := cmp.Or(state.RequireWhole(b), state.FinishJob(b)); err != nil {
 		return err
 	}
 	return b.Commit()

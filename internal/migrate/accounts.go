@@ -1,0 +1,166 @@
+package migrate
+
+// Only a snapshot has the hashes of passwords, and etcd does not say what a change of its users was about.
+// So each change is copied twice: at once as far as the API shows it, so that lost rights are soon lost here too, and then from a snapshot.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/storage/backup"
+)
+
+// rightsLimit is how long reading every user and role may take. Each is a commit of etcd's.
+const rightsLimit = time.Minute
+
+func (m *Migration) stamp(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookLimit)
+	defer cancel()
+	return m.etcd.Stamp(ctx)
+}
+
+func (m *Migration) copyRights(ctx context.Context) error {
+	if stamp, err := m.stamp(ctx); err != nil || stamp <= m.record.Load().Rights {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rightsLimit)
+	defer cancel()
+	theirs, err := m.etcd.Rights(ctx)
+	if err != nil {
+		return err
+	}
+	return m.storeAccounts(ctx, theirs, false)
+}
+
+func (m *Migration) copyPasswords(ctx context.Context) error {
+	if r := m.record.Load(); r.Passwords == r.Rights {
+		return nil
+	}
+	return m.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return m.storeAccountsOf(ctx, s) })
+}
+
+func (m *Migration) storeAccountsOf(ctx context.Context, s backup.EtcdSnapshot) error {
+	theirs, err := s.Accounts()
+	if err != nil {
+		return err
+	}
+	return m.storeAccounts(ctx, theirs, true)
+}
+
+// storeAccounts gives the mirror etcd's users and roles, unless it has newer ones. They are whole if they come from a snapshot.
+func (m *Migration) storeAccounts(ctx context.Context, theirs auth.Accounts, whole bool) error {
+	m.accounting.Lock()
+	defer m.accounting.Unlock()
+	own, err := m.ownAccounts()
+	stamp := etcd.StampOf(theirs)
+	if err != nil || stamp < etcd.StampOf(own.Accounts) {
+		return err
+	}
+	if theirs.Enabled && !own.Enabled {
+		if err := m.opts.MayEnableAuth(ctx); err != nil {
+			return err
+		}
+	}
+	if !whole {
+		own.complete(theirs)
+	}
+	for _, part := range own.changesTo(theirs) {
+		if err := m.opts.Propose(ctx, state.MirrorAccounts(part)); err != nil {
+			return err
+		}
+	}
+	return m.update(ctx, func(r *state.Migration) error {
+		if r.Rights = stamp; whole {
+			r.Passwords = stamp
+		}
+		return nil
+	})
+}
+
+// roster is the mirror's users and roles, by name.
+type roster struct {
+	auth.Accounts // without them
+	users         map[string]*authpb.User
+	roles         map[string]*authpb.Role
+}
+
+func (m *Migration) ownAccounts() (r roster, err error) {
+	view := m.pin()
+	defer view.Release()
+	r.users, r.roles = map[string]*authpb.User{}, map[string]*authpb.Role{}
+	r.Enabled, r.Revision, err = auth.Export(view,
+		func(u *authpb.User) error { r.users[string(u.Name)] = u; return nil },
+		func(role *authpb.Role) error { r.roles[string(role.Name)] = role; return nil })
+	return r, err
+}
+
+// complete fills in what [etcd.Cluster.Rights] leaves out. A new user has no password yet, and cannot log in.
+func (r roster) complete(theirs auth.Accounts) {
+	for _, u := range theirs.Users {
+		own := r.users[string(u.Name)]
+		u.Password, u.Options = own.GetPassword(), own.GetOptions()
+	}
+	for _, role := range theirs.Roles {
+		if string(role.Name) == "root" {
+			role.KeyPermission = r.roles["root"].GetKeyPermission()
+		}
+	}
+}
+
+// changesTo returns what makes r equal to theirs, in at least one part. Each fits an entry.
+func (r roster) changesTo(theirs auth.Accounts) []auth.Accounts {
+	blank := auth.Accounts{Enabled: theirs.Enabled, Revision: theirs.Revision}
+	parts, bytes := []auth.Accounts{blank}, 0
+	partFor := func(size int) *auth.Accounts {
+		const overhead = 256
+		if bytes > entryBytes {
+			parts, bytes = append(parts, blank), 0
+		}
+		bytes += size + overhead
+		return &parts[len(parts)-1]
+	}
+	users, goneUsers := differences(r.users, theirs.Users)
+	roles, goneRoles := differences(r.roles, theirs.Roles)
+	for _, name := range goneUsers {
+		part := partFor(len(name))
+		part.GoneUsers = append(part.GoneUsers, []byte(name))
+	}
+	for _, name := range goneRoles {
+		part := partFor(len(name))
+		part.GoneRoles = append(part.GoneRoles, []byte(name))
+	}
+	for _, role := range roles {
+		part := partFor(proto.Size(role))
+		part.Roles = append(part.Roles, role)
+	}
+	for _, u := range users {
+		part := partFor(proto.Size(u))
+		part.Users = append(part.Users, u)
+	}
+	return parts
+}
+
+type named interface {
+	proto.Message
+	GetName() []byte
+}
+
+// differences returns those of theirs that own lacks or has otherwise, and the names that only own has.
+func differences[T named](own map[string]T, theirs []T) (changed []T, gone []string) {
+	left := maps.Clone(own)
+	for _, one := range theirs {
+		if mine, found := left[string(one.GetName())]; !found || !proto.Equal(mine, one) {
+			changed = append(changed, one)
+		}
+		delete(left, string(one.GetName()))
+	}
+	return changed, slices.Sorted(maps.Keys(left))
+}

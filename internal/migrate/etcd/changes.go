@@ -1,0 +1,268 @@
+package etcd
+
+// etcd gives a watcher that is behind 1,000 revisions every 100 ms. For each such pass it reads all that the watcher
+// has missed, and its writes wait meanwhile. So one watcher never catches up with a busy etcd, and slows it for good.
+// Here one starts at the present, and the gap before it is cut into slices, whose watchers share a pass.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// sliceRevisions is how many a watcher gets in one of etcd's passes.
+	sliceRevisions = 1000
+	// A pass has firstSlices, and then as many as make heldBytes, up to etcd's limit.
+	firstSlices, mostSlices = 4, 500
+	// heldBytes also bounds the changes of the present that wait for their turn.
+	heldBytes = 64 << 20
+	// changeOverhead is about what a change takes in memory beyond its key and value.
+	changeOverhead = 200
+	// A member has stalled if it sends nothing of what it owes for stallTime. One pass may take passLimit.
+	stallTime = time.Second
+	passLimit = 2 * time.Minute
+)
+
+// ErrCompacted means that etcd no longer has the changes that were asked for.
+var ErrCompacted = errors.New("etcd has compacted changes that were not copied yet")
+
+var (
+	errStalled    = errors.New("a member of etcd has stopped sending")
+	errFellBehind = errors.New("the watcher of the present has fallen behind")
+)
+
+// SizeOf returns about how much memory changes take.
+func SizeOf(changes ...state.Change) (bytes int) {
+	for _, c := range changes {
+		bytes += len(c.Key) + len(c.Value) + changeOverhead
+	}
+	return bytes
+}
+
+// Changes gives take every change from a revision on, in order and in whole revisions, until something fails.
+func (c *Cluster) Changes(ctx context.Context, from int64, take func([]state.Change) error) error {
+	f := feed{Cluster: c, next: from, take: take, slices: firstSlices}
+	for {
+		if err := c.use(ctx, f.run); !errors.Is(err, errFellBehind) {
+			return err
+		}
+	}
+}
+
+type feed struct {
+	*Cluster
+	next   int64
+	take   func([]state.Change) error
+	slices int
+}
+
+func (f *feed) run(ctx context.Context, m *member) error {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	present := inbox{came: wait.NewSignal()}
+	helpers.Go(func() { cancel(f.awaitStall(ctx, &present.revision)) })
+	stream, created, err := f.watchPresent(ctx, m)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	present.revision.Store(created)
+	helpers.Go(func() { present.fill(stream) })
+	for err == nil && f.next <= created {
+		err = f.catchUp(ctx, m, created)
+	}
+	for err == nil {
+		changes, ended := present.empty()
+		err = cmp.Or(f.deliver(changes), ended)
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// watchPresent returns a stream of the changes after a revision, which it returns too.
+func (f *feed) watchPresent(ctx context.Context, m *member) (stream watchStream, created int64, err error) {
+	if revision, err := f.revisionAt(ctx, m); err != nil {
+		return stream, 0, err
+	} else if revision < f.next-1 {
+		return stream, 0, fmt.Errorf("etcd has gone back from revision %d to %d, as after a restore: begin again with empty replicas", f.next-1, revision)
+	}
+	if stream, err = f.watch(ctx, m, 0); err != nil {
+		return stream, 0, err
+	}
+	response, _, err := stream.receive()
+	return stream, response.GetHeader().GetRevision(), err
+}
+
+// awaitStall returns once the revision that a member has sent stands still, though etcd has more or does not say.
+func (f *feed) awaitStall(ctx context.Context, sent *atomic.Int64) error {
+	for wait.Sleep(ctx, stallTime/2) {
+		before := sent.Load()
+		asking, cancel := context.WithTimeout(ctx, stallTime)
+		newest, _ := f.Revision(asking) // after a failure, the next member is asked
+		if cancel(); newest > before && wait.Sleep(ctx, stallTime) && sent.Load() == before {
+			return errStalled
+		}
+	}
+	return nil
+}
+
+// deliver leaves out what has been taken already, and refuses a gap: each of etcd's revisions has a change.
+func (f *feed) deliver(changes []state.Change) error {
+	for len(changes) > 0 && changes[0].ModRevision < f.next {
+		changes = changes[1:]
+	}
+	last := f.next - 1
+	for _, c := range changes {
+		if c.ModRevision > last+1 {
+			return fmt.Errorf("%w: it went from revision %d to %d", ErrCompacted, last, c.ModRevision)
+		}
+		last = c.ModRevision
+	}
+	if f.next = last + 1; len(changes) == 0 {
+		return nil
+	}
+	return f.take(changes)
+}
+
+// catchUp delivers one pass of slices, up to a revision at most.
+func (f *feed) catchUp(ctx context.Context, m *member, last int64) error {
+	var starts []int64
+	for start := f.next; start <= last && len(starts) < f.slices; start += sliceRevisions {
+		starts = append(starts, start)
+	}
+	changes, err := f.fetch(ctx, m, starts, last)
+	if err != nil {
+		return err
+	}
+	f.slices = min(max(len(starts)*heldBytes/max(SizeOf(changes...), 1), 1), mostSlices)
+	return f.deliver(changes)
+}
+
+func (f *feed) fetch(ctx context.Context, m *member, starts []int64, last int64) (all []state.Change, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, passLimit)
+	defer cancel()
+	stream, err := f.watch(ctx, m, starts...)
+	if err != nil {
+		return nil, err
+	}
+	slices, whole := make([][]state.Change, len(starts)), map[int64]bool{}
+	for len(whole) < len(starts) {
+		response, changes, err := stream.receive()
+		if err != nil {
+			return nil, err
+		}
+		i := response.WatchId - 1
+		if len(changes) == 0 || i < 0 || i >= int64(len(starts)) || whole[i] {
+			continue
+		}
+		end := min(starts[i]+sliceRevisions-1, last)
+		for _, c := range changes {
+			if c.ModRevision <= end {
+				slices[i] = append(slices[i], c)
+			}
+		}
+		if changes[len(changes)-1].ModRevision >= end {
+			whole[i] = true
+			_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: i + 1}}}) // receive says why
+		}
+	}
+	for _, slice := range slices {
+		all = append(all, slice...)
+	}
+	return all, nil
+}
+
+type watchStream struct {
+	pb.Watch_WatchClient
+	close func()
+}
+
+// watch opens a stream, which ends with ctx. It has a watcher of all keys for each start, numbered from 1.
+func (c *Cluster) watch(ctx context.Context, m *member, starts ...int64) (watchStream, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	c.own.watches.Add(1)
+	context.AfterFunc(ctx, func() { c.own.watches.Add(-1) })
+	stream, err := pb.NewWatchClient(m).Watch(ctx)
+	for i := 0; err == nil && i < len(starts); i++ {
+		create := &pb.WatchCreateRequest{Key: anyKey, RangeEnd: anyKey, StartRevision: starts[i], WatchId: int64(i + 1)}
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // receive says why
+	}
+	return watchStream{stream, cancel}, err
+}
+
+func (s watchStream) receive() (*pb.WatchResponse, []state.Change, error) {
+	response, err := s.Recv()
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case response.CompactRevision != 0:
+		return nil, nil, ErrCompacted
+	case response.CancelReason != "":
+		return nil, nil, errors.New("etcd ended a watch: " + response.CancelReason)
+	}
+	changes := make([]state.Change, len(response.Events))
+	for i, event := range response.Events {
+		if changes[i].KeyValue = event.Kv; event.Type == mvccpb.Event_DELETE {
+			changes[i].KeyValue = &mvccpb.KeyValue{Key: event.Kv.Key, ModRevision: event.Kv.ModRevision}
+		}
+	}
+	Number(changes)
+	return response, changes, nil
+}
+
+// Number gives the changes of whole revisions their places.
+func Number(changes []state.Change) {
+	for i := 1; i < len(changes); i++ {
+		if before := changes[i-1]; before.ModRevision == changes[i].ModRevision {
+			changes[i].Place = before.Place + 1
+		}
+	}
+}
+
+// An inbox keeps reading a stream, so that etcd does not take its watcher for a slow one.
+type inbox struct {
+	came     wait.Signal
+	revision atomic.Int64 // the last that has come
+
+	mu      sync.Mutex
+	changes []state.Change
+	bytes   int
+	ended   error
+}
+
+func (b *inbox) fill(stream watchStream) {
+	defer stream.close()
+	for ended := false; !ended; b.came.Raise() {
+		response, changes, err := stream.receive()
+		if len(changes) > 0 {
+			b.revision.Store(changes[len(changes)-1].ModRevision)
+		}
+		b.mu.Lock()
+		b.changes, b.bytes, b.ended = append(b.changes, changes...), b.bytes+SizeOf(changes...), err
+		if err == nil && (b.bytes > heldBytes || response.Header.GetRevision() > b.revision.Load()+sliceRevisions) {
+			b.ended = errFellBehind
+		}
+		ended = b.ended != nil
+		b.mu.Unlock()
+	}
+}
+
+// empty waits for news, and returns all that has come.
+func (b *inbox) empty() (changes []state.Change, ended error) {
+	<-b.came
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	changes, b.changes, b.bytes = b.changes, nil, 0
+	return changes, b.ended
+}

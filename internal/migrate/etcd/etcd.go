@@ -1,0 +1,248 @@
+// Package etcd is a migration's client of the etcd that it leaves.
+//
+// etcd's own client will not do. It logs in again for every stream, and hides which member
+// answers, though a list of leases is current only at the member that has just served a linearizable read.
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-semver/semver"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// greetingLimit is how long a member has to say who it is, and loginLimit to check a password.
+	greetingLimit = 2 * time.Second
+	loginLimit    = 10 * time.Second
+	// memberPause follows when no member has answered. After memberPatience a call is not sent.
+	memberPause    = 20 * time.Millisecond
+	memberPatience = time.Second
+	// window lets a snapshot fill a long link. Without it, gRPC would also ping as it measures one.
+	window = 16 << 20
+)
+
+// The versions whose fence and file have been checked.
+var oldest, firstUnknown = semver.Version{Major: 3, Minor: 5}, semver.Version{Major: 3, Minor: 8}
+
+// ErrNotSent is in the error of a call that etcd has certainly not carried out.
+var ErrNotSent = errors.New("cannot use etcd")
+
+// Settings say how to reach an etcd.
+type Settings struct {
+	// Endpoints has a client URL of each member.
+	Endpoints []string
+	// TLS is for those with https.
+	TLS *tls.Config
+	// User has the root role. It is empty if authentication is off, or the certificate names such a user.
+	User, Password string
+}
+
+// A Cluster is an etcd. It sends each call to one member, and stays with that one while it answers.
+type Cluster struct {
+	settings Settings
+	accept   func(cluster uint64) error
+	members  []*member
+	current  atomic.Int32
+	token    atomic.Pointer[string]
+	logins   singleflight.Group
+	own      tally
+}
+
+type member struct {
+	*grpc.ClientConn
+	place int32
+	url   string
+	// status is its last answer to a greeting.
+	status atomic.Pointer[pb.StatusResponse]
+}
+
+// Open makes no connection yet. accept says why a member of that cluster must not be used.
+func Open(settings Settings, accept func(cluster uint64) error) (*Cluster, error) {
+	c := &Cluster{settings: settings, accept: accept, own: newTally()}
+	c.token.Store(new(""))
+	pace := backoff.DefaultConfig
+	pace.BaseDelay, pace.MaxDelay = 100*time.Millisecond, time.Second
+	for i, url := range settings.Endpoints {
+		scheme, address, _ := strings.Cut(url, "://")
+		security := insecure.NewCredentials()
+		if scheme == "https" {
+			security = credentials.NewTLS(settings.TLS)
+		}
+		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: pace, MinConnectTimeout: greetingLimit}),
+			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(4*window),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+			grpc.WithUnaryInterceptor(c.own.countCall), grpc.WithStreamInterceptor(c.own.countStream))
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.members = append(c.members, &member{ClientConn: conn, place: int32(i), url: url})
+	}
+	return c, nil
+}
+
+// Close ends every call.
+func (c *Cluster) Close() {
+	for _, m := range c.members {
+		_ = m.Close() // fails only the second time
+	}
+}
+
+// Identify returns etcd's cluster ID, on which all members that answer must agree.
+func (c *Cluster) Identify(ctx context.Context) (id uint64, _ error) {
+	errs := make([]error, len(c.members))
+	var greetings sync.WaitGroup
+	for i, m := range c.members {
+		greetings.Go(func() { errs[i] = c.greet(ctx, m) })
+	}
+	greetings.Wait()
+	for i, m := range c.members {
+		if errs[i] != nil {
+			continue
+		}
+		if its := m.status.Load().Header.GetClusterId(); id != 0 && its != id {
+			return 0, fmt.Errorf("%s is of the cluster %x, and another endpoint of %x", m.url, its, id)
+		} else {
+			id = its
+		}
+	}
+	if id == 0 {
+		return 0, cmp.Or(errs...)
+	}
+	return id, nil
+}
+
+// greet finds out who answers on a connection that is new.
+func (c *Cluster) greet(ctx context.Context, m *member) error {
+	if m.GetState() != connectivity.Ready || m.status.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+		defer cancel()
+		err := c.asRoot(ctx, m, func(ctx context.Context, m *member) error {
+			reply, err := pb.NewMaintenanceClient(m).Status(ctx, &pb.StatusRequest{})
+			if err == nil {
+				m.status.Store(reply)
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %s", m.url, status.Convert(err).Message())
+		}
+	}
+	its := m.status.Load()
+	if v, err := semver.NewVersion(its.Version); err != nil || v.LessThan(oldest) || !v.LessThan(firstUnknown) {
+		return fmt.Errorf("%s is etcd %q, and a migration needs 3.5, 3.6 or 3.7", m.url, its.Version)
+	}
+	if err := c.accept(its.Header.GetClusterId()); err != nil {
+		return fmt.Errorf("%s: %w", m.url, err)
+	}
+	return nil
+}
+
+func (c *Cluster) pick(ctx context.Context) (*member, error) {
+	var err error
+	for began, tries := time.Now(), 1; ; tries++ {
+		m := c.members[c.current.Load()]
+		greeting := c.greet(ctx, m)
+		if greeting == nil {
+			return m, nil
+		}
+		c.leave(m)
+		if err = cmp.Or(err, greeting); ctx.Err() != nil || tries%len(c.members) == 0 && (time.Since(began) > memberPatience || !wait.Sleep(ctx, memberPause)) {
+			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+		}
+	}
+}
+
+// leave sends later calls to the next member.
+func (c *Cluster) leave(m *member) {
+	c.current.CompareAndSwap(m.place, (m.place+1)%int32(len(c.members)))
+}
+
+// use makes calls to one member. It makes them again only after a login.
+func (c *Cluster) use(ctx context.Context, calls func(context.Context, *member) error) error {
+	m, err := c.pick(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.asRoot(metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader), m, calls)
+	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || errors.Is(err, errStalled) {
+		c.leave(m)
+	}
+	return err
+}
+
+// denials are how etcd refuses a caller who is not known to be root.
+var denials = []error{rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCPermissionDenied}
+
+// denied goes by the text, since some of etcd's services send these errors without their prefix and code.
+func denied(err error) bool {
+	return err != nil && slices.ContainsFunc(denials, func(denial error) bool {
+		return strings.HasSuffix(err.Error(), strings.TrimPrefix(rpctypes.ErrorDesc(denial), "etcdserver:"))
+	})
+}
+
+func (c *Cluster) asRoot(ctx context.Context, m *member, calls func(context.Context, *member) error) error {
+	const mostLogins = 2 // users may change again while it logs in
+	for logins := 0; ; logins++ {
+		token, with := c.token.Load(), ctx
+		if *token != "" {
+			with = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
+		}
+		err := calls(with, m)
+		if !denied(err) {
+			return err
+		}
+		if c.settings.User != "" && logins < mostLogins {
+			err = c.logIn(ctx, m, token)
+		}
+		if err != nil {
+			return fmt.Errorf("%w as root (%s): see --migrate-user", ErrNotSent, status.Convert(err).Message())
+		}
+	}
+}
+
+// logIn replaces a token that was refused. The login outlasts its caller, who may have less time than a hash takes.
+func (c *Cluster) logIn(ctx context.Context, m *member, refused *string) error {
+	login := c.logins.DoChan("", func() (any, error) {
+		if c.token.Load() != refused {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loginLimit)
+		defer cancel()
+		reply, err := pb.NewAuthClient(m).Authenticate(ctx, &pb.AuthenticateRequest{Name: c.settings.User, Password: c.settings.Password})
+		if err == nil {
+			c.token.Store(&reply.Token)
+		}
+		return nil, err
+	})
+	select {
+	case outcome := <-login:
+		return outcome.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

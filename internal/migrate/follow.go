@@ -1,0 +1,140 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// entryBytes, as [etcd.SizeOf] counts, keeps an entry to some milliseconds of applying. entriesAtOnce share a commit.
+	entryBytes    = 512 << 10
+	entriesAtOnce = 8
+	// copyPause keeps a copy that cannot succeed from fetching one snapshot after another. It doubles up to longestCopyPause.
+	copyPause        = 250 * time.Millisecond
+	longestCopyPause = time.Minute
+
+	copyingKeys = "copying keys"
+)
+
+// follow keeps the mirror's keys up with etcd's, until ctx ends.
+func (m *Migration) follow(ctx context.Context) {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) && ctx.Err() == nil; {
+		if phase := m.record.Load().Phase; phase != state.Copying && phase != state.Recopying {
+			_, pause = m.progress.note(ctx, copyingKeys, m.watch(ctx)), retryPause
+		} else if m.progress.note(ctx, copyingKeys, m.copySnapshot(ctx)) != nil {
+			pause = min(max(2*pause, copyPause), longestCopyPause)
+		} else {
+			pause = 0
+		}
+	}
+}
+
+func (m *Migration) watch(ctx context.Context) error {
+	err := m.etcd.Changes(ctx, m.mark().Revision+1, func(changes []state.Change) error { return m.storeWhole(ctx, changes) })
+	if !errors.Is(err, etcd.ErrCompacted) {
+		return err
+	}
+	m.opts.Logger.Warn("copying from a snapshot of etcd again", "reason", err)
+	return m.update(ctx, func(r *state.Migration) error { r.Phase = state.Recopying; return nil })
+}
+
+// storeWhole stores whole revisions, and shows them.
+func (m *Migration) storeWhole(ctx context.Context, changes []state.Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	return m.store(ctx, changes, changes[len(changes)-1].ModRevision)
+}
+
+// store commits those of the changes that the mirror lacks, and shows the revisions up to whole as it gets to them. It tries until ctx ends.
+func (m *Migration) store(ctx context.Context, changes []state.Change, whole int64) error {
+	for _, c := range changes {
+		if len(c.Key) > schema.MaxKeyBytes { // the message is for anyone, so it does not name the key
+			return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows %d: delete it from etcd, and compact past the deletion with `etcdctl compact --physical`",
+				c.ModRevision, len(c.Key), schema.MaxKeyBytes)
+		}
+	}
+	for {
+		next, err := m.next()
+		if err != nil {
+			return err
+		}
+		changes = changes[sort.Search(len(changes), func(i int) bool { return !changes[i].Position().Before(next) }):]
+		if len(changes) == 0 {
+			return nil
+		}
+		err = m.opts.Propose(ctx, entries(next, changes, whole)...)
+		if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			err = errors.New("this cluster is over its space quota: raise --quota-backend-bytes")
+		}
+		if m.progress.note(ctx, copyingKeys, err) != nil && !wait.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+func (m *Migration) next() (state.Position, error) {
+	view := m.pin()
+	defer view.Release()
+	next, _, err := state.NextMirrored(view)
+	return next, err
+}
+
+// entries encodes the first of the changes, for a mirror that is at next.
+func entries(next state.Position, changes []state.Change, whole int64) (commands []state.Command) {
+	for len(changes) > 0 && len(commands) < entriesAtOnce {
+		count := 0
+		for bytes := 0; count < len(changes) && bytes < entryBytes; count++ {
+			bytes += etcd.SizeOf(changes[count])
+		}
+		last := changes[count-1]
+		entry := state.Mirrored{From: next, Changes: changes[:count], Show: min(last.ModRevision, whole)}
+		if changes = changes[count:]; len(changes) > 0 {
+			entry.Show = min(entry.Show, changes[0].ModRevision-1)
+		}
+		if next = (state.Position{Revision: last.ModRevision, Place: last.Place + 1}); entry.Show == last.ModRevision {
+			next = state.Position{Revision: entry.Show + 1}
+		}
+		commands = append(commands, entry.Encode())
+	}
+	return commands
+}
+
+// copyFloor compacts where etcd has.
+func (m *Migration) copyFloor(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lookLimit)
+	defer cancel()
+	revision, err := m.etcd.Revision(ctx)
+	if m.progress.sawRevision(revision); err != nil {
+		return err
+	}
+	mark := m.mark()
+	oldest := max(mark.Floor, 1)
+	floor, err := m.etcd.FloorBetween(ctx, oldest, mark.Revision)
+	if err != nil || floor == oldest {
+		return err
+	}
+	return m.compact(ctx, floor)
+}
+
+func (m *Migration) compact(ctx context.Context, floor int64) error {
+	command, err := state.Internal(&pb.CompactionRequest{Revision: floor})
+	if err == nil {
+		err = m.opts.Propose(ctx, command)
+	}
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return nil
+	}
+	return err
+}

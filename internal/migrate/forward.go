@@ -1,0 +1,187 @@
+package migrate
+
+// This file has what the leader does for clients until the cut.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+var (
+	// ErrOver means that etcd did nothing, and that this cluster has taken over.
+	ErrOver = status.Error(codes.Aborted, "swapline: the migration is over")
+	// ErrCopying refuses a client.
+	ErrCopying = status.Error(codes.Unavailable, "swapline: this cluster is still copying from etcd")
+)
+
+// Index returns one at which the mirror has every write that etcd acknowledged before the call.
+func (m *Migration) Index(ctx context.Context) (uint64, error) {
+	switch m.record.Load().Phase {
+	case state.Migrated:
+		return m.mark().Index, nil
+	case state.Following, state.Cutting:
+		mark, err := m.awaitEtcd(ctx)
+		if err != nil {
+			return 0, unavailable(err)
+		}
+		return mark.Index, nil
+	default:
+		return 0, ErrCopying
+	}
+}
+
+func unavailable(why error) error {
+	return status.Error(codes.Unavailable, "swapline: this cluster follows an etcd: "+status.Convert(why).Message())
+}
+
+// Forward has etcd carry out a client's write, or answer its question about leases. The mirror
+// decides who may do what, since etcd does not know the client's token. The result's error may be ErrOver.
+func (m *Migration) Forward(ctx context.Context, c state.Credential, request proto.Message) state.Result {
+	reply, err := m.send(ctx, c, request)
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	header := reply.GetHeader()
+	mark, err := m.awaitRevision(ctx, header.GetRevision())
+	if err != nil || header == nil || m.copyEffect(ctx, request) != nil {
+		return state.Result{Err: route.ErrUnknown}
+	}
+	return state.Result{Index: mark.Index, Revision: header.Revision, Reply: reply}
+}
+
+// send sends a request again only if a fence has refused it.
+func (m *Migration) send(ctx context.Context, c state.Credential, request proto.Message) (etcd.Reply, error) {
+	for {
+		if err := m.admit(ctx, c, request); err != nil {
+			return nil, err
+		}
+		reply, err := etcd.Call[etcd.Reply](ctx, m.etcd, request)
+		switch {
+		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
+			return reply, outcome(err)
+		case m.record.Load().Phase == state.Following && !wait.Sleep(ctx, retryPause): // a failed cut's fence is about to be lifted
+			return nil, err
+		}
+	}
+}
+
+// outcome turns the error of a call to etcd into etcd's answer, a refusal, or an unknown outcome.
+func outcome(err error) error {
+	switch code := status.Code(err); {
+	case errors.Is(err, etcd.ErrNotSent):
+		return unavailable(err)
+	case errors.Is(err, rpctypes.ErrGRPCNoLeader):
+		return err
+	case slices.Contains([]codes.Code{codes.Unavailable, codes.Canceled, codes.DeadlineExceeded, codes.Unknown, codes.Internal}, code):
+		return route.ErrUnknown
+	}
+	return err
+}
+
+// admit waits out a cut, and returns why the request must not go to etcd.
+func (m *Migration) admit(ctx context.Context, c state.Credential, request proto.Message) error {
+	switch request := request.(type) {
+	case *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest: // no fence would tell a deposed leader of the cut
+		if m.catchUp(ctx) != nil {
+			return rpctypes.ErrGRPCNotLeader
+		}
+	case *pb.LeaseGrantRequest:
+		chosen := func(r *state.Migration) error { r.ChosenIDs = r.Mirrors(); return nil }
+		if request.ID != 0 && !m.record.Load().ChosenIDs && m.update(ctx, chosen) != nil {
+			return rpctypes.ErrGRPCNotLeader
+		}
+	}
+	m.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase != state.Cutting })
+	switch phase := m.record.Load().Phase; {
+	case phase == state.Migrated:
+		return ErrOver
+	case ctx.Err() != nil:
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	case phase != state.Following && phase != state.Cutting:
+		return ErrCopying
+	case m.authorize(c, request) == nil:
+		return nil
+	case m.catchUp(ctx) != nil: // a denial is final, and a new leader may lack the login
+		return rpctypes.ErrGRPCNotLeader
+	}
+	return m.authorize(c, request)
+}
+
+func (m *Migration) authorize(c state.Credential, request proto.Message) error {
+	view := m.pin()
+	defer view.Release()
+	return state.Authorize(view, c, request)
+}
+
+// copyEffect returns once the mirror has what a request has changed besides keys and leases.
+func (m *Migration) copyEffect(ctx context.Context, request proto.Message) error {
+	if compaction, ok := request.(*pb.CompactionRequest); ok {
+		return m.compact(ctx, compaction.Revision)
+	}
+	if !strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
+		return nil
+	}
+	// No fence stops a change of users. One that came too late for the cut is never copied, and so never acknowledged.
+	if err := m.copyRights(ctx); err != nil {
+		return err
+	}
+	_, hasPassword := request.(interface{ GetPassword() string })
+	stamp := m.record.Load().Rights
+	if hasPassword && !m.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= stamp }) {
+		return route.ErrUnknown
+	}
+	return nil
+}
+
+// Renew answers keep-alives. commit puts them through this cluster's log, which decides who may renew.
+// Unless the cut came before that, etcd decides which leases there are. The mirror's timers stand still until the cut.
+func (m *Migration) Renew(ctx context.Context, all []state.KeepAlive, commit func() state.Result) state.Result {
+	active := m.Active()
+	result := commit()
+	if result.Err != nil || !active {
+		return result
+	}
+	asking, cancel := m.untilCut(ctx) // a fenced etcd never answers for a lease that is due
+	defer cancel()
+	err := m.renewAtEtcd(asking, all, &result)
+	switch {
+	case !m.Active():
+		return commit()
+	case err != nil:
+		return state.Result{Err: route.ErrUnknown}
+	}
+	return result
+}
+
+func (m *Migration) renewAtEtcd(ctx context.Context, all []state.KeepAlive, result *state.Result) error {
+	var ids []int64
+	var answers []*int64
+	for i, k := range all {
+		if result.TTLs[i] != state.Unsettled {
+			ids, answers = append(ids, k.ID), append(answers, &result.TTLs[i])
+		}
+	}
+	ttls, err := m.etcd.Renew(ctx, ids)
+	for i, ttl := range ttls {
+		*answers[i] = ttl
+	}
+	if err != nil || !slices.Contains(ttls, 0) {
+		return err
+	}
+	mark, err := m.awaitEtcd(ctx) // for the deletions of that lease's keys
+	result.Index, result.Revision = mark.Index, mark.Revision
+	return err
+}

@@ -1,0 +1,76 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+// A Verb says what an operator wants.
+type Verb string
+
+// The subcommands of `swapline migrate`.
+const (
+	Status Verb = "status"
+	Check  Verb = "check"
+	Cut    Verb = "cut"
+)
+
+// LongestPause is the most that a cut may be given. Writes that wait for it are refused soon after.
+const LongestPause = 5 * time.Second
+
+// An Order is an operator's request.
+type Order struct {
+	Verb Verb
+	// IgnoreClients passes over etcd's other clients.
+	IgnoreClients bool
+	// MaxPause is when a cut is given up.
+	MaxPause time.Duration
+}
+
+// ErrNone answers an order to a cluster that has had no migration.
+var ErrNone = status.Error(codes.FailedPrecondition, "swapline: this cluster follows no etcd: start a new one with --migrate-from")
+
+// Obey carries out an order, on the leader. A cut that has been made already is a success.
+func (m *Migration) Obey(ctx context.Context, order Order) (Report, error) {
+	ctx, _, end := m.inTerm(ctx)
+	defer end()
+	switch {
+	case order.Verb != Status && order.Verb != Check && (order.Verb != Cut || order.MaxPause <= 0 || order.MaxPause > LongestPause):
+		return Report{}, status.Errorf(codes.InvalidArgument, "swapline: give status, check, or cut with a --max-pause of up to %v", LongestPause)
+	case m.catchUp(ctx) != nil:
+		return Report{}, rpctypes.ErrGRPCNotLeader
+	case !m.configured() && m.record.Load().Phase != state.Migrated:
+		return Report{}, ErrNone
+	case order.Verb == Status:
+		return m.report(), nil
+	}
+	m.cutting.Lock()
+	defer m.cutting.Unlock()
+	if !m.Active() {
+		return m.report(), nil
+	}
+	var pause time.Duration
+	compared, err := m.prepare(ctx, order)
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		return Report{}, rpctypes.ErrGRPCNotLeader
+	} else if err == nil && order.Verb == Cut {
+		pause, err = m.cut(ctx, order)
+	}
+	if err != nil {
+		return Report{}, status.Error(codes.FailedPrecondition, "swapline: "+plain(err))
+	}
+	report := m.report()
+	report.Compared, report.Pause = &compared, pause
+	return report, nil
+}
+
+// plain words an error for an operator.
+func plain(err error) string { return strings.TrimPrefix(status.Convert(err).Message(), "swapline: ") }

@@ -1,0 +1,116 @@
+package migrate
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// A problem is logged again after logPause.
+	logPause = 30 * time.Second
+	// A watch that works again says so only with its next change. Without one, its problem is forgotten after problemMemory.
+	problemMemory = 2 * lookLimit
+)
+
+var phaseNames = map[state.Phase]string{
+	state.NoMigration: "starting", state.Copying: "copying", state.Following: "following",
+	state.Recopying: "copying", state.Cutting: "cutting", state.Migrated: "done",
+}
+
+// A Report is the leader's account of a migration. It names no key and no user.
+type Report struct {
+	// Phase is starting, copying, following, cutting or done.
+	Phase string
+	// Revision is the last of etcd's that has been copied, and EtcdRevision the newest that etcd was seen to have.
+	Revision, EtcdRevision int64
+	// FetchedBytes of a snapshot of SnapshotBytes have come, while one is copied.
+	FetchedBytes, SnapshotBytes int64 `json:",omitzero"`
+	// Problems are what keeps failing, and is tried again.
+	Problems []string `json:",omitzero"`
+	// Compared is set by a check or a cut, and Pause by a cut.
+	Compared *Compared     `json:",omitzero"`
+	Pause    time.Duration `json:",omitzero"`
+}
+
+// progress is what only the leader knows.
+type progress struct {
+	logger *slog.Logger
+
+	mu                        sync.Mutex
+	revision, received, total int64
+	problems                  map[string]problem // by task
+}
+
+type problem struct {
+	text         string
+	seen, logged time.Time
+}
+
+func (p *progress) reset() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.problems = map[string]problem{}
+}
+
+// note takes the outcome of a task's last step, and returns it.
+func (p *progress) note(ctx context.Context, task string, err error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := problem{logged: p.problems[task].logged}
+	if err != nil && ctx.Err() == nil {
+		if now.text, now.seen = task+": "+plain(err), time.Now(); time.Since(now.logged) > logPause {
+			now.logged = now.seen
+			p.logger.Warn("a step of the migration from etcd failed, and will be tried again", "step", task, "error", plain(err))
+		}
+	}
+	p.problems[task] = now
+	return err
+}
+
+func (p *progress) sawRevision(revision int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.revision = max(p.revision, revision)
+}
+
+func (p *progress) fetched(received, total int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.received, p.total = received, total
+}
+
+func (m *Migration) report() Report {
+	r, p := m.record.Load(), &m.progress
+	report := Report{Phase: phaseNames[r.Phase], Revision: r.Revision, EtcdRevision: r.Revision}
+	if r.Phase == state.Migrated {
+		return report
+	}
+	next, _ := m.next() // an unreadable file stops the replica anyway
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	report.Revision = next.Revision - 1
+	report.EtcdRevision, report.FetchedBytes, report.SnapshotBytes = max(p.revision, report.Revision), p.received, p.total
+	for _, problem := range p.problems {
+		if problem.text != "" && (r.Phase != state.Following || time.Since(problem.seen) < problemMemory) {
+			report.Problems = append(report.Problems, problem.text)
+		}
+	}
+	slices.Sort(report.Problems)
+	return report
+}
+
+func (m *Migration) declareMetrics() {
+	declare := metric.In(m.opts.Metrics)
+	declare.GaugeFunc("swapline_migration_active", "1 until this cluster has taken over from the etcd in --migrate-from.",
+		func() float64 { return metric.Flag(m.Active()) })
+	declare.GaugeFunc("swapline_migration_lag_revisions", "On the leader, how many of etcd's revisions are yet to be copied.", func() float64 {
+		report := m.report()
+		return float64(report.EtcdRevision - report.Revision)
+	})
+}

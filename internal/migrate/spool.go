@@ -1,0 +1,93 @@
+package migrate
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// A spool keeps etcd's changes on the disk while a snapshot is copied. Fetching them afterwards would hold up
+// etcd's writes, and they might be compacted by then. If it fails, that is what happens to the rest.
+type spool struct {
+	file  *os.File
+	bytes int64 // of whole messages
+	stop  func()
+}
+
+func (m *Migration) beginSpool(ctx context.Context, next int64) (*spool, error) {
+	file, err := m.scratchFile()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var filling sync.WaitGroup
+	s := &spool{file: file, stop: func() { cancel(); filling.Wait() }}
+	keep := func(changes []state.Change) error {
+		next = changes[len(changes)-1].ModRevision + 1
+		m.progress.sawRevision(next - 1)
+		err := s.append(changes)
+		if err != nil {
+			cancel()
+		}
+		return err
+	}
+	filling.Go(func() {
+		for again := true; again; {
+			again = !errors.Is(m.etcd.Changes(ctx, next, keep), etcd.ErrCompacted) && wait.Sleep(ctx, retryPause) && ctx.Err() == nil
+		}
+	})
+	return s, nil
+}
+
+func (s *spool) append(changes []state.Change) error {
+	var list pb.RangeResponse
+	for _, c := range changes {
+		list.Kvs = append(list.Kvs, c.KeyValue)
+	}
+	n, err := protodelim.MarshalTo(s.file, &list)
+	if err == nil {
+		s.bytes += int64(n)
+	}
+	return err
+}
+
+// replay ends the spool, and gives visit its changes from a position on.
+func (s *spool) replay(from state.Position, visit func(state.Change) error) error {
+	s.stop()
+	for in := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, s.bytes), entryBytes); ; {
+		var list pb.RangeResponse
+		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, &list); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		changes := make([]state.Change, len(list.Kvs))
+		for i, kv := range list.Kvs {
+			changes[i].KeyValue = kv
+		}
+		etcd.Number(changes)
+		for _, c := range changes {
+			if c.Position().Before(from) {
+				continue
+			}
+			if err := visit(c); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *spool) close() {
+	s.stop()
+	s.file.Close()
+}
