@@ -49,7 +49,11 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	s := server.Server{Settings: &c.Settings, Certificates: certificates, Logger: logger, Version: buildVersion()}
+	source, err := c.OpenSource()
+	if err != nil {
+		return err
+	}
+	s := server.Server{Settings: &c.Settings, Certificates: certificates, Source: source, Logger: logger, Version: buildVersion()}
 	if c.Check {
 		if err := s.Check(ctx, c.Snapshot); err != nil {
 			return err

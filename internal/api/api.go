@@ -173,6 +173,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	registrar.RegisterService(s.upgradeService(), s)
+	registrar.RegisterService(s.migrationService(), s)
 	pb.RegisterAuthServer(registrar, newAuthService(s))
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
 	s.registerLocks(registrar)

@@ -91,6 +91,9 @@ func writePassword[R response](ctx context.Context, s authService, request proto
 	if err := s.reads.MayAdminister(ctx, s.credential(ctx)); err != nil {
 		return none, replica.AsStatus(err)
 	}
+	if reply, taken, err := s.replica.Migration().Forward(ctx, s.credential(ctx), request); taken { // etcd takes no hash
+		return signed[R](s.server, reply, err)
+	}
 	err := s.gate.Hash(ctx, func() (err error) {
 		request, err = auth.HashPassword(request)
 		return err

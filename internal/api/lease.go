@@ -27,5 +27,8 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, request *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if reply, taken, err := s.replica.Migration().Forward(ctx, s.credential(ctx), request); taken {
+		return signed[*pb.LeaseLeasesResponse](s.server, reply, err)
+	}
 	return query[*pb.LeaseLeasesResponse](ctx, s.server, request, read.Linearizable)
 }

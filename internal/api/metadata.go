@@ -54,6 +54,9 @@ func (s *server) check(call *rpc.Stream) error {
 	if s.replica.Outdated() && needsState(call) && !waitsForStart(call) {
 		return replica.ErrOutdated
 	}
+	if err := s.replica.Migration().Refusal(); err != nil && needsState(call) {
+		return err
+	}
 	if sentAway {
 		return cmp.Or(checkLeader(verdict, call), read.ErrBehind)
 	}
@@ -90,7 +93,7 @@ func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
 func needsState(call *rpc.Stream) bool {
 	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
 	switch service {
-	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName, drainServiceName:
+	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName, drainServiceName, migrationServiceName:
 		return false
 	}
 	return true

@@ -45,6 +45,7 @@ type Settings struct {
 	Membership `embed:"" group:"Cluster"`
 	Storage    `embed:"" group:"Storage"`
 	Upgrade    `embed:"" group:"Upgrades"`
+	Migration  `embed:"" group:"Moving from etcd"`
 	Security   `embed:"" group:"Security"`
 	Gateway    `embed:"" group:"JSON gateway"`
 	Insight    `embed:"" group:"Logs and profiles"`
@@ -86,7 +87,7 @@ func (s *Settings) Validate() error {
 	if err := s.Member.complete(); err != nil {
 		return err
 	}
-	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(len(s.Follow) > 0), s.checkTLS(&s.Member))
+	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(len(s.Follow) > 0), s.checkSource(), s.checkTLS(&s.Member))
 }
 
 func (s *Storage) complete() error {

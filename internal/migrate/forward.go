@@ -25,6 +25,8 @@ var (
 	ErrOver = status.Error(codes.Aborted, "swapline: the migration is over")
 	// ErrCopying refuses a client.
 	ErrCopying = status.Error(codes.Unavailable, "swapline: this cluster is still copying from etcd")
+	// etcd would drop the hash, and give the user an empty password.
+	errHash = status.Error(codes.FailedPrecondition, "swapline: this cluster follows an etcd, which takes a password and not its hash")
 )
 
 // Index returns one at which the mirror has every write that etcd acknowledged before the call.
@@ -97,6 +99,10 @@ func (m *Migration) admit(ctx context.Context, c state.Credential, request proto
 	case *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest: // no fence would tell a deposed leader of the cut
 		if m.catchUp(ctx) != nil {
 			return rpctypes.ErrGRPCNotLeader
+		}
+	case interface{ GetHashedPassword() string }:
+		if request.GetHashedPassword() != "" && m.Active() {
+			return errHash
 		}
 	case *pb.LeaseGrantRequest:
 		chosen := func(r *state.Migration) error { r.ChosenIDs = r.Mirrors(); return nil }

@@ -95,6 +95,9 @@ func (m *Migration) Active() bool { return m.active.Load() }
 // Blank reports whether the mirror has yet to be filled. It does not know who may do what either.
 func (m *Migration) Blank() bool { return m.Active() && m.record.Load().Phase < state.Following }
 
+// Awaited reports whether the settings ask for a migration that has not begun. Every view must be observed then.
+func (m *Migration) Awaited() bool { return m.Active() && m.record.Load().Phase == state.NoMigration }
+
 // Observe takes the migration from the published view. It returns why the replica must not go on with its settings.
 func (m *Migration) Observe() error {
 	view := m.pin()

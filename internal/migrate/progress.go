@@ -38,6 +38,14 @@ type Report struct {
 	Pause    time.Duration `json:",omitzero"`
 }
 
+// Done reports whether this cluster has taken over.
+func (r Report) Done() bool { return r.Phase == phaseNames[state.Migrated] }
+
+// Serves reports whether this cluster takes clients.
+func (r Report) Serves() bool {
+	return r.Phase != phaseNames[state.NoMigration] && r.Phase != phaseNames[state.Copying]
+}
+
 // progress is what only the leader knows.
 type progress struct {
 	logger *slog.Logger

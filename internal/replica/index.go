@@ -23,6 +23,19 @@ const cutOffPatience = 20 * time.Millisecond
 type upstream struct{ *Replica }
 
 func (u upstream) ReadIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error) {
+	if !u.migration.Active() {
+		return u.ownIndex(ctx, reads, pace)
+	}
+	mirrored, err := u.migration.index(ctx)
+	if err != nil {
+		return 0, err
+	}
+	own, err := u.ownIndex(ctx, reads, pace)
+	return max(mirrored, own), err
+}
+
+// ownIndex covers all that this cluster has committed.
+func (u upstream) ownIndex(ctx context.Context, reads int, pace batch.Pace) (uint64, error) {
 	if index, ok := u.tryShortcut(ctx, reads, pace); ok {
 		return index, nil
 	}

@@ -42,6 +42,9 @@ const leaderPatience = 220 * time.Millisecond
 
 // TimeToLive asks the leader, since only its timers count.
 func (r *Replica) TimeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
+	if reply, taken, err := r.migration.Forward(ctx, c, req); taken {
+		return reply, err
+	}
 	result := r.timeToLive(ctx, c, req)
 	r.reads.ShowIndex(result.Index)
 	return result.Reply, result.Err

@@ -53,7 +53,8 @@ func (r renewals) commitTime() time.Duration {
 // wireMember adds what only a member has.
 func (r renewals) wireMember() {
 	r.timers = lease.NewTimers(lease.TimerOptions{
-		Pin: r.PinLocal, HasLeader: r.health.Quorate, Slowdown: r.slowdown,
+		Pin: r.PinLocal, Slowdown: r.slowdown,
+		HasLeader:     func() bool { return r.health.Quorate() && !r.migration.Active() }, // etcd times its own leases
 		IsLeader:      func() bool { return r.leading() && !r.holders.queueing() },
 		LateSomewhere: func() bool { return r.health.Late(health.LateRenewals) != health.Nowhere },
 		Blindness:     blindBeats * r.config.HeartbeatInterval,
@@ -105,7 +106,7 @@ func (r renewals) carry(ctx context.Context, all []state.KeepAlive, due time.Tim
 	return route.Ask(ctx, r.courier, route.Query[state.Result]{
 		Lane: r.lanes.renewals, Due: due, Work: lease.WorkOf(len(all)),
 		Here: func(ctx context.Context) (state.Result, error) {
-			result := r.heir.renew(ctx, all)
+			result := r.migration.local.Renew(ctx, all, func() state.Result { return r.heir.renew(ctx, all) })
 			return result, result.Err
 		},
 		There: r.sending(peer.CallKeepAlives, batch.PaceOf(ctx), command),

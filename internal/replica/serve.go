@@ -38,6 +38,9 @@ func (r *Replica) servePeers() {
 		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
 		peer.CallWrite:         r.forLeader(r.settling(r.writes.Serve)),
 		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
+		peer.CallEtcd:          r.forLeader(r.settling(r.migration.serveForward)),
+		peer.CallEtcdIndex:     r.forLeader(r.migration.serveIndex),
+		peer.CallMigrate:       r.forLeader(r.migration.serveOrder),
 		peer.CallChangeMembers: r.forLeader(r.settling(r.serveChangeMembers)),
 	} {
 		if r.Partial() && method != peer.CallReport { // it must never pass for a replica with a whole file
@@ -92,6 +95,9 @@ func (r *Replica) serveReadIndex(ctx context.Context, body []byte) ([]byte, erro
 	var run uint64
 	if _, err := binary.Decode(body, binary.BigEndian, &run); err == nil && run != 0 && run != r.feeds.Run {
 		return nil, raftnode.ErrNotLeader
+	}
+	if err := r.migration.Refusal(); err != nil { // a new read replica cannot know that yet
+		return nil, err
 	}
 	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
 	if len(body) >= 16 && err == nil {

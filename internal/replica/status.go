@@ -34,7 +34,7 @@ func (r *Replica) Status() Status {
 	way, _ := r.routes.Get()
 	s := Status{
 		Name: r.config.Name, Cluster: id.Cluster, Member: id.Member, Leader: way.Leader, Term: way.Term,
-		ReadReplica: r.node == nil, Ready: r.reads.CaughtUp() && !r.Outdated(),
+		ReadReplica: r.node == nil, Ready: r.reads.CaughtUp() && !r.Outdated() && r.migration.Refusal() == nil,
 		Committed: mark.Index, Applied: mark.Index, Revision: mark.Revision, Quota: r.config.Quota,
 		Transfer: r.store.Receiver.Progress(), Swaps: r.store.Backend.History(),
 	}

@@ -24,6 +24,9 @@ func (r *Replica) Current(consistency read.Consistency) error {
 	if r.Outdated() {
 		return ErrOutdated
 	}
+	if err := r.migration.Refusal(); err != nil {
+		return err
+	}
 	return r.reads.Current(consistency)
 }
 

@@ -75,6 +75,9 @@ func (r *Replica) Writes() *write.Path { return r.writes }
 
 // Write commits any request that state.Apply knows, and returns its reply.
 func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
+	if reply, taken, err := r.migration.Forward(ctx, c, req); taken {
+		return reply, err
+	}
 	if _, enables := req.(*pb.AuthEnableRequest); enables {
 		if err := r.mayEnableAuth(ctx); err != nil {
 			return nil, err

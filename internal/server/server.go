@@ -24,6 +24,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -36,6 +37,7 @@ const heapShare = 0.5
 type Server struct {
 	Settings     *config.Settings
 	Certificates config.Certificates
+	Source       etcd.Settings // of a migration
 	Logger       *slog.Logger
 	Version      string
 }
@@ -160,6 +162,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
 		Prefixes:              state.NewPrefixes(set.FollowPrefix...),
+		MigrateFrom:           s.Source,
 		WholeFiles:            set.WholeFiles,
 		FanOut:                int(set.FanOut),
 		Place:                 health.Place{Zone: set.Zone, Priority: set.LeaderPriority},

@@ -34,6 +34,9 @@ const (
 	CallFate          Method = 121 // what became of this batch of writes? From cluster version 4
 	CallTimers        Method = 122 // what is left of each lease? From cluster version 4
 	CallOutside       Method = 173 // the events of these keys, for a partial replica
+	CallEtcd          Method = 181 // have etcd carry out this request; only in a migration, as are the next two
+	CallEtcdIndex     Method = 182 // at which index do you have all that etcd has?
+	CallMigrate       Method = 183 // carry out this order of an operator's
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

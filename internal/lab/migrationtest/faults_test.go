@@ -1,0 +1,211 @@
+//go:build external
+
+package migrationtest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/history"
+	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/migrate"
+)
+
+func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
+	load := torture.Load{Seed: 1, Rate: 400, Ballast: 2 << 20, BallastRate: 50}
+	m := newMove(t, cluster.Options{Size: 3})
+	m.ours = clustertest.Start(t, cluster.Options{Size: 3, Flags: torture.ShortLog(load), NodeFlags: func(index int) []string {
+		if index >= 3 { // a read replica needs no settings
+			return nil
+		}
+		return []string{from(m.etcd.Endpoints()...)}
+	}})
+	m.ok(m.ours.AddReadReplica())
+	m.check(m.ours.WaitHealthy(m.ctx))
+	path := filepath.Join(t.TempDir(), torture.HistoryFile)
+	clients, err := torture.Begin(m.ctx, torture.Conns(m.ours), load, path, false)
+	m.check(err)
+
+	for _, c := range []*cluster.Cluster{m.ours, m.etcd} {
+		leader, err := c.Leader(m.ctx)
+		m.check(err)
+		for _, n := range slices.Insert(c.Others(leader), 0, leader) {
+			time.Sleep(500 * time.Millisecond)
+			n.Kill()
+			time.Sleep(time.Second)
+			m.check(n.Start())
+			m.check(c.WaitHealthy(m.ctx))
+		}
+	}
+	for _, n := range m.etcd.Nodes() { // one of them has the watch
+		n.Pause()
+		m.requireEtcdGoesOnWithout(n)
+		n.Resume()
+	}
+	m.eventually(func() error { return m.run(true, "Both have", "check") })
+	m.cut()
+	m.etcd.KillAll()
+	time.Sleep(2 * time.Second)
+
+	m.check(clients.Finish(m.ctx))
+	report, err := torture.Check(path)
+	m.check(err)
+	if t.Log(report); !report.Passed() || report.Counts[history.Writes] < 100 || report.Counts[history.Renewals] == 0 {
+		t.Error("a promise was broken, or little was checked")
+	}
+}
+
+func (m *move) requireEtcdGoesOnWithout(paused *cluster.Node) {
+	ours := m.client(m.ours)
+	m.eventually(func() error {
+		ctx, cancel := context.WithTimeout(m.ctx, time.Second)
+		defer cancel()
+		_, err := ours.Put(ctx, "without/"+paused.Name, "")
+		return err
+	})
+}
+
+func TestACopyResumesThoughEtcdHasCompactedMeanwhile(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	old := m.client(m.etcd)
+	m.fill(old, "k/", 20_000, func() string { return strings.Repeat(rand.Text(), 80) })
+	round := 0
+	changeAndCompact := func() int64 {
+		round++
+		m.ok(old.Delete(m.ctx, fmt.Sprint("k/0000", round), clientv3.WithPrefix()))
+		m.ok(old.Delete(m.ctx, fmt.Sprint("k/001", round), clientv3.WithPrefix()))
+		m.fill(old, "k/", 30, rand.Text)
+		m.ok(old.Put(m.ctx, fmt.Sprint("k/0000", round, "01"), "again, below the floor"))
+		last, err := old.Delete(m.ctx, fmt.Sprint("k/000005", round))
+		m.check(err)
+		m.ok(old.Put(m.ctx, fmt.Sprint("k/0000", round, "02"), "again, above the floor"))
+		m.ok(old.Compact(m.ctx, last.Header.Revision, clientv3.WithCompactPhysical()))
+		return last.Header.Revision
+	}
+	changeAndCompact()
+
+	quota := []string{"--quota-backend-bytes=10000000"} // which stops the copy part of the way through
+	m.ours = clustertest.New(t, cluster.Options{Size: 3, Flags: []string{from(m.etcd.Endpoints()...)}, NodeFlags: func(int) []string { return quota }})
+	m.check(m.ours.StartAll())
+	m.awaitReport(func(r migrate.Report) bool {
+		return r.Revision > 20 && strings.Contains(fmt.Sprint(r.Problems), "--quota-backend-bytes")
+	})
+	if _, err := m.client(m.ours).Put(m.ctx, "early", ""); !errors.Is(err, migrate.ErrCopying) {
+		t.Fatalf("a write in the middle of the copy gave %v", err)
+	}
+	m.check(m.run(false, "still copying", "cut"))
+	quota = nil
+	for range 2 { // in the first copy, and after it
+		m.ours.KillAll()
+		floor := changeAndCompact()
+		m.check(m.ours.StartAll())
+		m.check(m.ours.WaitHealthy(m.ctx))
+		m.same(m.survey(old, floor), m.survey(m.client(m.ours), floor))
+	}
+
+	// A gap that etcd still has is fetched in slices.
+	floor := changeAndCompact()
+	m.eventually(func() error {
+		if _, err := m.client(m.ours).Get(m.ctx, "k", clientv3.WithRev(floor-1)); !errors.Is(err, rpctypes.ErrCompacted) {
+			return errors.Join(errors.New("the compaction has not been copied"), err)
+		}
+		return nil
+	})
+	m.ours.KillAll()
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for i := range 7500 {
+		writers.Go(func() error { _, err := old.Put(m.ctx, fmt.Sprint("gap/", i%1000), rand.Text()); return err })
+	}
+	m.check(writers.Wait())
+	m.check(m.ours.StartAll())
+	m.check(m.ours.WaitHealthy(m.ctx))
+	m.cut()
+	m.same(m.survey(old, floor), m.survey(m.client(m.ours), floor))
+}
+
+func TestMistakesAreExplainedAndCostNothing(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	old := m.client(m.etcd)
+	m.ok(old.Put(m.ctx, "k/kept", ""))
+	stops := func(want string, flags ...string) {
+		t.Helper()
+		n := m.ours.Node(0)
+		n.Kill()
+		m.check(n.StartWith(flags, nil))
+		m.eventually(func() error {
+			if n.Running() || !strings.Contains(n.LogTail(3), want) {
+				return fmt.Errorf("the replica has not stopped with %q", want)
+			}
+			return nil
+		})
+	}
+	reports := func(want string, flags ...string) {
+		t.Helper()
+		m.ours.KillAll()
+		m.check(m.ours.Node(0).StartWith(flags, nil))
+		m.eventually(func() error { return m.run(true, want, "status") })
+	}
+	source := from(m.etcd.Endpoints()...)
+
+	m.ours = m.etcd
+	m.check(m.run(false, "give the new cluster's client URLs", "status"))
+	m.ours = clustertest.Start(t, cluster.Options{Size: 1})
+	m.ok(m.client(m.ours).Put(m.ctx, "own", ""))
+	m.check(m.run(false, "follows no etcd", "cut"))
+	stops("has data of its own", source)
+	m.check(m.ours.StartAll())
+	m.requireKey(m.client(m.ours), "own")
+	other := m.ours
+
+	m.ours = clustertest.New(t, cluster.Options{Size: 1})
+	stops("go together", source, "--migrate-user=root")
+	reports("this cluster itself", from(m.ours.Endpoints()...))
+	reports("another endpoint", from(m.etcd.Node(0).ClientURL, other.Node(0).ClientURL))
+	long := strings.Repeat("k", 40_000)
+	m.ok(old.Put(m.ctx, long, ""))
+	reports("has 40000 bytes", source)
+	m.ok(old.Delete(m.ctx, long))
+	last, err := old.Put(m.ctx, "k/last", "")
+	m.check(err)
+	m.ok(old.Compact(m.ctx, last.Header.Revision, clientv3.WithCompactPhysical()))
+	m.check(m.run(true, "Clients can move over", "status", "--wait"))
+	m.check(m.run(false, "--max-pause of up to 5s", "cut", "--max-pause=1h"))
+	stops("give every member the same --migrate-from")
+	reports("and the migration is from", from(other.Endpoints()...))
+	m.addUsers(old)
+	reports("see --migrate-user", source)
+
+	m.ours.KillAll() // which is all that giving up takes
+	app := m.client(m.etcd, "app", "a")
+	m.requireKey(app, "k/kept")
+	m.ok(app.Put(m.ctx, "k/later", ""))
+}
+
+// An etcd that is restored from a backup can keep its ID, and use its revisions again.
+func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	m.ok(m.client(m.etcd).Put(m.ctx, "key", "one"))
+	m.follow(1)
+	m.check(m.etcd.Node(0).Wipe())
+	m.check(m.etcd.StartAll())
+	m.eventually(func() error { return m.run(true, "etcd has gone back", "status") })
+	m.ok(m.client(m.etcd).Put(m.ctx, "key", "two"))
+	m.eventually(func() error { return m.run(false, `the stores differ at revision 2: etcd has "key"`, "cut") })
+	if m.etcdIsFenced() {
+		t.Error("etcd is fenced")
+	}
+}
