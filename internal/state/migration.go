@@ -127,7 +127,7 @@ func (u *update) mayMigrate(from, to Migration) error {
 		if now.Phase != Cutting || to.Revision != u.revision {
 			return ErrMigrationMoved
 		}
-		return RequireWhole(u.r)
+		return RequireCopied(u.r)
 	case now.Phase == NoMigration:
 		job, jobErr := JobIn(u.r)
 		if unused, err := Unused(u.r); err != nil || jobErr != nil || !unused || job != 0 {
@@ -139,8 +139,8 @@ func (u *update) mayMigrate(from, to Migration) error {
 
 func isMirrorAlarm(a *pb.AlarmMember) bool { return a.Alarm == mirrorAlarm }
 
-// RequireWhole refuses a mirror that could not become a store of its own.
-func RequireWhole(r backend.Reader) error {
+// RequireCopied refuses a mirror that could not become a store of its own.
+func RequireCopied(r backend.Reader) error {
 	m, err := MigrationOf(r)
 	_, hidden, hiddenErr := NextMirrored(r)
 	if err = cmp.Or(err, hiddenErr); err == nil && (hidden || m.Phase == Copying) {
@@ -154,7 +154,7 @@ func dropMigration(b *backend.Batch) error {
 	if m, err := MigrationOf(b); !m.Mirrors() {
 		return err
 	}
-	err := RequireWhole(b)
+	err := RequireCopied(b)
 	if err == nil {
 		b.Delete(schema.MetaBucket, migrationKey)
 	}

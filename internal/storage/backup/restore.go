@@ -209,7 +209,7 @@ func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) e
 // finishJob applies the rest of a large write that was under way when the backup was taken. A copy from etcd cannot be finished.
 func finishJob(ctx context.Context, h *backend.Handle) error {
 	b := h.BeginLarge(ctx)
-	if err := cmp.Or(state.RequireWhole(b), state.FinishJob(b)); err != nil {
+	if err := cmp.Or(state.RequireCopied(b), state.FinishJob(b)); err != nil {
 		return err
 	}
 	return b.Commit()
