@@ -14,6 +14,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // The numbers of two of a KeyValue's fields.
@@ -50,15 +51,15 @@ type lentEvent struct {
 // parseExcerpt takes over a frame that [appendExcerpt] made for a Want.
 func parseExcerpt(frame []byte, want Want) (*excerpt, error) {
 	x := &excerpt{from: want.From, hasPrevious: want.PrevKV}
-	rest := fieldReader{frame: frame, end: len(frame)}
 	eventsEnd := 0
-	for rest.next() && rest.number == state.EventsField {
-		event, ok := parseEvent(rest.inner())
+	for fields := (schema.Fields{Rest: frame}); fields.Next() && fields.Number == state.EventsField; {
+		end := len(frame) - len(fields.Rest)
+		event, ok := parseEvent(fields.Bytes, end)
 		if !ok {
 			return nil, errBadExcerpt
 		}
-		event.start[x.form(true)], event.end[x.form(true)] = int32(eventsEnd), int32(rest.at)
-		x.events, eventsEnd = append(x.events, event), rest.at
+		event.start[x.form(true)], event.end[x.form(true)] = int32(eventsEnd), int32(end)
+		x.events, eventsEnd = append(x.events, event), end
 	}
 	var summary pb.WatchResponse
 	if proto.Unmarshal(frame[eventsEnd:], &summary) != nil || len(summary.Events) > 0 {
@@ -69,64 +70,28 @@ func parseExcerpt(frame []byte, want Want) (*excerpt, error) {
 	return x, nil
 }
 
-func parseEvent(fields fieldReader) (e lentEvent, ok bool) {
-	e.body, e.previous = int32(fields.at), int32(fields.end)
-	for start := fields.at; fields.next(); start = fields.at {
-		switch fields.number {
+// parseEvent takes an event's fields, and the place in the frame at which they end.
+func parseEvent(body []byte, end int) (e lentEvent, ok bool) {
+	e.body = int32(end - len(body))
+	fields := schema.Fields{Rest: body}
+	for e.previous = e.body; fields.Next() && fields.Number != state.EventPreviousField; {
+		e.previous = int32(end - len(fields.Rest))
+		switch fields.Number {
 		case state.EventTypeField:
-			e.deleted = fields.value == uint64(mvccpb.Event_DELETE)
+			e.deleted = fields.Uint == uint64(mvccpb.Event_DELETE)
 		case state.EventKVField:
-			for kv := fields.inner(); e.revision == 0 && kv.next(); {
-				switch kv.number {
+			for kv := (schema.Fields{Rest: fields.Bytes}); e.revision == 0 && kv.Next(); {
+				switch kv.Number {
 				case keyField:
-					e.key, e.keyEnd = int32(kv.inner().at), int32(kv.at)
+					e.keyEnd = e.previous - int32(len(kv.Rest))
+					e.key = e.keyEnd - int32(len(kv.Bytes))
 				case modifiedField:
-					e.revision = int64(kv.value)
+					e.revision = int64(kv.Uint)
 				}
 			}
-		case state.EventPreviousField:
-			e.previous = int32(start)
-			return e, e.revision > 0 && fields.at == fields.end
 		}
 	}
-	return e, e.revision > 0 && fields.at == fields.end
-}
-
-// A fieldReader goes through a message that has only varints and strings of bytes.
-type fieldReader struct {
-	frame   []byte
-	at, end int // what is left of the message
-
-	number protowire.Number
-	value  uint64 // of a varint
-	length int    // of a string, which ends where the rest begins
-}
-
-// next reports false at the end, and before a field that is malformed.
-func (r *fieldReader) next() bool {
-	number, form, tagBytes := protowire.ConsumeTag(r.frame[r.at:r.end])
-	if tagBytes < 0 {
-		return false
-	}
-	value, valueBytes := protowire.ConsumeVarint(r.frame[r.at+tagBytes : r.end])
-	at := r.at + tagBytes + valueBytes
-	switch {
-	case valueBytes < 0:
-		return false
-	case form == protowire.VarintType:
-		r.value, r.length = value, 0
-	case form == protowire.BytesType && value <= uint64(r.end-at):
-		r.value, r.length = 0, int(value)
-	default:
-		return false
-	}
-	r.number, r.at = number, at+r.length
-	return true
-}
-
-// inner reads the string of the last field.
-func (r *fieldReader) inner() fieldReader {
-	return fieldReader{frame: r.frame, at: r.at - r.length, end: r.at}
+	return e, e.revision > 0 && len(fields.Rest) == 0 && !fields.Bad
 }
 
 // form returns the place in forms of what a watcher gets.

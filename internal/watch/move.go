@@ -32,6 +32,20 @@ func (h *Hub) MoveAll(reason error) {
 	})
 }
 
+// Move ends the stream as [Hub.MoveAll] does, and returns at once.
+func (s *Stream) Move(reason error) { s.moveIf(func() bool { return true }, reason) }
+
+// MoveIfCurrent is Move, unless the client would resume from the past, which a compaction may overtake.
+func (s *Stream) MoveIfCurrent(reason error) { s.moveIf(s.current, reason) }
+
+func (s *Stream) moveIf(may func() bool, reason error) {
+	s.hub.inbox.post(func() {
+		if s.isOpen() && may() {
+			s.sendAway(reason)
+		}
+	})
+}
+
 func (h *Hub) movable() (streams []*Stream) {
 	for s := range h.streams {
 		if s.out.sink.Resumes() {
@@ -44,7 +58,7 @@ func (h *Hub) movable() (streams []*Stream) {
 // move skips the streams that have ended meanwhile.
 func (h *Hub) move(streams []*Stream) {
 	for _, s := range streams {
-		if _, open := h.streams[s]; open {
+		if s.isOpen() {
 			s.move()
 		}
 	}

@@ -185,6 +185,21 @@ func (s *Stream) freeID() int64 {
 	return s.nextID - 1
 }
 
+// current reports whether all of the stream's watchers are.
+func (s *Stream) current() bool {
+	for _, w := range s.watchers {
+		if !w.current() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Stream) isOpen() bool {
+	_, open := s.hub.streams[s]
+	return open
+}
+
 func (w *watcher) bytes() int64 { return int64(watcherBytes + len(w.start) + len(w.end)) }
 
 // cursor returns the first revision that is not in the watcher's outbox.
