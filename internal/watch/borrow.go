@@ -223,19 +223,26 @@ func (h *Hub) shelve(x *excerpt, first bool) {
 	}
 }
 
-// advanceFromShelf moves the head over the excerpts that follow it, unless no watcher would take them. They make
-// one delivery, until that is as large as a pass or has much for one group. It reports whether there were any.
+// advanceFromShelf moves the head over excerpts that follow it, unless no watcher would take them. It reports whether there were any.
 func (h *Hub) advanceFromShelf() bool {
-	x := h.shelf.at(h.current.next)
-	if x == nil || !h.hasCurrent() {
+	if h.shelf.at(h.current.next) == nil || !h.hasCurrent() {
 		return false
 	}
-	d, next := delivery{hub: h, cohort: h.current}, h.current.next
-	for bytes := 0; x != nil && bytes < passBytes && !d.bulky && !d.full(); x = h.shelf.at(next) {
-		next, bytes = d.offerExcerpt(x, next, neverEnough), bytes+x.frame().size
-	}
-	d.finish(next)
+	d := delivery{hub: h, cohort: h.current}
+	d.finish(d.offerShelf(h.current.next, math.MaxInt64, neverEnough))
 	return true
+}
+
+// offerShelf is offerExcerpt for consecutive excerpts that end by last, until they are as large as a pass or have much for one group.
+func (d *delivery) offerShelf(from, last int64, enough func(revision int64) bool) (end int64) {
+	end = from
+	for x, bytes := d.hub.shelf.at(end), 0; x != nil && x.through <= last; x = d.hub.shelf.at(end) {
+		end, bytes = d.offerExcerpt(x, end, enough), bytes+x.frame().size
+		if end <= x.through || bytes >= passBytes || d.bulky || d.full() {
+			break
+		}
+	}
+	return end
 }
 
 func neverEnough(int64) bool { return false }

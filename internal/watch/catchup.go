@@ -17,8 +17,8 @@ const (
 	passMoves                   = 4 * indexedAtOnce
 	passEventsEach              = 4
 	leastPassEvents, passEvents = 2048, 8192
-	// gatherPasses is the longest that watchers wait for others to draw level.
-	gatherPasses = 256
+	// Of passesPerRound, two may be for other cohorts than the hindmost.
+	passesPerRound = 6
 )
 
 // place puts a watcher in the cohort of its cursor.
@@ -61,7 +61,7 @@ func (h *Hub) resume(s *Stream) {
 	s.stalled = nil
 }
 
-// catchUp makes one pass over an excerpt or a window of the file's history, and reports
+// catchUp makes one pass over excerpts or a window of the file's history, and reports
 // whether another is due. Cohorts that neither has wait for the file, or for a peer.
 func (h *Hub) catchUp() (more bool) {
 	if len(h.late) == 0 {
@@ -77,29 +77,37 @@ func (h *Hub) catchUp() (more bool) {
 		gone = min(gone, from)
 	}
 	h.cancelCompacted(0, gone)
-	// Going round like this, a long replay does not hold up a short one.
-	from, ok := h.lowestReadable(h.sweep, mark)
+	hindmost, ok := h.lowestReadable(0, mark)
 	if !ok {
-		if from, ok = h.lowestReadable(0, mark); !ok {
-			return false
-		}
+		return false
 	}
-	var end int64
-	if x := h.shelf.at(from); x != nil {
-		end = h.passOverExcerpt(x, from)
-	} else {
-		end = h.passOverFile(view, from)
-	}
-	// Watchers further on have their turn before these have another, and so do
-	// those further back, which may then join them. But newcomers must not keep them waiting for ever.
-	h.passes++
-	if h.sweep = end + 1; end > h.head() {
-		h.sweep = 0
-	} else if h.passes%gatherPasses == 0 {
-		h.sweep = end
+	// The hindmost cohort gathers all the others, so history is read once. With equal
+	// shares none would gain on another, and each would read all of it.
+	switch h.passes++; h.passes % passesPerRound {
+	case passesPerRound / 2: // so that a long replay does not hold up a short one
+		h.passFrom(h.firstOf(mark, h.current.next-leastPassEvents, hindmost), view)
+	case 0: // nor newcomers any other for ever
+		h.visited = h.passFrom(h.firstOf(mark, max(h.visited, hindmost)+1, hindmost+1, hindmost), view)
+	default:
+		h.passFrom(hindmost, view)
 	}
 	_, more = h.lowestReadable(0, mark)
 	return more
+}
+
+// firstOf is lowestReadable for the first of these revisions that has a result.
+func (h *Hub) firstOf(file backend.Mark, choices ...int64) (cursor int64) {
+	for i, ok := 0, false; !ok; i++ {
+		cursor, ok = h.lowestReadable(choices[i], file)
+	}
+	return cursor
+}
+
+func (h *Hub) passFrom(from int64, view *backend.View) (end int64) {
+	if x := h.shelf.at(from); x != nil {
+		return h.passOverShelf(x, from)
+	}
+	return h.passOverFile(view, from)
 }
 
 // lowestReadable returns the lowest cursor from least on whose revision is in the file or on the shelf.
@@ -130,13 +138,13 @@ func (h *Hub) passOverFile(view *backend.View, from int64) (end int64) {
 	return end
 }
 
-func (h *Hub) passOverExcerpt(x *excerpt, from int64) (end int64) {
-	if x.through > h.head() { // no cursor passes the head
+func (h *Hub) passOverShelf(first *excerpt, from int64) (end int64) {
+	if first.through > h.head() { // no cursor passes the head
 		d := delivery{hub: h, cohort: h.current}
-		d.finish(d.offerExcerpt(x, h.current.next, neverEnough))
+		d.finish(d.offerExcerpt(first, h.current.next, neverEnough))
 	}
-	h.pass(nil, from, x.through+1, func(d *delivery) int64 {
-		end = d.offerExcerpt(x, from, d.reach)
+	h.pass(nil, from, h.current.next, func(d *delivery) int64 {
+		end = d.offerShelf(from, h.head(), d.reach)
 		return end
 	})
 	return end

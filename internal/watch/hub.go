@@ -109,7 +109,7 @@ type Hub struct {
 	outside  outsiders
 	shelf    shelf
 	promised []int64 // where each request to a peer that is under way began
-	sweep    int64   // where the next pass over history looks for cursors
+	visited  int64   // where the last pass ended of those that go round the cohorts
 	passes   int
 
 	dependents dependents

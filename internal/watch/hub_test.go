@@ -172,7 +172,7 @@ func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
 	c.watch(key("quiet"))
 	f.hub.await(func() {
 		for passes := 0; passes == 0 || c.watchers[1].behind(); passes++ {
-			if passes > gatherPasses {
+			if passes > 4*passesPerRound {
 				t.Error("the first replay got no further")
 				return
 			}
