@@ -228,7 +228,7 @@ func (h *Hub) advanceFromShelf() bool {
 	if h.shelf.at(h.current.next) == nil || !h.hasCurrent() {
 		return false
 	}
-	d := delivery{hub: h, cohort: h.current}
+	d := delivery{hub: h, cohort: h.current, paced: true}
 	d.finish(d.offerShelf(h.current.next, math.MaxInt64, neverEnough))
 	return true
 }

@@ -167,7 +167,7 @@ func (h *Hub) pass(reader backend.Reader, from, end int64, replay func(*delivery
 // pass takes out the cohorts that it reaches, and returns them as one, with their cursor.
 func (cs *cohorts) pass(h *Hub, reader backend.Reader, from, end int64, replay func(*delivery) int64) (*cohort, int64) {
 	first, past := cs.between(from, end)
-	d := delivery{hub: h, encoder: encoder{reader: reader}, cohort: &cohort{}, ahead: (*cs)[first:past]}
+	d := delivery{hub: h, encoder: encoder{reader: reader}, cohort: &cohort{}, ahead: (*cs)[first:past], paced: cs == &h.late}
 	end = replay(&d)
 	d.gather(end, end)
 	*cs = slices.Delete(*cs, first, past-len(d.ahead))

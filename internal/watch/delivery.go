@@ -28,6 +28,7 @@ type delivery struct {
 	// inPlace lets streams keep the excerpt that the events come from.
 	inPlace bool
 	bulky   bool // a feed has much of it
+	paced   bool // the events are a backlog
 
 	revision int64    // of the latest event
 	matched  []*group // that take it
@@ -203,6 +204,9 @@ func (d *delivery) handOut(end int64) {
 		}
 		d.responses, d.streams = d.responses+out.responses, d.streams+len(out.streams)
 		out.send()
+		for i := 0; d.paced && i < len(out.streams); i++ {
+			d.hub.pacer.feed(out.streams[i])
+		}
 	}
 	for _, f := range d.feeds {
 		f.release()

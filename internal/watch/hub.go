@@ -111,6 +111,7 @@ type Hub struct {
 	promised []int64 // where each request to a peer that is under way began
 	visited  int64   // where the last pass ended of those that go round the cohorts
 	passes   int
+	pacer    pacer
 
 	dependents dependents
 	checked    checkpoint // every stream that is not doubted has been checked against it
@@ -135,6 +136,7 @@ func NewHub(opts Options) *Hub {
 	h.ledger.account = opts.Memory.NewAccount()
 	h.shelf.init(opts.Memory, func() bool { return h.wantPrevKV > 0 }, h.inbox.wake.Raise)
 	h.senders.init()
+	h.pacer.init(h.inbox.wake.Raise)
 	h.tails.init(opts.Pin, opts.Memory)
 	h.metrics = newMetrics(opts.Metrics, &h.ledger.bytes, &h.behind)
 	return h
@@ -181,8 +183,9 @@ func (h *Hub) Run(ctx context.Context) {
 			} else if busyTurns++; busyTurns%turnsPerPass != 0 {
 				continue
 			}
-			replaying := h.catchUp()
-			borrowed := h.advanceFromShelf() // also for the watchers that have just caught up
+			held := h.pacer.holds()
+			replaying := !held && h.catchUp()
+			borrowed := !held && h.advanceFromShelf() // also for the watchers that have just caught up
 			h.behind.Store(int64(h.countBehind()))
 			if h.tidyShelf(); h.current.tidy() || borrowed || replaying || h.unsettled {
 				h.inbox.wake.Raise()

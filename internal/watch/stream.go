@@ -45,6 +45,7 @@ type Stream struct {
 	watchers  map[int64]*watcher
 	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of rights
 	portion   portion
+	fed, slow bool        // the pacer may wait for it; and has done so in vain
 	replies   *messages   // to the bundle that is being answered
 	rights    auth.Rights // as last checked; zero until a create has shown a valid credential
 	grantedBy uint64      // a log index whose state allowed the newest watcher
