@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // Prefix holds every key that a benchmark touches.
@@ -43,6 +45,8 @@ const (
 	// corpusBytes is far more than a compressor's window, so that values
 	// seldom repeat each other within one.
 	corpusBytes = 32 << 20
+	// Past fetchedAhead bytes of a text, the processor reads ahead by itself.
+	fetchedAhead = 1 << 10
 )
 
 // Dataset is a fleet's configuration: groups of the same number of keys, each under a prefix.
@@ -139,24 +143,55 @@ func (s Stamp) body() []byte {
 // Check reads the stamp of a value, and fails unless every other byte is as
 // the stamp says.
 func Check(value []byte) (Stamp, error) {
+	var c Claim
+	c.Read(value)
+	return c.Check()
+}
+
+// A Claim is Check in two steps, between which the text that the value should have comes from memory.
+type Claim struct {
+	stamp       Stamp
+	value, body []byte
+	err         error
+}
+
+// Read takes a value, which must last until Check.
+func (c *Claim) Read(value []byte) {
 	var raw [stampBytes / 2]byte
-	if len(value) < stampBytes {
-		return Stamp{}, fmt.Errorf("a value of only %d bytes", len(value))
+	if c.value, c.err = value, nil; len(value) < stampBytes {
+		c.err = fmt.Errorf("a value of only %d bytes", len(value))
+		return
 	}
 	if _, err := hex.Decode(raw[:], value[:stampBytes]); err != nil {
-		return Stamp{}, fmt.Errorf("a value with a broken stamp: %w", err)
+		c.err = fmt.Errorf("a value with a broken stamp: %w", err)
+		return
 	}
-	s := Stamp{
+	c.stamp = Stamp{
 		Key:    int(binary.BigEndian.Uint64(raw[0:])),
 		Serial: binary.BigEndian.Uint64(raw[8:]),
 		Due:    time.UnixMicro(int64(binary.BigEndian.Uint64(raw[16:]))),
+		Small:  true,
 	}
-	for _, s.Small = range [...]bool{true, false} {
-		if bytes.Equal(value[stampBytes:], s.body()) {
-			return s, nil
-		}
+	if c.body = c.stamp.body(); stampBytes+len(c.body) != len(value) {
+		c.stamp.Small = false
+		c.body = c.stamp.body()
 	}
-	return s, fmt.Errorf("a value of %d bytes that nobody wrote", len(value))
+	memory.PrefetchBytes(c.body[:min(len(c.body), fetchedAhead)])
+}
+
+// Check is the second step.
+func (c *Claim) Check() (Stamp, error) {
+	if c.err != nil {
+		return Stamp{}, c.err
+	}
+	s, body := c.stamp, c.value[stampBytes:]
+	if bytes.Equal(body, c.body) {
+		return s, nil
+	}
+	if s.Small = false; bytes.Equal(body, s.body()) { // it has a small value's size by chance
+		return s, nil
+	}
+	return s, fmt.Errorf("a value of %d bytes that nobody wrote", len(c.value))
 }
 
 // Text is a piece of JSON-like text of at most 16 MiB, chosen by the seed. It

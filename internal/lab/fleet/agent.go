@@ -174,6 +174,7 @@ func (a *agent) lose(l *link, err error) {
 func (a *agent) drop(end func(*link)) bool {
 	old := a.link
 	if old != nil {
+		a.shard.checkIntake()
 		a.setLink(nil)
 		a.watches, a.resumed, a.lostAt = nil, 0, time.Now()
 		a.shard.loop.Defer(func() { end(old) })

@@ -65,12 +65,18 @@ func (s *keyspace) checkKey(id int, kv *mvccpb.KeyValue, at int64) error {
 
 // checkValue makes sure that a value is whole, and that key's.
 func checkValue(id int, kv *mvccpb.KeyValue) (dataset.Stamp, error) {
-	stamp, err := dataset.Check(kv.Value)
+	var value dataset.Claim
+	value.Read(kv.Value)
+	return checkClaim(id, kv.Key, &value)
+}
+
+func checkClaim(id int, name []byte, value *dataset.Claim) (dataset.Stamp, error) {
+	stamp, err := value.Check()
 	switch {
 	case err != nil:
-		return stamp, fmt.Errorf("%s has %w", kv.Key, err)
+		return stamp, fmt.Errorf("%s has %w", name, err)
 	case stamp.Key != id:
-		return stamp, fmt.Errorf("%s has the value of another key", kv.Key)
+		return stamp, fmt.Errorf("%s has the value of another key", name)
 	}
 	return stamp, nil
 }

@@ -13,25 +13,25 @@ import (
 )
 
 // hearEvent makes sure that an event is whole, for this watcher, and the very next one of its key.
-func (a *agent) hearEvent(w *watcher, event *mvccpb.Event, now time.Time) error {
-	s, kv := a.shard, event.GetKv()
-	if kv.GetModRevision() <= w.revision {
-		return fmt.Errorf("the watcher of %s got revision %d after revision %d", kv.GetKey(), kv.GetModRevision(), w.revision)
+func (a *agent) hearEvent(w *watcher, event *arrival, now time.Time) error {
+	s, kv := a.shard, &event.now
+	if kv.revision <= w.revision {
+		return fmt.Errorf("the watcher of %s got revision %d after revision %d", kv.key, kv.revision, w.revision)
 	}
-	w.revision, s.newest = kv.ModRevision, max(s.newest, kv.ModRevision)
-	stamp, err := dataset.Check(kv.Value)
+	w.revision, w.orphan = kv.revision, false
+	stamp, err := kv.value.Check()
 	if err != nil {
-		return fmt.Errorf("an event for %s has %w", kv.Key, err)
+		return fmt.Errorf("an event for %s has %w", kv.key, err)
 	}
-	if !w.has(stamp.Key) || !s.isNamed(stamp.Key, kv.Key) || event.Type != mvccpb.PUT {
-		return fmt.Errorf("an event for %s is no put, has another key's value, or went to the wrong watcher", kv.Key)
+	if !w.has(stamp.Key) || !s.isNamed(stamp.Key, kv.key) || event.kind != mvccpb.PUT {
+		return fmt.Errorf("an event for %s is no put, has another key's value, or went to the wrong watcher", kv.key)
 	}
 	heard := &w.heard[stamp.Key-w.first]
 	before := *heard
-	*heard = sighting{kv.ModRevision, kv.Version}
+	*heard = kv.sighting
 	a.react(stamp, now)
-	if kv.Version != before.version+1 {
-		return fmt.Errorf("the watcher of %s got version %d after version %d", kv.Key, kv.Version, before.version)
+	if kv.version != before.version+1 {
+		return fmt.Errorf("the watcher of %s got version %d after version %d", kv.key, kv.version, before.version)
 	}
 	if w.previous {
 		if err := s.checkPrevious(stamp.Key, event, before); err != nil {
@@ -39,21 +39,21 @@ func (a *agent) hearEvent(w *watcher, event *mvccpb.Event, now time.Time) error 
 		}
 	}
 	if key := s.key(stamp.Key); key != nil {
-		return key.learn(kv.Key, write{kv.ModRevision, stamp.Serial})
+		return key.learn(kv.key, write{kv.revision, stamp.Serial})
 	}
 	return nil
 }
 
-func (s *shard) checkPrevious(id int, event *mvccpb.Event, before sighting) error {
-	previous := event.PrevKv
-	if previous == nil {
-		s.checkCompacted(id, event.Kv.ModRevision-1)
+func (s *shard) checkPrevious(id int, event *arrival, before sighting) error {
+	previous := &event.previous
+	if !event.hasPrevious {
+		s.checkCompacted(id, event.now.revision-1)
 		return nil
 	}
-	if (sighting{previous.GetModRevision(), previous.GetVersion()}) != before || !s.isNamed(id, previous.GetKey()) {
-		return fmt.Errorf("an event for %s has the previous value of revision %d, and not of %d", event.Kv.Key, previous.GetModRevision(), before.revision)
+	if previous.sighting != before || !s.isNamed(id, previous.key) {
+		return fmt.Errorf("an event for %s has the previous value of revision %d, and not of %d", event.now.key, previous.revision, before.revision)
 	}
-	_, err := checkValue(id, previous)
+	_, err := checkClaim(id, previous.key, &previous.value)
 	return err
 }
 

@@ -72,6 +72,7 @@ func (s *shard) addInTurns(at time.Time, fleetRate float64, send func(time.Time)
 
 // sendDue sends what is due, and says how long it is until more is. Keep-alives do not wait behind a backlog of traffic.
 func (s *shard) sendDue(now time.Time) time.Duration {
+	s.checkIntake()
 	return min(s.sendFrom(s.renewals, now), s.sendFrom(s.sources, now))
 }
 

@@ -63,6 +63,7 @@ type shard struct {
 	ending      atomic.Bool // the traffic is over, so slow readers hurry
 	failure     Failure
 
+	intake     intake
 	lastWrites map[span][]sighting // of watched spans that others write to, once the traffic has ended
 	record     *record.Record
 }

@@ -106,6 +106,7 @@ func (a *agent) openWatches(endedOn string) bool {
 		case err == nil:
 			a.hear(stream, reply.(*pb.WatchResponse))
 		default:
+			s.checkIntake()
 			if a.watches, s.obstacle = nil, err; a.lostAt.IsZero() {
 				a.lostAt = time.Now()
 			}
@@ -133,8 +134,15 @@ func (a *agent) create(w *watcher) {
 // hear drops what comes for a watch that has ended, as clientv3 does.
 func (a *agent) hear(stream *watchStream, reply *pb.WatchResponse) {
 	s := a.shard
+	known := reply.WatchId > 0 && reply.WatchId <= int64(len(stream.watchers))
+	if known && len(reply.Events) > 0 && !reply.Canceled && !reply.Created && reply.CompactRevision == 0 {
+		for _, event := range reply.Events {
+			a.takeIn(stream, int(reply.WatchId-1), event)
+		}
+		return
+	}
 	var w *watcher
-	if reply.WatchId > 0 && reply.WatchId <= int64(len(stream.watchers)) {
+	if s.checkIntake(); known {
 		w = stream.watchers[reply.WatchId-1]
 	}
 	switch {
@@ -157,14 +165,8 @@ func (a *agent) hear(stream *watchStream, reply *pb.WatchResponse) {
 		}
 		stream.watchers[reply.WatchId-1], w.heard = nil, nil
 		a.resume("")
-	case len(reply.Events) == 0:
-		w.progress(reply)
 	default:
-		now := time.Now()
-		w.orphan = false
-		for _, event := range reply.Events {
-			s.right(a.hearEvent(w, event, now))
-		}
+		w.progress(reply)
 	}
 }
 
