@@ -66,11 +66,13 @@ func (l *Loop) line(conn *leanConn, since time.Time) {
 	}
 }
 
-// serve reads from the first sockets of a line, for a turn and at least that many.
+// serve reads from the first sockets of a line, for a turn and at least that many, or all once.
+// Going round again for that number would give a few sockets with a backlog of events all of the time.
 func (l *Loop) serve(line, least int) {
 	if len(l.ready[line]) == 0 {
 		return
 	}
+	least = min(least, len(l.ready[line]))
 	since, now, turn := l.ready[line][0].since, time.Now(), fullTurn
 	if line == unasked && now.Sub(since) < longWait && len(l.backlog.work) == 0 {
 		turn = shortTurn
