@@ -15,6 +15,8 @@ const (
 	// A delivery hands out what it has once a feed has feedBytes, or all have passBytes.
 	// Little is then wasted on a watcher whose stream turns out to be full.
 	feedBytes = 256 << 10
+	// All of an excerpt counts against a stream that keeps it. So that is only for a feed with one byte in inPlaceShare.
+	inPlaceShare = 4
 )
 
 // A delivery offers a run of events, in order, to a cohort. It gathers a feed for each group that
@@ -28,6 +30,7 @@ type delivery struct {
 	// inPlace lets streams keep the excerpt that the events come from.
 	inPlace bool
 	bulky   bool // a feed has much of it
+	offered int  // bytes of excerpts, since events were last handed out
 	paced   bool // the events are a backlog
 
 	revision int64    // of the latest event
@@ -139,7 +142,10 @@ func (d *delivery) sendsInPlace(f *feed) bool {
 		return false
 	}
 	_, encoded := d.lent.encoded(d.place, f.group.prevKV)
-	return f.isDense(len(encoded))
+	if d.lent.isLarge() {
+		return f.isDense(len(encoded))
+	}
+	return (f.bytes+len(encoded))*inPlaceShare >= max(d.offered, feedBytes)
 }
 
 // encode puts the event on the tape, once however many take it. If it belongs
@@ -214,7 +220,7 @@ func (d *delivery) handOut(end int64) {
 	for _, c := range d.chunks {
 		c.release()
 	}
-	d.feeds, d.chunks, d.tapes, d.held, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, false
+	d.feeds, d.chunks, d.tapes, d.held, d.offered, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, 0, false
 }
 
 // finish hands out the rest. After a failure there may be gaps, so every stream ends instead.

@@ -161,6 +161,7 @@ func (d *delivery) offerExcerpt(x *excerpt, from int64, enough func(revision int
 		if event.Type, event.Kv.Key, event.Kv.ModRevision = mvccpb.Event_PUT, frame[e.key:e.keyEnd], e.revision; e.deleted {
 			event.Type = mvccpb.Event_DELETE
 		}
+		d.offered += int(e.end[x.form(true)] - e.body)
 		d.offer(event)
 	}
 	return x.through + 1
