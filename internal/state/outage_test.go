@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -47,6 +48,21 @@ func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
 	n.expectToken(token, nil)
 	n.survivorReports(time.Minute + time.Hour)
 	n.expectToken(token, invalid)
+}
+
+// While a voter's own vote stands, it holds tokens back after each of its starts.
+func TestOrdinaryRestartsKeepNoLoneVoteStanding(t *testing.T) {
+	n := newOutageNode(t)
+	n.applyCommand(RaiseVersion(compat.Fourth), false)
+	n.returns(2, 0)
+	for now := time.Second; now < 2*auth.VoteWait; now += time.Second {
+		n.report(auth.ClockReading{Member: 3, Now: now, Wall: loginTime.Add(now), Restarted: true})
+		n.report(auth.ClockReading{Member: 1, Now: now, Wall: loginTime.Add(now)})
+	}
+	got := read(n.node, func(r backend.Reader) (auth.TokenTime, error) { return ReadTokenTime(r, 2, loginTime) })
+	if !got.Compared || got.Vote > got.Now {
+		t.Errorf("the vote has not lapsed: %+v", got)
+	}
 }
 
 func TestOutageThatAMajorityShowsEndsOnlyTokensUnusedSince(t *testing.T) {

@@ -58,15 +58,18 @@ func (o outage) store(b *backend.Batch) {
 	}
 }
 
+// isAhead reports whether a vote is for an outage. A session's life has slack for less than a tenth of the TTL.
+func (u *sessionUpdate) isAhead(vote, ttl time.Duration) bool { return vote > u.clock.now+ttl/10 }
+
 // settleVotes moves the clock to what a majority has voted. The clock has just gone forward by step, to a reading.
-func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, step time.Duration) error {
+// If that follows a restart, prolongs says whether the votes that stand get more time.
+func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, step time.Duration, prolongs bool) error {
 	before, err := loadOutage(u.batch)
 	if err != nil {
 		return err
 	}
-	// A session's life has slack for less than a tenth of the TTL, and a running clock ticks several times in a fifth.
-	ahead := func(c wallClock) bool { return c.vote > u.clock.now+reading.TTL/10 }
-	resumed := step > reading.TTL/5
+	ahead := func(c wallClock) bool { return u.isAhead(c.vote, reading.TTL) }
+	resumed := step > reading.TTL/5 // a running clock ticks several times in that
 	o := before
 	switch {
 	case !reading.Restarted && !resumed:
@@ -79,7 +82,9 @@ func (u *sessionUpdate) settleVotes(clocks []wallClock, reading ClockReading, st
 			}
 		}
 	case o.open():
-		o.lapses = u.clock.now + VoteWait
+		if prolongs || resumed {
+			o.lapses = u.clock.now + VoteWait
+		}
 	case resumed:
 		o = outage{u.clock.now, u.clock.now + VoteWait}
 	case slices.ContainsFunc(clocks, ahead):

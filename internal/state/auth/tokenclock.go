@@ -149,6 +149,7 @@ func tick(b *backend.Batch, voters []uint64, reading ClockReading) (s sessionUpd
 	s.clock.now += step
 	sender, before := slices.IndexFunc(clocks, func(c wallClock) bool { return c.member == reading.Member }), slices.Clone(clocks)
 	votes := sender >= 0 && reading.Restarted
+	var cast time.Duration
 	if votes {
 		o, err := loadOutage(b)
 		if err != nil {
@@ -156,10 +157,12 @@ func tick(b *backend.Batch, voters []uint64, reading ClockReading) (s sessionUpd
 		}
 		// Its wall clock was tied to the token clock at its last vote, which may still await the hearing.
 		uncounted := max(min(clocks[sender].vote, o.agreed(clocks))-s.clock.now, 0)
-		clocks[sender].vote = max(clocks[sender].vote, clocks[sender].shows(reading.Wall)+uncounted)
+		cast = clocks[sender].shows(reading.Wall) + uncounted
+		clocks[sender].vote = max(clocks[sender].vote, cast)
 	}
 	if version >= compat.Third && len(clocks) > 0 {
-		if err := s.settleVotes(clocks, reading, step); err != nil {
+		prolongs := version < compat.Fourth || s.isAhead(cast, reading.TTL)
+		if err := s.settleVotes(clocks, reading, step, prolongs); err != nil {
 			return s, err
 		}
 	} else if votes {
