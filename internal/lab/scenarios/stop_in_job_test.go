@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -13,9 +14,9 @@ import (
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// stopLeaderInJob returns the first error of the job's write, and of one that waits for it at each replica.
+// stopLeaderInJob returns the first error of the job's write, and of one that waits for it at each follower, and that of one at the leader.
 // The job takes a round trip between the voters for about every 1,500 keys.
-func stopLeaderInJob(t *testing.T, keys int64, delay time.Duration) error {
+func stopLeaderInJob(t *testing.T, keys int64, delay time.Duration) (others, own error) {
 	t.Helper()
 	s, _ := startCrowdedLease(t, keys, "deletion")
 	leader, followers := s.roles()
@@ -27,6 +28,9 @@ func stopLeaderInJob(t *testing.T, keys int64, delay time.Duration) error {
 		kv := pb.NewKVClient(n.Conn())
 		writes.Go(func() error {
 			_, err := kv.Put(t.Context(), &pb.PutRequest{Key: []byte(n.Name)})
+			if n == leader {
+				own, err = err, nil
+			}
 			return err
 		})
 	}
@@ -34,15 +38,21 @@ func stopLeaderInJob(t *testing.T, keys int64, delay time.Duration) error {
 	began := time.Now()
 	s.must(leader.Terminate(s.within(30 * time.Second)))
 	t.Log("the stop took", time.Since(began))
-	return writes.Wait()
+	s.Heal()
+	others = writes.Wait()
+	return others, own
 }
 
 func TestStoppingTheLeaderDuringAJobFailsNoWrite(t *testing.T) {
-	if err := stopLeaderInJob(t, 75_000, 90*time.Millisecond); err != nil {
+	if err := errors.Join(stopLeaderInJob(t, 75_000, 90*time.Millisecond)); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestStoppingTheLeaderEarlyInAVeryLongJobFailsNoWrite(t *testing.T) {
-	knownbug.Fails(t, stopLeaderInJob(t, 400_000, 300*time.Millisecond))
+	others, own := stopLeaderInJob(t, 400_000, 300*time.Millisecond)
+	if others != nil {
+		t.Error(others)
+	}
+	knownbug.Fails(t, own)
 }
