@@ -81,6 +81,10 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again |
 | [small-read-replicas](small-read-replicas.md) | Why 200 one-core read replicas collapsed: fan-out by cores, timed beats and a second thread |
 | [huge-pages](huge-pages.md) | Merging resident memory into huge pages, and why not a lazier collector |
+| [late-writes-after-a-failure](late-writes-after-a-failure.md) | What earlier faults left behind, so that a silent leader cost over a second |
+| [replies-from-history](replies-from-history.md) | Any replica can give a lost reply, from a recipe and its history |
+| [donor-in-the-zone](donor-in-the-zone.md) | Waiting a moment for a donor in the same zone |
+| [cancel-after-begin](cancel-after-begin.md) | Why one of gRPC's interop cases was replaced, and a check of that |
 | [riding-out-failures](riding-out-failures.md) | The scenes and simulator cases for a leader's, a zone's and a restart's failures, and what they found |
 | [placement](placement.md) | Zones, the preferred leader, draining, and one census for discovery and balance |
 

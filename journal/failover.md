@@ -38,7 +38,7 @@ after three missed heartbeats, so that wait ended no lease, but nobody had a lin
 - **It grows to three times the worst lateness of the last minute,** plus four round trips and two slow syncs. A voter goes on watching after it has given a leader up, so a mistake
   makes it patient with the next leader too. The price is that a failure within a minute of a long stall costs the old timeout. The factors were not tuned by measurement.
 - **A leader's first election timeout in office is exempt.** Its heartbeats may be set further apart than this voter's, and elections cannot chase each other.
-  Both this and the growth now stop at three quarters of that timeout: see [riding out failures](riding-out-failures.md).
+  Both this and the growth now stop at two fifths of that timeout: see [riding out failures](riding-out-failures.md) and [late writes](late-writes-after-a-failure.md).
 - **Silence is counted in steps of 20 ms, and a step counts for 40 ms at most,** so a voter that was paused blames nobody. Nothing runs while heartbeats are on time.
 
 The table has the time from SIGSTOP of an idle leader until a follower answered a linearizable read, on a shared machine with more runnable threads than cores. The two ran side by side, 15 times.

@@ -56,4 +56,4 @@ Torture with `lose-leader` alone and two read replicas passed ten such faults, w
 
 - The sender is itself cut off from every peer, stops, or was the leader and takes a file.
 - No leader is elected within the write's 7 s.
-- The reply is not plain, the leader's is lost, and the sender's applier never meets the entry. A witness has it only if the sender was already lagging, and it is under 512 KiB. The write is never sent again.
+- The reply is not plain, the leader's is lost, and the sender's applier never meets the entry. A witness has it only if the sender was already lagging, and it is under 512 KiB. The write is never sent again. [Replies from history](replies-from-history.md) later mended this.
