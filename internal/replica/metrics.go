@@ -24,6 +24,7 @@ func newMetrics(r *Replica) metrics {
 	declare.GaugeFunc("etcd_server_has_leader", "1 while this replica knows of a leader.", func() float64 { return metric.Flag(r.Verdict().HasLeader) })
 	declare.GaugeFunc("etcd_server_proposals_applied_total", "The applied index.", func() float64 { return float64(r.store.Applier.Applied()) })
 	declare.GaugeFunc("swapline_log_first_index", "The oldest entry that this replica can send to a peer.", func() float64 { return float64(r.store.FirstIndex()) })
+	declare.GaugeFunc("swapline_log_bytes", "Bytes of the entries that the log keeps.", func() float64 { return float64(r.store.LogSize()) })
 	declare.GaugeFunc("etcd_debugging_mvcc_keys_total", "Keys that exist, as of a few seconds ago, or before the large write that is running.", keyCounter(r.store.Backend))
 
 	forwarded := declare.Counters("swapline_forwarded_requests_total", "Requests that this replica passed to another.", "kind")

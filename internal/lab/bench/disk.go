@@ -38,8 +38,12 @@ func (s *Stretch) addDisks(r *Result) {
 	addRates(&s.Device, r.Device, s.Window, 1)
 }
 
+func diskSamplesWithin(all []DiskSample, window record.Window) []DiskSample {
+	return slices.DeleteFunc(slices.Clone(all), func(s DiskSample) bool { return s.At < window.From || s.At > window.To })
+}
+
 func addRates(sum *testbed.DiskUse, all []DiskSample, window record.Window, weight float64) {
-	samples := slices.DeleteFunc(slices.Clone(all), func(s DiskSample) bool { return s.At < window.From || s.At > window.To })
+	samples := diskSamplesWithin(all, window)
 	for i := 1; i < len(samples); i++ {
 		sum.AddGrowth(samples[i-1].DiskUse, samples[i].DiskUse, weight/(samples[len(samples)-1].At-samples[0].At).Seconds())
 	}

@@ -20,6 +20,7 @@ func (r *Result) Report() string {
 	out := &strings.Builder{}
 	r.writeSetting(out)
 	writeStretch(out, "Steady", r.Summary.Steady)
+	writeTrend(out, r.Summary.Trend)
 	if r.Summary.During.Window.Length() > 0 {
 		title := "From the fault on"
 		if r.Fault.Swaps() {

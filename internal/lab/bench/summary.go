@@ -42,6 +42,8 @@ type Summary struct {
 	WatchersCurrent time.Duration `json:"watchers_current_ns,omitempty"`
 
 	Steady Stretch `json:"steady"`
+	// Trend divides a long steady stretch into parts.
+	Trend []Period `json:"trend,omitempty"`
 	// During covers a swap from the replica's return, and any other fault from
 	// its start, to the end of the run.
 	During Stretch `json:"during_fault"`
@@ -93,7 +95,7 @@ func (m *Memory) raise(u testbed.Usage) {
 
 func summarize(r *Result) Summary {
 	t := r.Timeline
-	s := Summary{Steady: stretch(r, t.Steady)}
+	s := Summary{Steady: stretch(r, t.Steady), Trend: trend(r)}
 	window := t.Steady
 	if t.Away > 0 {
 		window = record.Window{From: t.Away, To: t.End}

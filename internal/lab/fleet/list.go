@@ -43,6 +43,7 @@ func (s *reader) list(l *listing) {
 	r := &read{request: request, agent: l.agent, kind: l.kind, due: l.due}
 	r.done = func(reply *pb.RangeResponse, err error) {
 		if err == nil {
+			s.pages++
 			l.revision = cmp.Or(l.revision, reply.Header.GetRevision())
 			problem := cmp.Or(s.checkFresh("list", newest, reply.Header.GetRevision()), s.takePage(l, request.KeysOnly, reply))
 			if !s.right(problem) {

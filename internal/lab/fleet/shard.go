@@ -46,6 +46,7 @@ type shard struct {
 	doomed   []*lease
 	started  int // agents that have begun to join
 	joined   int
+	pages    int // of lists, so far
 	leased   int
 	obstacle error // the latest reason why one could not join
 	hopeless error // why none ever will
@@ -162,10 +163,11 @@ func (s *shard) joinStage(chains int, start func(chain int), remaining func() in
 	})
 	var obstacle, hopeless error
 	left := s.await(func() int {
-		if obstacle, hopeless = s.obstacle, s.hopeless; hopeless != nil {
+		if obstacle, hopeless = s.obstacle, s.hopeless; hopeless != nil || remaining() == 0 {
 			return 0
 		}
-		return remaining()
+		// A list of millions of keys outlasts the patience, so its pages count as progress too.
+		return remaining() + max(s.Observers*s.Data.Keys()/bulkPage-s.pages, 0)
 	})
 	if left > 0 {
 		return errors.Join(ErrStalled, obstacle)

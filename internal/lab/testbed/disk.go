@@ -24,6 +24,9 @@ type DiskUse struct {
 	Logged   float64 `json:"log_bytes,omitempty"`
 	LogSyncs float64 `json:"log_syncs,omitempty"`
 	Commits  float64 `json:"file_commits,omitempty"`
+	// They also give these sizes, which have no rates.
+	FileSize Bytes `json:"file_size,omitempty"`
+	LogSize  Bytes `json:"log_size,omitempty"`
 	// Only a device counts requests.
 	Reads  float64 `json:"read_requests,omitempty"`
 	Writes float64 `json:"write_requests,omitempty"`
@@ -49,6 +52,8 @@ func (r *Replica) Disk(ctx context.Context) (DiskUse, error) {
 		Logged:   metrics["etcd_disk_wal_write_bytes_total"],
 		LogSyncs: metrics["etcd_disk_wal_fsync_duration_seconds_count"],
 		Commits:  metrics["etcd_disk_backend_commit_duration_seconds_count"],
+		FileSize: Bytes(metrics["etcd_mvcc_db_total_size_in_bytes"]),
+		LogSize:  Bytes(metrics["swapline_log_bytes"]),
 	}
 	if err != nil || r.Node == nil {
 		return use, err

@@ -18,6 +18,7 @@ type Options struct {
 	Dir          string        `group:"Own cluster" type:"path" help:"Where to make the run's directory. The default is the temporary directory."`
 	Keep         bool          `group:"Own cluster" help:"Keep the replicas' data and logs."`
 	ServerCPUs   CPUs          `group:"Own cluster" name:"server-cpus" placeholder:"0-19" help:"Processors for the replicas."`
+	Quota        Bytes         `group:"Own cluster" placeholder:"4GB" help:"Each replica's quota. The default is too large to matter."`
 	Memory       Bytes         `group:"Own cluster" placeholder:"2GB" help:"A limit on each replica's memory, page cache included. Needs --cgroup."`
 	Cgroup       string        `group:"Own cluster" type:"path" env:"SWAPLINE_BENCH_CGROUP" placeholder:"DIR" help:"A cgroup in which to make one for each replica."`
 	RoundTrip    time.Duration `group:"Own cluster" help:"Put the replicas in three sites this far apart, by delaying peer traffic in proxies."`

@@ -4,6 +4,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -116,7 +117,7 @@ func ServerCommand(command string) ([]string, error) {
 }
 
 func (t *Testbed) flags(int) []string {
-	flags := []string{fmt.Sprintf("--quota-backend-bytes=%d", t.settings.Quota)}
+	flags := []string{fmt.Sprintf("--quota-backend-bytes=%d", cmp.Or(t.options.Quota, t.settings.Quota))}
 	if n := t.settings.Retention; n > 0 {
 		flags = append(flags, fmt.Sprintf("--snapshot-count=%d", n), fmt.Sprintf("--snapshot-catchup-entries=%d", n))
 	}

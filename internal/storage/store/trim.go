@@ -81,9 +81,12 @@ func (s *Store) measureLog(hold uint64) {
 		t.target = s.Log.KeepFrom(min(max(inUse, minRetained), maxRetained))
 	}
 	if hold < t.target {
-		t.mayHold = s.Log.KeepFrom(t.mostHeld(inUse, s.Log.Weight(0, math.MaxUint64), vfs.Free(s.Dir.Live().Log())))
+		t.mayHold = s.Log.KeepFrom(t.mostHeld(inUse, s.LogSize(), vfs.Free(s.Dir.Live().Log())))
 	}
 }
+
+// LogSize returns the bytes of the entries that the log keeps.
+func (s *Store) LogSize() int64 { return s.Log.Weight(0, math.MaxUint64) }
 
 // mostHeld returns how many bytes of log a peer may hold, given those of the file, of the log, and free on its disk.
 func (t *trimmer) mostHeld(file, log, free int64) int64 {
