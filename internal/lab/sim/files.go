@@ -340,5 +340,6 @@ func (h *handle) Fd() uintptr                     { return math.MaxInt32 }
 func (h *handle) StartWriteBack(_, _ int64) error { return nil }
 func (h *handle) AwaitWriteBack(_, _ int64) error { return nil }
 func (h *handle) ReadAhead()                      {}
+func (h *handle) Evict(_, _ int64)                {}
 func (h *handle) AdviseRandom()                   {}
 func (h *handle) Renamed(string)                  {} // the path only goes into errors

@@ -18,10 +18,13 @@ type Held struct {
 }
 
 // A Basis is the live file, as a source of the records that a snapshot shares with it.
-// It pins the file only during a call. Any number of goroutines may use it.
+// It pins the file only during a call. Any number of goroutines may Fill at once.
 type Basis struct {
 	handle   *Handle
 	diskWait atomic.Int64
+
+	outlived btree.Outlived
+	yielded  int64 // the offset in the staged file up to which it has had memory
 }
 
 // Basis returns one that has yet to wait for the disk.
@@ -47,6 +50,22 @@ func (s *Basis) Fill(room, outline []byte) ([]byte, error) {
 	}
 	defer b.release()
 	return b.snapshot.Through(timedReads{b.file.device.File, &s.diskWait}).Fill(room, outline)
+}
+
+// Pass takes each extent that Fill has made, in order.
+func (s *Basis) Pass(filled []byte) { s.outlived.Pass(filled) }
+
+// Yield gives a staged file the memory for its next steps, if that is short. It drops from
+// memory what no later outline needs. Reads of those parts of the live file then go to the disk.
+func (s *Basis) Yield(to *Staging) {
+	const ahead = 2 * writeBackStep
+	if s.yielded = max(s.yielded, to.offset); !to.supply.short || s.yielded >= to.offset+ahead {
+		return
+	}
+	if b, err := s.handle.pinFile(); err == nil {
+		defer b.release()
+		s.yielded += s.outlived.Take(b.snapshot, ahead, b.file.device.Evict)
+	}
 }
 
 // DiskWait returns how long all calls of Fill together have waited for the disk.

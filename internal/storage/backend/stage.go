@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/storage/format2"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -30,6 +31,7 @@ type Staging struct {
 	unsent int64 // bytes written since the last write-back began
 	behind writeBehind
 	pacer  pacer
+	supply pageSupply
 	check  *arrivalCheck
 	// spent says where the time has gone, apart from waiting for the donor.
 	spent struct{ writing, writeBack, paced time.Duration }
@@ -53,6 +55,8 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 		h.remove(s.path)
 		return nil, err
 	}
+	live, _ := h.Size()
+	s.supply.short = !memory.CanCache(live + size)
 	s.check = startArrivalCheck(s.file)
 	return s, nil
 }
@@ -96,6 +100,7 @@ func (s *Staging) writeBack() error {
 	}
 	began, start := time.Since(s.began), s.behind.offset+s.behind.size
 	s.unsent = 0
+	s.supply.step(s.spent.writing)
 	err := vfs.Do(stepStageWriteBack, func() error { return s.behind.send(s.file, start, s.offset-start) })
 	ended := time.Since(s.began)
 	pause := s.pacer.pause(began, ended)
@@ -123,7 +128,7 @@ func (s *Staging) Finish(ctx context.Context) (*Staged, error) {
 	}
 	h.opts.Logger.Info("swap: stage", "index", staged.event.Index, "bytes", staged.event.Bytes,
 		"duration", time.Since(s.began), "verify", staged.event.Verify,
-		"writing", s.spent.writing, "write_back", s.spent.writeBack, "paced", s.spent.paced)
+		"writing", s.spent.writing, "write_back", s.spent.writeBack, "paced", s.spent.paced, "short_of_memory", s.supply.short)
 	return staged, nil
 }
 

@@ -122,3 +122,24 @@ func FuzzOutline(fuzz *testing.F) {
 		}
 	})
 }
+
+func TestNoOutlineNeedsWhatAnEarlierOneHasOutlived(t *testing.T) {
+	f := newFixture(t, 1)
+	for range 12 {
+		f.churn(400, 1000)
+		f.add(randomBytes(f.random, usualExtent))
+		f.commit()
+	}
+	device, basis := f.copyOf()
+	var outlived Outlived
+	var taken int64
+	f.eachOutline(basis, func(outline, _ []byte) {
+		filled, err := basis.Fill(nil, outline)
+		f.must(err)
+		outlived.Pass(filled)
+		taken += outlived.Take(basis, 2*usualExtent, func(offset, size int64) { clear(device.data[offset:][:size]) })
+	})
+	if usage := basis.Usage(); taken < usage.Live*3/4 || taken > usage.File {
+		t.Errorf("%d bytes were outlived, of %+v", taken, usage)
+	}
+}

@@ -85,9 +85,10 @@ func (s *space) allocate(size int) run {
 	return r
 }
 
-func (s *space) free(r run) {
+// free returns r together with the holes that it joins.
+func (s *space) free(r run) run {
 	if r.size == 0 {
-		return
+		return r
 	}
 	i, _ := slices.BinarySearchFunc(s.holes, r, byOffset)
 	if i < len(s.holes) && s.holes[i].offset == r.end() {
@@ -104,6 +105,7 @@ func (s *space) free(r run) {
 	} else {
 		s.holes = slices.Insert(s.holes, i, r)
 	}
+	return r
 }
 
 // withhold retires the holes in a range, so that they come back together with the extents that a commit moves out of it.

@@ -274,8 +274,10 @@ func (t *transfer) write(f frame) error {
 	t.update(func(p *Progress) { p.Phase, p.Received = PhaseReceiving, file.offset })
 	outlined := f.kind == outlineFrame
 	if outlined {
+		t.basis.Pass(f.body)
 		t.filled.Add(float64(len(f.body)))
 	}
+	t.basis.Yield(file.staging)
 	if file.course.review(sample{file.advanced, file.offset, t.basis.DiskWait()}, outlined, t.patience.trial) {
 		return errNewCourse
 	}

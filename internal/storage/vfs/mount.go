@@ -53,6 +53,8 @@ type Handle interface {
 	ReadAhead()
 	// AdviseRandom asks the kernel to read no more of the file than is asked for.
 	AdviseRandom()
+	// Evict asks the kernel to drop a range from memory. It is only a hint.
+	Evict(offset, size int64)
 	Size() (int64, error)
 	// Unallocated returns how many of the file's bytes have no place on the disk, so that writing them takes room.
 	Unallocated() int64
