@@ -281,7 +281,7 @@ func TestAReplicaThatLostItsDiskTellsNobodyWhatItFetches(t *testing.T) {
 }
 
 func TestAReplicaThatIsBehindRenewsByTodaysPermissions(t *testing.T) {
-	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	h := start(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
 	h.enableAuth(h.client(leader))
 	root := h.login("root", leader)
@@ -303,7 +303,7 @@ func TestAReplicaThatIsBehindRenewsByTodaysPermissions(t *testing.T) {
 }
 
 func TestAReplicaThatHasNotHeardOfAuthRenewsForNoStranger(t *testing.T) {
-	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	h := start(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
 	open := h.client(leader)
 	id := must(open.Grant(h.ctx, 600)).ID

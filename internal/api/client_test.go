@@ -127,7 +127,7 @@ func TestWatchOnALaggingReplicaMissesNothing(t *testing.T) {
 
 // The replica's link is too slow to bring it a file while the test lasts.
 func TestReplicaThatIsBehindKeepsItsWatchersCurrent(t *testing.T) {
-	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	h := start(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
 	h.enableAuth(h.client(leader))
 	root, machine := h.login("root", leader), h.login("machine", lagging)

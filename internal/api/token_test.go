@@ -166,7 +166,7 @@ func TestStreamsOpenNothingNewAfterTheirTokenButWatchesGoOn(t *testing.T) {
 }
 
 func TestLoginWorksOnAReplicaWhoseFileLacksItsSession(t *testing.T) {
-	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
+	h := start(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
 	h.enableAuth(h.client(leader))
 	root := h.login("root", leader)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAReadReplicaLeavesAnUpstreamThatCannotSendFastEnough(t *testing.T) {
-	tr, replicas := grow(t, cluster.Options{Size: 3, Proxy: true}, 1)
+	tr, replicas := grow(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true}, 1)
 	leader, err := tr.Leader(tr.ctx)
 	tr.must(err)
 	followers := tr.Others(leader, replicas[0])

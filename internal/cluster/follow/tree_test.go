@@ -213,7 +213,7 @@ func TestACutOffReadReplicaRefusesAndThenSwapsOnce(t *testing.T) {
 }
 
 func TestAReadReplicaOnASlowLinkTakesALargeEntry(t *testing.T) {
-	tr, replicas := grow(t, cluster.Options{Size: 1, Proxy: true}, 1)
+	tr, replicas := grow(t, cluster.Options{Size: 1, Proxy: true, WholeFiles: true}, 1)
 	// The entry takes longer to arrive than either end waits for a silent peer.
 	tr.SetLinks(tr.Nodes(), tr.Nodes(), cluster.Link{BytesPerSecond: 300_000})
 	_, err := pb.NewKVClient(tr.Node(0).Conn()).Put(tr.ctx, &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)})
@@ -259,7 +259,7 @@ func (tr *tree) makeLeader(n *cluster.Node) error {
 }
 
 func TestReplicasThatWaitForAFileSpareTheLeader(t *testing.T) {
-	tr, replicas := grow(t, cluster.Options{Size: 3, Proxy: true}, 3)
+	tr, replicas := grow(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true}, 3)
 	tr.fill(1)
 	leader, err := tr.Leader(tr.ctx)
 	tr.must(err)

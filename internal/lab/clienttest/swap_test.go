@@ -39,7 +39,7 @@ func startSwap(t *testing.T) *swap {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	s := &swap{t: t, ctx: ctx, Cluster: clustertest.Start(t, cluster.Options{
-		Size: 5, Proxy: true, Flags: []string{"--snapshot-count=500", "--snapshot-catchup-entries=100"},
+		Size: 5, Proxy: true, WholeFiles: true, Flags: []string{"--snapshot-count=500", "--snapshot-catchup-entries=100"},
 	})}
 	followers, err := s.Followers(ctx)
 	s.check(err)

@@ -98,7 +98,7 @@ func TestVotersPassOnThatThereWasADispute(t *testing.T) {
 
 // It would otherwise answer from its old file whenever a peer is too slow to answer for it.
 func TestReadReplicaThatWasCutOffForADisputeAnswersNothingWhileItFetchesAFile(t *testing.T) {
-	s := start(t, 2, shortLog...)
+	s := start(t, 2, wholeFiles...)
 	right, wrong := s.Node(0), s.Node(1)
 	s.put(right, "key", "right")
 	reader, err := s.AddReadReplica(right)

@@ -11,7 +11,7 @@ import (
 
 // Each put follows a change of users and roles that the follower's file lacks.
 func TestWatchesOnAFetchingReplicaFollowChangesOfRights(t *testing.T) {
-	s := start(t, 5, shortLog...)
+	s := start(t, 5, wholeFiles...)
 	leader, followers := s.roles()
 	f := fetching{s, leader, followers[0]}
 	f.fill(leader, "filler/", fillerValues, fillerBytes)

@@ -56,7 +56,7 @@ func (s *stage) pause(n *node, d time.Duration) {
 }
 
 func TestPromisesHoldWhileEveryLinkIsClogged(t *testing.T) {
-	s := startAlone(t, 5, shortLog...)
+	s := startAlone(t, 5, wholeFiles...)
 	s.addReadReplicas(2)
 	s.underLoad(torture.Load{Rate: 500}, func() {
 		for _, trouble := range []func(leader, follower *node){

@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -57,6 +58,7 @@ func TestADifferenceSurvivesInterruption(t *testing.T) {
 	for name, c := range map[string]struct {
 		interrupt   func(s *stage, behind *node)
 		readReplica bool
+		compacts    bool
 	}{
 		"links reset":                  {interrupt: cut(cluster.Reset, 100*time.Millisecond)},
 		"links silent":                 {interrupt: cut(cluster.BlackHole, 4*time.Second)},
@@ -64,6 +66,19 @@ func TestADifferenceSurvivesInterruption(t *testing.T) {
 		"a read replica's links reset": {interrupt: cut(cluster.Reset, 100*time.Millisecond), readReplica: true},
 		"a read replica's donor dies":  {interrupt: killDonor, readReplica: true},
 		"receiver killed":              {interrupt: func(s *stage, behind *node) { s.must(behind.Restart()) }},
+		"leader killed":                {interrupt: func(s *stage, _ *node) { leader, _ := s.roles(); s.must(leader.Restart()) }},
+		"leader moved": {interrupt: func(s *stage, behind *node) {
+			leader, _ := s.roles()
+			s.lead(s.Others(leader, behind)[0])
+		}},
+		"donor wiped": {interrupt: func(s *stage, _ *node) { donor := s.donor(); s.must(errors.Join(donor.Wipe(), donor.Start())) }},
+		"the next donor has compacted": {compacts: true, interrupt: func(s *stage, behind *node) {
+			kv := pb.NewKVClient(s.Others(s.donor(), behind)[0].Conn())
+			last, err := kv.Range(s.within(patience), &pb.RangeRequest{Key: []byte("overwritten")})
+			s.must(err)
+			_, err = kv.Compact(s.within(patience), &pb.CompactionRequest{Revision: last.Kvs[0].ModRevision, Physical: true})
+			s.must(errors.Join(err, s.donor().Restart()))
+		}},
 		"donor paused": {interrupt: func(s *stage, behind *node) {
 			donor := s.donor()
 			donor.Pause()
@@ -78,12 +93,14 @@ func TestADifferenceSurvivesInterruption(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := layOut(t, cluster.Options{Size: 5, Flags: shortLog, Env: []string{"SWAPLINE_WHOLE_FILES=false"}})
-			s.must(s.StartAll())
-			s.whole(s.Nodes()...)
+			s := start(t, 5, shortLog...)
 			leader, followers := s.roles()
 			behind := followers[0]
 			s.fillSmall(leader, "held/", fileBytes)
+			if c.compacts {
+				s.fillSmall(leader, "held/", fileBytes/4)
+				s.put(leader, "overwritten", "")
+			}
 			if c.readReplica {
 				var err error
 				behind, err = s.AddReadReplica()
@@ -91,7 +108,7 @@ func TestADifferenceSurvivesInterruption(t *testing.T) {
 				s.awaitMetric(behind, installs, 1)
 			}
 			s.converged(s.Nodes()...)
-			s.underLoad(torture.Load{Rate: 100}, func() {
+			s.underLoad(torture.Load{Rate: 100, OthersCompact: c.compacts}, func() {
 				s.beginDifference(behind)
 				c.interrupt(s, behind)
 				s.Heal()

@@ -93,7 +93,7 @@ func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
 	t.Parallel()
 	for name, fail := range leaderFailures {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, 5, shortLog...)
+			s := start(t, 5, wholeFiles...)
 			leader, followers := s.roles()
 			victim := followers[0]
 			s.fill(leader, "k/", fileBytes>>16, 1<<16)
@@ -108,7 +108,7 @@ func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
 
 // The sender never applies the entry, so a peer has to read the reply from its history.
 func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
-	s := start(t, 5, shortLog...)
+	s := start(t, 5, wholeFiles...)
 	leader, followers := s.roles()
 	victim := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)

@@ -64,7 +64,7 @@ func TestScanOutlastsAHaltOfARelayThatHasItsPin(t *testing.T) {
 }
 
 func TestSortedListGetsPastFollowersThatKeepHalting(t *testing.T) {
-	f := startAlone(t, 5, shortLog...).beginFetching(fillSmall, nothing)
+	f := startAlone(t, 5, wholeFiles...).beginFetching(fillSmall, nothing)
 	followers, behind := f.Others(f.leader, f.behind), []*node{f.behind}
 	smooth := cluster.Link{BytesPerSecond: 256 << 10, PacketBytes: 1500}
 	f.SetLinks(f.Others(f.behind), behind, smooth)
@@ -90,7 +90,7 @@ func TestSortedListGetsPastFollowersThatKeepHalting(t *testing.T) {
 }
 
 func TestAHaltingPeerThatGoesSilentDelaysNoListByOver500ms(t *testing.T) {
-	f := startAlone(t, 5, shortLog...).beginFetching(fillSmall, nothing)
+	f := startAlone(t, 5, wholeFiles...).beginFetching(fillSmall, nothing)
 	for range 2 { // the links deliver in bursts, so each peer is taken for silent and then heard
 		f.list(f.behind, prefix("small/"))
 	}

@@ -10,7 +10,7 @@ import (
 // The pause is shorter than its donor waits, so the voters must hold their logs throughout.
 func TestTransferThatGoesOnAfterALongPauseNeedsOneInstall(t *testing.T) {
 	const pause = 18 * time.Second
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)

@@ -29,7 +29,7 @@ func TestLargeTransactionOfSingleKeysCrossesAVerySlowLink(t *testing.T) {
 // readLargeValuesWhileFetching returns an error if a transaction is refused at every try.
 func readLargeValuesWhileFetching(t *testing.T, link cluster.Link) error {
 	const keys, size, tries = 32, 64 << 10, 5
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", 2*fileBytes/size, size)

@@ -214,7 +214,7 @@ func TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory(t *testing.T) {
 // The scans add up to 3.1 GiB. They begin while the follower fetches a file, and end after it has swapped that in.
 func TestStreamedScansThroughASwapTakeLittleMemory(t *testing.T) {
 	const clients, keys, size, limit = 32, 1600, 64 << 10, 512 << 20
-	s := startAlone(t, 3, shortLog...)
+	s := startAlone(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", keys, size)

@@ -32,7 +32,7 @@ type fetching struct {
 
 // startFetching calls away while that follower is cut off. Its file has the key "k", with the value "old".
 func startFetching(t *testing.T, prepare, away func(fetching)) fetching {
-	return start(t, 5, shortLog...).beginFetching(prepare, away)
+	return start(t, 5, wholeFiles...).beginFetching(prepare, away)
 }
 
 func (s *stage) beginFetching(prepare, away func(fetching)) fetching {
@@ -206,7 +206,7 @@ func TestFetchingReplicaJudgesRightsByThePresent(t *testing.T) {
 
 // The Go client logs in for each stream, so the old file has never heard of the watch's token.
 func TestWatchOpensOnAFetchingReplicaAfterALogin(t *testing.T) {
-	s := start(t, 5, shortLog...)
+	s := start(t, 5, wholeFiles...)
 	leader, followers := s.roles()
 	f := fetching{s, leader, followers[0]}
 	f.fill(leader, "filler/", fillerValues, fillerBytes)

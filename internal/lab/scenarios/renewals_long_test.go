@@ -87,7 +87,7 @@ func TestBusyAppliersEndNoLiveLease(t *testing.T) {
 
 // The replica's file knows neither the leases nor their user, and every call to a peer takes 20 ms.
 func TestLaggingReplicaRenewsThousandsOfLeasesOnOneStream(t *testing.T) {
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)

@@ -26,7 +26,7 @@ func TestTransferResumesAfterItsLinksBreak(t *testing.T) {
 		time time.Duration
 	}{"reset": {cluster.Reset, 100 * time.Millisecond}, "silence": {cluster.BlackHole, 4 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, 5, shortLog...)
+			s := start(t, 5, wholeFiles...)
 			leader, followers := s.roles()
 			behind := followers[0]
 			s.fill(leader, "k/", fileBytes>>16, 1<<16)
@@ -47,7 +47,7 @@ func TestTransferResumesAfterItsLinksBreak(t *testing.T) {
 
 // The proxy passes bytes in bursts that are two seconds apart, and the donor's reports wait behind them.
 func TestTransferJustAboveTheLeastRateFinishes(t *testing.T) {
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", 10, 1<<16)
@@ -61,7 +61,7 @@ func TestLostDonorIsSoonReplaced(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*node){"killed": (*node).Kill, "vanished": (*node).Vanish, "paused": (*node).Pause} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, 5, shortLog...)
+			s := start(t, 5, wholeFiles...)
 			leader, followers := s.roles()
 			behind := followers[0]
 			s.fill(leader, "k/", fileBytes>>16, 1<<16)

@@ -14,7 +14,7 @@ import (
 
 func TestScanThatBeganAtAPeerGoesOnFromTheReplicasOwnFile(t *testing.T) {
 	const keys = fileBytes >> 16 // more than a client's window holds
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", keys, 1<<16)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,9 @@ const (
 )
 
 var shortLog = []string{fmt.Sprint("--snapshot-count=", keptEntries), fmt.Sprint("--snapshot-catchup-entries=", keptEntries)}
+
+// wholeFiles is shortLog for a test that holds a replica in mid-transfer, on a slow link, with data that it has already.
+var wholeFiles = slices.Clip(slices.Concat(shortLog, []string{"--whole-files"}))
 
 type node = cluster.Node
 

@@ -28,7 +28,7 @@ func (s *stage) longestSilence(n *node, done func() bool) (longest time.Duration
 
 // Each voter sends one file at a time, so one of four read replicas has to wait for its own.
 func TestReadReplicaThatWaitsForAFileKeepsAnswering(t *testing.T) {
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, _ := s.roles()
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)
 	readers := []*node{s.startReader(), s.startReader(), s.startReader(), s.startReader()}
@@ -119,7 +119,7 @@ func (s *stage) firstRenewal(n *node, lease int64) (reply *pb.LeaseKeepAliveResp
 }
 
 func TestKeepAliveAfterARestartIsNoOlderThanWhatTheReplicaHadShown(t *testing.T) {
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	lease, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{TTL: 3600})

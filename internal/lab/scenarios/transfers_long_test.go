@@ -80,7 +80,7 @@ func (s *stage) noStagedFiles() {
 }
 
 func TestSlowTransferUnderWritesNeedsOneInstallAndNoElection(t *testing.T) {
-	s := start(t, 5, shortLog...)
+	s := start(t, 5, wholeFiles...)
 	s.underLoad(steadyLoad, func() {
 		leader, followers := s.roles()
 		behind := followers[0]
@@ -127,7 +127,7 @@ func TestTransferSurvivesInterruption(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, 5, shortLog...)
+			s := start(t, 5, wholeFiles...)
 			s.underLoad(steadyLoad, func() {
 				_, followers := s.roles()
 				s.beginTransfer(followers[0])
@@ -154,7 +154,7 @@ func bytesUnder(dir string) (total int64) {
 }
 
 func TestTricklingTransferIsAbandoned(t *testing.T) {
-	s := start(t, 3, shortLog...)
+	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "k/", fileBytes>>16, 1<<16)

@@ -76,9 +76,7 @@ func TestInstallDropsADivergentTail(t *testing.T) {
 
 func TestAReturningReplicaIsSentOnlyWhatItLacks(t *testing.T) {
 	const values, size = 160, 100 << 10
-	s := layOut(t, cluster.Options{Size: 3, Flags: shortLog, Env: []string{"SWAPLINE_WHOLE_FILES=false"}})
-	s.must(s.StartAll())
-	s.whole(s.Nodes()...)
+	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	s.fill(leader, "filler/", values, size)

@@ -127,7 +127,7 @@ func TestForwardedReadsAvoidAHungPeer(t *testing.T) {
 }
 
 func forwardPastAHungPeer(t *testing.T, part string) {
-	s := startTroubled(t, cluster.Options{Size: 5, Flags: shortLog})
+	s := startTroubled(t, cluster.Options{Size: 5, Flags: wholeFiles})
 	leader, followers := s.roles()
 	f := fetching{s.stage, leader, followers[0]}
 	s.fill(leader, "filler/", fillerValues, fillerBytes)

@@ -36,7 +36,7 @@ func layOutBuilds(t *testing.T, released string, size int, flags ...string) *mix
 	t.Helper()
 	m := &mixed{released: released, current: clustertest.Binary(t)}
 	m.stage = layOut(t, cluster.Options{
-		Size: size, Flags: flags, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
+		Size: size, Flags: flags, WholeFiles: true, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
 		NodeEnv: func(index int) []string {
 			build, _ := m.builds.LoadOrStore(index, m.released)
 			return []string{fmt.Sprint("BUILD=", build)}

@@ -17,7 +17,7 @@ import (
 // The election timeout has a silent peer's connection last 10 s, and a list's patience does not
 // follow it. That leaves room for a busy machine. A test in serve/read holds the 500 ms, on a fake clock.
 func TestAForwardedListDoesNotWaitForASilentPeersConnectionToEnd(t *testing.T) {
-	f := startAlone(t, 5, append([]string{"--election-timeout=10000"}, shortLog...)...).beginFetching(nothing, nothing)
+	f := startAlone(t, 5, append([]string{"--election-timeout=10000"}, wholeFiles...)...).beginFetching(nothing, nothing)
 	for range 4 { // these connect to each helper, and unlike a list take none for silent
 		f.expect("k", "old", f.behind)
 	}

@@ -28,7 +28,6 @@ func New(t testing.TB, options cluster.Options) *cluster.Cluster {
 	if options.Dir == "" {
 		options.Dir = t.TempDir()
 	}
-	options.WholeFiles = options.WholeFiles || options.Proxy // tests slow a link to hold a replica in mid-transfer
 	c, err := cluster.New(options)
 	if err != nil {
 		t.Fatal(err)
