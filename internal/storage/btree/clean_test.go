@@ -138,6 +138,28 @@ func TestScatteredChangesWriteFewLeaves(t *testing.T) {
 	f.check()
 }
 
+func TestGroupsDoNotAllEmptyTheirBuffersInOneCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	const keys, commits, stride = 400_000, 40, 200
+	write := func(first, step int) int64 {
+		var batch Batch
+		for n := first; n < keys; n += step {
+			batch.Trees[0] = append(batch.Trees[0], Change{Key: fleetKey(nil, n), Value: make([]byte, 24), Weight: 1})
+		}
+		s, err := f.file.Commit(&batch)
+		f.must(err)
+		s.Release()
+		return f.file.PageBytes()
+	}
+	whole := write(0, 1)
+	for i := range commits {
+		if written := write(i*77%stride, stride); written > whole/3 {
+			t.Fatalf("commit %d wrote %d bytes of a tree of %d", i, written, whole)
+		}
+	}
+}
+
 func TestPurgeLeavesNoTraceOfWhatWasDeleted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

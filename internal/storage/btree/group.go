@@ -35,7 +35,7 @@ func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool,
 			spent += pageSizeAt(0) / 2
 		}
 	}
-	if forced || spent >= leavesTouched(&branch, &old, *changes)*pageSizeAt(0) {
+	if forced || spent >= leavesTouched(&branch, &old, *changes)*c.leafCost() {
 		*changes = u.unbuffer(&old, *changes)
 		return false, nil
 	}
@@ -45,6 +45,14 @@ func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool,
 	c.spent = spent
 	c.buffer, err = u.writePage(bufferBlock, u.merged.all())
 	return true, err
+}
+
+// leafCost is what a group takes rewriting a leaf to cost: between a quarter and seven quarters of the truth.
+// Groups that were written together would otherwise all empty their buffers in one commit, which would rewrite the whole tree.
+func (c *child) leafCost() int {
+	const steps = 1 << 10
+	drawn := int(cacheKey{block: c.page.serial}.hash() % steps)
+	return pageSizeAt(0)/4 + pageSizeAt(0)*3/2*drawn/steps
 }
 
 // leavesTouched returns how many of a group's leaves have an entry in the buffer or a change.
