@@ -32,15 +32,20 @@ const (
 func (g *growth) bytes() int { return int(g.added.Load()) }
 
 // follow sizes the next flush. It grows by a quarter at most, so that a short burst takes little memory.
-// The replay after a swap is such a burst at any load, so there it grows more slowly still.
+// The replay after a swap is such a burst at any load, so there it grows more slowly still, unless the index is so large that
+// pages are most of what it writes.
 func (g *growth) follow(l limits, r flushReport) {
 	wanted := float64(r.changes) * grownInterval.Seconds() / max(r.began.Sub(g.last), time.Millisecond).Seconds()
-	if g.last = r.began; r.pageBytes < int64(r.changes/worthwhilePages) {
+	first := g.last.IsZero()
+	if g.last = r.began; first { // so there is no rate yet
+		return
+	}
+	if r.pageBytes < int64(r.changes/worthwhilePages) {
 		wanted = 0
 	}
 	now := float64(l.flushBytes + g.bytes())
 	most := now * 1.25
-	if r.replaying {
+	if r.replaying && r.pageBytes < int64(r.changes) {
 		most = now * 1.05
 	}
 	next := int64(min(max(wanted, now/2), most)) - int64(l.flushBytes)

@@ -39,4 +39,11 @@ func TestFlushesGrowOnlyUnderAHeavyLoadOfSmallWrites(t *testing.T) {
 	if added := load(4, 200<<20, 50); added > l.flushBytes/4 {
 		t.Errorf("a short replay added %d bytes", added)
 	}
+	if added, most := load(6, 200<<20, 150), memory.Spare(l.flushGrowth); int64(added) != most {
+		t.Errorf("a replay into a large index added %d bytes, and not %d", added, most)
+	}
+	inherited := g.bytes()
+	if g.last = (time.Time{}); load(1, 200<<20, 50) != inherited {
+		t.Errorf("a generation's first flush left %d bytes of %d", g.bytes(), inherited)
+	}
 }

@@ -68,7 +68,8 @@ func overlaid[T any](older, newer []T, compare func(T, T) int) []T {
 }
 
 // maxSweepTime bounds steps that read much and remove little.
-const maxSweepTime = 250 * time.Millisecond
+// In the replay after a swap, the applier waits for each flush.
+const maxSweepTime, maxSweepTimeInReplay = 250 * time.Millisecond, 50 * time.Millisecond
 
 // sweep runs steps of compaction until none is left or they have done enough.
 // A flush of the smallest records has fewer than those steps remove, so
@@ -76,9 +77,13 @@ const maxSweepTime = 250 * time.Millisecond
 func (g *generation) sweep(changes *overlay, mark Mark) (_ *Sweep, err error) {
 	h := g.handle
 	s := &Sweep{layers: layers{upper: noChanges.fork(), lower: changes, base: g.base, mark: mark}}
+	longest := maxSweepTime
+	if g.replaying.Load() {
+		longest = maxSweepTimeInReplay
+	}
 	for began := time.Now(); ; {
 		g.sweeping, err = h.opts.Sweep(s)
-		enough := s.size() >= h.limits.sweepBytes+g.growth.bytes() || time.Since(began) > maxSweepTime
+		enough := s.size() >= h.limits.sweepBytes+g.growth.bytes() || time.Since(began) > longest
 		if err != nil || !g.sweeping || enough || g.ended() {
 			return s, err
 		}
