@@ -18,8 +18,10 @@ const (
 	pageEntries = 128
 	// prunedPages is how many compacted pages can go for each that is closed.
 	prunedPages = 4
-	pageHeader  = 3 * 8
-	sumSize     = 4
+	// They go once for each pruneEvery that are closed, since the search passes all that have lately gone.
+	pruneEvery = 16
+	pageHeader = 3 * 8
+	sumSize    = 4
 )
 
 // A digestPage has the digests at consecutive entries. The open one, which ends at the file's last entry, is replicated state.
@@ -128,11 +130,13 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 	if open.last+1 < first { // the mark was moved without entries
 		open.last, open.sums = first-1, nil
 	}
-	closed := 0
+	prunable := 0
 	for open.last < b.Mark().Index {
 		if (open.last+1)%pageEntries == 0 && len(open.sums) > 0 {
 			closePage(b, open)
-			open.sums, closed = nil, closed+1
+			if open.sums = nil; (open.last+1)/pageEntries%pruneEvery == 0 {
+				prunable += pruneEvery * prunedPages
+			}
 		}
 		open.last++
 		entry := fingerprint(open.last)
@@ -142,10 +146,10 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 		sum += entry.Sum
 		open.sums = appendSum(open.sums, sum)
 	}
-	if open.store(b, schema.DigestKey); closed == 0 {
+	if open.store(b, schema.DigestKey); prunable == 0 {
 		return nil
 	}
-	return dropPages(b, func(old digestPage, dropped int) bool { return dropped < closed*prunedPages && old.compactedIn(b) })
+	return dropPages(b, func(old digestPage, dropped int) bool { return dropped < prunable && old.compactedIn(b) })
 }
 
 // closePage keeps no page that made no revision, or an idle store would grow for ever.
