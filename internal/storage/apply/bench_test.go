@@ -25,6 +25,7 @@ import (
 var (
 	benchKeys  = flag.Int("keys", 1_000_000, "keys in the benchmark's file")
 	valueBytes = flag.Int("value", 256, "bytes in each of its values")
+	cacheBytes = flag.Uint64("cache", 1e9, "bytes of BenchmarkColdFile's file that the kernel may keep in memory")
 	keptDir    = flag.String("dir", "", "where BenchmarkColdFile keeps its file between runs")
 )
 
@@ -116,7 +117,7 @@ func BenchmarkApply(b *testing.B) {
 	b.Run("swap/alone", func(b *testing.B) { f.measure(b, f.swap, 1, 64) })
 }
 
-// BenchmarkColdFile times small writes to a file of which no page stays in the kernel's cache for over four seconds.
+// BenchmarkColdFile times small writes to a file that is larger than the kernel's cache. It needs Linux 6.5.
 func BenchmarkColdFile(b *testing.B) {
 	dir := cmp.Or(*keptDir, b.TempDir())
 	m := newMachineIn(b, dir)
@@ -135,10 +136,17 @@ func BenchmarkColdFile(b *testing.B) {
 	file, err := os.Open(paths[0])
 	check(b, err)
 	defer file.Close()
-	const parts = 40
+	const parts = 400
 	size, _ := m.backend.Size()
 	evict := func(part, count int64) {
 		_ = unix.Fadvise(int(file.Fd()), part*size/parts, count*size/parts, unix.FADV_DONTNEED) // only advice
+	}
+	cached := func(part, count int64) int64 {
+		var stat unix.Cachestat_t
+		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(part * size / parts), Len: uint64(count * size / parts)}, &stat, 0); err != nil {
+			b.Error(err)
+		}
+		return int64(stat.Cache) * int64(os.Getpagesize())
 	}
 	evict(0, parts)
 	var evictor sync.WaitGroup
@@ -146,8 +154,12 @@ func BenchmarkColdFile(b *testing.B) {
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	evictor.Go(func() {
-		for part := int64(0); wait.Sleep(ctx, 100*time.Millisecond); part++ {
-			evict(part%parts, 1)
+		for part := int64(0); wait.Sleep(ctx, 20*time.Millisecond); {
+			for excess := cached(0, 0) - int64(*cacheBytes); excess > 0 && ctx.Err() == nil; part++ {
+				size, _ = m.backend.Size()
+				excess -= cached(part%parts, 1)
+				evict(part%parts, 1)
+			}
 		}
 	})
 	b.Run("put", func(b *testing.B) {
