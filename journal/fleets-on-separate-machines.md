@@ -9,3 +9,30 @@ Written before any machine was borrowed. This storage engine has only run with a
 3. Do one-core read replicas carry a fleet, whole or with `--follow-prefix`?
 
 The first two need the five voters and three machines for the load. The third starts with a few dozen small machines, and gets more only if that leaves a question.
+
+## The machines
+
+They were virtual, with 8 cores and 32 GB each, and a disk of their own that took about 400 MB/s and 1 to 3 ms a sync. User-space tunnels joined them, 2 ms apart when idle.
+A tunnel runs on its machine's cores and took 0.5 to 0.9 of one. Under load, a serializable read, which is one round trip and no waiting, had a median of 7 ms.
+Their hosts kept between 0 and 4 of a machine's cores waiting, which changed from minute to minute. So these latencies are far worse than a datacentre's.
+
+In every run, `swapline torture record` ran beside the fleet at 300 requests a second, and its history was checked.
+
+## First runs, at 94b0fb1
+
+One run each, at 250,000 machines.
+
+| Fleet and fault | Steady read; write p99 | Afterwards | What gave way |
+|---|---|---|---|
+| Kubernetes, swap | 76; 209 ms | Write p99 129 ms, catch-up 7.7 s | The returning replica's events were 6.4 s late. Reads were over 50 ms throughout |
+| Proxied, swap, two thirds of the load | 156; 117 ms, with 3 cores of one voter kept waiting | Catch-up 6.4 s | The same, with events 1.7 s late |
+| Direct, swap | 5 s | | The tunnels of the load's machines each dropped over a million packets. The voters' processors were under half busy |
+| Kubernetes, the leader's zone cut off and its power cut | 66; 113 ms | Writes back in 378 ms, none unknown at a survivor. Both voters swapped, and served 8.3 s after their start | Read p99 was 84 ms on three voters |
+
+Writes did not queue after the return, so that was the shared disk's doing. Late events were the server's: stalled watchers split into many groups, each of which replayed the backlog.
+
+### Mistakes
+
+- One run reported over a hundred thousand wrong answers, and lost leases. It had overrun, and my script for the next run had wiped the voters under it. The revisions in the wrong answers that were printed, 1 to 6,799, were those of the new store being loaded. Runs now wait for each other.
+- A dark zone's catch-up read 124 ms. The monitor's connection to the dark machine was in TCP's backoff, and noticed the return 20 s late. It now gives up a silent connection.
+- Two runs lost a third of their load, since granting 250,000 leases took longer than I had allowed.

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -23,6 +24,9 @@ var quickReconnect = grpc.WithConnectParams(grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond},
 	MinConnectTimeout: client.CallTimeout,
 })
+
+// dropSilent gives up a connection to a machine that has gone dark. TCP alone would try it again only long after its return.
+var dropSilent = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Minute, Timeout: client.CallTimeout})
 
 // Replica is one monitored server.
 type Replica struct {
@@ -40,7 +44,7 @@ func newReplica(target client.Target) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{Name: target.Endpoints[0], Endpoint: target.Endpoints[0], http: &http.Client{Transport: &http.Transport{TLSClientConfig: config}}}
-	r.Client, err = target.Client(quickReconnect)
+	r.Client, err = target.Client(quickReconnect, dropSilent)
 	return r, err
 }
 
