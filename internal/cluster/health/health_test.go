@@ -400,3 +400,18 @@ func TestOnlyAnUnfitDonorThatSendsNothingIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestVotersThatFetchTogetherTakeDifferentDonors(t *testing.T) {
+	for first := 1; first < 5; first++ {
+		for second := first + 1; second < 5; second++ {
+			play(t, 5, func(w *world) {
+				a, b := w.members[first], w.members[second]
+				a.fetching, b.fetching = true, true
+				w.run(3 * tick)
+				if donor := a.Helpers(a.DonorTurn())[0].Member; donor == b.Helpers(b.DonorTurn())[0].Member {
+					w.t.Errorf("members %d and %d both turn to %d", a.id, b.id, donor)
+				}
+			})
+		}
+	}
+}

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -77,6 +78,17 @@ func (j *Judge) Helpers(turn uint64) []peer.Address {
 	}
 	n, f := turn%uint64(cmp.Or(len(near), 1)), turn%uint64(cmp.Or(len(far), 1))
 	return slices.Concat(near[n:], near[:n], far[f:], far[:f])
+}
+
+// DonorTurn returns the turn of Helpers from which to take a donor. Voters that
+// are unfit together, as when a zone returns, get turns in a row, and so different donors.
+func (j *Judge) DonorTurn() uint64 {
+	s := j.fresh().situation
+	unfit := slices.DeleteFunc(slices.Sorted(slices.Values(s.Voters)), j.IsFit)
+	if turn := slices.Index(unfit, s.Self); turn >= 0 && len(unfit) > 1 {
+		return uint64(turn)
+	}
+	return rand.Uint64()
 }
 
 // LacksHelper reports whether there is no helper, or none in this zone though a follower is known to be there.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,9 +29,9 @@ type fetcher struct{ node *Node }
 // fetch tries one donor after another. It returns nil only if ctx ends.
 func (f *fetcher) fetch(ctx context.Context, needs uint64) *fetchedFile {
 	f.awaitHelper(func() bool { return wait.Sleep(ctx, redialPause) })
-	start := rand.IntN(1 << 16)
+	turn := f.node.Health.DonorTurn()
 	for attempt, pause := 0, minFetchPause; ; attempt, pause = attempt+1, min(2*pause, maxFetchPause) {
-		if donor, ok := f.pickDonor(start, attempt); ok {
+		if donor, ok := f.pickDonor(turn, attempt); ok {
 			file, err := f.fetchFrom(ctx, donor, needs)
 			if err == nil {
 				return file
@@ -61,12 +60,12 @@ func (f *fetcher) awaitHelper(pause func() bool) {
 // pickDonor goes through the followers that are fit, and then the
 // leader, whose disk and link every write depends on. Before them all comes
 // one that has sent part of a file, unless the trouble was at its end.
-func (f *fetcher) pickDonor(start, attempt int) (peer.Address, bool) {
+func (f *fetcher) pickDonor(turn uint64, attempt int) (peer.Address, bool) {
 	n := f.node
 	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
 		return donor, true
 	}
-	followers := n.Health.Helpers(uint64(start))
+	followers := n.Health.Helpers(turn)
 	if i := attempt % (len(followers) + 1); i < len(followers) {
 		return followers[i], true
 	}

@@ -17,9 +17,9 @@ func TestAPeerIsNoHelperOnceItIsKnownToLead(t *testing.T) {
 	storetest.Equal(t, "helpers while no leader is known", len(r.Health.Helpers(0)), 2)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	for start := range 2 {
-		first, _ := r.fetcher.pickDonor(start, 0)
+		first, _ := r.fetcher.pickDonor(uint64(start), 0)
 		storetest.Equal(t, "first donor", first.Member, 3)
-		second, _ := r.fetcher.pickDonor(start, 1)
+		second, _ := r.fetcher.pickDonor(uint64(start), 1)
 		storetest.Equal(t, "second donor", second.Member, 2)
 	}
 }

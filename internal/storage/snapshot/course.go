@@ -41,6 +41,14 @@ func (c *course) detour(offset int64) {
 	c.wholeUntil, c.detours = offset+firstDetour<<min(c.detours, endless), c.detours+1
 }
 
+// reason explains the change that review has just asked for.
+func (c *course) reason() string {
+	if c.decided {
+		return "the difference was quicker than whole extents"
+	}
+	return "the old file is not in memory, so whole extents may be quicker"
+}
+
 // review is told of each piece that has been written, and reports whether to ask for the rest anew.
 func (c *course) review(now sample, outlined bool, trial time.Duration) (changed bool) {
 	onTrial := c.differenceRate > 0

@@ -17,6 +17,8 @@ type partial struct {
 	// promising is set if its donor was sending well when the connection broke.
 	promising bool
 	course    course
+	// broken is why its last connection ended.
+	broken error
 }
 
 func (p *partial) write(f frame) error {

@@ -152,6 +152,7 @@ func (t *transfer) run(ctx context.Context, minIndex uint64) (File, error) {
 	broke, err := t.receive(ctx, offered)
 	if offered.Resume.Able {
 		if broke {
+			t.file.broken = err
 			t.shelve()
 			return File{}, err
 		}
@@ -201,7 +202,7 @@ func (t *transfer) ask(minIndex uint64) (offer, error) {
 func (t *transfer) accept(offered offer) error {
 	if p := t.file; p != nil && offered.Resume.Ticket == p.offer.Resume.Ticket {
 		t.resumed.Inc()
-		t.opts.Logger.Info("swap: resume", "index", offered.Mark.Index, "bytes", offered.Size, "offset", p.offset)
+		t.opts.Logger.Info("swap: resume", "index", offered.Mark.Index, "bytes", offered.Size, "offset", p.offset, "reason", p.broken)
 		return nil
 	} else if p != nil {
 		p.staging.Discard()
@@ -279,7 +280,7 @@ func (t *transfer) write(f frame) error {
 	}
 	t.basis.Yield(file.staging)
 	if file.course.review(sample{file.advanced, file.offset, t.basis.DiskWait()}, outlined, t.patience.trial) {
-		return errNewCourse
+		return fmt.Errorf("%w: %s", errNewCourse, file.course.reason())
 	}
 	return nil
 }
