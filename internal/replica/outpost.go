@@ -7,11 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/join"
 )
 
-// newOutpost returns nil for a partial replica, whose file could not stand for its store.
 func (r *Replica) newOutpost() *join.Outpost {
-	if r.Partial() {
-		return nil
-	}
 	outpost := join.NewOutpost(r.config.Name, r.config.PeerURLs, r.config.Follow, r.store, r.network, r.config.Logger)
 	outpost.Current = func() bool { return r.follower.Position().Current }
 	outpost.Orphaned = func() bool {
@@ -31,9 +27,6 @@ func (r *Replica) newOutpost() *join.Outpost {
 
 // runFollower feeds a read replica, which meanwhile watches for an empty store in its voters' places.
 func (r *Replica) runFollower(ctx context.Context) error {
-	if r.outpost == nil {
-		return r.follower.Run(ctx)
-	}
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)

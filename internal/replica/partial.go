@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -29,8 +30,14 @@ func (r *Replica) milestoneFor(ctx context.Context, replica, index uint64) (uint
 	return max(index, r.sifter.Land(replica)), nil
 }
 
-func (r *Replica) lendOutside(ctx context.Context, request []byte) ([]byte, error) {
-	return r.watches.LendOutside(ctx, request, r.store.Applier.Await)
+// lendOutside refuses a replica that compared its history with an earlier run's, as serveReadIndex does.
+func (r *Replica) lendOutside(ctx context.Context, body []byte) ([]byte, error) {
+	var run uint64
+	n, err := binary.Decode(body, binary.BigEndian, &run)
+	if err != nil || run != r.feeds.Run {
+		return nil, read.ErrBehind
+	}
+	return r.watches.LendOutside(ctx, body[n:], r.store.Applier.Await)
 }
 
 // serveOutside brings a partial replica's watchers the events that its file lacks.
@@ -43,6 +50,6 @@ func (r *Replica) serveOutside(ctx context.Context) {
 		ctx, cancel := r.network.WhileHeard(ctx, way.Upstream, peer.Patience{Short: lineSilence, Long: lineSilence})
 		defer cancel()
 		defer context.AfterFunc(valid, cancel)()
-		return r.network.Call(ctx, way.Upstream, peer.CallOutside, request)
+		return r.network.Call(ctx, way.Upstream, peer.CallOutside, append(binary.BigEndian.AppendUint64(nil, way.UpstreamRun), request...))
 	})
 }

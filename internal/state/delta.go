@@ -23,6 +23,8 @@ type Delta struct {
 type DeltaHead struct {
 	Milestone
 	Kind DeltaKind
+	// Piece counts the parts of a file that came before.
+	Piece uint64
 	// Audited says that a DeltaHash for this milestone will follow.
 	Audited bool
 	Hash    uint64
@@ -50,6 +52,7 @@ const (
 	deltaRevisedSum
 	deltaJob
 	deltaKind
+	deltaPiece
 	deltaAudited
 	deltaHash
 	deltaChange
@@ -74,7 +77,8 @@ var errBadDelta = errors.New("malformed delta")
 func (h *DeltaHead) Append(b []byte) []byte {
 	fields := [...]uint64{
 		deltaIndex: h.Index, deltaTerm: h.Term, deltaRevision: uint64(h.Revision), deltaFloor: uint64(h.Floor), deltaSum: uint64(h.Sum),
-		deltaRevisedAt: h.RevisedAt, deltaRevisedSum: uint64(h.RevisedSum), deltaJob: h.Job, deltaKind: uint64(h.Kind), deltaHash: h.Hash,
+		deltaRevisedAt: h.RevisedAt, deltaRevisedSum: uint64(h.RevisedSum), deltaJob: h.Job, deltaKind: uint64(h.Kind),
+		deltaPiece: h.Piece, deltaHash: h.Hash,
 	}
 	if h.Audited {
 		fields[deltaAudited] = 1
@@ -157,7 +161,7 @@ func DecodeDelta(encoded []byte) (Delta, error) {
 	if f.Bad || n[deltaKind] > uint64(DeltaHash) {
 		return Delta{}, errBadDelta
 	}
-	d.DeltaHead = DeltaHead{Kind: DeltaKind(n[deltaKind]), Audited: n[deltaAudited] != 0, Hash: n[deltaHash], Milestone: Milestone{
+	d.DeltaHead = DeltaHead{Kind: DeltaKind(n[deltaKind]), Piece: n[deltaPiece], Audited: n[deltaAudited] != 0, Hash: n[deltaHash], Milestone: Milestone{
 		Mark: backend.Mark{Index: n[deltaIndex], Term: n[deltaTerm], Revision: int64(n[deltaRevision]), Floor: int64(n[deltaFloor])},
 		Sum:  epoch.Digest(n[deltaSum]), RevisedAt: n[deltaRevisedAt], RevisedSum: epoch.Digest(n[deltaRevisedSum]), Job: n[deltaJob],
 	}}

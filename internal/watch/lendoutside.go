@@ -147,19 +147,27 @@ func (w *outsideWant) answer(view *backend.View, asked int64, mayWait bool) ([]b
 // are always a moment behind, and a compaction at the newest revision would otherwise cancel them.
 type grace struct {
 	mu    sync.Mutex
-	views []*backend.View // oldest first
+	views []graceView // oldest first
 	ended bool
 }
 
-// Compacting is called while the published view is the last before a compaction, if partial replicas are being fed.
-func (h *Hub) Compacting() {
+type graceView struct {
+	*backend.View
+	released func()
+}
+
+// Compacting is called while the published view is the last before a compaction, if partial replicas are
+// being fed. It calls released once it has let go of that view.
+func (h *Hub) Compacting(released func()) {
 	g := &h.grace
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.ended && len(g.views) < mostGrace {
-		g.views = append(g.views, h.opts.Pin())
-		time.AfterFunc(graceTime, func() { g.drop(1) })
+	if g.ended || len(g.views) == mostGrace {
+		released()
+		return
 	}
+	g.views = append(g.views, graceView{h.opts.Pin(), released})
+	time.AfterFunc(graceTime, func() { g.drop(1) })
 }
 
 func (g *grace) drop(count int) {
@@ -168,6 +176,7 @@ func (g *grace) drop(count int) {
 	count = min(count, len(g.views))
 	for _, view := range g.views[:count] {
 		view.Release()
+		view.released()
 	}
 	g.views = slices.Delete(g.views, 0, count)
 }
@@ -186,7 +195,7 @@ func (g *grace) pin(revision int64, newest func() *backend.View) *backend.View {
 	for _, view := range g.views {
 		if view.Mark().Floor <= revision && revision <= view.Mark().Revision {
 			view.Retain()
-			return view
+			return view.View
 		}
 	}
 	return newest()

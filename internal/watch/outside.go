@@ -193,10 +193,15 @@ func (s span) keys() schema.Span {
 }
 
 func (cs cohorts) keys() (set schema.SpanSet) {
+	var spans []span
 	for _, c := range cs {
 		for _, w := range c.members {
-			set.Add(w.keys())
+			spans = append(spans, w.span)
 		}
+	}
+	slices.SortFunc(spans, span.compare) // so that each is added at the end
+	for _, s := range spans {
+		set.Add(s.keys())
 	}
 	return set
 }

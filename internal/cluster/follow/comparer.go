@@ -63,10 +63,12 @@ func (f *Follower) compare(ctx context.Context) error {
 			return nil
 		case theirs = <-f.comparer.hashes:
 		case view := <-f.comparer.views:
+			endInspection := f.Store.Backend.BeginInspection()
 			if hash, err := state.HashWithin(ctx, view, held); err == nil { // the store is told of a failed read
 				own = raftnode.Audit{Index: view.Mark().Index, Hash: hash}
 			}
 			view.Release()
+			endInspection()
 		}
 		switch {
 		case own.Index != theirs.Index || own.Index == 0:

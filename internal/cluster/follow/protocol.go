@@ -100,6 +100,9 @@ type answer struct {
 	Beside, Below []string
 }
 
+// sendsFile reports whether a feed that was accepted begins with a file.
+func (a answer) sendsFile() bool { return a.NeedsFile != 0 || a.TooOld }
+
 // beat is an upstream's account of itself.
 type beat struct {
 	Position

@@ -310,6 +310,8 @@ func (s *Server) hearAck(d *downstream, a ack, resume chan<- uint64) bool {
 		d.cards = a.Cards
 	}
 	switch sent := s.Donor.LastSent(); {
+	case d.partial && a.Resume != 0:
+		s.Sifter.Delivered(d.id, a.Resume)
 	case !d.fetching:
 	case a.Resume != 0:
 		if d.idle() && s.placesTaken() >= d.room {

@@ -30,7 +30,7 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 		return nil, reply
 	}
 	reply.TooOld = req.Part.Afresh || !s.Sifter.Reaches(req.Part.Have)
-	reply.Busy = reply.TooOld && s.Sifter.Busy()
+	reply.Busy = reply.TooOld && s.Sifter.Busy(id)
 	full := len(s.partial) >= min(partialPerCore*cores.Most(), mostPartial) && !slices.ContainsFunc(s.partial, func(d *downstream) bool { return d.id == id })
 	if full || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
@@ -68,7 +68,7 @@ func (s *Server) sendPart(ctx context.Context, conn *peer.Conn, d *downstream, r
 		if s.forksFrom(req.History) || s.lacksPart(req) { // it may have been ahead until now
 			return errForked
 		}
-		feed := sift.Feed{Replica: d.id, Prefixes: req.Part.Prefixes, Tag: frameDelta, Write: func(frames ...[]byte) error {
+		feed := sift.Feed{Replica: d.id, Prefixes: req.Part.Prefixes, Unfinished: req.Part.Unfinished, Tag: frameDelta, Write: func(frames ...[]byte) error {
 			if d.newest < s.Store.Version() {
 				return peer.ErrVersion
 			}

@@ -38,7 +38,9 @@ type Outpost struct {
 // NewOutpost returns an Outpost whose functions must be set before Run, and registers its call with the network.
 func NewOutpost(name string, peerURLs, seeds []string, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
 	o := &Outpost{sentry: newSentry(surveyor{Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger}), seeds: seeds}
-	network.HandleCall(peer.CallClaim, o.serveClaim)
+	if !disk.Partial() { // which can show that the store had data, but has none to found it from
+		network.HandleCall(peer.CallClaim, o.serveClaim)
+	}
 	return o
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -17,7 +18,8 @@ type Feed struct {
 	Replica  uint64
 	Prefixes state.Prefixes
 	// Have is where its file is, which this replica must have applied. With the zero milestone it gets a new file.
-	Have state.Milestone
+	Have       state.Milestone
+	Unfinished Unfinished
 	// Write sends frames, each of which is the byte Tag and a delta. Two goroutines may call it at once.
 	Tag   byte
 	Write func(frames ...[]byte) error
@@ -27,7 +29,7 @@ type Feed struct {
 func (s *Sifter) Send(ctx context.Context, feed Feed) error {
 	sub := s.subscribe(feed.Replica, state.NewPrefixes(feed.Prefixes...))
 	defer sub.close()
-	out := &sender{Feed: feed, sifter: s, held: sub.prefixes.Spans()}
+	out := &sender{Feed: feed, sifter: s, sub: sub, held: sub.prefixes.Spans()}
 	defer out.hashes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -54,6 +56,7 @@ func (s *Sifter) Send(ctx context.Context, feed Feed) error {
 type sender struct {
 	Feed
 	sifter *Sifter
+	sub    *Subscription
 	held   schema.SpanSet
 	frames [][]byte
 	// hashing is set while a hash is owed, so that a slow one does not have views pile up.
@@ -101,15 +104,34 @@ func (o *sender) leap(ctx context.Context, view *backend.View) (replaced bool, _
 		return false, err
 	}
 	extract := state.Extract{View: view, Held: o.held, Send: o.sendWithCommon, MayEndAt: o.sifter.knowsCommonAt}
-	if o.sifter.Reaches(o.Have) {
+	if begun := o.sifter.lent(o.Replica, o.Unfinished); begun != nil {
+		err := o.sendFile(ctx, begun, o.Unfinished.Pieces)
+		if begun.Release(); err != nil {
+			return true, err
+		}
+	}
+	if o.Unfinished = (Unfinished{}); o.sifter.Reaches(o.Have) {
 		if err := extract.Since(ctx, o.Have); !errors.Is(err, state.ErrNeedsFile) {
 			return false, err
 		}
 	}
+	return true, o.sendFile(ctx, view, 0)
+}
+
+// sendFile sends the pieces from one on.
+func (o *sender) sendFile(ctx context.Context, view *backend.View, from uint64) error {
 	o.sifter.files.Add(1)
 	defer o.sifter.files.Add(-1)
-	extract.Send = o.sendWhole
-	return true, extract.File(ctx)
+	defer o.sifter.lend(o.Replica, view)()
+	var piece uint64
+	var size int64
+	return state.Extract{View: view, Held: o.held, Send: func(head state.DeltaHead, body []byte) error {
+		head.Piece, piece, size = piece, piece+1, size+int64(len(body))
+		if o.sub.slack.Store(min(2*size, memory.Budget(mostSlack))); head.Piece < from {
+			return ctx.Err()
+		}
+		return o.sendWhole(head, body)
+	}}.File(ctx)
 }
 
 func (s *Sifter) knowsCommonAt(index uint64) bool {
@@ -143,6 +165,7 @@ func (o *sender) sendWhole(head state.DeltaHead, body []byte) error {
 // sendHash releases the parcel's view. If it fails, the replica goes without that audit.
 func (o *sender) sendHash(ctx context.Context, p parcel) {
 	defer o.hashing.Store(false)
+	defer o.sifter.store.Backend.BeginInspection()()
 	defer p.view.Release()
 	select {
 	case o.sifter.hashing <- struct{}{}:

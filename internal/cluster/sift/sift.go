@@ -41,6 +41,7 @@ type Sifter struct {
 	// takers has the subscriptions by prefix, and lengths those of the prefixes.
 	takers  map[string][]*Subscription
 	lengths []int
+	loans   map[uint64]*loan // by replica
 	// latest is the last milestone that was sifted. It is kept up only while there are subscriptions.
 	latest state.Milestone
 }
@@ -48,7 +49,8 @@ type Sifter struct {
 // New returns a Sifter, which must be shown all that the store's applier does from now on.
 func New(disk *store.Store, metrics prometheus.Registerer) *Sifter {
 	declare := metric.In(metrics)
-	s := &Sifter{store: disk, hashing: make(chan struct{}, 1), sentBytes: declare.Counter("swapline_partial_feed_bytes_total", "Bytes of deltas and files sent to partial replicas.")}
+	s := &Sifter{store: disk, loans: map[uint64]*loan{}, hashing: make(chan struct{}, 1)}
+	s.sentBytes = declare.Counter("swapline_partial_feed_bytes_total", "Bytes of deltas and files sent to partial replicas.")
 	declare.GaugeFunc("swapline_partial_replicas", "Partial replicas that this replica feeds.", func() float64 { return float64(s.count.Load()) })
 	s.Swapped()
 	return s
@@ -57,8 +59,12 @@ func New(disk *store.Store, metrics prometheus.Registerer) *Sifter {
 // Feeding reports whether there is any subscription.
 func (s *Sifter) Feeding() bool { return s.count.Load() > 0 }
 
-// Busy reports whether enough files are being sent.
-func (s *Sifter) Busy() bool { return int(s.files.Load()) > cores.Most()/2 }
+// Busy reports whether enough files are being sent, and none has been begun for this replica.
+func (s *Sifter) Busy(replica uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int(s.files.Load()) > cores.Most()/2 && s.loans[replica] == nil
+}
 
 // Reaches reports whether deltas can lead on from a milestone, so that no file is needed.
 func (s *Sifter) Reaches(have state.Milestone) bool {

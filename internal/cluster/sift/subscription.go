@@ -3,6 +3,7 @@ package sift
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -12,6 +13,8 @@ import (
 const (
 	// queueBytes is the most that waits for one subscriber. Queues share their events.
 	queueBytes = 8 << 20
+	// While a file is being sent, twice as much as has been may wait on top of that, up to mostSlack.
+	mostSlack = 128 << 20
 	// viewBytes is what a queued view counts for.
 	viewBytes = 1 << 20
 )
@@ -24,6 +27,8 @@ type Subscription struct {
 	replica  uint64
 	prefixes state.Prefixes
 	wake     wait.Signal
+	// slack is how much longer than usual the queue may be.
+	slack atomic.Int64
 
 	// The rest is guarded by Sifter.mu.
 	queue []parcel
@@ -87,6 +92,7 @@ func (sub *Subscription) take() (parcels []parcel, _ error) {
 		return nil, sub.ended
 	}
 	parcels, sub.queue, sub.bytes = sub.queue, nil, 0
+	sub.slack.Store(0)
 	return parcels, nil
 }
 
@@ -102,7 +108,7 @@ func (sub *Subscription) leap(audited bool) (now state.Milestone) {
 }
 
 func (sub *Subscription) push(p parcel) {
-	full := sub.bytes > queueBytes
+	full := sub.bytes > queueBytes+int(sub.slack.Load())
 	sub.queue, sub.queued, sub.bytes = append(sub.queue, p), p.Index, sub.bytes+sizeOf(p.common)
 	for _, event := range p.events {
 		sub.bytes += itemOverhead + len(event.Kv.Key) + len(event.Kv.Value)

@@ -5,6 +5,7 @@ package scenarios
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 const (
@@ -331,5 +333,69 @@ func TestPartialReplicaThatDiffersFromItsUpstreamTakesANewFile(t *testing.T) {
 	s.expect("key", "right", partial)
 	if roles, err := s.goClient(partial).RoleList(s.within(patience)); err != nil || len(roles.Roles) > 0 {
 		t.Errorf("its roles are %v, %v", roles, err)
+	}
+}
+
+func TestPartialReplicasFileGoesOnFromWhereItsLinkBroke(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	partial := s.startPartial("k/")
+	s.must(partial.Wipe())
+	s.fill(voter, "k/", fileBytes>>16, 1<<16)
+	s.SetLinks(s.Voters(), []*node{partial}, slowLink)
+	s.run(partial)
+	const receivedBytes = "etcd_network_peer_received_bytes_total"
+	s.awaitMetric(partial, receivedBytes, fileBytes/2)
+	s.Partition(cluster.Reset, partial)
+	if s.metric(partial, installs) != 0 {
+		t.Fatal("the transfer ended too soon for this test")
+	}
+	s.awaitLog(partial, "left an upstream")
+	s.put(voter, "k/later", "x")
+	s.Heal()
+	s.awaitMetric(partial, partialAudits, 1)
+	if got := s.metric(partial, receivedBytes); got > fileBytes*5/4 || s.metric(partial, installs) != 1 {
+		t.Errorf("it has received %v bytes for a file of %d", got, fileBytes)
+	}
+	s.expectSameLists(partial, voter, "k/", 0)
+}
+
+func TestEmptyClusterStopsAnsweringOnceItHearsAPartialReplica(t *testing.T) {
+	s := start(t, 1, defaultToken)
+	voter := s.Node(0)
+	s.put(voter, "saved", "yes")
+	partial := s.startPartial("other")
+	s.awaitIdentity(partial, func(id datadir.Identity) bool { return !id.Met.At.IsZero() })
+	s.must(partial.Terminate(s.within(patience)))
+	s.wipe(voter)
+	s.run(voter)
+	s.put(voter, "between", "yes")
+	s.run(partial)
+	s.awaitLog(voter, "refusing clients")
+}
+
+// The upstream keeps the view from before a compaction for a moment, which an operator cannot know.
+func TestUpstreamOfAPartialReplicaPurgesACompactedValue(t *testing.T) {
+	s := start(t, 1)
+	voter, partial := s.Node(0), s.startPartial("key")
+	client, ctx := s.goClient(voter), s.within(patience)
+	const secret = "a value that must leave the disk"
+	s.put(voter, "key", secret)
+	s.expect("key", secret, partial)
+	defragment := func(n *node) {
+		_, err := client.Defragment(ctx, n.ClientURL)
+		s.must(err)
+	}
+	defragment(voter) // which puts it in the file
+	s.put(voter, "key", "")
+	_, err := client.Compact(ctx, s.put(voter, "key", ""))
+	s.must(err)
+	for _, n := range s.Nodes() {
+		defragment(n)
+		files, err := filepath.Glob(filepath.Join(liveDisk(n).State(), "state-*.db"))
+		s.must(err)
+		if content, err := os.ReadFile(files[len(files)-1]); err != nil || strings.Contains(string(content), secret) {
+			t.Errorf("the file of %s still has the value (%v)", n.Name, err)
+		}
 	}
 }
