@@ -100,6 +100,7 @@ type Hub struct {
 
 	changes changeLog
 	grace   grace
+	recent  recentKeys
 
 	// Owned by Run.
 	current  *cohort // the watchers that are not behind

@@ -49,6 +49,23 @@ type hugeRevision struct {
 func (hugeRevision) Error() string { return errHugeRevision.Error() }
 func (hugeRevision) Unwrap() error { return errHugeRevision }
 
+// appendEvents adds those of a Want's first revisions before end, and returns the first that it left out.
+func appendEvents(b []byte, r backend.Reader, want Want, end int64, mostBytes int) (_ []byte, next int64, err error) {
+	e := encoder{reader: r}
+	next, err = readRevisions(r, want.From, min(end, want.From+passEvents), passEvents,
+		func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
+		func(event state.Event) {
+			switch {
+			case e.err != nil, want.Within != nil && !want.Within.Holds(event.Kv.Key):
+			case len(b) > mostBytes:
+				e.fail(hugeRevision{event.Kv.ModRevision, string(event.Kv.Key)})
+			default:
+				b = e.append(b, event, want.PrevKV)
+			}
+		})
+	return b, next, cmp.Or(err, e.err)
+}
+
 // appendExcerpt answers a Want with whole revisions before end, as an encoded WatchResponse. Its header
 // says through which, Fragment that there are more, and CompactRevision that From is gone.
 // It also returns where the next one starts, or zero if this is the last.
@@ -60,19 +77,7 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes i
 	case want.From < mark.Floor:
 		excerpt.CompactRevision = mark.Floor
 	default:
-		e := encoder{reader: r}
-		end, err := readRevisions(r, want.From, min(end, want.From+passEvents, mark.Revision+1), passEvents,
-			func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
-			func(event state.Event) {
-				switch {
-				case e.err != nil, want.Within != nil && !want.Within.Holds(event.Kv.Key):
-				case len(b) > mostBytes:
-					e.fail(hugeRevision{event.Kv.ModRevision, string(event.Kv.Key)})
-				default:
-					b = e.append(b, event, want.PrevKV)
-				}
-			})
-		if err = cmp.Or(err, e.err); err != nil {
+		if b, end, err = appendEvents(b, r, want, min(end, mark.Revision+1), mostBytes); err != nil {
 			return nil, 0, err
 		}
 		if excerpt.Header.Revision = end - 1; end <= mark.Revision {

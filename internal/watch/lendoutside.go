@@ -3,12 +3,10 @@ package watch
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
@@ -18,8 +16,8 @@ const (
 	// A request that finds no event is held for outsideHold, and looks for one every outsideLook while there are writes.
 	outsideHold = 500 * time.Millisecond
 	outsideLook = 5 * time.Millisecond
-	// outsideSkip is the most revisions that one request passes over.
-	outsideSkip = 16 * passEvents
+	// outsideStretches of history are read for one request, at most.
+	outsideStretches = 16
 	// graceTime is how long the view from before a compaction is kept, and mostGrace how many are.
 	graceTime = 3 * time.Second
 	mostGrace = 64
@@ -100,7 +98,7 @@ func (h *Hub) LendOutside(ctx context.Context, request []byte, applied func(ctx 
 	for asked := want.From; ; {
 		view := h.grace.pin(want.From, h.opts.Pin)
 		mark := view.Mark()
-		reply, err := want.answer(view, asked, hold.Err() == nil)
+		reply, err := want.answer(view, &h.recent, asked, hold.Err() == nil)
 		switch view.Release(); {
 		case !h.opts.Ready(): // asked last, as reading may have found damage
 			return nil, errNotLending
@@ -114,33 +112,43 @@ func (h *Hub) LendOutside(ctx context.Context, request []byte, applied func(ctx 
 
 // answer moves From over the revisions that have no event for the borrower, who asked from an earlier one.
 // It returns nil if there has been none, and the request may wait.
-func (w *outsideWant) answer(view *backend.View, asked int64, mayWait bool) ([]byte, error) {
-	mark, end := view.Mark(), int64(math.MaxInt64)
+func (w *outsideWant) answer(view *backend.View, recent *recentKeys, asked int64, mayWait bool) ([]byte, error) {
+	mark, from := view.Mark(), w.From
+	events, err := w.gather(view, recent)
+	switch huge, isHuge := errors.AsType[hugeRevision](err); {
+	case isHuge && huge.revision == asked:
+		return schema.AppendBytesField(nil, replyHugeAt, []byte(huge.key)), nil
+	case isHuge:
+		w.From, w.Through = from, huge.revision-1
+		return w.answer(view, recent, asked, false)
+	case err != nil, mayWait && len(events) == 0 && w.From > mark.Revision && (w.Through == 0 || w.From <= w.Through):
+		return nil, err
+	}
+	excerpt, _, err := appendExcerpt(events, view, w.Want, w.From, largestExcerpt) // which only closes it
+	return schema.AppendBytesField(nil, replyExcerpt, excerpt), err
+}
+
+// gather returns the events of one excerpt, and moves From past them.
+func (w *outsideWant) gather(view *backend.View, recent *recentKeys) (events []byte, err error) {
+	end := view.Mark().Revision + 1
 	if w.Through != 0 {
-		end = w.Through + 1
+		end = min(end, w.Through+1)
 	}
-	if first := min(end, mark.Revision+1, w.From+outsideSkip); w.From >= mark.Floor && w.From < first {
-		err := state.History(view, w.From, first, func(e state.Event) bool {
-			found := w.Within.Holds(e.Kv.Key)
-			if found {
-				first = e.Kv.ModRevision
-			}
-			return !found
-		})
-		if w.From = first; err != nil {
-			return nil, err
-		}
-	}
-	if mayWait && w.From > mark.Revision && w.From < end {
+	if w.From < view.Mark().Floor {
 		return nil, nil
 	}
-	excerpt, _, err := appendExcerpt(nil, view, w.Want, end, largestExcerpt)
-	if huge, ok := errors.AsType[hugeRevision](err); ok && huge.revision == asked {
-		return schema.AppendBytesField(nil, replyHugeAt, []byte(huge.key)), nil
-	} else if ok {
-		excerpt, _, err = appendExcerpt(nil, view, w.Want, huge.revision, largestExcerpt)
+	recent.extend(view)
+	// Each stretch is twice as long as the last, so a borrower that takes most events needs few searches.
+	for stretch := int64(1); err == nil && w.From < end && stretch <= 1<<outsideStretches && len(events) < excerptBytes-excerptSlack; stretch *= 2 {
+		upTo := end
+		if first, known := recent.first(w.From, end, w.Within); known {
+			w.From, upTo = first, min(first+stretch, end)
+		}
+		if w.From < upTo {
+			events, w.From, err = appendEvents(events, view, w.Want, upTo, largestExcerpt)
+		}
 	}
-	return schema.AppendBytesField(nil, replyExcerpt, excerpt), err
+	return events, err
 }
 
 // grace keeps the views from just before the latest compactions. A partial replica's outside watchers

@@ -6,7 +6,6 @@ package watch
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -83,7 +82,7 @@ func (h *Hub) wantOutside(level bool) (want outsideWant) {
 	level = level && len(o.arriving.members) == 0
 	for _, w := range slices.Backward(o.arriving.members) {
 		o.arriving.remove(w)
-		if o.cohorts.at(min(w.next, h.head()+1)).add(w); o.spans != nil {
+		if o.cohorts.at(w.next).add(w); o.spans != nil {
 			o.spans.Add(w.keys())
 		}
 	}
@@ -95,7 +94,8 @@ func (h *Hub) wantOutside(level bool) (want outsideWant) {
 		o.spans = o.cohorts.keys()
 	}
 	want.Within, want.PrevKV, want.From = slices.Clone(o.spans), h.wantPrevKV > 0, o.cohorts[0].next
-	if limit := h.outsideLimit(); want.From <= limit && (!level || len(o.cohorts) > 1 || len(o.pauses) > 0) {
+	limit := h.outsideLimit()
+	if _, begun := o.cohorts.between(0, limit+2); want.From <= limit && (!level || begun > 1 || len(o.pauses) > 0) {
 		want.Through = limit
 		if from, ok := o.cohorts.lowest(o.sweep, limit+1); ok {
 			want.From = from
@@ -162,9 +162,6 @@ func (h *Hub) passOutside(x *excerpt) {
 		}
 	}
 	o.sweep = x.through + 2
-	if _, later := o.cohorts.lowest(o.sweep, math.MaxInt64); !later {
-		o.sweep = 0
-	}
 }
 
 // refuseHuge ends the streams that watch a key of a revision which is too large to be passed on: those with a range, if any has one.
