@@ -125,7 +125,7 @@ func (c *snapshotStatusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.explainConfirmed()
-	if err := s.CheckRewritable(); err != nil {
+	if err := s.CheckRewritable(state.DefaultLimits); err != nil {
 		fmt.Fprintf(os.Stderr, "Swapline can serve every key, but could not write one again: %v.\n", err)
 	}
 	switch c.WriteOut {

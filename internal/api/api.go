@@ -41,16 +41,14 @@ import (
 )
 
 const (
-	// maxWriteBytes is etcd's limit on one request that goes through the log.
-	maxWriteBytes = state.MaxRequestBytes
 	// drainTimeout bounds the wait for calls in flight when the server stops.
 	drainTimeout = 5 * time.Second
 	// lastReportTimeout then bounds the report of the tokens that they showed.
 	lastReportTimeout = 500 * time.Millisecond
 	// streamGrace is how long streams that never end by themselves go on after a stop has begun.
 	streamGrace = 200 * time.Millisecond
-	// maxMessageBytes is etcd's limit on any one message from a client.
-	maxMessageBytes = maxWriteBytes + 512<<10
+	// messageSlack is how much larger than a write any message from a client may be, as in etcd.
+	messageSlack = 512 << 10
 )
 
 // errDoNotResend is for npm's etcd3, which sends a write again after Unavailable and six other codes.
@@ -65,6 +63,8 @@ type Options struct {
 	ClientCertAuth bool
 	// TokenTTL is how long a token from Authenticate may be idle; zero means DefaultTokenTTL.
 	TokenTTL time.Duration
+	// Limits bind this replica's clients; zero means [state.DefaultLimits].
+	Limits state.Limits
 	// SpillDir is [rpc.Options.SpillDir].
 	SpillDir string
 	// KeepWatches moves no watch stream to even out the replicas.
@@ -84,7 +84,7 @@ func Serve(ctx context.Context, opts Options) error {
 	s := newServer(opts)
 	pages := s.httpHandler(opts.HTTP)
 	front, err := rpc.NewServer(rpc.Options{
-		HTTP: pages, Check: s.check, MaxRequest: maxMessageBytes,
+		HTTP: pages, Check: s.check, MaxRequest: s.limits.RequestBytes + messageSlack,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
 		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
@@ -142,6 +142,7 @@ type server struct {
 	reads          *read.Reader
 	tokens         *token.Keeper
 	tokenTTL       time.Duration
+	limits         state.Limits
 	clientCertAuth bool
 	streams        *streams
 	stopping       atomic.Bool
@@ -154,6 +155,7 @@ func newServer(opts Options) *server {
 		reads:          opts.Replica.Reads(),
 		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
 		tokenTTL:       opts.TokenTTL,
+		limits:         cmp.Or(opts.Limits, state.DefaultLimits),
 		clientCertAuth: opts.ClientCertAuth,
 		streams:        newStreams(opts.Replica),
 		log:            opts.Logger,
@@ -166,7 +168,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	s.takeSimpleWrites(registrar)
 	registrar.KeyReads(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
 	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
-	registrar.Screen(pb.KV_Txn_FullMethodName, state.ScreenTxn)
+	registrar.Screen(pb.KV_Txn_FullMethodName, s.limits.ScreenTxn)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
 	registrar.Renewals(pb.Lease_LeaseKeepAlive_FullMethodName)
@@ -190,7 +192,7 @@ type response interface {
 }
 
 func query[R response](ctx context.Context, s *server, request proto.Message, consistency read.Consistency) (none R, _ error) {
-	if err := state.Validate(request); err != nil {
+	if err := s.limits.Validate(request); err != nil {
 		return none, err
 	}
 	reply, err := s.reads.Read(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), request, consistency)
@@ -198,10 +200,10 @@ func query[R response](ctx context.Context, s *server, request proto.Message, co
 }
 
 func write[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
-	if err := state.Validate(request); err != nil {
+	if err := s.limits.Validate(request); err != nil {
 		return none, err
 	}
-	if proto.Size(request) > maxWriteBytes {
+	if proto.Size(request) > s.limits.RequestBytes {
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
 	if err := s.awaitToken(ctx, tokenWait); err != nil {

@@ -10,7 +10,7 @@ import (
 
 // mountGateway adds the JSON gateway to the pages, on all but the HTTP-only listeners.
 func (s *server) mountGateway(pages *http.ServeMux, front *rpc.Server, access gateway.Access) {
-	json := gateway.New(gateway.Options{Access: access, Call: front.Call, Memory: s.replica.Memory(), MaxRequest: maxMessageBytes})
+	json := gateway.New(gateway.Options{Access: access, Call: front.Call, Memory: s.replica.Memory(), MaxRequest: s.limits.RequestBytes + messageSlack})
 	for _, prefix := range gateway.Prefixes {
 		pages.HandleFunc(prefix, func(w http.ResponseWriter, r *http.Request) {
 			if _, barred := r.Context().Value(http.LocalAddrContextKey).(pagesAddress); barred {

@@ -22,7 +22,7 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 		request.Serializable = true // the file has just been found current
 	}
 	if len(request.RangeEnd) > 0 && state.InKeyOrder(request) {
-		if err := state.Validate(request); err != nil {
+		if err := s.limits.Validate(request); err != nil {
 			return nil, err
 		}
 		return nil, s.list(ctx, request, nil)

@@ -22,7 +22,7 @@ type keyRead struct {
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 	k := &keyRead{server: s, call: call}
 	request := &k.request
-	if proto.Unmarshal(encoded, request) != nil || state.Validate(request) != nil || isHealthCheck(request) ||
+	if proto.Unmarshal(encoded, request) != nil || s.limits.Validate(request) != nil || isHealthCheck(request) ||
 		len(request.RangeEnd) > 0 && !state.InKeyOrder(request) {
 		return false
 	}

@@ -22,7 +22,7 @@ func (s *server) takeSimpleWrites(registrar *rpc.Server) {
 		pb.KV_Txn_FullMethodName:         state.SimpleTxn,
 	} {
 		registrar.InlineCalls(method, func(call *rpc.Stream, encoded []byte) bool {
-			if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() {
+			if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() || !s.limits.AdmitSimple(len(encoded)) {
 				return false
 			}
 			c := s.credentialOf(call)

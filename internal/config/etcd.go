@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
-
-	"github.com/swapline/swapline/internal/state"
 )
 
 // An etcdSetting is a group of etcd's settings that have no counterpart here.
@@ -68,8 +66,6 @@ var etcdOnly = []etcdSetting{
 	{switches: "force-new-cluster", needed: isOn, reason: "after losing the majority, follow docs/operations.md"},
 	{switches: "auto-tls peer-auto-tls", needed: isOn, reason: "a certificate that nobody verifies protects nothing, so supply your own"},
 	{names: "bcrypt-cost", needed: isCostly, reason: "passwords are hashed at cost 10, and imported hashes keep their own"},
-	{names: "max-txn-ops", needed: differsFrom(state.MaxTxnOps), reason: "the limit is fixed at etcd's default, 128"},
-	{names: "max-request-bytes", needed: differsFrom(state.MaxRequestBytes), reason: "the limit is fixed at etcd's default, 1572864"},
 	// Bitnami's start-up script reads this one, and not etcd.
 	{names: "root-password", needed: func(string) bool { return true }, reason: "nothing would turn authentication on, so import your users, or add them as docs/security.md describes; in Bitnami's chart, set auth.rbac.create=false"},
 }
@@ -82,10 +78,6 @@ func isOn(value string) bool {
 func isCostly(value string) bool {
 	cost, err := strconv.Atoi(value)
 	return err != nil || cost > 10
-}
-
-func differsFrom(fixed int) func(string) bool {
-	return func(value string) bool { return value != strconv.Itoa(fixed) }
 }
 
 // findEtcdOnly returns the group that has a name, and whether that setting takes a value.

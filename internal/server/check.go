@@ -32,7 +32,7 @@ func (s Server) Check(ctx context.Context, snapshot string) error {
 		status, err := backup.Inspect(ctx, snapshot, true)
 		authOn = status.AuthEnabled
 		problems = append(problems, err, datadir.CheckAccess(set.DataDir, voter), backup.RequireEmpty(set.DataDir), s.tryPorts(ports))
-		if err := status.CheckRewritable(); err != nil {
+		if err := status.CheckRewritable(set.Limits()); err != nil {
 			s.Logger.Warn("a key in the snapshot can be read, but not written again", "reason", err)
 		}
 	}

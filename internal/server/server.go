@@ -108,7 +108,7 @@ func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 	return s.serve(ctx, api.Options{
 		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), Gateway: access, SpillDir: s.Settings.DataDir,
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
-		KeepWatches: !s.Settings.BalanceWatches, Logger: s.Logger, Metrics: registry,
+		Limits: s.Settings.Limits(), KeepWatches: !s.Settings.BalanceWatches, Logger: s.Logger, Metrics: registry,
 	})
 }
 

@@ -184,7 +184,7 @@ func (u *update) request(e envelope, result *Result) error {
 	if err != nil {
 		return err
 	}
-	if err := validateShape(req); err != nil {
+	if err := validateWithin(req, e.mostOps()); err != nil {
 		return err
 	}
 	if err := authorize(u.r, u.caller, req); err != nil {

@@ -39,6 +39,7 @@ type envelope struct {
 	expands    bool
 	wide       bool
 	bounded    bool // a kindTxn that came as kindBoundedTxn
+	manyOps    bool // and one that came as kindManyOpsTxn
 	beginsJob  bool
 	credential Credential
 	secret     []byte
@@ -90,8 +91,8 @@ func (c Command) open() (envelope, error) {
 	}
 	d := schema.Decoder{Rest: c[commandPrefix : len(c)-c.stampBytes()]}
 	e := envelope{kind: kind(c[1]), grows: c.Grows()}
-	if e.kind == kindBoundedTxn {
-		e.kind, e.bounded = kindTxn, true
+	if e.kind == kindBoundedTxn || e.kind == kindManyOpsTxn {
+		e.kind, e.bounded, e.manyOps = kindTxn, true, e.kind == kindManyOpsTxn
 	}
 	e.credential = Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())}
 	if c[2]&flagServer != 0 {
@@ -121,6 +122,9 @@ func Request(c Credential, req proto.Message) (Command, error) {
 	e := envelope{kind: requestKind(req), credential: c, grows: grows(req), expands: expands(req), wide: wide(req)}
 	if e.kind == kindNone {
 		return nil, schema.ErrUnknownRequest
+	}
+	if opsOf(req) > MaxTxnOps {
+		e.kind = kindManyOpsTxn
 	}
 	if e.kind == kindAuthEnable {
 		e.secret = []byte(rand.Text())

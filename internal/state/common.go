@@ -13,7 +13,7 @@ import (
 var (
 	commonBuckets = [...]backend.Bucket{schema.MetaBucket, schema.UserBucket, schema.RoleBucket, schema.SessionBucket}
 	uncommonKeys  = [][]byte{
-		schema.DigestKey, schema.JobKey, schema.JobCursorKey, schema.JobTalliesKey, schema.SweepKey, schema.PrefixesKey, schema.MilestoneKey,
+		schema.DigestKey, schema.JobKey, schema.JobCursorKey, schema.JobTalliesKey, schema.SweepKey, schema.PrefixesKey, schema.MilestoneKey, hiddenKey,
 	}
 )
 

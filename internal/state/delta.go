@@ -228,6 +228,8 @@ func applyCommon(b *backend.Batch, e CommonEntry, fx *Effects) (err error) {
 	case e.Bucket != schema.MetaBucket:
 	case auth.IsSettings(e.Key):
 		fx.AuthChanged, fx.Recheck = true, []auth.Subject{{}}
+	case bytes.Equal(e.Key, migrationKey):
+		fx.MigrationChanged = true
 	case bytes.Equal(e.Key, schema.ClusterVersionKey):
 		fx.Version, err = ClusterVersion(b)
 	}

@@ -58,7 +58,7 @@ func appendField(b []byte, field protowire.Number, n int64) []byte {
 
 // ScreenTxn refuses an encoded TxnRequest that has too many comparisons or
 // operations, which can take fifty times its size once it is decoded.
-func ScreenTxn(encoded []byte) error {
+func (l Limits) ScreenTxn(encoded []byte) error {
 	var counts [4]int // by field: comparisons are 1, and the branches 2 and 3
 	for len(encoded) > 0 {
 		field, form, size := protowire.ConsumeField(encoded)
@@ -66,7 +66,7 @@ func ScreenTxn(encoded []byte) error {
 			return nil // for the decoder to report
 		}
 		if encoded = encoded[size:]; form == protowire.BytesType && int(field) < len(counts) {
-			if counts[field]++; counts[field] > MaxTxnOps {
+			if counts[field]++; counts[field] > l.TxnOps {
 				return rpctypes.ErrGRPCTooManyOps
 			}
 		}

@@ -37,7 +37,7 @@ func JobIn(r backend.Reader) (id uint64, err error) {
 // MayBeJob reports whether the command's kind can be applied in steps.
 func (c Command) MayBeJob() bool {
 	switch c.kind() {
-	case kindPut, kindDeleteRange, kindTxn, kindBoundedTxn, kindLeaseRevoke, kindExpire, kindRoleDelete:
+	case kindPut, kindDeleteRange, kindTxn, kindBoundedTxn, kindManyOpsTxn, kindLeaseRevoke, kindExpire, kindRoleDelete:
 		return true
 	default:
 		return false

@@ -54,6 +54,7 @@ const (
 	kindMirrorChanges  kind = 86
 	kindMirrorLeases   kind = 87
 	kindMirrorAccounts kind = 88
+	kindManyOpsTxn     kind = 89 // kindBoundedTxn, but it may have mostTxnOps
 )
 
 // since returns the cluster version that brought the kind.
@@ -115,7 +116,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindStampLeases:    {},
 	kindOpenEpoch:      {},
 	kindClose:          {},
-	kindMirrorAccounts: {},
+	kindManyOpsTxn:     {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -90,7 +90,7 @@ func TestScreenAgreesWithValidate(t *testing.T) {
 			txn.Failure = append(txn.Failure, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: keys("k", "")}})
 		}
 		encoded, _ := proto.Marshal(txn)
-		wantError(t, ScreenTxn(encoded), want)
-		wantError(t, Validate(txn), want)
+		wantError(t, DefaultLimits.ScreenTxn(encoded), want)
+		wantError(t, DefaultLimits.Validate(txn), want)
 	}
 }

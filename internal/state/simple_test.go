@@ -51,7 +51,7 @@ func FuzzSimple(f *testing.F) {
 			}
 			_, req, err := simple.Decode()
 			wantError(t, err, nil)
-			wantError(t, Validate(req), nil)
+			wantError(t, DefaultLimits.Validate(req), nil)
 			usual, err := Request(c, req)
 			wantError(t, err, nil)
 			if asTxn, ok := req.(*pb.TxnRequest); ok && ReadOnly(asTxn) || !bytes.HasPrefix(usual, simple[:len(simple)-len(b)]) || simple.Wide() {
@@ -72,7 +72,7 @@ func BenchmarkCommandOfACompareAndSwap(b *testing.B) {
 		for b.ReportAllocs(); b.Loop(); {
 			req := new(pb.TxnRequest)
 			wantError(b, proto.Unmarshal(request, req), nil)
-			wantError(b, Validate(req), nil)
+			wantError(b, DefaultLimits.Validate(req), nil)
 			_, _ = Request(Credential{}, req)
 		}
 	})

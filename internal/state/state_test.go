@@ -59,7 +59,7 @@ func TestValidate(t *testing.T) {
 		{txn(del("a", "c"), del("b", "d"), put("d", "")), nil},
 		{txn(put("b", ""), del("a", "\x00")), nil},
 	} {
-		if err := Validate(c.req); fmt.Sprint(err) != fmt.Sprint(c.want) {
+		if err := DefaultLimits.Validate(c.req); fmt.Sprint(err) != fmt.Sprint(c.want) {
 			t.Errorf("case %d: got %v, want %v", i, err, c.want)
 		}
 	}

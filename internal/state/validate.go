@@ -10,17 +10,10 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-// MaxTxnOps is etcd's default limit on the comparisons and on each branch of a
-// transaction. Nested transactions get what their parents leave.
-const MaxTxnOps = 128
-
-// MaxRequestBytes is etcd's default limit on a write, to which the API holds clients.
-const MaxRequestBytes = 1536 << 10
-
 // Validate makes the checks that need no state, so that a bad request is
 // refused before it is proposed.
-func Validate(req proto.Message) error {
-	if err := validateShape(req); err != nil {
+func (l Limits) Validate(req proto.Message) error {
+	if err := validateWithin(req, l.TxnOps); err != nil {
 		return err
 	}
 	t, ok := req.(*pb.TxnRequest)
@@ -36,7 +29,9 @@ func Validate(req proto.Message) error {
 
 // validateShape is the part of Validate that Apply and Query depend on, and so
 // repeat. It takes time linear in the request.
-func validateShape(req proto.Message) error {
+func validateShape(req proto.Message) error { return validateWithin(req, mostTxnOps) }
+
+func validateWithin(req proto.Message, ops int) error {
 	switch req := req.(type) {
 	case *pb.RangeRequest:
 		return validateRange(req)
@@ -45,7 +40,7 @@ func validateShape(req proto.Message) error {
 	case *pb.DeleteRangeRequest:
 		return requireKey(req.GetKey())
 	case *pb.TxnRequest:
-		return validateTxn(req, MaxTxnOps)
+		return validateTxn(req, ops)
 	}
 	return nil
 }

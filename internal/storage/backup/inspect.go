@@ -33,9 +33,9 @@ type Status struct {
 }
 
 // CheckRewritable fails if a snapshot of etcd has a key that no request could write again.
-func (s Status) CheckRewritable() error {
-	if s.largestPut > state.MaxRequestBytes {
-		return fmt.Errorf("it takes a request of %d bytes, and the limit is %d", s.largestPut, state.MaxRequestBytes)
+func (s Status) CheckRewritable(limits state.Limits) error {
+	if s.largestPut > limits.RequestBytes {
+		return fmt.Errorf("it takes a request of %d bytes, and --max-request-bytes is %d", s.largestPut, limits.RequestBytes)
 	}
 	return nil
 }
