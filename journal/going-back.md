@@ -22,7 +22,7 @@ Epochs and the store ID have no place in etcd's file, and stay behind with the m
 
 etcd 3.7 restores an export and gives the same answers at every revision, the same events, leases, users and roles. So does the third release.
 A `kube-apiserver` that is never restarted moves from etcd to Swapline and back, with each object's revision kept. It has no other load, and the test does not count its relists.
-etcd 3.5 and 3.6 have not been run on an export.
+The tests of [the live migration](live-migration.md) later added etcd 3.5 and 3.6, and an API server under load whose lists are counted.
 
 ## At size
 

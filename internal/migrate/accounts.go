@@ -4,6 +4,7 @@ package migrate
 // So each change is copied twice: at once as far as the API shows it, so that lost rights are soon lost here too, and then from a snapshot.
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -65,8 +66,8 @@ func (m *Migration) storeAccounts(ctx context.Context, theirs auth.Accounts, who
 		return err
 	}
 	if theirs.Enabled && !own.Enabled {
-		if err := m.opts.MayEnableAuth(ctx); err != nil {
-			return err
+		if err := m.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's rights to anyone
+			return cmp.Or(m.recopy(ctx), err)
 		}
 	}
 	if !whole {

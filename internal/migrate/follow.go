@@ -41,12 +41,24 @@ func (m *Migration) follow(ctx context.Context) {
 }
 
 func (m *Migration) watch(ctx context.Context) error {
-	err := m.etcd.Changes(ctx, m.mark().Revision+1, func(changes []state.Change) error { return m.storeWhole(ctx, changes) })
-	if !errors.Is(err, etcd.ErrCompacted) {
+	following, cancel := m.until(ctx, state.Recopying)
+	defer cancel()
+	err := m.etcd.Changes(following, m.mark().Revision+1, func(changes []state.Change) error { return m.storeWhole(following, changes) })
+	if !errors.Is(err, etcd.ErrNeedsSnapshot) {
 		return err
 	}
 	m.opts.Logger.Warn("copying from a snapshot of etcd again", "reason", err)
-	return m.update(ctx, func(r *state.Migration) error { r.Phase = state.Recopying; return nil })
+	return m.recopy(ctx)
+}
+
+// recopy refuses clients' writes and linearizable reads until a new snapshot has been copied.
+func (m *Migration) recopy(ctx context.Context) error {
+	return m.update(ctx, func(r *state.Migration) error {
+		if r.Phase == state.Following || r.Phase == state.Cutting {
+			r.Phase = state.Recopying
+		}
+		return nil
+	})
 }
 
 // storeWhole stores whole revisions, and shows them.

@@ -163,10 +163,15 @@ func (m *Migration) inTerm(parent context.Context) (_ context.Context, leading b
 
 // untilCut returns a context that ends once this cluster has taken over.
 func (m *Migration) untilCut(parent context.Context) (context.Context, context.CancelFunc) {
+	return m.until(parent, state.Migrated)
+}
+
+// until returns a context that ends in a phase, or with the cut.
+func (m *Migration) until(parent context.Context, phase state.Phase) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
 	go func() {
 		defer cancel()
-		m.awaitRecord(ctx, func(state.Migration) bool { return false })
+		m.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase == phase })
 	}()
 	return ctx, cancel
 }

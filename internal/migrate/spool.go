@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -20,7 +22,7 @@ import (
 // etcd's writes, and they might be compacted by then. If it fails, that is what happens to the rest.
 type spool struct {
 	file  *os.File
-	bytes int64 // of whole messages
+	bytes atomic.Int64 // of whole messages
 	stop  func()
 }
 
@@ -43,7 +45,7 @@ func (m *Migration) beginSpool(ctx context.Context, next int64) (*spool, error) 
 	}
 	filling.Go(func() {
 		for again := true; again; {
-			again = !errors.Is(m.etcd.Changes(ctx, next, keep), etcd.ErrCompacted) && wait.Sleep(ctx, retryPause) && ctx.Err() == nil
+			again = !errors.Is(m.etcd.Changes(ctx, next, keep), etcd.ErrNeedsSnapshot) && wait.Sleep(ctx, retryPause) && ctx.Err() == nil
 		}
 	})
 	return s, nil
@@ -56,15 +58,24 @@ func (s *spool) append(changes []state.Change) error {
 	}
 	n, err := protodelim.MarshalTo(s.file, &list)
 	if err == nil {
-		s.bytes += int64(n)
+		s.bytes.Add(int64(n))
 	}
 	return err
 }
 
-// replay ends the spool, and gives visit its changes from a position on.
+// replay gives visit the changes from a position on, until it has caught up with those that keep coming.
 func (s *spool) replay(from state.Position, visit func(state.Change) error) error {
-	s.stop()
-	for in := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, s.bytes), entryBytes); ; {
+	for start, last := int64(0), int64(math.MaxInt64); ; {
+		length := s.bytes.Load() - start
+		if err := replayPart(io.NewSectionReader(s.file, start, length), from, visit); err != nil || length < entryBytes || length >= last {
+			return err
+		}
+		start, last = start+length, length
+	}
+}
+
+func replayPart(part io.Reader, from state.Position, visit func(state.Change) error) error {
+	for in := bufio.NewReaderSize(part, entryBytes); ; {
 		var list pb.RangeResponse
 		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, &list); errors.Is(err, io.EOF) {
 			return nil

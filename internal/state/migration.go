@@ -26,7 +26,7 @@ const (
 	NoMigration Phase = iota
 	Copying           // etcd's first snapshot
 	Following
-	Recopying // since etcd has compacted changes that the mirror lacks
+	Recopying // since the mirror is too far behind for a watch
 	Cutting   // etcd may be fenced
 	Migrated  // for good
 )

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -193,6 +194,21 @@ func TestMistakesAreExplainedAndCostNothing(t *testing.T) {
 	app := m.client(m.etcd, "app", "a")
 	m.requireKey(app, "k/kept")
 	m.ok(app.Put(m.ctx, "k/later", ""))
+}
+
+func TestAuthenticationThatCannotBeCopiedLetsNobodyThrough(t *testing.T) {
+	m, password := newMove(t, cluster.Options{Size: 1}), filepath.Join(t.TempDir(), "password")
+	m.check(os.WriteFile(password, []byte("r"), 0o600))
+	m.ours = clustertest.New(t, cluster.Options{Size: 1})
+	n := m.ours.Node(0)
+	exposed := "--listen-peer-urls=" + strings.Replace(n.PeerURL, "127.0.0.1", "0.0.0.0", 1)
+	m.check(n.StartWith([]string{from(m.etcd.Endpoints()...), "--migrate-user=root", "--migrate-password-file=" + password, exposed}, nil))
+	m.check(n.WaitHealthy(m.ctx))
+	m.addUsers(m.client(m.etcd))
+	m.eventually(func() error { return m.run(true, "authentication would protect nothing", "status") })
+	if _, err := m.client(m.ours).Put(m.ctx, "stranger", ""); !errors.Is(err, migrate.ErrCopying) {
+		t.Errorf("a write with no credential gave %v", err)
+	}
 }
 
 // An etcd that is restored from a backup can keep its ID, and use its revisions again.

@@ -23,21 +23,24 @@ import (
 const (
 	// sliceRevisions is how many a watcher gets in one of etcd's passes.
 	sliceRevisions = 1000
-	// A pass has firstSlices, and then as many as make heldBytes, up to etcd's limit.
-	firstSlices, mostSlices = 4, 500
+	// widestGap is as many revisions as etcd reads in about a third of a second. A snapshot holds up no write.
+	widestGap = 60 * sliceRevisions
+	// A pass has firstSlices, and then as many as make heldBytes.
+	firstSlices = 4
 	// heldBytes also bounds the changes of the present that wait for their turn.
 	heldBytes = 64 << 20
 	// changeOverhead is about what a change takes in memory beyond its key and value.
 	changeOverhead = 200
 	// A member has stalled if it sends nothing of what it owes for stallTime. One pass may take passLimit.
 	stallTime = time.Second
-	passLimit = 2 * time.Minute
+	passLimit = 30 * time.Second
 )
 
-// ErrCompacted means that etcd no longer has the changes that were asked for.
-var ErrCompacted = errors.New("etcd has compacted changes that were not copied yet")
+// ErrNeedsSnapshot means that the changes that were asked for are not to be had by a watch.
+var ErrNeedsSnapshot = errors.New("the copy needs a snapshot")
 
 var (
+	errCompacted  = fmt.Errorf("%w: etcd has compacted changes that it lacks", ErrNeedsSnapshot)
 	errStalled    = errors.New("a member of etcd has stopped sending")
 	errFellBehind = errors.New("the watcher of the present has fallen behind")
 )
@@ -96,6 +99,8 @@ func (f *feed) watchPresent(ctx context.Context, m *member) (stream watchStream,
 		return stream, 0, err
 	} else if revision < f.next-1 {
 		return stream, 0, fmt.Errorf("etcd has gone back from revision %d to %d, as after a restore: begin again with empty replicas", f.next-1, revision)
+	} else if gap := revision - f.next; gap > widestGap {
+		return stream, 0, fmt.Errorf("%w: it is %d revisions behind", ErrNeedsSnapshot, gap)
 	}
 	if stream, err = f.watch(ctx, m, 0); err != nil {
 		return stream, 0, err
@@ -125,7 +130,7 @@ func (f *feed) deliver(changes []state.Change) error {
 	last := f.next - 1
 	for _, c := range changes {
 		if c.ModRevision > last+1 {
-			return fmt.Errorf("%w: it went from revision %d to %d", ErrCompacted, last, c.ModRevision)
+			return fmt.Errorf("%w: etcd went from revision %d to %d", ErrNeedsSnapshot, last, c.ModRevision)
 		}
 		last = c.ModRevision
 	}
@@ -145,7 +150,7 @@ func (f *feed) catchUp(ctx context.Context, m *member, last int64) error {
 	if err != nil {
 		return err
 	}
-	f.slices = min(max(len(starts)*heldBytes/max(SizeOf(changes...), 1), 1), mostSlices)
+	f.slices = max(len(starts)*heldBytes/max(SizeOf(changes...), 1), 1)
 	return f.deliver(changes)
 }
 
@@ -207,7 +212,7 @@ func (s watchStream) receive() (*pb.WatchResponse, []state.Change, error) {
 	case err != nil:
 		return nil, nil, err
 	case response.CompactRevision != 0:
-		return nil, nil, ErrCompacted
+		return nil, nil, errCompacted
 	case response.CancelReason != "":
 		return nil, nil, errors.New("etcd ended a watch: " + response.CancelReason)
 	}
