@@ -36,3 +36,7 @@ Writes did not queue after the return, so that was the shared disk's doing. Late
 - One run reported over a hundred thousand wrong answers, and lost leases. It had overrun, and my script for the next run had wiped the voters under it. The revisions in the wrong answers that were printed, 1 to 6,799, were those of the new store being loaded. Runs now wait for each other.
 - A dark zone's catch-up read 124 ms. The monitor's connection to the dark machine was in TCP's backoff, and noticed the return 20 s late. It now gives up a silent connection.
 - Two runs lost a third of their load, since granting 250,000 leases took longer than I had allowed.
+
+## Small read replicas
+
+The direct fleet needs more packets than three machines' tunnels carry, so the third question takes 45 one-core replicas, each with 2,000 connections from a small machine of its own.

@@ -54,6 +54,7 @@ type Shape struct {
 	Connections     int           `group:"Fleet" json:"connections,omitempty" help:"Clients that share the machines' traffic. The default is one for each machine."`
 	Groups          int           `group:"Fleet" json:"groups,omitempty" help:"Prefixes that the data is divided among, each watched by one client. The default is one for each connection."`
 	SmallGroups     int           `group:"Fleet" json:"small_groups,omitempty" help:"Those of them that hold small values, such as heartbeats or services' addresses."`
+	Racks           int           `group:"Fleet" json:"racks,omitempty" help:"Deal the groups out among this many prefixes. With as many copies, each copy uses only one."`
 	SmallWrites     float64       `group:"Fleet" json:"small_writes,omitempty" help:"Those of --writes that go round the small groups' keys."`
 	SharedWatches   int           `group:"Fleet" json:"shared_watches,omitempty" help:"More watches, on small groups. A client watches a group at most once."`
 	Observers       int           `group:"Fleet" json:"observers,omitempty" help:"More clients, which each watch everything with previous values, in place of a watch for each group."`
@@ -70,7 +71,7 @@ type Shape struct {
 func (l Load) check() error {
 	fractions := []float64{l.PrefixReads, l.Lapse, l.Relist}
 	switch {
-	case min(l.RatedFor, l.Connections, l.Groups, l.SmallGroups, l.SharedWatches, l.Observers, l.Page, l.MostConnections) < 0 || min(l.SmallWrites, l.WaveWrites, l.KeepAlives) < 0:
+	case min(l.RatedFor, l.Connections, l.Groups, l.SmallGroups, l.Racks, l.SharedWatches, l.Observers, l.Page, l.MostConnections) < 0 || min(l.SmallWrites, l.WaveWrites, l.KeepAlives) < 0:
 		return errors.New("rates and counts cannot be negative")
 	case !(slices.Min(fractions) >= 0 && slices.Max(fractions) <= 1 && l.Skew >= 0 && l.Skew < 1):
 		return errors.New("--prefix-reads, --lapse and --relist are fractions, and --skew is one below 1")
@@ -78,6 +79,8 @@ func (l Load) check() error {
 		return errors.New("--groups must be at least the connections, and more than --small-groups")
 	case (l.SmallWrites > 0 || l.SharedWatches > 0) && (l.SmallGroups == 0 || l.SmallValues):
 		return errors.New("--small-writes and --shared-watches need --small-groups, without --small-values")
+	case l.Racks > 0 && (l.Scans > 0 || l.Streams > 0 || l.Observers > 0):
+		return errors.New("--racks needs --scans, --streams and --observers at zero")
 	case l.SmallWrites > l.Writes:
 		return errors.New("--small-writes is a part of --writes, and cannot be more")
 	case l.Lapse > 0 && l.KeepAlives == 0:
@@ -115,7 +118,9 @@ func (l Load) dataset() dataset.Dataset {
 	if l.SmallValues {
 		l.SmallGroups = l.groups()
 	}
-	return dataset.OfSize(l.groups(), l.SmallGroups, int64(l.Data))
+	data := dataset.OfSize(l.groups(), l.SmallGroups, int64(l.Data))
+	data.Racks = l.Racks
+	return data
 }
 
 // aimed reports whether some of the load goes to the victim alone. It then needs one, even with no fault.

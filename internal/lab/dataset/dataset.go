@@ -23,7 +23,7 @@ const Prefix = "/bench/"
 
 const (
 	configPrefix = Prefix + "config/"
-	keyBytes     = len(configPrefix + "1234567/1234567")
+	keyBytes     = len(configPrefix + "1234567/1234567/1234567")
 )
 
 // Value sizes are log-normal: most are under a kilobyte, one in a hundred is
@@ -54,6 +54,8 @@ type Dataset struct {
 	Groups       int
 	KeysPerGroup int
 	SmallGroups  int // this many, from the first, have small values
+	// With Racks, the groups are dealt out among this many prefixes. Keys' numbers then follow their order only within a group.
+	Racks int
 }
 
 // OfSize is the dataset whose values come to about that many bytes.
@@ -84,8 +86,15 @@ func (d Dataset) IsKey(name []byte, id int) bool {
 }
 
 func (d Dataset) appendKey(text []byte, id int) []byte {
-	text = appendPadded(append(text, configPrefix...), id/d.KeysPerGroup)
-	return appendPadded(append(text, '/'), id%d.KeysPerGroup)
+	return appendPadded(d.appendGroup(text, id/d.KeysPerGroup), id%d.KeysPerGroup)
+}
+
+func (d Dataset) appendGroup(text []byte, group int) []byte {
+	text = append(text, configPrefix...)
+	if d.Racks > 0 {
+		text = append(appendPadded(text, group%d.Racks), '/')
+	}
+	return append(appendPadded(text, group), '/')
 }
 
 // Span is the range that holds count groups, from the first. For one group, or all, it is a prefix.
@@ -93,7 +102,7 @@ func (d Dataset) Span(first, count int) (key, end []byte) {
 	key = []byte(configPrefix)
 	switch count {
 	case 1:
-		key = append(appendPadded(key, first), '/')
+		key = d.appendGroup(nil, first)
 	case d.Groups:
 	default:
 		return appendPadded(key, first), appendPadded([]byte(configPrefix), first+count)

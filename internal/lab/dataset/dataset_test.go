@@ -59,3 +59,11 @@ func TestKeysSortByNumberAndSpansHoldTheirMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestARacksGroupsShareItsPrefix(t *testing.T) {
+	d := Dataset{Groups: 20, KeysPerGroup: 3, Racks: 4}
+	key, end := d.Span(7, 1)
+	if name := d.Key(7*3 + 2); string(name) != "/bench/config/0000003/0000007/0000002" || !bytes.HasPrefix(name, key) || bytes.Compare(d.Key(11*3), end) < 0 {
+		t.Errorf("the last key of group 7 is %s, and its span is from %s to %s", name, key, end)
+	}
+}
